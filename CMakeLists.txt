@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.25)
+project(halograph VERSION 0.1.0 LANGUAGES CXX)
+
+option(HALOGRAPH_BUILD_TESTS "Build the tests and microbenchmarks" ON)
+set(HALOGRAPH_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+# Implicit fused multiply-add would make results depend on the instruction set.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno)
+if(HALOGRAPH_SANITIZERS)
+  add_compile_options(-fsanitize=${HALOGRAPH_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${HALOGRAPH_SANITIZERS})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+add_subdirectory(proto)
+# Lowest layer first. A module links only to modules that precede it.
+foreach(module common kernels dataset model net collective exchange training checkpoint worker coordinator cli)
+  add_subdirectory(src/${module})
+endforeach()
+
+if(HALOGRAPH_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+  add_subdirectory(bench)
+endif()

@@ -1,0 +1,5 @@
+file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+add_library(halograph_proto STATIC ${schemas})
+protobuf_generate(TARGET halograph_proto)
+target_include_directories(halograph_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(halograph_proto PUBLIC protobuf::libprotobuf)

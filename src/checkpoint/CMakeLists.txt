@@ -1,0 +1,1 @@
+add_halograph_module(checkpoint halograph_net halograph_proto)

@@ -1,0 +1,16 @@
+// Sums over all partitions.
+#pragma once
+
+#include <span>
+
+#include "net/transport.h"
+
+namespace halograph {
+
+// Replaces `values` with their element-wise sums. The order of additions depends only on the partition
+// count and values.size(), and every partition receives the same bits. Every partition makes the same calls
+// in the same order.
+void all_reduce(Transport& transport, std::span<float> values, TrafficClass traffic);
+void all_reduce(Transport& transport, std::span<double> values, TrafficClass traffic);
+
+}  // namespace halograph

@@ -1,0 +1,40 @@
+#include "common/cluster_config.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/files.h"
+
+namespace halograph {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoordinatorConfig, name, host, http_port, control_port, etcd_client_port,
+                                   etcd_peer_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfig, coordinator_urls, token_file, ca_file,
+                                                cluster_id, credentials_directory, coordinators,
+                                                dataset_roots, failure_timeout_seconds, is_simulated)
+
+ClusterConfig read_cluster_config(const std::filesystem::path& path) {
+  ClusterConfig config;
+  try {
+    config = nlohmann::json::parse(read_file(path)).get<ClusterConfig>();
+  } catch (const nlohmann::json::exception& error) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is not a cluster file: {}", path.native(), error.what());
+  }
+  if (config.coordinator_urls.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has no coordinator_urls", path.native());
+  }
+  if (!(config.failure_timeout_seconds > 0)) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has failure_timeout_seconds={}, expected a positive number",
+                path.native(), config.failure_timeout_seconds);
+  }
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  for (auto* member : {&config.token_file, &config.ca_file, &config.credentials_directory}) {
+    if (!member->empty()) {
+      *member = directory / *member;
+    }
+  }
+  return config;
+}
+
+nlohmann::json format_cluster_config(const ClusterConfig& config) { return config; }
+
+}  // namespace halograph

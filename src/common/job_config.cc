@@ -1,0 +1,164 @@
+#include "common/job_config.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+using Config = JobConfig;
+
+constexpr double kMaxSteps = 1e6;
+
+void read_field(const JobConfigField& field, const nlohmann::json& value, std::string& output) {
+  if (!value.is_string()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected a string", field.name, value.dump());
+  }
+  output = value.get<std::string>();
+  if (!field.choices.empty() && std::ranges::find(field.choices, output) == field.choices.end()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected one of {}", field.name, value.dump(),
+                fmt::join(field.choices, ", "));
+  }
+}
+
+void read_field(const JobConfigField& field, const nlohmann::json& value, bool& output) {
+  if (!value.is_boolean() && value != "on" && value != "off") {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected on, off, true or false", field.name,
+                value.dump());
+  }
+  output = value == true || value == "on";
+}
+
+template <typename Number>
+void read_field(const JobConfigField& field, const nlohmann::json& value, Number& output) {
+  constexpr bool kIsInteger = std::is_integral_v<Number>;
+  const bool has_type = kIsInteger ? value.is_number_integer() : value.is_number();
+  if (!has_type || !(value.get<double>() >= field.minimum && value.get<double>() <= field.maximum)) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected {} from {} to {}", field.name, value.dump(),
+                kIsInteger ? "an integer" : "a number", field.minimum, field.maximum);
+  }
+  output = value.get<Number>();
+}
+
+void validate_combination(const JobConfig& config) {
+  const int64_t bits = config.wire_bits;
+  if (bits != 0 && bits != 4 && bits != 8 && bits != 16 && bits != 32) {
+    throw_error(ErrorCode::kInvalidArgument, "wire_bits is {}, expected 4, 8, 16 or 32", bits);
+  }
+  if (config.heads != 1 && config.model != "gat") {
+    throw_error(ErrorCode::kInvalidArgument, "heads is {}, but model {} has no attention heads", config.heads,
+                config.model);
+  }
+  if (config.hidden % config.heads != 0) {
+    throw_error(ErrorCode::kInvalidArgument, "hidden is {}, expected a multiple of heads={}", config.hidden,
+                config.heads);
+  }
+}
+
+}  // namespace
+
+std::span<const JobConfigField> get_job_config_fields() {
+  static const std::vector<JobConfigField> fields = {
+      {"model", &Config::model, "Layer type", 0, 0, {"sage", "gcn", "gat", "gin"}},
+      {"layers", &Config::layers, "Number of graph layers", 1, 32},
+      {"hidden", &Config::hidden, "Width of the hidden layers", 1, 4096},
+      {"heads", &Config::heads, "Attention heads of gat; must divide hidden", 1, 64},
+      {"dropout", &Config::dropout, "Dropout probability after each hidden layer", 0, 0.95},
+      {"layer_norm", &Config::layer_norm, "Per-node layer normalization in the hidden layers"},
+      {"residual", &Config::residual, "Residual connections"},
+      {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
+      {"steps", &Config::steps, "Number of optimizer updates", 0, kMaxSteps},
+      {"learning_rate", &Config::learning_rate, "Learning rate of Adam", 0, 1e30},
+      {"learning_rate_schedule",
+       &Config::learning_rate_schedule,
+       "Learning rate over the job's steps",
+       0,
+       0,
+       {"constant", "cosine"}},
+      {"weight_decay", &Config::weight_decay, "L2 penalty, as in torch.optim.Adam", 0, 1e3},
+      {"max_gradient_norm", &Config::max_gradient_norm, "Clip gradients to this L2 norm; 0 disables", 0,
+       1e30},
+      {"class_weights", &Config::class_weights,
+       "Loss weights: 'balanced', or one number per class with commas"},
+      {"early_stopping_evaluations", &Config::early_stopping_evaluations,
+       "Stop after this many evaluations without a better validation metric; 0 disables", 0, kMaxSteps},
+      {"metric",
+       &Config::metric,
+       "Validation metric that selects the best model; auto follows the task",
+       0,
+       0,
+       {"auto", "accuracy", "f1", "roc_auc", "mae", "rmse"}},
+      {"seed", &Config::seed, "Seed of the initial weights and dropout masks", 0, 1e15},
+      {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
+       64},
+      {"wire_bits", &Config::wire_bits,
+       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 4, or unquantized when staleness is 0", 0, 32},
+      {"correction", &Config::correction, "Predict the drift of cached halo rows"},
+      {"guard", &Config::guard, "Switch to fresh exchange when staleness costs accuracy"},
+      {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
+      {"precision",
+       &Config::precision,
+       "Precision of activations; auto is fp32 when staleness is 0, otherwise the faster one",
+       0,
+       0,
+       {"auto", "fp32", "bf16"}},
+      {"threads", &Config::threads, "Threads per worker; 0 is the worker's share of its machine's cores", 0,
+       1024},
+      {"evaluation_interval", &Config::evaluation_interval, "Steps between evaluations", 1, kMaxSteps},
+      {"checkpoint_interval", &Config::checkpoint_interval, "Steps between checkpoints; 0 is every 5 minutes",
+       0, kMaxSteps},
+      {"keep_checkpoints", &Config::keep_checkpoints, "Number of saved checkpoints to retain", 1, 100},
+      {"archive_directory", &Config::archive_directory,
+       "Shared directory for checkpoint copies that outlive the cluster"},
+      {"trace_rows", &Config::trace_rows,
+       "Log the version stamps of the rows that each worker sends and uses"},
+      {"output_scores", &Config::output_scores, "Save the final class scores of every node"},
+      {"output_embeddings", &Config::output_embeddings, "Save the final last hidden layer of every node"},
+  };
+  return fields;
+}
+
+JobConfig parse_job_config(const nlohmann::json& object) {
+  if (!object.is_object()) {
+    throw_error(ErrorCode::kInvalidArgument, "job settings have type {}, expected an object",
+                object.type_name());
+  }
+  JobConfig config;
+  const auto fields = get_job_config_fields();
+  for (const auto& item : object.items()) {
+    const auto field = std::ranges::find(fields, item.key(), &JobConfigField::name);
+    if (field == fields.end()) {
+      throw_error(ErrorCode::kInvalidArgument, "'{}' is not a job setting; see halograph submit --help",
+                  item.key());
+    }
+    std::visit([&](auto member) { read_field(*field, item.value(), config.*member); }, field->member);
+  }
+  validate_combination(config);
+  return config;
+}
+
+nlohmann::json format_job_config(const JobConfig& config) {
+  nlohmann::json object = nlohmann::json::object();
+  for (const JobConfigField& field : get_job_config_fields()) {
+    std::visit([&](auto member) { object[std::string(field.name)] = config.*member; }, field.member);
+  }
+  return object;
+}
+
+JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker) {
+  if (config.precision == "auto") {
+    config.precision = config.staleness > 0 && workers_support_bf16 ? "bf16" : "fp32";
+  }
+  if (config.wire_bits == 0) {
+    const int64_t unquantized_bits = config.precision == "bf16" ? 16 : 32;
+    config.wire_bits = config.staleness > 0 ? 4 : unquantized_bits;
+  }
+  if (config.threads == 0) {
+    config.threads = std::max(cores_per_worker, 1);
+  }
+  return config;
+}
+
+}  // namespace halograph

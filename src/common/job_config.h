@@ -1,0 +1,77 @@
+// The settings of one job. One table of fields drives JSON, TOML and command-line flags.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace halograph {
+
+struct JobConfig {
+  std::string model = "sage";
+  int64_t layers = 3;
+  int64_t hidden = 64;
+  int64_t heads = 1;
+  double dropout = 0;
+  bool layer_norm = false;
+  bool residual = false;
+  bool edge_weights = true;
+
+  int64_t steps = 400;
+  double learning_rate = 0.01;
+  std::string learning_rate_schedule = "constant";
+  double weight_decay = 0;
+  double max_gradient_norm = 0;
+  std::string class_weights;
+  int64_t early_stopping_evaluations = 0;
+  std::string metric = "auto";
+  int64_t seed = 0;
+
+  int64_t staleness = 8;
+  int64_t wire_bits = 0;
+  bool correction = true;
+  bool guard = true;
+  bool rebalance = true;
+  std::string precision = "auto";
+  int64_t threads = 0;
+
+  int64_t evaluation_interval = 25;
+  int64_t checkpoint_interval = 0;
+  int64_t keep_checkpoints = 1;
+  std::string archive_directory;
+  bool trace_rows = false;
+  bool output_scores = false;
+  bool output_embeddings = false;
+
+  bool operator==(const JobConfig&) const = default;
+};
+
+struct JobConfigField {
+  // The key in JSON and TOML. The flag is "--" and the name with hyphens for underscores.
+  std::string_view name;
+  std::variant<std::string JobConfig::*, int64_t JobConfig::*, double JobConfig::*, bool JobConfig::*> member;
+  std::string_view description;
+  // Inclusive limits of a number.
+  double minimum = 0;
+  double maximum = 0;
+  // The accepted values of a string; empty accepts any.
+  std::vector<std::string_view> choices = {};
+};
+
+std::span<const JobConfigField> get_job_config_fields();
+
+// Reads a JSON object over the defaults and validates the result. Throws kInvalidArgument for an unknown
+// key, a wrong type, a value out of range, or settings that contradict each other.
+JobConfig parse_job_config(const nlohmann::json& object);
+
+nlohmann::json format_job_config(const JobConfig& config);
+
+// Replaces the automatic values of wire_bits, precision and threads. A job does this once, at its first
+// start, from what all of its workers support.
+JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker);
+
+}  // namespace halograph

@@ -1,0 +1,49 @@
+#include "common/large_vector.h"
+
+#include <sys/mman.h>
+
+#include <cstdint>
+#include <new>
+
+namespace halograph {
+namespace {
+
+constexpr size_t kPageBytes = size_t{4} << 10;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+constexpr size_t kMinMappedBytes = size_t{256} << 10;
+constexpr std::align_val_t kCacheLineAlignment{64};
+
+size_t round_up_to_page(size_t byte_count) { return (byte_count + kPageBytes - 1) / kPageBytes * kPageBytes; }
+
+}  // namespace
+
+void* allocate_large_block(size_t byte_count) {
+  if (byte_count < kMinMappedBytes) {
+    return ::operator new(byte_count, kCacheLineAlignment);
+  }
+  // Maps one extra huge page and trims both ends, so that the block starts on a huge page boundary.
+  const size_t block_bytes = round_up_to_page(byte_count);
+  void* mapping = ::mmap(nullptr, block_bytes + kHugePageBytes, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  const size_t prefix_bytes = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
+  char* block = static_cast<char*>(mapping) + prefix_bytes;
+  if (prefix_bytes > 0) {
+    ::munmap(mapping, prefix_bytes);
+  }
+  ::munmap(block + block_bytes, kHugePageBytes - prefix_bytes);
+  ::madvise(block, block_bytes, MADV_HUGEPAGE);
+  return block;
+}
+
+void free_large_block(void* block, size_t byte_count) noexcept {
+  if (byte_count < kMinMappedBytes) {
+    ::operator delete(block, kCacheLineAlignment);
+  } else {
+    ::munmap(block, round_up_to_page(byte_count));
+  }
+}
+
+}  // namespace halograph

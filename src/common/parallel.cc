@@ -1,0 +1,52 @@
+#include "common/parallel.h"
+
+#include <oneapi/tbb/parallel_for.h>
+#include <oneapi/tbb/task_arena.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "common/error.h"
+
+namespace halograph {
+
+struct ThreadPool::Arena : tbb::task_arena {
+  using tbb::task_arena::task_arena;
+};
+
+ThreadPool::ThreadPool(int thread_count) : thread_count_(thread_count) {
+  check_invariant(thread_count >= 1, "thread_count >= 1");
+  if (thread_count > 1) {
+    arena_ = std::make_unique<Arena>(std::min(thread_count, get_core_count()));
+  }
+}
+
+ThreadPool::~ThreadPool() = default;
+
+void ThreadPool::run_erased_tasks(size_t task_count, const void* context,
+                                  void (*run_task)(const void*, size_t, int)) {
+  std::atomic<size_t> next_task_index = 0;
+  const auto run_remaining_tasks = [&](int thread_index) {
+    for (size_t task_index = next_task_index++; task_index < task_count; task_index = next_task_index++) {
+      run_task(context, task_index, thread_index);
+    }
+  };
+  const int active_thread_count = static_cast<int>(std::min<size_t>(thread_count_, task_count));
+  if (active_thread_count <= 1) {
+    run_remaining_tasks(0);
+    return;
+  }
+  arena_->execute(
+      [&] { tbb::parallel_for(0, active_thread_count, run_remaining_tasks, tbb::simple_partitioner()); });
+}
+
+int get_core_count() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) {
+    throw_system_error("sched_getaffinity", "of this process");
+  }
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace halograph

@@ -1,0 +1,27 @@
+// What a dataset asks a model to predict, and the targets of a set of nodes.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace halograph {
+
+enum class Task : uint8_t { kMulticlass, kMultilabel, kRegression };
+
+enum class Split : uint8_t { kNone, kTrain, kValidation, kTest };
+
+// "multiclass", "multilabel" or "regression".
+std::string_view get_task_name(Task task);
+
+// The inverse of get_task_name. Throws kInvalidArgument.
+Task parse_task(std::string_view name);
+
+// One entry per node. Every node in a split has a target.
+struct NodeTargets {
+  std::vector<Split> splits;
+  std::vector<int32_t> classes;  // kMulticlass only. Negative means unlabeled.
+  std::vector<float> values;     // Other tasks: [node_count, output_count]. NaN means unlabeled.
+};
+
+}  // namespace halograph

@@ -1,0 +1,85 @@
+// Read access to a prepared dataset.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "common/task.h"
+
+namespace halograph {
+
+struct DatasetInfo {
+  // Identifies the contents: it covers the checksum of every block of every file.
+  std::string checksum;
+  uint64_t node_count = 0;
+  uint64_t edge_count = 0;
+  uint32_t feature_count = 0;
+  Task task = Task::kMulticlass;
+  // Classes, labels or regression targets per node.
+  uint32_t output_count = 0;
+  uint64_t train_count = 0;
+  uint64_t validation_count = 0;
+  uint64_t test_count = 0;
+  bool has_edge_weights = false;
+  bool is_symmetric = false;
+  // The user's name of each output; empty where the input had none.
+  std::vector<std::string> label_names;
+  // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
+  std::vector<GlobalNodeId> shard_offsets;
+};
+
+// Assigns every shard to a partition. A partition may be empty.
+struct PartitionMap {
+  uint32_t partition_count = 0;
+  std::vector<PartitionId> shard_partitions;
+
+  bool operator==(const PartitionMap&) const = default;
+};
+
+// The nodes of some shards with their in-edges. Nodes are in ascending GlobalNodeId order.
+struct ShardData {
+  std::vector<ShardId> shards;
+  LargeVector<InputNodeId> input_node_ids;  // [node_count]
+  LargeVector<EdgeIndex> edge_offsets;      // [node_count + 1]
+  LargeVector<GlobalNodeId> edge_sources;   // [edge_count], ascending within a node
+  LargeVector<float> edge_weights;          // [edge_count], or empty
+  LargeVector<float> features;              // [node_count, feature_count]
+  NodeTargets targets;
+};
+
+// Thread-safe. Every method verifies the checksums of what it reads and throws kCorruption on a mismatch,
+// so a dataset that changes after open_dataset is refused.
+class Dataset {
+ public:
+  virtual ~Dataset() = default;
+
+  virtual const DatasetInfo& get_info() const = 0;
+
+  // Reads only `shards`, which are in ascending order.
+  virtual ShardData read_shards(std::span<const ShardId> shards, ThreadPool& pool) const = 0;
+
+  // Returns the contents of an auxiliary file of the dataset, such as the shard graph.
+  virtual std::string read_auxiliary_file(const std::string& name) const = 0;
+};
+
+struct DatasetOptions {
+  // Where blocks downloaded over HTTP(S) are kept. Empty disables the cache.
+  std::filesystem::path cache_directory;
+  // If not empty, open_dataset throws kConflict unless DatasetInfo::checksum equals it.
+  std::string expected_checksum;
+};
+
+// `location` is a directory or an http:// or https:// URL.
+std::unique_ptr<Dataset> open_dataset(const std::string& location, const DatasetOptions& options = {});
+
+// The shards of `partition`, in ascending order.
+std::vector<ShardId> get_partition_shards(const PartitionMap& map, PartitionId partition);
+
+}  // namespace halograph

@@ -1,0 +1,39 @@
+// Assignment of a dataset's shards to a job's partitions. Only the shard graph is read.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "dataset/dataset.h"
+
+namespace halograph {
+
+// Balances nodes and edges and keeps the cut small. The result is a function of the arguments. Thread-safe.
+PartitionMap compute_partition_map(const Dataset& dataset, uint32_t partition_count);
+
+// One partition of a rebalanced map.
+struct PartitionTarget {
+  // The partition of the previous map whose shards this one keeps where it can, or -1 for a new one.
+  int64_t previous_partition = -1;
+  // Its load is proportional to this.
+  double relative_speed = 1;
+};
+
+// Returns a map with one partition per target that moves as few shards from `previous` as balance allows.
+PartitionMap rebalance_partition_map(const Dataset& dataset, const PartitionMap& previous,
+                                     std::span<const PartitionTarget> targets);
+
+struct PartitionSize {
+  uint64_t node_count = 0;
+  uint64_t edge_count = 0;
+  uint64_t cut_edge_count = 0;
+  // An estimate from the shard graph.
+  uint64_t halo_row_count = 0;
+  // The work of a step, in the unit that the maps balance.
+  double load = 0;
+};
+
+std::vector<PartitionSize> estimate_partition_sizes(const Dataset& dataset, const PartitionMap& map);
+
+}  // namespace halograph

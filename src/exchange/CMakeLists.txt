@@ -1,0 +1,1 @@
+add_halograph_module(exchange halograph_collective halograph_model halograph_dataset)

@@ -1,0 +1,1 @@
+add_halograph_module(kernels halograph_common PkgConfig::highway)

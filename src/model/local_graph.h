@@ -1,0 +1,30 @@
+// One partition's view of the graph, in local row numbers.
+#pragma once
+
+#include <cstdint>
+
+#include "common/ids.h"
+#include "common/large_vector.h"
+#include "common/task.h"
+
+namespace halograph {
+
+// Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
+struct LocalGraph {
+  LocalRowId owned_count = 0;
+  LocalRowId halo_count = 0;
+  // No other partition reads an owned row at or after interior_begin. Computing those rows overlaps with
+  // the exchange of the earlier ones. It equals owned_count where the row order favors locality instead.
+  LocalRowId interior_begin = 0;
+
+  LargeVector<InputNodeId> input_node_ids;  // [owned_count + halo_count]; keys of the dropout masks
+  LargeVector<EdgeIndex> edge_offsets;      // [owned_count + 1]; every in-edge of the owned rows
+  LargeVector<LocalRowId> edge_sources;     // [edge_count]
+  LargeVector<float> edge_weights;          // [edge_count], or empty
+
+  uint32_t feature_count = 0;
+  LargeVector<float> features;  // [owned_count, feature_count]
+  NodeTargets targets;          // of the owned rows
+};
+
+}  // namespace halograph

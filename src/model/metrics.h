@@ -1,0 +1,27 @@
+// Metrics over the whole graph, derived from sums that partitions can add up.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "model/model_spec.h"
+
+namespace halograph {
+
+// Keys are "<split>_<metric>", such as train_loss, validation_accuracy and test_rmse. The splits are train,
+// validation and test; an empty one has no keys.
+using Metrics = std::map<std::string, double>;
+
+// `sums` is the result of Model::evaluate_nodes, added over all partitions.
+Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums);
+
+// The metric that selects the best model and drives early stopping.
+struct SelectionMetric {
+  std::string key;
+  bool is_higher_better = true;
+};
+
+SelectionMetric get_selection_metric(const ModelSpec& spec);
+
+}  // namespace halograph

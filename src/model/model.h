@@ -1,0 +1,50 @@
+// A graph neural network on one partition. It does no I/O and reads no clock.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "model/boundary.h"
+#include "model/local_graph.h"
+#include "model/model_spec.h"
+
+namespace halograph {
+
+// What an inference pass computes for each owned row, in row order.
+struct NodeOutputs {
+  bool include_embeddings = false;  // Set by the caller.
+  LargeVector<float> scores;        // [owned_count, output_count]: logits or regression values
+  LargeVector<float> embeddings;    // [owned_count, hidden]: the last hidden layer
+};
+
+// Results are a function of the arguments, the graph, the thread count and the instruction set.
+class Model {
+ public:
+  virtual ~Model() = default;
+
+  // The row width at an exchange point.
+  virtual uint32_t get_exchange_width(int point, RowForm form) const = 0;
+
+  // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
+  // partition's share of the gradient and returns its share of the loss. Both are already divided by global
+  // counts, so their sums over the partitions are those of the mean training loss.
+  virtual double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
+                                  std::span<float> gradient) = 0;
+
+  // Runs the forward pass without dropout. Returns this partition's share of the sums from which
+  // compute_metrics (model/metrics.h) derives the metrics of every split. Fills `outputs` unless it is null.
+  virtual std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
+                                             NodeOutputs* outputs) = 0;
+};
+
+// A collective call. It precomputes everything that depends on the graph and features alone.
+// `pool` must outlive the model.
+std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, StaticExchange& exchange,
+                                  ThreadPool& pool);
+
+}  // namespace halograph

@@ -1,0 +1,49 @@
+// The architecture of a model and the layout of its weights.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/job_config.h"
+#include "common/task.h"
+
+namespace halograph {
+
+struct ModelSpec {
+  JobConfig config;
+  uint32_t feature_count = 0;
+  uint32_t output_count = 0;
+  Task task = Task::kMulticlass;
+  // Whether the dataset has edge weights, whatever config.edge_weights says.
+  bool dataset_has_edge_weights = false;
+};
+
+// Throws kInvalidArgument for settings that the model would ignore or that PyTorch Geometric cannot load.
+void validate_model_spec(const ModelSpec& spec);
+
+struct TensorLayout {
+  std::string key;  // as in PyTorch Geometric's state_dict
+  std::vector<int64_t> shape;
+  size_t offset = 0;
+  size_t element_count = 0;
+};
+
+// The weights of a model are one fp32 array: these row-major tensors, sorted by key, without padding.
+std::vector<TensorLayout> get_tensor_layouts(const ModelSpec& spec);
+
+// A function of `spec` alone, with PyTorch Geometric's distributions.
+std::vector<float> make_initial_weights(const ModelSpec& spec);
+
+// The 32 raw bytes of the SHA-256 of `weights`.
+Bytes compute_weights_digest(std::span<const float> weights);
+
+// Whether bf16 is faster than fp32 on this processor.
+bool has_native_bf16();
+
+// The name of the instruction set that the kernels use here. Equal names give bit-identical results.
+std::string get_instruction_set_name();
+
+}  // namespace halograph

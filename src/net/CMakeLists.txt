@@ -1,0 +1,1 @@
+add_halograph_module(net halograph_common Boost::headers OpenSSL::SSL)

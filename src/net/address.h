@@ -1,0 +1,26 @@
+// Network addresses in the form "host:port".
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace halograph {
+
+struct HostPort {
+  std::string host;  // A name, or an IPv4 or IPv6 address without brackets.
+  uint16_t port = 0;
+};
+
+// Throws kInvalidArgument.
+HostPort parse_address(std::string_view address);
+
+std::string format_address(const HostPort& address);
+
+// True for "localhost", 127.0.0.0/8 and ::1.
+bool is_loopback_host(const std::string& host);
+
+// The IP address of the local interface through which `remote_host` is routed. Sends no packet.
+std::string find_local_address(const std::string& remote_host);
+
+}  // namespace halograph

@@ -1,0 +1,24 @@
+// The Network of a real process.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "net/network.h"
+
+namespace halograph {
+
+struct TcpNetworkOptions {
+  std::filesystem::path credentials_directory;
+  // Port 0 selects a free port.
+  std::string listen_address = "127.0.0.1:0";
+  // The host in get_address(). Empty means the host of listen_address.
+  std::string advertised_host;
+};
+
+// Loopback connections prove knowledge of the cluster secret; all others use mutual TLS 1.3.
+// Throws kIo, naming the address, if it cannot listen there.
+std::unique_ptr<Network> make_tcp_network(const TcpNetworkOptions& options);
+
+}  // namespace halograph

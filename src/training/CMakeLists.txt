@@ -1,0 +1,1 @@
+add_halograph_module(training halograph_exchange halograph_proto)

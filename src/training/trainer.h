@@ -1,0 +1,87 @@
+// One partition's part of a training job. It does no I/O except through its Transport and reads no clock,
+// so its results depend only on the dataset, the settings and the partition map.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/job_config.h"
+#include "common/parallel.h"
+#include "dataset/dataset.h"
+#include "model/model_spec.h"
+#include "net/transport.h"
+#include "training.pb.h"
+
+namespace halograph {
+
+ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset);
+
+// The state of one step. Both members are complete files' payloads.
+struct Snapshot {
+  Step step = 0;
+  Bytes model_state;  // a proto::ModelState, identical on every partition
+  Bytes cache_state;  // this partition's boundary caches and predictors
+};
+
+// Requests ride the step's all-reduce. If any partition sets a flag, all of them see it after that step.
+struct StepRequests {
+  bool checkpoint = false;
+  // Set while this partition's previous checkpoint is not yet committed.
+  bool checkpoint_pending = false;
+};
+
+struct TrainerOptions {
+  JobConfig config;  // after resolve_job_config
+  PartitionMap partition_map;
+  // With config.trace_rows, receives one JSON line for each frame sent and for each channel's rows in use.
+  std::function<void(std::string_view line)> write_trace_line;
+};
+
+// Every method that is not const is a collective call: all partitions make the same calls in the same order.
+// They throw kAborted if the transport is aborted and kNumerical, on every partition and before the weights
+// change, if the loss or the gradient is not finite. After an exception, only start_generation is valid.
+class Trainer {
+ public:
+  virtual ~Trainer() = default;
+
+  // Continues from `model_state`, or from step 0 if it is empty. The caches are restored if every
+  // partition passes its cache_state of that step and this partition map; otherwise all partitions rebuild
+  // them with one exact exchange, and the result is false. `transport` is the one passed to make_trainer or
+  // one of a later generation with the same partition map, and must outlive its use.
+  virtual bool start_generation(Transport& transport, Generation generation, ByteView model_state,
+                                ByteView cache_state) = 0;
+
+  // Applies exactly one update and appends it to the history. Evaluations and guard trials that are due run
+  // inside the call. Returns the union of all partitions' requests.
+  virtual StepRequests run_step(StepRequests requests) = 0;
+
+  // Waits for the frames in flight and copies the state. It does not change any later step.
+  virtual Snapshot take_snapshot() = 0;
+
+  // Runs the exact forward pass of the finished job and records its metrics in the model state. Returns
+  // this partition's serialized proto::NodeResults.
+  virtual Bytes compute_results() = 0;
+
+  // True after config.steps updates, or after early stopping.
+  virtual bool is_finished() const = 0;
+
+  // The step, the history and the other contents of Snapshot::model_state.
+  virtual const proto::ModelState& get_model_state() const = 0;
+
+  // The largest age among the rows that this partition used in the last step, from their version stamps.
+  virtual int64_t get_max_staleness() const = 0;
+};
+
+// A collective call that discovers the halo and precomputes the first layer's input. `pool` must outlive
+// the trainer.
+std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
+                                      ShardData shards, Transport& transport, ThreadPool& pool);
+
+// A serialized proto::ModelState at step 0 with the given weights.
+Bytes make_initial_model_state(const ModelSpec& spec, std::span<const float> weights);
+
+}  // namespace halograph

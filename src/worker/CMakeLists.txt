@@ -1,0 +1,1 @@
+add_halograph_module(worker halograph_training halograph_checkpoint)

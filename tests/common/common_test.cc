@@ -1,0 +1,103 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+#include "common/checksum.h"
+#include "common/files.h"
+#include "common/job_config.h"
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "tests/support/error_matchers.h"
+
+namespace halograph {
+namespace {
+
+TEST(ByteReaderTest, ReadsWhatWasWrittenAndRefusesEveryTruncation) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_varint(UINT64_MAX);
+  writer.write_sized(std::vector<float>{1, 2, 3});
+  const auto read_fields = [](ByteView input) {
+    ByteReader reader(input, "frame");
+    EXPECT_EQ(reader.read_varint(), UINT64_MAX);
+    EXPECT_THAT(reader.read_sized_vector<float>(), testing::ElementsAre(1, 2, 3));
+    reader.expect_end();
+  };
+  read_fields(bytes);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THAT([&] { read_fields(bytes.substr(0, size)); }, throws_error(ErrorCode::kCorruption, "frame"));
+  }
+}
+
+TEST(ChecksumTest, MatchesPublishedValues) {
+  EXPECT_EQ(compute_checksum(""), "99aa06d3014798d86001c324468d497f");
+  EXPECT_EQ(encode_hex(compute_sha256("abc")),
+            "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+  ChecksumStream stream;
+  stream.add_bytes("halo");
+  stream.add_bytes("graph");
+  EXPECT_EQ(stream.get_checksum(), compute_checksum("halograph"));
+}
+
+TEST(FileTest, ReplacesAtomicallyAndReportsShortReads) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "state";
+  write_file_atomically(path, "old contents");
+  write_file_atomically(path, "new");
+  EXPECT_EQ(read_file(path), "new");
+  Bytes buffer(4, '\0');
+  EXPECT_THAT([&] { File(path, O_RDONLY).read_at(0, buffer); },
+              throws_error(ErrorCode::kCorruption, "truncated"));
+  EXPECT_THAT([&] { read_file(directory.get_path() / "absent"); },
+              throws_error(ErrorCode::kNotFound, "absent"));
+}
+
+TEST(JobConfigTest, RoundTripsAndNamesInvalidSettings) {
+  const JobConfig config = parse_job_config({{"hidden", 48}, {"guard", "off"}, {"dropout", 0.5}});
+  EXPECT_FALSE(config.guard);
+  EXPECT_EQ(parse_job_config(format_job_config(config)), config);
+  for (const auto& [name, value] : std::vector<std::pair<std::string, nlohmann::json>>{{"hidden", 1.5},
+                                                                                       {"dropout", 1},
+                                                                                       {"model", "mlp"},
+                                                                                       {"wire_bits", 2},
+                                                                                       {"epochs", 3},
+                                                                                       {"heads", 2}}) {
+    const nlohmann::json object = {{name, value}};
+    EXPECT_THAT([&] { parse_job_config(object); }, throws_error(ErrorCode::kInvalidArgument, name));
+  }
+}
+
+TEST(JobConfigTest, SynchronousJobsDefaultToExactArithmetic) {
+  const JobConfig synchronous = resolve_job_config({.staleness = 0}, true, 4);
+  EXPECT_EQ(synchronous.precision, "fp32");
+  EXPECT_EQ(synchronous.wire_bits, 32);
+  const JobConfig stale = resolve_job_config({}, true, 4);
+  EXPECT_EQ(stale.precision, "bf16");
+  EXPECT_EQ(stale.wire_bits, 4);
+  EXPECT_EQ(stale.threads, 4);
+}
+
+TEST(ThreadPoolTest, RunsEachTaskOnceWithAnExclusiveThreadIndex) {
+  ThreadPool pool(4);
+  std::vector<int> run_counts(1000);
+  std::vector<std::atomic<int>> active_counts(4);
+  pool.run_tasks(run_counts.size(), [&](size_t task_index, int thread_index) {
+    EXPECT_EQ(++active_counts.at(thread_index), 1);
+    ++run_counts[task_index];
+    --active_counts[thread_index];
+  });
+  EXPECT_THAT(run_counts, testing::Each(1));
+}
+
+TEST(LargeVectorTest, KeepsValuesWhenItGrowsIntoAMapping) {
+  LargeVector<uint32_t> values(10, 7);
+  values.resize(1'000'001, 9);
+  EXPECT_EQ(values[9], 7);
+  EXPECT_EQ(values.back(), 9);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(values.data()) % 64, 0);
+}
+
+}  // namespace
+}  // namespace halograph
