@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs every test. The C++ and Python tests run side by side.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+source scripts/packages.sh
+source scripts/python.sh
+
+scripts/build.sh all
+install_packages iproute2 nftables nginx-light chromium chromium-driver git dpkg-dev file
+install_python
+
+# A process-level test runs a whole cluster, so it counts as several cores.
+core_count=$(nproc)
+ctest_log=build/release/ctest.log
+ctest --test-dir build/release --parallel $(((core_count + 1) / 2)) --output-on-failure --no-tests=error \
+  >"$ctest_log" 2>&1 &
+ctest_pid=$!
+
+exit_status=0
+"$python" -m pytest --numprocesses $((core_count / 4 + 1)) || exit_status=1
+wait "$ctest_pid" || exit_status=1
+grep -v -E '^ +Start +[0-9]+: |Test +#[0-9]+: .* Passed ' "$ctest_log"
+exit "$exit_status"

@@ -1,0 +1,108 @@
+#include "cli/job_flags.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+constexpr const char* kHelpGroup = "Job settings";
+
+// Text that is not a number stays a string, which parse_job_config refuses with the expected range.
+template <typename Value>
+nlohmann::json convert_flag_value(const std::string& text, Value JobConfig::* /*member*/) {
+  if constexpr (std::is_same_v<Value, int64_t> || std::is_same_v<Value, double>) {
+    Value number{};
+    const char* end = text.data() + text.size();
+    const auto result = std::from_chars(text.data(), end, number);
+    if (result.ec == std::errc() && result.ptr == end && std::isfinite(number)) {
+      return number;
+    }
+  } else if constexpr (std::is_same_v<Value, bool>) {
+    if (text == "true" || text == "false") {
+      return text == "true";
+    }
+  }
+  return text;
+}
+
+std::string get_type_name(const JobConfigField& field, const nlohmann::json& default_value) {
+  if (default_value.is_boolean()) {
+    return "on|off";
+  }
+  if (default_value.is_string()) {
+    return field.choices.empty() ? "TEXT" : fmt::format("{}", fmt::join(field.choices, "|"));
+  }
+  return default_value.is_number_integer() ? "INTEGER" : "NUMBER";
+}
+
+std::string format_default(const nlohmann::json& value) {
+  if (value.is_boolean()) {
+    return value == true ? "on" : "off";
+  }
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+// Workers do not share the client's working directory.
+void make_archive_directory_absolute(nlohmann::json& settings, const std::filesystem::path& base_directory) {
+  const auto value = settings.find("archive_directory");
+  if (value != settings.end() && value->is_string() && !value->get<std::string>().empty()) {
+    *value = (base_directory / value->get<std::string>()).lexically_normal();
+  }
+}
+
+}  // namespace
+
+std::string get_flag_name(std::string_view setting_name) {
+  std::string name = fmt::format("--{}", setting_name);
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
+void JobFlags::add_to_command(CLI::App& command) {
+  command.add_option("--config", config_path_, "Read the job settings from a TOML file; flags override it")
+      ->type_name("FILE")
+      ->group(kHelpGroup);
+  const nlohmann::json defaults = format_job_config({});
+  for (const JobConfigField& field : get_job_config_fields()) {
+    const nlohmann::json& default_value = defaults.at(std::string(field.name));
+    const std::string flag_name = get_flag_name(field.name);
+    const std::string description(field.description);
+    CLI::Option* option = nullptr;
+    if (default_value == false) {
+      option = command.add_flag(flag_name, description);
+    } else {
+      option = command.add_option(flag_name)
+                   ->description(description)
+                   ->expected(1)
+                   ->type_name(get_type_name(field, default_value))
+                   ->default_str(format_default(default_value));
+    }
+    option->group(kHelpGroup)->take_last()->each([this, &field](const std::string& text) {
+      flag_values_[&field] = text;
+    });
+  }
+}
+
+nlohmann::json JobFlags::read_settings() const {
+  nlohmann::json settings = nlohmann::json::object();
+  if (!config_path_.empty()) {
+    settings = read_toml_settings(config_path_);
+    make_archive_directory_absolute(settings, std::filesystem::absolute(config_path_).parent_path());
+  }
+  for (const auto& flag : flag_values_) {
+    settings[std::string(flag.first->name)] =
+        std::visit([&](auto member) { return convert_flag_value(flag.second, member); }, flag.first->member);
+  }
+  make_archive_directory_absolute(settings, std::filesystem::current_path());
+  return settings;
+}
+
+JobConfig JobFlags::read_config() const { return parse_job_config(read_settings()); }
+
+}  // namespace halograph

@@ -1,0 +1,41 @@
+// The command-line flags of a job's settings, generated from the fields of JobConfig.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "common/job_config.h"
+
+namespace CLI {
+class App;
+}
+
+namespace halograph {
+
+// Adds one flag per setting, and --config FILE. The command writes into this object while it parses, so the
+// object must neither move nor be destroyed before then.
+class JobFlags {
+ public:
+  void add_to_command(CLI::App& command);
+
+  // Only the settings that the user gave: those of the TOML file, overridden by those of the flags.
+  // Throws kInvalidArgument for a malformed file.
+  nlohmann::json read_settings() const;
+
+  // The defaults, overridden by read_settings(). Throws kInvalidArgument.
+  JobConfig read_config() const;
+
+ private:
+  std::string config_path_;
+  std::map<const JobConfigField*, std::string> flag_values_;
+};
+
+// "--learning-rate" for "learning_rate".
+std::string get_flag_name(std::string_view setting_name);
+
+// Reads the top-level keys of a TOML file as a JSON object. Keys may use hyphens for underscores.
+nlohmann::json read_toml_settings(const std::filesystem::path& path);
+
+}  // namespace halograph

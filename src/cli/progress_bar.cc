@@ -1,0 +1,125 @@
+#include "cli/progress_bar.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace halograph {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr const char* kClearLine = "\r\x1b[K";
+constexpr size_t kMaxBarWidth = 24;
+constexpr size_t kMinBarWidth = 4;
+
+size_t get_column_count(std::FILE* terminal) {
+  winsize size{};
+  return ::ioctl(::fileno(terminal), TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
+}
+
+}  // namespace
+
+ProgressBar::ProgressBar(std::FILE* output, Runtime& runtime)
+    : output_(output), runtime_(runtime), is_terminal_(::isatty(::fileno(output)) != 0) {}
+
+ProgressBar::~ProgressBar() {
+  if (is_terminal_ && label_) {
+    draw_line(runtime_.get_time());
+    std::fputc('\n', output_);
+  }
+}
+
+void ProgressBar::show_progress(std::string_view label, uint64_t done_count, uint64_t total_count,
+                                std::string_view details) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = runtime_.get_time();
+  const bool is_new_label = label_ != label;
+  const bool has_completed = total_count > 0 && done_count == total_count && done_count != done_count_;
+  if (is_new_label || done_count < start_count_) {
+    label_ = label;
+    start_time_ = now;
+    start_count_ = done_count;
+  }
+  done_count_ = done_count;
+  total_count_ = total_count;
+  details_ = details;
+  if (is_new_label || has_completed || now >= next_draw_time_) {
+    draw_line(now);
+    next_draw_time_ = now + (is_terminal_ ? 100ms : std::clamp<Duration>((now - start_time_) / 4, 2s, 60s));
+  }
+}
+
+void ProgressBar::print_message(std::string_view message) {
+  const std::lock_guard lock(mutex_);
+  std::fputs(fmt::format("{}{}\n", is_terminal_ ? kClearLine : "", message).c_str(), output_);
+  if (is_terminal_ && label_) {
+    draw_line(runtime_.get_time());
+  }
+}
+
+std::string ProgressBar::format_line(Instant now) const {
+  std::string suffix = details_.empty() ? "" : " " + details_;
+  if (done_count_ > start_count_ && done_count_ < total_count_) {
+    const double seconds_per_unit = convert_to_seconds(now - start_time_) / (done_count_ - start_count_);
+    suffix += fmt::format("  {} left", format_seconds(seconds_per_unit * (total_count_ - done_count_)));
+  }
+  if (total_count_ == 0) {
+    return *label_ + suffix;
+  }
+  const double share = std::min(1.0, static_cast<double>(done_count_) / total_count_);
+  if (!is_terminal_) {
+    return fmt::format("{} {:3}% {}", *label_, static_cast<int>(share * 100), suffix);
+  }
+  const size_t text_width = label_->size() + suffix.size() + 4;
+  const size_t column_count = get_column_count(output_);
+  if (text_width + kMinBarWidth > column_count) {
+    return *label_ + suffix;
+  }
+  const size_t bar_width = std::min(kMaxBarWidth, column_count - text_width);
+  const std::string filled(static_cast<size_t>(share * bar_width), '#');
+  return fmt::format("{} [{:-<{}}]{}", *label_, filled, bar_width, suffix);
+}
+
+// Errors are ignored: a closed standard error must not fail the operation.
+void ProgressBar::draw_line(Instant now) {
+  const std::string line = format_line(now);
+  const std::string text =
+      is_terminal_ ? kClearLine + line.substr(0, get_column_count(output_) - 1) : line + "\n";
+  std::fputs(text.c_str(), output_);
+  std::fflush(output_);
+}
+
+std::string format_seconds(double seconds) {
+  const int64_t count = std::llround(seconds);
+  if (count < 60) {
+    return fmt::format("{}s", count);
+  }
+  if (count < 3600) {
+    return fmt::format("{}m {:02}s", count / 60, count % 60);
+  }
+  if (count < 86400) {
+    return fmt::format("{}h {:02}m", count / 3600, count / 60 % 60);
+  }
+  return fmt::format("{}d {:02}h", count / 86400, count / 3600 % 24);
+}
+
+std::string format_byte_count(uint64_t byte_count) {
+  if (byte_count < 1024) {
+    return fmt::format("{} B", byte_count);
+  }
+  constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+  double value = byte_count / 1024.0;
+  size_t unit_index = 0;
+  for (; value >= 1024; value /= 1024) {
+    ++unit_index;
+  }
+  return fmt::format("{:.1f} {}", value, kUnits.at(unit_index));
+}
+
+}  // namespace halograph

@@ -1,0 +1,76 @@
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "cli/job_flags.h"
+#include "common/files.h"
+
+namespace halograph {
+namespace {
+
+[[noreturn]] void throw_toml_error(const std::filesystem::path& path, const toml::source_region& source,
+                                   std::string_view message) {
+  throw_error(ErrorCode::kInvalidArgument, "{}, line {}: {}", path.native(), source.begin.line, message);
+}
+
+// Returns null for a value that no setting accepts. An array of numbers becomes their comma-separated list.
+nlohmann::json convert_toml_value(const toml::node& node) {
+  if (node.is_string()) {
+    return *node.value<std::string>();
+  }
+  if (node.is_boolean()) {
+    return *node.value<bool>();
+  }
+  if (node.is_integer()) {
+    return *node.value<int64_t>();
+  }
+  if (node.is_floating_point() && std::isfinite(*node.value<double>())) {
+    return *node.value<double>();
+  }
+  if (!node.is_array()) {
+    return nullptr;
+  }
+  std::vector<double> numbers;
+  for (const toml::node& element : *node.as_array()) {
+    const std::optional<double> number = element.value<double>();
+    if (!number) {
+      return nullptr;
+    }
+    numbers.push_back(*number);
+  }
+  return fmt::format("{}", fmt::join(numbers, ","));
+}
+
+}  // namespace
+
+nlohmann::json read_toml_settings(const std::filesystem::path& path) {
+  toml::table table;
+  try {
+    table = toml::parse(read_file(path));
+  } catch (const toml::parse_error& error) {
+    throw_toml_error(path, error.source(), error.description());
+  }
+  nlohmann::json settings = nlohmann::json::object();
+  for (const auto& [key, node] : table) {
+    std::string name(key.str());
+    std::ranges::replace(name, '-', '_');
+    const nlohmann::json value = convert_toml_value(node);
+    if (node.is_table()) {
+      throw_toml_error(path, key.source(),
+                       fmt::format("'{}' is a table; write the settings as top-level keys", key.str()));
+    }
+    if (value.is_null()) {
+      throw_toml_error(
+          path, key.source(),
+          fmt::format("{} must be a string, a boolean, a finite number or an array of numbers", key.str()));
+    }
+    if (!settings.emplace(name, value).second) {
+      throw_toml_error(path, key.source(), fmt::format("{} is set twice", name));
+    }
+  }
+  return settings;
+}
+
+}  // namespace halograph
