@@ -28,7 +28,10 @@ struct DatasetInfo {
   uint64_t validation_count = 0;
   uint64_t test_count = 0;
   bool has_edge_weights = false;
+  bool has_negative_edge_weights = false;
   bool is_symmetric = false;
+  // Whether the input had its own node IDs, which NodeIdReader returns.
+  bool has_node_ids = false;
   // The user's name of each output; empty where the input had none.
   std::vector<std::string> label_names;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
@@ -67,6 +70,9 @@ class Dataset {
 
   // Returns the contents of an auxiliary file of the dataset, such as the shard graph.
   virtual std::string read_auxiliary_file(const std::string& name) const = 0;
+
+  // Returns one block of an auxiliary file, at most a few MiB, or an empty string after the last block.
+  virtual std::string read_auxiliary_block(const std::string& name, uint64_t block_index) const = 0;
 };
 
 struct DatasetOptions {

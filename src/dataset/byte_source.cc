@@ -1,0 +1,44 @@
+#include "dataset/byte_source.h"
+
+#include <fcntl.h>
+
+#include "common/files.h"
+
+namespace halograph {
+namespace {
+
+class DirectorySource final : public ByteSource {
+ public:
+  explicit DirectorySource(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  Bytes read_small_file(const std::string& file_name, uint64_t max_byte_count) const override {
+    const File file(directory_ / file_name, O_RDONLY);
+    const uint64_t byte_count = file.get_size();
+    if (byte_count > max_byte_count) {
+      throw_error(ErrorCode::kCorruption, "{} has {} bytes, expected at most {}", file.get_path().native(),
+                  byte_count, max_byte_count);
+    }
+    Bytes bytes(byte_count, '\0');
+    file.read_at(0, bytes);
+    return bytes;
+  }
+
+  void read_range(const RangeRequest& request) const override {
+    File(directory_ / request.file_name, O_RDONLY).read_at(request.offset, request.output);
+    request.verify_output();
+  }
+
+  // A range stays in the L2 cache while it is verified and decoded.
+  uint64_t get_preferred_range_bytes() const override { return uint64_t{256} << 10; }
+
+ private:
+  std::filesystem::path directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<ByteSource> open_byte_source(const std::string& location, const DatasetOptions& /*options*/) {
+  return std::make_unique<DirectorySource>(location);
+}
+
+}  // namespace halograph

@@ -1,0 +1,49 @@
+// Turns a graph in the NumPy layout into a dataset of shards.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/task.h"
+#include "dataset/dataset.h"
+#include "dataset/progress.h"
+
+namespace halograph {
+
+struct PrepareOptions {
+  // The NumPy layout of docs/datasets.md. Two optional text files have one entry per LF-terminated line:
+  // node_ids.txt has the user's ID of each input row, and label_names.txt the name of each output.
+  std::filesystem::path input_directory;
+  // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.
+  std::filesystem::path output_directory;
+  // If absent, it is inferred from the labels, and ambiguous labels are an error.
+  std::optional<Task> task;
+  // The user's own partition: a .npy file, or a text file with one integer per line, in input order.
+  std::filesystem::path assignment_file;
+  // Adds the reverse of every edge whose reverse is missing.
+  bool is_undirected = false;
+  // Seeds the partitioner and, where the input has no split files, the split.
+  uint64_t seed = 0;
+  uint64_t memory_limit_bytes = uint64_t{4} << 30;
+  // 0 uses every core. Neither this nor the memory limit changes the dataset.
+  int thread_count = 0;
+  ProgressCallback report_progress;
+};
+
+struct PrepareResult {
+  DatasetInfo info;
+  // Facts that the user should read, such as that a split was generated. One sentence each.
+  std::vector<std::string> notes;
+};
+
+// Throws kInvalidArgument, naming the file, the row and the cause, for bad input, and kResourceExhausted,
+// naming the required limit, if the per-node arrays do not fit in memory_limit_bytes.
+PrepareResult prepare_dataset(const PrepareOptions& options);
+
+// Whether `location` is a URL or a directory with a dataset's manifest. Nothing is verified.
+bool is_prepared_dataset(const std::string& location);
+
+}  // namespace halograph
