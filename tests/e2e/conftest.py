@@ -1,0 +1,45 @@
+"""Fixtures of the tests that drive real processes."""
+
+import contextlib
+
+import pytest
+from e2e_support import LocalCluster, make_community_graph, prepare_graph
+
+
+@contextlib.contextmanager
+def run_cluster(directory, *flags, **options):
+    """pytest shows the printed logs only for a failed test."""
+    cluster = LocalCluster(directory, *flags, **options)
+    try:
+        cluster.start_cluster()
+        yield cluster
+    finally:
+        cluster.print_logs()
+        cluster.stop_cluster("--timeout", 0)
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Starts clusters that belong to one test. The arguments are those of LocalCluster."""
+    with contextlib.ExitStack() as stack:
+        yield lambda *flags, **options: stack.enter_context(
+            run_cluster(tmp_path_factory.mktemp("cluster"), *flags, **options)
+        )
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Four workers on two machines, for tests that inject no fault and leave no job running."""
+    with run_cluster(tmp_path_factory.mktemp("cluster"), workers_per_machine=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def small_graph():
+    return make_community_graph()
+
+
+@pytest.fixture(scope="session")
+def small_dataset(small_graph, tmp_path_factory):
+    """`small_graph`, prepared. Its NumPy files are in the sibling directory named input."""
+    return prepare_graph(small_graph, tmp_path_factory.mktemp("small"))

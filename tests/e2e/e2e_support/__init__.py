@@ -1,0 +1,27 @@
+"""Drives the halograph binary and its clusters from the outside, as a user does."""
+
+from .binary import BINARY, REPOSITORY, SHARED_DATA, run_halograph, start_halograph
+from .cluster import TERMINAL_STATES, LocalCluster
+from .graphs import Graph, make_community_graph, prepare_graph
+from .http_client import HttpResponse, send_request
+from .processes import find_processes_using, is_process_running, wait_until
+from .run_directory import RunDirectory
+
+__all__ = [
+    "BINARY",
+    "REPOSITORY",
+    "SHARED_DATA",
+    "TERMINAL_STATES",
+    "Graph",
+    "HttpResponse",
+    "LocalCluster",
+    "RunDirectory",
+    "find_processes_using",
+    "is_process_running",
+    "make_community_graph",
+    "prepare_graph",
+    "run_halograph",
+    "send_request",
+    "start_halograph",
+    "wait_until",
+]

@@ -1,0 +1,60 @@
+"""Small graphs in the NumPy layout."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .binary import run_halograph
+
+
+@dataclass
+class Graph:
+    """Each field is one file of the layout."""
+
+    edge_index: NDArray[Any]
+    features: NDArray[Any]
+    labels: NDArray[Any]
+    train_index: NDArray[Any]
+    valid_index: NDArray[Any]
+    test_index: NDArray[Any] | None = None
+    edge_weight: NDArray[Any] | None = None
+
+    def write_files(self, directory: Path) -> Path:
+        directory.mkdir(parents=True, exist_ok=True)
+        for name, array in vars(self).items():
+            if array is not None:
+                np.save(directory / f"{name}.npy", array)
+        return directory
+
+
+def make_community_graph(
+    node_count: int = 1000, class_count: int = 4, feature_count: int = 8, degree: int = 8, seed: int = 0
+) -> Graph:
+    """A directed graph with shuffled node IDs, whose classes are far easier to predict with the edges."""
+    random = np.random.default_rng(seed)
+    labels = np.arange(node_count) * class_count // node_count
+    destinations = np.repeat(np.arange(node_count), degree)
+    distances = random.normal(0, node_count / (8 * class_count), len(destinations)).astype(np.int64)
+    sources = (destinations + distances) % node_count
+    centers = random.normal(0, 0.6, (class_count, feature_count))
+    features = centers[labels] + random.normal(0, 1, (node_count, feature_count))
+
+    new_ids = random.permutation(node_count)
+    old_ids = np.argsort(new_ids)
+    splits = np.split(random.permutation(node_count), [node_count // 2, node_count * 3 // 4])
+    return Graph(
+        new_ids[np.stack([sources, destinations])],
+        features[old_ids].astype(np.float32),
+        labels[old_ids],
+        *splits,
+    )
+
+
+def prepare_graph(graph: Graph, directory: Path, *flags: object) -> Path:
+    """Writes `graph` to directory/input, prepares it and returns directory/dataset."""
+    dataset = directory / "dataset"
+    run_halograph("prepare", graph.write_files(directory / "input"), "--output", dataset, *flags)
+    return dataset

@@ -1,0 +1,39 @@
+"""Observes processes and waits for conditions."""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+
+def wait_until(get_result: Callable[[], Result | None], description: str, timeout: float = 120) -> Result:
+    """Polls `get_result` and returns its first true value."""
+    deadline = time.monotonic() + timeout
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout} s waiting for {description}")
+        time.sleep(0.02)
+    return result
+
+
+def is_process_running(pid: int) -> bool:
+    """A zombie counts as ended once its last thread, and with it every file and socket, is gone."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return not ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
+
+
+def find_processes_using(directory: Path) -> list[int]:
+    """The pids of the processes whose arguments name a path below `directory`."""
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if os.fsencode(f"{directory}/") in (path / "cmdline").read_bytes():
+                pids.append(int(path.name))
+    return pids
