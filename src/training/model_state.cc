@@ -1,0 +1,76 @@
+#include "training/model_state.h"
+
+#include <climits>
+
+#include "training/trainer.h"
+
+namespace halograph {
+namespace {
+
+size_t get_weight_count(const ModelSpec& spec) {
+  const TensorLayout last_tensor = get_tensor_layouts(spec).back();
+  return last_tensor.offset + last_tensor.element_count;
+}
+
+std::vector<float> load_array(ByteView bytes, size_t weight_count, std::string_view name) {
+  if (bytes.size() != weight_count * sizeof(float)) {
+    throw_error(ErrorCode::kCorruption, "model state has {} bytes of {}, expected {} for this job's model",
+                bytes.size(), name, weight_count * sizeof(float));
+  }
+  std::vector<float> values(weight_count);
+  bytes.copy(reinterpret_cast<char*>(values.data()), bytes.size());
+  return values;
+}
+
+}  // namespace
+
+ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset) {
+  return {.config = config,
+          .feature_count = dataset.feature_count,
+          .output_count = dataset.output_count,
+          .task = dataset.task,
+          .dataset_has_edge_weights = dataset.has_edge_weights};
+}
+
+Bytes make_initial_model_state(const ModelSpec& spec, std::span<const float> weights) {
+  if (weights.size() != get_weight_count(spec)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "initial weights have {} values, expected {} for this job's model", weights.size(),
+                get_weight_count(spec));
+  }
+  const std::vector<float> zeros(weights.size());
+  proto::ModelState state;
+  store_parameters({{weights.begin(), weights.end()}, {0, zeros, zeros}}, state);
+  return state.SerializeAsString();
+}
+
+proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes) {
+  if (bytes.empty()) {
+    return parse_model_state(spec, make_initial_model_state(spec, make_initial_weights(spec)));
+  }
+  proto::ModelState state;
+  if (bytes.size() > INT_MAX || !state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw_error(ErrorCode::kCorruption, "model state of {} bytes is not a valid ModelState", bytes.size());
+  }
+  if (state.step() < 0 || state.step() != state.optimizer_step_count()) {
+    throw_error(ErrorCode::kCorruption, "model state has step={}, expected optimizer_step_count={}",
+                state.step(), state.optimizer_step_count());
+  }
+  return state;
+}
+
+Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state) {
+  const size_t weight_count = get_weight_count(spec);
+  return {load_array(state.weights(), weight_count, "weights"),
+          {state.optimizer_step_count(), load_array(state.first_moments(), weight_count, "first_moments"),
+           load_array(state.second_moments(), weight_count, "second_moments")}};
+}
+
+void store_parameters(const Parameters& parameters, proto::ModelState& state) {
+  state.mutable_weights()->assign(view_bytes(parameters.weights));
+  state.mutable_first_moments()->assign(view_bytes(parameters.optimizer.first_moments));
+  state.mutable_second_moments()->assign(view_bytes(parameters.optimizer.second_moments));
+  state.set_optimizer_step_count(parameters.optimizer.step_count);
+}
+
+}  // namespace halograph
