@@ -1,4 +1,4 @@
-add_halograph_module(common fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash TBB::tbb Threads::Threads)
+add_halograph_module(common fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json OpenSSL::Crypto CURL::libcurl PkgConfig::xxhash TBB::tbb Threads::Threads)
 
 set(build_info_source ${CMAKE_CURRENT_BINARY_DIR}/build_info.cc)
 add_custom_target(halograph_build_info BYPRODUCTS ${build_info_source}

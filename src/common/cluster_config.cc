@@ -7,7 +7,7 @@
 namespace halograph {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoordinatorConfig, name, host, http_port, control_port, etcd_client_port,
-                                   etcd_peer_port)
+                                   etcd_peer_port, etcd_supervisor_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfig, coordinator_urls, token_file, ca_file,
                                                 cluster_id, credentials_directory, coordinators,
                                                 dataset_roots, failure_timeout_seconds, is_simulated)

@@ -16,6 +16,7 @@ struct CoordinatorConfig {
   uint16_t control_port = 0;  // for workers and other coordinators
   uint16_t etcd_client_port = 0;
   uint16_t etcd_peer_port = 0;
+  uint16_t etcd_supervisor_port = 0;  // for agreeing on which etcd member may start
 };
 
 // A client needs only the first three members. Relative paths in the file are relative to its directory.

@@ -1,1 +1,1 @@
-add_halograph_module(coordinator halograph_checkpoint halograph_dataset halograph_training CURL::libcurl)
+add_halograph_module(coordinator halograph_checkpoint halograph_dataset halograph_training)

@@ -1,0 +1,38 @@
+// The MetadataStore of a real coordinator.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/cluster_config.h"
+#include "coordinator/metadata_store.h"
+
+namespace halograph {
+
+struct EtcdStoreOptions {
+  // With 1 or 3 coordinators, unless external_urls is set. The node certificate must name their hosts.
+  ClusterConfig cluster;
+  // One of cluster.coordinators.
+  std::string coordinator_name;
+  // For the supervised member. It may be missing, empty or an old copy.
+  std::filesystem::path directory;
+  // The client URLs of an etcd cluster that someone else runs. No member is supervised then.
+  std::vector<std::string> external_urls;
+};
+
+// With three supervised members, no committed write is lost while at most one of their directories is empty
+// or old at a time. A sole member, or an external cluster, can roll back without the store noticing.
+class EtcdStore : public MetadataStore {
+ public:
+  // Why no leader is known, such as the coordinators that a restart waits for. Does not block.
+  virtual std::string get_unavailability_reason() = 0;
+};
+
+// Returns at once; the member starts, and the store campaigns, in the background. A cluster is created when
+// all coordinators run and none has data, so there is no separate bootstrap step. The destructor resigns and
+// stops the member. Throws kInvalidArgument, kNotFound (no etcd program) or kIo (a port is in use).
+std::unique_ptr<EtcdStore> start_etcd_store(const EtcdStoreOptions& options);
+
+}  // namespace halograph

@@ -1,0 +1,69 @@
+// An HTTP/1.1 and HTTPS server on Boost.Beast.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/http_client.h"
+
+namespace halograph {
+
+struct HttpServerRequest {
+  std::string method;
+  // The path and query as they were sent.
+  std::string target;
+  // Percent-decoded: "/v1/jobs/a%2Fb" gives {"v1", "jobs", "a/b"}, and "/" gives none.
+  std::vector<std::string> path_segments;
+  std::map<std::string, std::string> query;
+  HttpHeaders headers;
+  Bytes body;
+};
+
+// Runs on a pool thread and may block. An exception gives status 500.
+using HttpHandler = std::function<HttpResponse(const HttpServerRequest&)>;
+
+struct HttpServerOptions {
+  // An IP address or a name. Port 0 selects a free port.
+  std::string host = "127.0.0.1";
+  uint16_t port = 0;
+  // With these the server speaks TLS. They are required unless `host` is a loopback address.
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+  // With this, clients need a certificate from that authority.
+  std::filesystem::path client_ca_file;
+
+  // The largest body to accept for a request whose headers have arrived, so that only an authorized request
+  // can use much memory. It must not block. A larger body gives status 413 without being read.
+  std::function<size_t(const HttpServerRequest&)> get_body_limit = [](const HttpServerRequest&) {
+    return size_t{1} << 20;
+  };
+  // At the limit the longest-idle connection is closed or, if none is idle, the new one is refused.
+  size_t max_connection_count = 512;
+  size_t handler_thread_count = 32;
+  // For the TLS handshake, for a request's headers, and for each MiB of a body in either direction.
+  Duration transfer_timeout = std::chrono::seconds(5);
+  // Between the requests of a connection.
+  Duration idle_timeout = std::chrono::seconds(60);
+};
+
+// The destructor closes every connection and waits for running handlers.
+class HttpServer {
+ public:
+  virtual ~HttpServer() = default;
+
+  virtual uint16_t get_port() const = 0;
+};
+
+// The server's own refusals (400, 408, 413, 431, 500, 503) have the body of make_error_response.
+// Throws kIo, naming the address, if it cannot listen there, and kInvalidArgument for a bad certificate.
+std::unique_ptr<HttpServer> start_http_server(HttpServerOptions options, HttpHandler handler);
+
+// A response with the JSON body {"error": message}.
+HttpResponse make_error_response(int status, const std::string& message);
+
+}  // namespace halograph
