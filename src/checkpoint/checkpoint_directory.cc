@@ -1,0 +1,99 @@
+#include "checkpoint/checkpoint_directory.h"
+
+#include <fmt/ranges.h>
+
+#include "checkpoint/manifest.h"
+#include "checkpoint/piece_writer.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::string_view kArchiveEntryPrefix = "step-";
+
+// Returns the newest manifest in `directory`.
+std::optional<StoredCheckpoint> read_checkpoint_directory(FileSystem& file_system,
+                                                          const std::filesystem::path& directory) {
+  std::optional<StoredCheckpoint> newest;
+  for (const proto::Piece& piece : list_piece_files(file_system, directory)) {
+    if (piece.name() == kManifestPieceName) {
+      proto::Manifest manifest = parse_manifest(read_piece_payload(file_system, directory, piece),
+                                                (directory / get_piece_file_name(piece)).native());
+      if (!newest || is_newer_manifest(manifest, newest->manifest)) {
+        newest = {directory, std::move(manifest)};
+      }
+    }
+  }
+  return newest;
+}
+
+// Returns nothing if `path` is neither one job's archive nor an archive directory.
+std::optional<std::filesystem::path> find_latest_archive_entry(FileSystem& file_system,
+                                                               const std::filesystem::path& path) {
+  if (const auto entries = list_archive_entries(file_system, path); !entries.empty()) {
+    return path / entries.back();
+  }
+  std::vector<std::string> job_ids = file_system.list_directory(path);
+  std::erase_if(job_ids, [&](const std::string& name) {
+    return list_archive_entries(file_system, path / name).empty();
+  });
+  if (job_ids.size() > 1) {
+    throw_error(ErrorCode::kInvalidArgument, "{} holds the archives of {} jobs; name one subdirectory: {}",
+                path.native(), job_ids.size(), fmt::join(job_ids, ", "));
+  }
+  return job_ids.empty() ? std::nullopt : find_latest_archive_entry(file_system, path / job_ids.front());
+}
+
+void verify_piece_sizes(FileSystem& file_system, const StoredCheckpoint& checkpoint) {
+  for (const proto::Piece& piece : checkpoint.manifest.pieces()) {
+    const std::filesystem::path path = checkpoint.directory / get_piece_file_name(piece);
+    if (const auto byte_count = file_system.get_file_size(path); byte_count != piece.byte_count()) {
+      throw_error(ErrorCode::kCorruption, "{} {}, expected {} bytes; copy the checkpoint again",
+                  path.native(), byte_count ? fmt::format("has {} bytes", *byte_count) : "is missing",
+                  piece.byte_count());
+    }
+  }
+}
+
+}  // namespace
+
+void write_checkpoint_manifest(FileSystem& file_system, const std::filesystem::path& directory,
+                               proto::Manifest manifest, uint64_t writer_id) {
+  for (proto::Piece& piece : *manifest.mutable_pieces()) {
+    piece.clear_replicas();
+  }
+  const EncodedPiece encoded = encode_manifest(manifest);
+  PieceWriter(file_system, directory, encoded.piece, writer_id).write_encoded_piece(encoded);
+}
+
+StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path) {
+  std::optional<StoredCheckpoint> checkpoint = read_checkpoint_directory(file_system, path);
+  if (!checkpoint) {
+    checkpoint = read_checkpoint_directory(file_system, path / kExportedCheckpointName);
+  }
+  if (const auto entry = checkpoint ? std::nullopt : find_latest_archive_entry(file_system, path)) {
+    checkpoint = read_checkpoint_directory(file_system, *entry);
+  }
+  if (!checkpoint) {
+    throw_error(
+        ErrorCode::kNotFound,
+        "{} holds no checkpoint; expected the output of `export --checkpoint` or of --archive-directory",
+        path.native());
+  }
+  verify_piece_sizes(file_system, *checkpoint);
+  return *checkpoint;
+}
+
+std::string get_archive_entry_name(Step step, Generation generation) {
+  return fmt::format("{}{:010}-generation-{:06}", kArchiveEntryPrefix, step, generation);
+}
+
+std::vector<std::string> list_archive_entries(FileSystem& file_system,
+                                              const std::filesystem::path& directory) {
+  std::vector<std::string> names = file_system.list_directory(directory);
+  std::erase_if(names, [](const std::string& name) {
+    return !name.starts_with(kArchiveEntryPrefix) || name.size() != get_archive_entry_name(0, 0).size();
+  });
+  return names;
+}
+
+}  // namespace halograph

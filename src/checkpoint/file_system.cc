@@ -1,0 +1,136 @@
+#include "checkpoint/file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+#include "common/files.h"
+
+namespace halograph {
+namespace {
+
+bool is_missing_path_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
+
+[[noreturn]] void throw_path_error(const std::error_code& error, std::string_view operation,
+                                   const std::filesystem::path& path) {
+  errno = error.value();
+  throw_system_error(operation, path.native());
+}
+
+class SystemWritableFile final : public WritableFile {
+ public:
+  explicit SystemWritableFile(const std::filesystem::path& path)
+      : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+
+  void append_bytes(ByteView bytes) override {
+    file_.write_at(byte_count_, bytes);
+    byte_count_ += bytes.size();
+    if (byte_count_ - submitted_byte_count_ >= kWritebackBytes) {
+      // Starts writeback without waiting, so that sync_to_disk has little left to do. That call reports any
+      // failure.
+      ::sync_file_range(file_.get_descriptor(), submitted_byte_count_, byte_count_ - submitted_byte_count_,
+                        SYNC_FILE_RANGE_WRITE);
+      submitted_byte_count_ = byte_count_;
+    }
+  }
+
+  void sync_to_disk() override { file_.sync_to_disk(); }
+
+ private:
+  static constexpr uint64_t kWritebackBytes = uint64_t{4} << 20;
+
+  File file_;
+  uint64_t byte_count_ = 0;
+  uint64_t submitted_byte_count_ = 0;
+};
+
+class SystemFileSystem final : public FileSystem {
+ public:
+  std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) override {
+    return std::make_unique<SystemWritableFile>(path);
+  }
+
+  Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override {
+    const File file(path, O_RDONLY);
+    const uint64_t file_size = file.get_size();
+    if (offset > file_size || byte_count > file_size - offset) {
+      throw_error(ErrorCode::kCorruption, "{} is truncated: it has {} bytes, expected {} at offset {}",
+                  path.native(), file_size, byte_count, offset);
+    }
+    Bytes bytes(byte_count, '\0');
+    file.read_at(offset, bytes);
+    return bytes;
+  }
+
+  std::optional<uint64_t> get_file_size(const std::filesystem::path& path) override {
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0 && !is_missing_path_error(errno)) {
+      throw_system_error("stat", path.native());
+    }
+    return S_ISREG(status.st_mode) ? std::optional<uint64_t>(status.st_size) : std::nullopt;
+  }
+
+  std::vector<std::string> list_directory(const std::filesystem::path& directory) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error && !is_missing_path_error(error.value())) {
+      throw_path_error(error, "list", directory);
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void create_directory(const std::filesystem::path& directory) override {
+    if (::mkdir(directory.c_str(), 0777) != 0 && errno != EEXIST) {
+      throw_system_error("create directory", directory.native());
+    }
+  }
+
+  void rename_path(const std::filesystem::path& source, const std::filesystem::path& target) override {
+    if (::rename(source.c_str(), target.c_str()) != 0) {
+      throw_system_error("rename to", target.native());
+    }
+  }
+
+  void remove_path(const std::filesystem::path& path) override {
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    if (error && !is_missing_path_error(error.value())) {
+      throw_path_error(error, "remove", path);
+    }
+  }
+
+  void sync_directory(const std::filesystem::path& directory) override {
+    halograph::sync_directory(directory);
+  }
+};
+
+}  // namespace
+
+FileSystem& get_system_file_system() {
+  static SystemFileSystem file_system;
+  return file_system;
+}
+
+void create_durable_directory(FileSystem& file_system, const std::filesystem::path& directory) {
+  const std::filesystem::path parent = directory.has_parent_path() ? directory.parent_path() : ".";
+  try {
+    file_system.create_directory(directory);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound || parent == directory) {
+      throw;
+    }
+    create_durable_directory(file_system, parent);
+    file_system.create_directory(directory);
+  }
+  file_system.sync_directory(parent);
+}
+
+}  // namespace halograph

@@ -1,0 +1,154 @@
+#include "checkpoint/piece_file.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "common/checksum.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::string_view kMagic = "HALOPIEC";
+constexpr size_t kChecksumDigitCount = 32;
+constexpr size_t kMaxIdentifierLength = 100;
+
+bool is_valid_piece(const proto::Piece& piece) {
+  return is_valid_identifier(piece.name()) && piece.step() >= 0 &&
+         piece.checksum().size() == kChecksumDigitCount &&
+         piece.checksum().find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+// Removes and returns the text before the next period.
+std::string_view take_component(std::string_view& text) {
+  const std::string_view component = text.substr(0, text.find('.'));
+  text.remove_prefix(std::min(text.size(), component.size() + 1));
+  return component;
+}
+
+// The number after the hyphen of "step-12", or 0.
+template <typename Integer>
+Integer parse_labeled_number(std::string_view component) {
+  component.remove_prefix(component.find('-') + 1);
+  Integer value = 0;
+  std::from_chars(component.data(), component.data() + component.size(), value);
+  return value;
+}
+
+Bytes encode_header(Step step, Generation generation, uint64_t payload_byte_count) {
+  Bytes header(kMagic);
+  ByteWriter writer(header);
+  writer.write_value(kPieceFormatVersion);
+  writer.write_value(static_cast<uint32_t>(kPieceHeaderBytes));
+  writer.write_value(step);
+  writer.write_value(generation);
+  writer.write_value(payload_byte_count);
+  return header;
+}
+
+void verify_header(const proto::Piece& piece, ByteView file) {
+  const std::string file_name = get_piece_file_name(piece);
+  ByteReader reader(file, file_name);
+  if (reader.read_bytes(kMagic.size()) != kMagic) {
+    throw_error(ErrorCode::kCorruption, "{} does not start with {}, so it is no piece file", file_name,
+                kMagic);
+  }
+  if (const auto version = reader.read_value<uint32_t>(); version != kPieceFormatVersion) {
+    throw_error(ErrorCode::kConflict, "{} has format version {}, expected {}; use the release that wrote it",
+                file_name, version, kPieceFormatVersion);
+  }
+  const auto header_byte_count = reader.read_value<uint32_t>();
+  const auto step = reader.read_value<Step>();
+  const auto generation = reader.read_value<Generation>();
+  const auto payload_byte_count = reader.read_value<uint64_t>();
+  if (step != piece.step() || generation != piece.generation()) {
+    throw_error(ErrorCode::kCorruption, "{} has step={} and generation={} in its header, expected {} and {}",
+                file_name, step, generation, piece.step(), piece.generation());
+  }
+  if (header_byte_count != kPieceHeaderBytes || payload_byte_count != reader.get_remaining_size()) {
+    throw_error(ErrorCode::kCorruption, "{} declares {} header and {} payload bytes, but has {} bytes in all",
+                file_name, header_byte_count, payload_byte_count, file.size());
+  }
+}
+
+}  // namespace
+
+std::string get_cache_piece_name(PartitionId partition) { return fmt::format("cache-{}", partition); }
+
+std::string get_results_piece_name(PartitionId partition) { return fmt::format("results-{}", partition); }
+
+EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload) {
+  EncodedPiece encoded{.header = encode_header(step, generation, payload.size()),
+                       .payload = std::move(payload)};
+  ChecksumStream checksum;
+  checksum.add_bytes(encoded.header);
+  checksum.add_bytes(encoded.payload);
+  encoded.piece.set_name(std::string(name));
+  encoded.piece.set_step(step);
+  encoded.piece.set_generation(generation);
+  encoded.piece.set_checksum(checksum.get_checksum());
+  encoded.piece.set_byte_count(encoded.header.size() + encoded.payload.size());
+  return encoded;
+}
+
+Bytes decode_piece(const proto::Piece& piece, Bytes file) {
+  if (const std::string checksum = compute_checksum(file);
+      file.size() != piece.byte_count() || checksum != piece.checksum()) {
+    throw_error(ErrorCode::kCorruption,
+                "piece {} of step {} has {} bytes with checksum {}, expected {} bytes with checksum {}; "
+                "use another replica",
+                piece.name(), piece.step(), file.size(), checksum, piece.byte_count(), piece.checksum());
+  }
+  verify_header(piece, file);
+  file.erase(0, kPieceHeaderBytes);
+  return file;
+}
+
+void validate_piece(const proto::Piece& piece) {
+  if (!is_valid_piece(piece)) {
+    throw_error(ErrorCode::kInvalidArgument, "invalid piece: name={:?} step={} checksum={:?}",
+                piece.name().substr(0, kMaxIdentifierLength), piece.step(),
+                piece.checksum().substr(0, kMaxIdentifierLength));
+  }
+}
+
+bool is_valid_identifier(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxIdentifierLength &&
+         std::ranges::all_of(text, [](char character) {
+           return std::isalnum(static_cast<unsigned char>(character)) != 0 || character == '-' ||
+                  character == '_';
+         });
+}
+
+std::string get_piece_file_name(const proto::Piece& piece) {
+  validate_piece(piece);
+  return fmt::format("{}.step-{}.generation-{}.{}.piece", piece.name(), piece.step(), piece.generation(),
+                     piece.checksum());
+}
+
+std::optional<proto::Piece> parse_piece_file_name(std::string_view file_name) {
+  std::string_view remainder = file_name;
+  proto::Piece piece;
+  piece.set_name(std::string(take_component(remainder)));
+  piece.set_step(parse_labeled_number<Step>(take_component(remainder)));
+  piece.set_generation(parse_labeled_number<Generation>(take_component(remainder)));
+  piece.set_checksum(std::string(take_component(remainder)));
+  if (!is_valid_piece(piece) || get_piece_file_name(piece) != file_name) {
+    return std::nullopt;
+  }
+  return piece;
+}
+
+std::filesystem::path get_job_directory(std::string_view job_id) {
+  if (!is_valid_identifier(job_id)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "invalid job_id={:?}: expected 1 to {} letters, digits, hyphens or underscores",
+                job_id.substr(0, kMaxIdentifierLength), kMaxIdentifierLength);
+  }
+  return std::filesystem::path(kJobsDirectoryName) / job_id;
+}
+
+std::filesystem::path get_piece_path(std::string_view job_id, const proto::Piece& piece) {
+  return get_job_directory(job_id) / get_piece_file_name(piece);
+}
+
+}  // namespace halograph

@@ -1,0 +1,58 @@
+// The format and the name of a piece file. docs/checkpoint-format.md describes both.
+//
+// A piece file is immutable, and its name contains its checksum, so it can be verified without a manifest.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "checkpoint.pb.h"
+#include "common/bytes.h"
+#include "common/ids.h"
+
+namespace halograph {
+
+constexpr uint32_t kPieceFormatVersion = 1;
+constexpr size_t kPieceHeaderBytes = 40;
+
+// The payloads are a proto::ModelState and a proto::Manifest.
+constexpr std::string_view kModelPieceName = "model";
+constexpr std::string_view kManifestPieceName = "manifest";
+
+// The payloads are a Snapshot::cache_state and a proto::NodeResults.
+std::string get_cache_piece_name(PartitionId partition);
+std::string get_results_piece_name(PartitionId partition);
+
+// A piece file in memory. The file is `header` followed by `payload`.
+struct EncodedPiece {
+  proto::Piece piece;  // without replicas
+  Bytes header;
+  Bytes payload;
+};
+
+EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload);
+
+// Returns the payload of `file`. Throws kCorruption unless its size, checksum, step and generation are those
+// of `piece`, and kConflict for a format version that this build cannot read.
+Bytes decode_piece(const proto::Piece& piece, Bytes file);
+
+// Throws kInvalidArgument unless the fields of `piece` form a valid file name.
+void validate_piece(const proto::Piece& piece);
+
+// Whether `text` may be a job ID or a piece name: 1 to 100 letters, digits, hyphens or underscores.
+bool is_valid_identifier(std::string_view text);
+
+// "<name>.step-<step>.generation-<generation>.<checksum>.piece". Validates `piece`.
+std::string get_piece_file_name(const proto::Piece& piece);
+
+// The inverse of get_piece_file_name, without byte_count. Returns nothing for any other name.
+std::optional<proto::Piece> parse_piece_file_name(std::string_view file_name);
+
+// Paths relative to a worker's directory. They throw kInvalidArgument for an invalid job ID.
+constexpr std::string_view kJobsDirectoryName = "jobs";
+std::filesystem::path get_job_directory(std::string_view job_id);
+std::filesystem::path get_piece_path(std::string_view job_id, const proto::Piece& piece);
+
+}  // namespace halograph

@@ -1,0 +1,80 @@
+#include "checkpoint/piece_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace halograph {
+namespace {
+
+// A block stays in the processor's cache between the checksum and the write.
+constexpr size_t kBlockBytes = size_t{256} << 10;
+
+}  // namespace
+
+PieceWriter::PieceWriter(FileSystem& file_system, const std::filesystem::path& directory, proto::Piece piece,
+                         uint64_t writer_id)
+    : file_system_(file_system),
+      piece_(std::move(piece)),
+      path_(directory / get_piece_file_name(piece_)),
+      temporary_path_(fmt::format("{}.{:x}{}", path_.native(), writer_id, kTemporaryFileSuffix)),
+      file_(file_system.create_file(temporary_path_)) {}
+
+PieceWriter::~PieceWriter() {
+  if (!file_) {
+    return;
+  }
+  try {
+    file_system_.remove_path(temporary_path_);
+  } catch (...) {
+    spdlog::debug("cannot remove {}", temporary_path_.native());
+  }
+}
+
+void PieceWriter::append_bytes(ByteView bytes) {
+  if (bytes.size() > piece_.byte_count() - written_byte_count_) {
+    throw_error(ErrorCode::kCorruption, "write {}: {} bytes at offset {} exceed byte_count={}",
+                path_.native(), bytes.size(), written_byte_count_, piece_.byte_count());
+  }
+  for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
+    const ByteView block = bytes.substr(offset, kBlockBytes);
+    checksum_.add_bytes(block);
+    file_->append_bytes(block);
+  }
+  written_byte_count_ += bytes.size();
+}
+
+void PieceWriter::commit_file() {
+  if (written_byte_count_ != piece_.byte_count() || checksum_.get_checksum() != piece_.checksum()) {
+    throw_error(ErrorCode::kCorruption, "write {}: received {} bytes with checksum {}, expected {} bytes",
+                path_.native(), written_byte_count_, checksum_.get_checksum(), piece_.byte_count());
+  }
+  file_->sync_to_disk();
+  file_system_.rename_path(temporary_path_, path_);
+  file_.reset();
+  file_system_.sync_directory(path_.parent_path());
+}
+
+void PieceWriter::write_encoded_piece(const EncodedPiece& encoded) {
+  append_bytes(encoded.header);
+  append_bytes(encoded.payload);
+  commit_file();
+}
+
+Bytes read_piece_payload(FileSystem& file_system, const std::filesystem::path& directory,
+                         const proto::Piece& piece) {
+  return decode_piece(piece,
+                      file_system.read_range(directory / get_piece_file_name(piece), 0, piece.byte_count()));
+}
+
+std::vector<proto::Piece> list_piece_files(FileSystem& file_system, const std::filesystem::path& directory) {
+  std::vector<proto::Piece> pieces;
+  for (const std::string& file_name : file_system.list_directory(directory)) {
+    std::optional<proto::Piece> piece = parse_piece_file_name(file_name);
+    if (const auto byte_count = piece ? file_system.get_file_size(directory / file_name) : std::nullopt) {
+      piece->set_byte_count(*byte_count);
+      pieces.push_back(std::move(*piece));
+    }
+  }
+  return pieces;
+}
+
+}  // namespace halograph

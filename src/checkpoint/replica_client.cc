@@ -1,0 +1,188 @@
+#include "checkpoint/replica_client.h"
+
+#include <deque>
+#include <optional>
+
+#include "replica.pb.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::chrono::milliseconds kCancellationInterval{50};
+
+struct FlowLimits {
+  size_t chunk_bytes;
+  size_t max_unanswered_count;
+};
+
+// A background chunk occupies a 400 Mbit/s link for 1.3 ms. See journal/checkpoint-replication.md.
+FlowLimits get_flow_limits(TransferPace pace) {
+  return pace == TransferPace::kBackground ? FlowLimits{size_t{64} << 10, 1}
+                                           : FlowLimits{size_t{256} << 10, 8};
+}
+
+class ResponseQueue final : public ConnectionHandler {
+ public:
+  explicit ResponseQueue(Runtime& runtime) : condition_(runtime.make_condition_variable()) {}
+
+  void handle_message(const std::shared_ptr<Connection>& /*connection*/, Bytes message) override {
+    const std::lock_guard lock(mutex_);
+    messages_.push_back(std::move(message));
+    condition_->notify_all();
+  }
+
+  void handle_close(const std::shared_ptr<Connection>& /*connection*/, CloseReason /*reason*/) override {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = true;
+    condition_->notify_all();
+  }
+
+  // Returns nothing at `deadline`.
+  std::optional<Bytes> pop_message(Instant deadline, const std::string& address) {
+    std::unique_lock lock(mutex_);
+    if (!condition_->wait_until(lock, deadline, [&] { return is_closed_ || !messages_.empty(); })) {
+      return std::nullopt;
+    }
+    if (messages_.empty()) {
+      throw_error(ErrorCode::kUnavailable, "the connection to the worker at {} failed", address);
+    }
+    Bytes message = std::move(messages_.front());
+    messages_.pop_front();
+    return message;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unique_ptr<ConditionVariable> condition_;
+  std::deque<Bytes> messages_;
+  bool is_closed_ = false;
+};
+
+}  // namespace
+
+// The connection of one call.
+class ReplicaClient::Session {
+ public:
+  Session(ReplicaClient& client, const PieceTransfer& transfer)
+      : client_(client),
+        transfer_(transfer),
+        responses_(std::make_shared<ResponseQueue>(client.runtime_)),
+        connection_(client.network_.open_connection(transfer.address, Service::kReplica, responses_)) {
+    request_.set_job_id(transfer.job_id);
+    *request_.mutable_piece() = transfer.piece;
+    request_.mutable_piece()->clear_replicas();
+  }
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  ~Session() {
+    client_.transferred_byte_count_ += connection_->get_sent_byte_count();
+    connection_->close_connection();
+  }
+
+  // Receives responses until the pace allows another request, and returns the size of its chunk.
+  size_t wait_for_window(const std::function<void(ByteView)>& consume_chunk) {
+    const FlowLimits limits = get_flow_limits(transfer_.get_pace());
+    receive_responses(limits.max_unanswered_count - 1, consume_chunk);
+    return limits.chunk_bytes;
+  }
+
+  void send_read_request(uint64_t offset, uint64_t byte_count) {
+    request_.set_read_byte_count(byte_count);
+    send_request(offset, byte_count);
+  }
+
+  void send_write_request(uint64_t offset, ByteView bytes) {
+    request_.set_write_data(bytes.data(), bytes.size());
+    send_request(offset, 0);
+  }
+
+  void receive_responses(size_t max_unanswered_count, const std::function<void(ByteView)>& consume_chunk) {
+    for (; expected_sizes_.size() > max_unanswered_count; expected_sizes_.pop_front()) {
+      const proto::ReplicaResponse response = receive_response();
+      if (response.status() != proto::ReplicaResponse::OK) {
+        throw_error(
+            response.status() == proto::ReplicaResponse::NOT_FOUND ? ErrorCode::kNotFound : ErrorCode::kIo,
+            "the worker at {} reports: {}", transfer_.address, response.error());
+      }
+      if (response.data().size() != expected_sizes_.front()) {
+        throw_error(ErrorCode::kIo, "the worker at {} sent {} bytes of piece {}, expected {}",
+                    transfer_.address, response.data().size(), transfer_.piece.name(),
+                    expected_sizes_.front());
+      }
+      consume_chunk(response.data());
+    }
+  }
+
+ private:
+  void send_request(uint64_t offset, uint64_t expected_size) {
+    request_.set_offset(offset);
+    connection_->send_message(request_.SerializeAsString());
+    expected_sizes_.push_back(expected_size);
+  }
+
+  proto::ReplicaResponse receive_response() {
+    // Counts intervals instead of reading a deadline, so a pause of this process does not expire the timeout.
+    for (Duration waited{}; waited < client_.response_timeout_; waited += kCancellationInterval) {
+      const Instant deadline = client_.runtime_.get_time() + kCancellationInterval;
+      if (const std::optional<Bytes> message = responses_->pop_message(deadline, transfer_.address)) {
+        client_.transferred_byte_count_ += message->size();
+        proto::ReplicaResponse response;
+        if (!response.ParseFromString(*message)) {
+          throw_error(ErrorCode::kIo, "the worker at {} sent a malformed response", transfer_.address);
+        }
+        return response;
+      }
+      transfer_.get_pace();
+    }
+    throw_error(ErrorCode::kTimeout, "the worker at {} did not answer a request for piece {} within {} s",
+                transfer_.address, transfer_.piece.name(), convert_to_seconds(client_.response_timeout_));
+  }
+
+  ReplicaClient& client_;
+  const PieceTransfer& transfer_;
+  std::shared_ptr<ResponseQueue> responses_;
+  std::shared_ptr<Connection> connection_;
+  proto::ReplicaRequest request_;
+  std::deque<uint64_t> expected_sizes_;  // of the data of each unanswered request
+};
+
+Bytes ReplicaClient::read_range(const PieceTransfer& transfer, uint64_t offset, uint64_t byte_count) {
+  Bytes bytes;
+  stream_range(transfer, offset, byte_count, [&](ByteView chunk) {
+    // The first response confirms the piece's size, so only now is it safe to allocate.
+    bytes.reserve(std::min(byte_count, transfer.piece.byte_count()));
+    bytes.append(chunk);
+  });
+  return bytes;
+}
+
+void ReplicaClient::stream_range(const PieceTransfer& transfer, uint64_t offset, uint64_t byte_count,
+                                 const std::function<void(ByteView)>& consume_chunk) {
+  offset = std::min(offset, transfer.piece.byte_count());
+  const uint64_t end = offset + std::min(byte_count, transfer.piece.byte_count() - offset);
+  Session session(*this, transfer);
+  do {
+    const uint64_t chunk_size = std::min<uint64_t>(session.wait_for_window(consume_chunk), end - offset);
+    session.send_read_request(offset, chunk_size);
+    offset += chunk_size;
+  } while (offset < end);
+  session.receive_responses(0, consume_chunk);
+}
+
+void ReplicaClient::write_range(const PieceTransfer& transfer, uint64_t offset,
+                                std::span<const ByteView> segments) {
+  const auto ignore_chunk = [](ByteView /*chunk*/) {};
+  Session session(*this, transfer);
+  for (ByteView segment : segments) {
+    while (!segment.empty()) {
+      const ByteView chunk = segment.substr(0, session.wait_for_window(ignore_chunk));
+      session.send_write_request(offset, chunk);
+      offset += chunk.size();
+      segment.remove_prefix(chunk.size());
+    }
+  }
+  session.receive_responses(0, ignore_chunk);
+}
+
+}  // namespace halograph

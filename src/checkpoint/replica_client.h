@@ -1,0 +1,63 @@
+// Reads and writes the piece files of another worker over Service::kReplica.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "checkpoint.pb.h"
+#include "common/runtime.h"
+#include "net/network.h"
+
+namespace halograph {
+
+enum class TransferPace : uint8_t {
+  // One small chunk is in flight, so step traffic never queues behind more than that.
+  kBackground,
+  // Enough is in flight to fill the link.
+  kUrgent,
+};
+
+struct PieceTransfer {
+  std::string address;  // of the worker
+  std::string job_id;
+  proto::Piece piece;
+  // Called before each chunk and several times a second while waiting. It may throw to cancel the transfer.
+  std::function<TransferPace()> get_pace = [] { return TransferPace::kUrgent; };
+};
+
+// Thread-safe. Each call blocks and uses its own connection. Calls throw kNotFound if the worker has no
+// intact copy, kUnavailable if the connection fails, kTimeout if one response takes longer than
+// `response_timeout`, and kIo if the worker reports another failure, such as a full disk.
+class ReplicaClient {
+ public:
+  ReplicaClient(Network& network, Runtime& runtime, Duration response_timeout = std::chrono::seconds(10))
+      : network_(network), runtime_(runtime), response_timeout_(response_timeout) {}
+
+  // Returns bytes [offset, offset + byte_count) of the file, or fewer if the piece ends first. The caller
+  // verifies the assembled file. An empty range only checks that the worker has the piece.
+  Bytes read_range(const PieceTransfer& transfer, uint64_t offset, uint64_t byte_count);
+
+  // Like read_range, but passes consecutive chunks to `consume_chunk`.
+  void stream_range(const PieceTransfer& transfer, uint64_t offset, uint64_t byte_count,
+                    const std::function<void(ByteView)>& consume_chunk);
+
+  // Writes the concatenation of `segments` at `offset`, which is 0 or where the previous call, at most a
+  // minute earlier, ended. When the call that writes the piece's last byte returns, the worker has verified
+  // the checksum and the piece is durable.
+  void write_range(const PieceTransfer& transfer, uint64_t offset, std::span<const ByteView> segments);
+
+  // The bytes that finished calls wrote to their sockets and received from them.
+  uint64_t get_transferred_byte_count() const { return transferred_byte_count_; }
+
+ private:
+  class Session;
+
+  Network& network_;
+  Runtime& runtime_;
+  Duration response_timeout_;
+  std::atomic<uint64_t> transferred_byte_count_ = 0;
+};
+
+}  // namespace halograph
