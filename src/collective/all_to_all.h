@@ -15,6 +15,7 @@ namespace halograph {
 //
 // A round is one start_round and one finish_round with the same tag, on every partition. Partitions make
 // these calls in the same order, and rounds with the same tag finish in the order in which they started.
+// Tag 255 belongs to exchange_with_all.
 class AllToAll {
  public:
   // A collective call. The neighbor relation must be symmetric, and `neighbors` ascending without this

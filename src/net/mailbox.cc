@@ -13,20 +13,30 @@ void Mailbox::push_message(QueueId queue, Bytes message) {
   }
 }
 
-std::optional<Bytes> Mailbox::pop_message(QueueId queue, Instant deadline) {
+Bytes Mailbox::pop_message(QueueId queue) {
   std::unique_lock lock(mutex_);
   awaited_queue_ = queue;
-  const bool is_ready =
-      condition_->wait_until(lock, deadline, [&] { return is_aborted_ || messages_.contains(queue); });
+  std::optional<Bytes> message;
+  condition_->wait_until(lock, kNoDeadline, [&] { return (message = take_message(queue)).has_value(); });
   awaited_queue_.reset();
+  return std::move(*message);
+}
+
+std::optional<Bytes> Mailbox::try_pop_message(QueueId queue) {
+  const std::lock_guard lock(mutex_);
+  return take_message(queue);
+}
+
+std::optional<Bytes> Mailbox::take_message(QueueId queue) {
   if (is_aborted_) {
     throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
                 queue.peer);
   }
-  if (!is_ready) {
+  const auto oldest = messages_.lower_bound(queue);
+  if (oldest == messages_.end() || oldest->first != queue) {
     return std::nullopt;
   }
-  return std::move(messages_.extract(messages_.lower_bound(queue)).mapped());
+  return std::move(messages_.extract(oldest).mapped());
 }
 
 void Mailbox::abort_waits() {

@@ -25,12 +25,15 @@ class Mailbox {
 
   void push_message(QueueId queue, Bytes message);
 
-  // Returns nothing at `deadline`. Throws kAborted after abort_waits.
-  std::optional<Bytes> pop_message(QueueId queue, Instant deadline);
+  // Both throw kAborted after abort_waits.
+  Bytes pop_message(QueueId queue);
+  std::optional<Bytes> try_pop_message(QueueId queue);
 
   void abort_waits();
 
  private:
+  std::optional<Bytes> take_message(QueueId queue);  // Requires mutex_.
+
   std::mutex mutex_;
   std::unique_ptr<ConditionVariable> condition_;
   std::multimap<QueueId, Bytes> messages_;  // Equal keys keep their insertion order.

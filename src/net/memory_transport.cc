@@ -26,7 +26,7 @@ class MemoryTransport final : public Transport {
   }
 
   Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag) override {
-    return *mailboxes_[partition_]->pop_message({peer, lane, tag}, kNoDeadline);
+    return mailboxes_[partition_]->pop_message({peer, lane, tag});
   }
 
   void abort_transport() override { mailboxes_[partition_]->abort_waits(); }

@@ -35,8 +35,8 @@ class Connection {
 
 enum class CloseReason : uint8_t {
   kRefused,   // The host answered that nothing listens at the address: the process is gone.
-  kRejected,  // Authentication failed, or the peer does not offer the service.
-  kBroken,    // Anything else: a reset, a timeout, a malformed message or close_connection.
+  kRejected,  // Authentication failed.
+  kBroken,    // Anything else: a reset, a timeout, a malformed message, a service not offered.
 };
 
 // Called on the network's single thread, so a method must not block. An exception from handle_message
@@ -50,7 +50,7 @@ class ConnectionHandler {
 };
 
 // Thread-safe. The destructor closes every connection, calls the handlers and stops the network's thread.
-// A silent peer closes no connection; protocols above use their own timeouts.
+// A connection to a silent peer stays open for minutes, so the protocols above use their own timeouts.
 class Network {
  public:
   virtual ~Network() = default;

@@ -21,9 +21,10 @@ struct MeshMembership {
 struct MeshStatistics {
   // The total time spent in receive_message, the current wait included.
   Duration wait_time{};
-  // The part of wait_time during which a peer's message was partly received, which a slow link raises and
-  // a slow peer does not.
-  Duration transfer_time{};
+  // The median, over recent messages and all peers, of the time on the network there and back. It includes
+  // queueing behind other traffic and excludes the peer's computation, so a slow link raises it on the worker
+  // behind that link alone.
+  Duration round_trip_time{};
 };
 
 // Connects to a peer when it is first used, reconnects, and resends by sequence number. It accepts only
@@ -40,6 +41,7 @@ class PeerMesh : public Transport {
 };
 
 // Takes over Service::kMesh of `network` until it is destroyed, so a process has one mesh at a time.
+// Create it before loading data, since peers that find no mesh must retry and report it as unreachable.
 // `network` and `runtime` must outlive the mesh.
 std::unique_ptr<PeerMesh> make_peer_mesh(Network& network, Runtime& runtime, MeshMembership membership);
 

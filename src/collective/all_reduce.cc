@@ -1,0 +1,143 @@
+// A recursive reduce-scatter and all-gather. The members split into groups. Within a group, the first few
+// members each sum one slice of the values. The owners of the same slice in all groups then reduce it
+// recursively, and each returns the result to its group. 64 partitions take 3 rounds of 7 messages, and
+// 1,000 partitions take 5 rounds of 9.
+#include "collective/all_reduce.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "collective/radix.h"
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxGroupSize = 16;
+// Below this many bytes sent per member, one round of whole vectors is faster than two rounds of slices.
+constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
+constexpr uint8_t kTag = 0;
+
+// Part `index` of `values` divided into `part_count` nearly equal parts.
+template <typename T>
+std::span<T> get_part(std::span<T> values, size_t index, size_t part_count) {
+  const size_t begin = values.size() * index / part_count;
+  return values.subspan(begin, values.size() * (index + 1) / part_count - begin);
+}
+
+size_t choose_group_count(size_t member_count) {
+  size_t level_count = 1;
+  while (compute_radix(member_count, level_count) > kMaxGroupSize) {
+    ++level_count;
+  }
+  return member_count / compute_radix(member_count, level_count);
+}
+
+template <typename T>
+class Reduction {
+ public:
+  using Members = std::span<const PartitionId>;
+
+  Reduction(Transport& transport, TrafficClass traffic)
+      : transport_(transport), traffic_(traffic), self_(transport.get_partition()) {}
+
+  // `members` is ascending and includes this partition.
+  void reduce_values(Members members, std::span<T> values) {
+    if (members.size() == 1) {
+      return;
+    }
+    if (members.size() <= kMaxGroupSize &&
+        (members.size() - 1) * values.size_bytes() <= kMaxSingleRoundBytes) {
+      send_to_members(members, [&](size_t /*index*/) { return values; });
+      sum_from_members(members, values);
+      return;
+    }
+    const size_t group_count = choose_group_count(members.size());
+    size_t group_index = 0;
+    while (get_part(members, group_index, group_count).back() < self_) {
+      ++group_index;
+    }
+    const Members group = get_part(members, group_index, group_count);
+    const Members owners = group.first(members.size() / group_count);
+    const auto get_slice = [&](size_t index) { return get_part(values, index, owners.size()); };
+
+    send_to_members(owners, get_slice);
+    if (const size_t own_index = find_own_index(owners); own_index < owners.size()) {
+      const std::span<T> slice = get_slice(own_index);
+      sum_from_members(group, slice);
+      std::vector<PartitionId> slice_owners(group_count);
+      for (size_t index = 0; index < group_count; ++index) {
+        slice_owners[index] = get_part(members, index, group_count)[own_index];
+      }
+      reduce_values(slice_owners, slice);
+      send_to_members(group, [&](size_t /*index*/) { return slice; });
+    }
+    for (size_t index = 0; index < owners.size(); ++index) {
+      if (owners[index] != self_) {
+        receive_values(owners[index], get_slice(index));
+      }
+    }
+  }
+
+ private:
+  size_t find_own_index(Members members) const { return std::ranges::find(members, self_) - members.begin(); }
+
+  // Starts after this partition, so that the members do not all send to the same one first.
+  template <typename GetValues>
+  void send_to_members(Members members, const GetValues& get_values) {
+    const size_t own_index = find_own_index(members);
+    for (size_t offset = 1; offset <= members.size(); ++offset) {
+      const size_t index = (own_index + offset) % members.size();
+      if (members[index] != self_) {
+        transport_.send_message(members[index], Lane::kReduction, kTag, Bytes(view_bytes(get_values(index))),
+                                traffic_);
+      }
+    }
+  }
+
+  void receive_values(PartitionId peer, std::span<T> values) {
+    const Bytes message = transport_.receive_message(peer, Lane::kReduction, kTag);
+    if (message.size() != values.size_bytes()) {
+      throw_error(ErrorCode::kCorruption, "all_reduce: partition {} sent {} bytes, expected {}", peer,
+                  message.size(), values.size_bytes());
+    }
+    message.copy(reinterpret_cast<char*>(values.data()), message.size());
+  }
+
+  // Replaces `values` with the sum of every member's values, added in member order.
+  void sum_from_members(Members members, std::span<T> values) {
+    std::vector<T> sums(values.size());
+    std::vector<T> received(values.size());
+    for (const PartitionId member : members) {
+      if (member != self_) {
+        receive_values(member, received);
+      }
+      const T* terms = member == self_ ? values.data() : received.data();
+      std::transform(sums.begin(), sums.end(), terms, sums.begin(), std::plus<>());
+    }
+    std::ranges::copy(sums, values.begin());
+  }
+
+  Transport& transport_;
+  TrafficClass traffic_;
+  PartitionId self_;
+};
+
+template <typename T>
+void reduce_over_partitions(Transport& transport, std::span<T> values, TrafficClass traffic) {
+  std::vector<PartitionId> members(transport.get_partition_count());
+  std::iota(members.begin(), members.end(), 0);
+  Reduction<T>(transport, traffic).reduce_values(members, values);
+}
+
+}  // namespace
+
+void all_reduce(Transport& transport, std::span<float> values, TrafficClass traffic) {
+  reduce_over_partitions(transport, values, traffic);
+}
+
+void all_reduce(Transport& transport, std::span<double> values, TrafficClass traffic) {
+  reduce_over_partitions(transport, values, traffic);
+}
+
+}  // namespace halograph

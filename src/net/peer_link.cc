@@ -1,0 +1,232 @@
+#include "net/peer_link.h"
+
+#include <algorithm>
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kChunkBytes = size_t{256} << 10;
+// The receiver acknowledges by itself once this many bytes have arrived without a frame in return.
+constexpr size_t kAcknowledgmentBytes = kChunkBytes;
+constexpr size_t kChunkBookkeepingBytes = 4 << 10;
+
+constexpr Duration kProbeInterval = 1s;
+// TCP doubles its retransmission timeout, so after a cut a new connection is faster than the old one.
+constexpr Duration kReconnectSilence = 3s;
+constexpr Duration kConnectInterval = 1s;
+constexpr Duration kFirstRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+constexpr size_t kMaxConnections = 8;
+
+constexpr Duration kHoldTimeUnit = 50us;
+constexpr uint16_t kUnknownHoldTime = UINT16_MAX;
+
+// Follows the payload, so that the receiver need not move it. Counts wrap around.
+struct Trailer {
+  uint32_t chunk_index;
+  uint32_t received_chunk_count;
+  // The time from the arrival of the last received chunk to this frame, in kHoldTimeUnit.
+  uint16_t hold_time;
+  uint8_t kind;
+  uint8_t tag;
+};
+
+}  // namespace
+
+PeerLink::PeerLink(bool connects_first, Instant now)
+    : connects_first_(connects_first),
+      next_connect_time_(connects_first ? now : now + kConnectInterval),
+      retry_delay_(kFirstRetryDelay),
+      silence_start_(now),
+      last_probe_time_(now),
+      last_chunk_time_(now) {}
+
+size_t PeerLink::send_message(uint8_t tag, ByteView message, Instant now) {
+  if (!is_needed()) {
+    silence_start_ = now;
+  }
+  size_t frame_byte_count = 0;
+  do {
+    const ByteView payload = message.substr(0, kChunkBytes);
+    message.remove_prefix(payload.size());
+    const auto frame = std::make_shared<Bytes>();
+    frame->reserve(payload.size() + sizeof(Trailer));
+    frame->append(payload);
+    append_trailer(*frame, message.empty() ? FrameKind::kLastChunk : FrameKind::kChunk, tag, now);
+    frame_byte_count += frame->size();
+    ++sent_chunk_count_;
+    unacknowledged_chunks_.push_back({frame, now});
+    if (current_connection_) {
+      current_connection_->send_message(frame);
+    }
+  } while (!message.empty());
+  return frame_byte_count;
+}
+
+PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame,
+                                           Instant now) {
+  const size_t payload_size = frame.size() - std::min(frame.size(), sizeof(Trailer));
+  const auto trailer = ByteReader(ByteView(frame).substr(payload_size), "mesh frame").read_value<Trailer>();
+  const auto kind = static_cast<FrameKind>(trailer.kind);
+  const auto chunks_ahead = static_cast<int32_t>(trailer.chunk_index - received_chunk_count_);
+  const bool is_chunk = kind == FrameKind::kChunk || kind == FrameKind::kLastChunk;
+  if (kind > FrameKind::kProbe || (is_chunk && chunks_ahead > 0)) {
+    throw_error(ErrorCode::kCorruption,
+                "mesh frame has kind={} and chunk_index={}, expected chunk_index <= {}", trailer.kind,
+                trailer.chunk_index, received_chunk_count_);
+  }
+  frame.resize(payload_size);
+
+  Delivery delivery{.round_trip_time =
+                        apply_acknowledgment(trailer.received_chunk_count, trailer.hold_time, now)};
+  const auto state = std::ranges::find(connections_, connection, &ConnectionState::connection);
+  if (state != connections_.end() && !std::exchange(state->has_answered, true)) {
+    switch_connection(connection, now);
+  }
+  if (connection == current_connection_) {
+    silence_start_ = now;
+  }
+  if (is_chunk && chunks_ahead == 0) {
+    ++received_chunk_count_;
+    last_chunk_time_ = now;
+    if (partial_message_.empty()) {
+      partial_message_ = std::move(frame);
+    } else {
+      partial_message_ += frame;
+    }
+    if (kind == FrameKind::kLastChunk) {
+      delivery.tagged_message.emplace(trailer.tag, std::exchange(partial_message_, {}));
+    }
+  }
+  unacknowledged_receive_cost_ += is_chunk ? payload_size + kChunkBookkeepingBytes : 0;
+  if (kind == FrameKind::kProbe || unacknowledged_receive_cost_ >= kAcknowledgmentBytes) {
+    send_control_frame(*connection, FrameKind::kAcknowledgment, now);
+  }
+  return delivery;
+}
+
+void PeerLink::add_opened_connection(std::shared_ptr<Connection> connection, Instant now) {
+  add_connection({.connection = std::move(connection)});
+  next_connect_time_ = now + kConnectInterval;
+}
+
+void PeerLink::add_accepted_connection(const std::shared_ptr<Connection>& connection, Instant now) {
+  add_connection({.connection = connection, .has_answered = true});
+  send_control_frame(*connection, FrameKind::kAcknowledgment, now);
+  switch_connection(connection, now);
+}
+
+void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, Instant now) {
+  closed_socket_byte_count_ += connection->get_sent_byte_count();
+  std::erase_if(connections_, [&](const ConnectionState& state) { return state.connection == connection; });
+  if (connection == current_connection_) {
+    current_connection_.reset();
+    const auto newest = std::find_if(connections_.rbegin(), connections_.rend(),
+                                     [](const ConnectionState& state) { return state.has_answered; });
+    if (newest != connections_.rend()) {
+      switch_connection(newest->connection, now);
+    }
+  }
+  if (connections_.empty()) {
+    next_connect_time_ = now + (connects_first_ ? retry_delay_ : kConnectInterval);
+    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+  }
+}
+
+void PeerLink::close_connections() {
+  for (const ConnectionState& state : std::exchange(connections_, {})) {
+    state.connection->close_connection();
+  }
+  current_connection_.reset();
+}
+
+void PeerLink::set_awaited(bool is_awaited, Instant now) {
+  if (!is_needed()) {
+    silence_start_ = now;
+  }
+  is_awaited_ = is_awaited;
+}
+
+void PeerLink::probe_if_silent(Instant now) {
+  if (current_connection_ && get_silence(now) >= kProbeInterval && now - last_probe_time_ >= kProbeInterval) {
+    last_probe_time_ = now;
+    send_control_frame(*current_connection_, FrameKind::kProbe, now);
+  }
+}
+
+Instant PeerLink::get_connect_time() const {
+  if (!is_needed()) {
+    return kNoDeadline;
+  }
+  return current_connection_ ? std::max(next_connect_time_, silence_start_ + kReconnectSilence)
+                             : next_connect_time_;
+}
+
+Duration PeerLink::get_silence(Instant now) const {
+  return is_needed() ? now - silence_start_ : Duration::zero();
+}
+
+void PeerLink::discount_pause(Duration pause, Instant now) {
+  silence_start_ = std::min(silence_start_ + pause, now);
+}
+
+uint64_t PeerLink::get_socket_byte_count() const {
+  uint64_t byte_count = closed_socket_byte_count_;
+  for (const ConnectionState& state : connections_) {
+    byte_count += state.connection->get_sent_byte_count();
+  }
+  return byte_count;
+}
+
+void PeerLink::add_connection(ConnectionState state) {
+  if (connections_.size() >= kMaxConnections) {
+    const auto oldest =
+        connections_.begin() + (connections_.front().connection == current_connection_ ? 1 : 0);
+    oldest->connection->close_connection();
+    connections_.erase(oldest);
+  }
+  connections_.push_back(std::move(state));
+}
+
+void PeerLink::switch_connection(const std::shared_ptr<Connection>& connection, Instant now) {
+  current_connection_ = connection;
+  silence_start_ = now;
+  retry_delay_ = kFirstRetryDelay;
+  for (const SentChunk& chunk : unacknowledged_chunks_) {
+    connection->send_message(chunk.frame);
+  }
+}
+
+void PeerLink::append_trailer(Bytes& frame, FrameKind kind, uint8_t tag, Instant now) {
+  const auto hold_time = std::min<int64_t>((now - last_chunk_time_) / kHoldTimeUnit, kUnknownHoldTime);
+  ByteWriter(frame).write_value(Trailer{.chunk_index = sent_chunk_count_,
+                                        .received_chunk_count = received_chunk_count_,
+                                        .hold_time = static_cast<uint16_t>(hold_time),
+                                        .kind = static_cast<uint8_t>(kind),
+                                        .tag = tag});
+  unacknowledged_receive_cost_ = 0;
+}
+
+void PeerLink::send_control_frame(Connection& connection, FrameKind kind, Instant now) {
+  Bytes frame;
+  append_trailer(frame, kind, 0, now);
+  connection.send_message(std::move(frame));
+}
+
+std::optional<Duration> PeerLink::apply_acknowledgment(uint32_t received_count, uint16_t hold_time,
+                                                       Instant now) {
+  const auto outstanding_count = static_cast<int32_t>(sent_chunk_count_ - received_count);
+  if (outstanding_count < 0) {
+    throw_error(ErrorCode::kCorruption, "mesh frame acknowledges {} chunks, but only {} were sent",
+                received_count, sent_chunk_count_);
+  }
+  std::optional<Duration> round_trip_time;
+  for (; std::ssize(unacknowledged_chunks_) > outstanding_count; unacknowledged_chunks_.pop_front()) {
+    round_trip_time = now - unacknowledged_chunks_.front().send_time - hold_time * kHoldTimeUnit;
+  }
+  return hold_time == kUnknownHoldTime ? std::nullopt : round_trip_time;
+}
+
+}  // namespace halograph

@@ -1,0 +1,96 @@
+// One lane to one peer: a reliable message stream over connections that may break at any time.
+//
+// Messages are cut into numbered chunks, which the sender keeps until they are acknowledged. Whenever it
+// switches to another connection it resends all of them, and the receiver drops the numbers it has seen.
+// The two ends need not agree on a connection, so both may open one at the same time.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/runtime.h"
+#include "net/network.h"
+
+namespace halograph {
+
+// Not thread-safe. It reads no clock and opens no connection itself.
+class PeerLink {
+ public:
+  struct Delivery {
+    std::optional<std::pair<uint8_t, Bytes>> tagged_message;
+    std::optional<Duration> round_trip_time;
+  };
+
+  // `connects_first` is true at exactly one end. The other end connects only after a delay.
+  PeerLink(bool connects_first, Instant now);
+
+  // Returns the size of the frames that carry `message`.
+  size_t send_message(uint8_t tag, ByteView message, Instant now);
+
+  // Processes one frame from `connection`. Throws kCorruption.
+  Delivery receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame, Instant now);
+
+  // Registers a connection that this end opened. The peer's first frame on it makes it the current one.
+  void add_opened_connection(std::shared_ptr<Connection> connection, Instant now);
+  // Makes a connection that the peer opened the current one, and answers on it.
+  void add_accepted_connection(const std::shared_ptr<Connection>& connection, Instant now);
+  void remove_connection(const std::shared_ptr<Connection>& connection, Instant now);
+  void close_connections();
+
+  // Whether a receive_message call waits for this link.
+  void set_awaited(bool is_awaited, Instant now);
+
+  // Sends a probe if the link is needed and has been silent for a while.
+  void probe_if_silent(Instant now);
+  // When the owner must next open a connection, or kNoDeadline.
+  Instant get_connect_time() const;
+  // For how long the link has been needed without a frame from the peer.
+  Duration get_silence(Instant now) const;
+  // Does not count `pause`, during which this process did not run, as silence of the peer.
+  void discount_pause(Duration pause, Instant now);
+
+  uint64_t get_socket_byte_count() const;
+
+ private:
+  enum class FrameKind : uint8_t { kLastChunk, kChunk, kAcknowledgment, kProbe };
+
+  struct SentChunk {
+    std::shared_ptr<const Bytes> frame;
+    Instant send_time;
+  };
+
+  struct ConnectionState {
+    std::shared_ptr<Connection> connection;
+    bool has_answered = false;
+  };
+
+  bool is_needed() const { return is_awaited_ || !unacknowledged_chunks_.empty(); }
+  void add_connection(ConnectionState state);
+  void switch_connection(const std::shared_ptr<Connection>& connection, Instant now);
+  void append_trailer(Bytes& frame, FrameKind kind, uint8_t tag, Instant now);
+  void send_control_frame(Connection& connection, FrameKind kind, Instant now);
+  std::optional<Duration> apply_acknowledgment(uint32_t received_count, uint16_t hold_time, Instant now);
+
+  bool connects_first_;
+  std::vector<ConnectionState> connections_;  // oldest first
+  std::shared_ptr<Connection> current_connection_;
+  uint64_t closed_socket_byte_count_ = 0;
+  Instant next_connect_time_;
+  Duration retry_delay_;
+
+  bool is_awaited_ = false;
+  Instant silence_start_;
+  Instant last_probe_time_;
+
+  uint32_t sent_chunk_count_ = 0;
+  std::deque<SentChunk> unacknowledged_chunks_;
+
+  uint32_t received_chunk_count_ = 0;
+  Instant last_chunk_time_;
+  size_t unacknowledged_receive_cost_ = 0;
+  Bytes partial_message_;
+};
+
+}  // namespace halograph

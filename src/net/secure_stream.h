@@ -1,0 +1,73 @@
+// A TCP stream between two processes that have proved their membership of the cluster.
+#pragma once
+
+// Boost 1.81's awaitable.hpp uses std::exchange without including its header.
+#include <utility>
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "net/network.h"
+
+namespace halograph {
+
+namespace asio = boost::asio;
+
+// The cluster secret and the TLS settings. Used on one thread.
+class StreamCredentials {
+ public:
+  explicit StreamCredentials(std::filesystem::path directory);
+
+  const Bytes& get_secret() const { return secret_; }
+
+  // Loaded at first use, because a loopback cluster never needs it.
+  asio::ssl::context& get_tls_context();
+
+ private:
+  std::filesystem::path directory_;
+  Bytes secret_;
+  std::optional<asio::ssl::context> tls_context_;
+};
+
+// Off loopback, a mutual TLS handshake comes first. Then both ends prove knowledge of the secret:
+//
+//   client: protocol magic, service, client nonce
+//   server: server nonce, HMAC(secret, "server", transcript)
+//   client: HMAC(secret, "client", transcript)
+//
+// The authenticate methods throw Error(kPermissionDenied) for a wrong proof or an unknown protocol, and every
+// method throws boost::system::system_error for a broken stream. One read and one write may overlap.
+class SecureStream {
+ public:
+  explicit SecureStream(asio::ip::tcp::socket socket) : socket_(std::move(socket)) {}
+
+  asio::ip::tcp::socket& get_socket() { return socket_; }
+
+  asio::awaitable<void> authenticate_as_client(StreamCredentials& credentials, Service service);
+  asio::awaitable<Service> authenticate_as_server(StreamCredentials& credentials);
+
+  // Reads at least `min_byte_count` bytes, and returns how many.
+  asio::awaitable<size_t> read_bytes(std::span<char> buffer, size_t min_byte_count);
+  asio::awaitable<void> write_bytes(ByteView bytes);
+
+  uint64_t get_sent_byte_count();
+
+ private:
+  asio::awaitable<void> start_session(StreamCredentials& credentials,
+                                      asio::ssl::stream_base::handshake_type role);
+  asio::awaitable<Bytes> read_field(size_t byte_count);
+  Bytes compute_proof(const StreamCredentials& credentials, ByteView role, ByteView transcript) const;
+
+  asio::ip::tcp::socket socket_;
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
+  // Without TLS the proofs cover the server's port, so that a process on another port cannot relay them.
+  uint16_t bound_server_port_ = 0;
+  uint64_t plain_sent_byte_count_ = 0;
+};
+
+}  // namespace halograph

@@ -1,0 +1,111 @@
+#include "net/tcp_connection.h"
+
+#include <array>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/post.hpp>
+
+namespace halograph {
+namespace {
+
+using LengthPrefix = uint32_t;
+
+// Small messages share one system call and TLS record up to this size.
+constexpr size_t kWriteBatchBytes = size_t{64} << 10;
+constexpr size_t kReadBufferBytes = size_t{16} << 10;
+
+}  // namespace
+
+void TcpConnection::send_message(std::shared_ptr<const Bytes> message) {
+  check_invariant(message->size() <= kMaxMessageBytes, "message size <= kMaxMessageBytes");
+  const std::lock_guard lock(mutex_);
+  if (!is_closed_) {
+    write_queue_.push_back(std::move(message));
+    start_writer_if_needed();
+  }
+}
+
+void TcpConnection::close_connection() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(is_closed_, true)) {
+    return;
+  }
+  write_queue_.clear();
+  asio::post(*context_, [self = shared_from_this()] {
+    boost::system::error_code error;
+    error = self->stream_.get_socket().close(error);
+  });
+}
+
+bool TcpConnection::is_closed() const {
+  const std::lock_guard lock(mutex_);
+  return is_closed_;
+}
+
+asio::awaitable<void> TcpConnection::transfer_messages(ConnectionHandler& handler) {
+  sent_byte_count_ = stream_.get_sent_byte_count();
+  {
+    const std::lock_guard lock(mutex_);
+    is_authenticated_ = true;
+    start_writer_if_needed();
+  }
+  const std::shared_ptr<Connection> self = shared_from_this();
+  std::array<char, kReadBufferBytes> buffer;
+  ByteView unread(buffer.data(), 0);
+  while (!is_closed()) {
+    if (unread.size() < sizeof(LengthPrefix)) {
+      const size_t kept_size = unread.size();
+      std::memmove(buffer.data(), unread.data(), kept_size);
+      const size_t read_size =
+          co_await stream_.read_bytes(std::span(buffer).subspan(kept_size), sizeof(LengthPrefix) - kept_size);
+      unread = {buffer.data(), kept_size + read_size};
+    }
+    const auto message_size = ByteReader(unread, "length prefix").read_value<LengthPrefix>();
+    if (message_size > kMaxMessageBytes) {
+      throw_error(ErrorCode::kCorruption, "message has {} bytes, expected at most {}", message_size,
+                  kMaxMessageBytes);
+    }
+    Bytes message(message_size, '\0');
+    const size_t buffered_size = unread.copy(message.data(), message_size, sizeof(LengthPrefix));
+    unread.remove_prefix(sizeof(LengthPrefix) + buffered_size);
+    if (buffered_size < message_size) {
+      co_await stream_.read_bytes(std::span(message).subspan(buffered_size), message_size - buffered_size);
+    }
+    handler.handle_message(self, std::move(message));
+  }
+}
+
+void TcpConnection::start_writer_if_needed() {
+  if (!is_authenticated_ || write_queue_.empty() || std::exchange(is_writing_, true)) {
+    return;
+  }
+  // co_spawn may run the coroutine inline, which must not happen while mutex_ is held.
+  asio::post(*context_, [self = shared_from_this()] {
+    asio::co_spawn(*self->context_, self->write_messages(), [self](const std::exception_ptr& exception) {
+      if (exception) {
+        self->close_connection();
+      }
+    });
+  });
+}
+
+bool TcpConnection::take_write_batch(Bytes& batch) {
+  batch.clear();
+  const std::lock_guard lock(mutex_);
+  for (; !write_queue_.empty() && batch.size() < kWriteBatchBytes; write_queue_.pop_front()) {
+    ByteWriter writer(batch);
+    writer.write_value(static_cast<LengthPrefix>(write_queue_.front()->size()));
+    writer.write_bytes(*write_queue_.front());
+  }
+  is_writing_ = !batch.empty();
+  return is_writing_;
+}
+
+asio::awaitable<void> TcpConnection::write_messages() {
+  Bytes batch;
+  while (take_write_batch(batch)) {
+    co_await stream_.write_bytes(batch);
+    sent_byte_count_ = stream_.get_sent_byte_count();
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,48 @@
+// Length-prefixed messages on a SecureStream.
+#pragma once
+
+#include "net/secure_stream.h"
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <deque>
+#include <mutex>
+
+namespace halograph {
+
+// The methods of Connection are thread-safe. The others run on the thread of `context`.
+class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+ public:
+  // Shares `context` because users may keep a connection after its Network is gone.
+  TcpConnection(std::shared_ptr<asio::io_context> context, asio::ip::tcp::socket socket)
+      : context_(std::move(context)), stream_(std::move(socket)) {}
+
+  using Connection::send_message;
+  void send_message(std::shared_ptr<const Bytes> message) override;
+  void close_connection() override;
+  uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
+
+  SecureStream& get_stream() { return stream_; }
+  bool is_closed() const;
+
+  // After authentication: starts writing queued messages, and passes received ones to `handler`.
+  // Ends by throwing when the stream breaks or closes.
+  asio::awaitable<void> transfer_messages(ConnectionHandler& handler);
+
+ private:
+  void start_writer_if_needed();  // Requires mutex_.
+  bool take_write_batch(Bytes& batch);
+  asio::awaitable<void> write_messages();
+
+  std::shared_ptr<asio::io_context> context_;
+  SecureStream stream_;
+  std::atomic<uint64_t> sent_byte_count_ = 0;
+
+  mutable std::mutex mutex_;
+  std::deque<std::shared_ptr<const Bytes>> write_queue_;
+  bool is_authenticated_ = false;
+  bool is_writing_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace halograph
