@@ -1,0 +1,54 @@
+// The settings of a worker, and everything outside it that it uses. A test or a simulation replaces any of
+// it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "checkpoint/file_system.h"
+#include "common/runtime.h"
+#include "control.pb.h"
+#include "dataset/dataset.h"
+#include "net/network.h"
+#include "net/peer_mesh.h"
+#include "training/trainer.h"
+
+namespace halograph {
+
+struct WorkerOptions {
+  // The worker sets address and incarnation.
+  proto::WorkerInfo info;
+  std::filesystem::path directory;
+  // The control addresses of all coordinators.
+  std::vector<std::string> coordinator_addresses;
+  Duration failure_timeout = std::chrono::seconds(10);
+  // From request_shutdown to the exit at the latest. Slurm sends SIGKILL 30 s after SIGTERM by default.
+  Duration shutdown_timeout = std::chrono::seconds(25);
+  // Between the checkpoints of a job that has no checkpoint_interval.
+  Duration checkpoint_period = std::chrono::minutes(5);
+};
+
+// The referenced objects must outlive the worker.
+struct WorkerEnvironment {
+  Runtime& runtime;
+  Network& network;
+  FileSystem& file_system;
+
+  std::function<std::unique_ptr<Dataset>(const std::string& location, const DatasetOptions&)> open_dataset;
+  std::function<std::unique_ptr<Trainer>(const TrainerOptions&, const DatasetInfo&, ShardData, Transport&,
+                                         ThreadPool&)>
+      make_trainer;
+  std::function<std::unique_ptr<PeerMesh>(Network&, Runtime&, MeshMembership)> make_peer_mesh;
+
+  // The largest resident size since the last call of release_memory.
+  std::function<uint64_t()> get_peak_memory_bytes = [] { return uint64_t{0}; };
+  // Returns freed memory to the system. Called between jobs.
+  std::function<void()> release_memory = [] {};
+};
+
+// An environment with the product's datasets, trainer and mesh, and without the memory functions.
+WorkerEnvironment make_worker_environment(Runtime& runtime, Network& network, FileSystem& file_system);
+
+}  // namespace halograph
