@@ -138,12 +138,16 @@ std::optional<proto::Piece> parse_piece_file_name(std::string_view file_name) {
   return piece;
 }
 
-std::filesystem::path get_job_directory(std::string_view job_id) {
+void validate_job_id(std::string_view job_id) {
   if (!is_valid_identifier(job_id)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "invalid job_id={:?}: expected 1 to {} letters, digits, hyphens or underscores",
                 job_id.substr(0, kMaxIdentifierLength), kMaxIdentifierLength);
   }
+}
+
+std::filesystem::path get_job_directory(std::string_view job_id) {
+  validate_job_id(job_id);
   return std::filesystem::path(kJobsDirectoryName) / job_id;
 }
 

@@ -44,6 +44,9 @@ void validate_piece(const proto::Piece& piece);
 // Whether `text` may be a job ID or a piece name: 1 to 100 letters, digits, hyphens or underscores.
 bool is_valid_identifier(std::string_view text);
 
+// Throws kInvalidArgument unless is_valid_identifier(job_id).
+void validate_job_id(std::string_view job_id);
+
 // "<name>.step-<step>.generation-<generation>.<checksum>.piece". Validates `piece`.
 std::string get_piece_file_name(const proto::Piece& piece);
 

@@ -1,0 +1,91 @@
+#include "checkpoint/archive_writer.h"
+
+#include <algorithm>
+
+#include "checkpoint/checkpoint_directory.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::string_view kPartialPrefix = ".partial-";
+
+std::string get_partial_name(std::string_view entry_name) {
+  return fmt::format("{}{}", kPartialPrefix, entry_name);
+}
+
+}  // namespace
+
+ArchiveWriter::ArchiveWriter(FileSystem& file_system, const std::filesystem::path& archive_directory,
+                             proto::Manifest job_manifest, PartitionId partition, int64_t keep_count)
+    : file_system_(file_system),
+      directory_(archive_directory / job_manifest.job_id()),
+      job_manifest_(std::move(job_manifest)),
+      partition_(partition),
+      keep_count_(std::max<int64_t>(keep_count, 1)) {}
+
+std::filesystem::path ArchiveWriter::get_partial_directory(Step step) const {
+  return directory_ / get_partial_name(get_archive_entry_name(step, job_manifest_.generation()));
+}
+
+void ArchiveWriter::write_piece(const EncodedPiece& encoded) {
+  const std::filesystem::path directory = get_partial_directory(encoded.piece.step());
+  create_durable_directory(file_system_, directory);
+  PieceWriter(file_system_, directory, encoded.piece, partition_).write_encoded_piece(encoded);
+}
+
+std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_final) const {
+  const std::filesystem::path directory = get_partial_directory(step);
+  const size_t expected_count =
+      1 + size_t{job_manifest_.partition_map().partition_count()} * (is_final ? 2 : 1);
+  // Spares the size lookups, which would be quadratic in the partition count.
+  if (file_system_.list_directory(directory).size() < expected_count) {
+    return std::nullopt;
+  }
+  proto::Manifest manifest = job_manifest_;
+  manifest.set_step(step);
+  manifest.set_is_final(is_final);
+  for (proto::Piece& piece : list_piece_files(file_system_, directory)) {
+    if (piece.name() != kManifestPieceName) {
+      *manifest.add_pieces() = std::move(piece);
+    }
+  }
+  return std::cmp_equal(manifest.pieces_size(), expected_count) ? std::optional(manifest) : std::nullopt;
+}
+
+void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
+  const std::optional<proto::Manifest> manifest = make_manifest(step, is_final);
+  if (!manifest) {
+    return;
+  }
+  const std::string name = get_archive_entry_name(step, job_manifest_.generation());
+  try {
+    write_checkpoint_manifest(file_system_, get_partial_directory(step), *manifest, partition_);
+    file_system_.rename_path(get_partial_directory(step), directory_ / name);
+  } catch (const Error& error) {
+    // Another partition found the directory complete at the same time and renamed it first.
+    if (error.get_code() != ErrorCode::kNotFound || file_system_.list_directory(directory_ / name).empty()) {
+      throw;
+    }
+    return;
+  }
+  file_system_.sync_directory(directory_);
+  delete_old_entries(name);
+}
+
+void ArchiveWriter::delete_old_entries(const std::string& published_name) {
+  const std::vector<std::string> names = list_archive_entries(file_system_, directory_);
+  // The rename hides an entry first, so that an interrupted deletion leaves no incomplete checkpoint.
+  for (size_t index = 0; index + keep_count_ < names.size(); ++index) {
+    const std::filesystem::path hidden_path = directory_ / get_partial_name(names[index]);
+    file_system_.remove_path(hidden_path);
+    file_system_.rename_path(directory_ / names[index], hidden_path);
+    file_system_.sync_directory(directory_);
+  }
+  for (const std::string& name : file_system_.list_directory(directory_)) {
+    if (name.starts_with(kPartialPrefix) && name <= get_partial_name(published_name)) {
+      file_system_.remove_path(directory_ / name);
+    }
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,279 @@
+#include "checkpoint/checkpoint_writer.h"
+
+#include <array>
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 2s;
+// While a checkpoint waits for its commit, its copies are confirmed at this interval.
+constexpr Duration kConfirmationInterval = 2s;
+
+bool is_same_member(const proto::Member& left, const proto::Member& right) {
+  return left.worker() == right.worker() && left.address() == right.address();
+}
+
+void add_replica(proto::Piece& piece, const proto::Member& member) {
+  proto::Replica& replica = *piece.add_replicas();
+  replica.set_worker(member.worker());
+  replica.set_machine(member.machine());
+}
+
+}  // namespace
+
+struct CheckpointWriter::Session {
+  CheckpointDestination destination;
+  std::unique_ptr<ReplicaClient> client;
+  CheckpointStatus status;  // guarded by mutex_
+};
+
+// Only the writer's thread uses it.
+struct CheckpointWriter::PendingPiece {
+  PiecePayload input;
+  std::optional<EncodedPiece> encoded;
+  bool is_archive_attempted = false;
+  std::optional<proto::Member> remote_holder;
+};
+
+struct CheckpointWriter::PendingCheckpoint {
+  std::shared_ptr<Session> session;
+  Step step = 0;
+  bool is_final = false;
+
+  // Guarded by mutex_.
+  PieceList pieces;
+  bool is_complete = false;
+  bool is_urgent = false;
+
+  // Only the writer's thread uses these.
+  bool is_archive_finished = false;
+  Duration retry_delay = kMinRetryDelay;
+
+  proto::Receipt make_receipt(const PieceList& stored_pieces) const {
+    proto::Receipt receipt;
+    receipt.set_step(step);
+    receipt.set_is_final(is_final);
+    for (const auto& pending : stored_pieces) {
+      proto::Piece& piece = *receipt.add_pieces() = pending->encoded->piece;
+      add_replica(piece, session->destination.local_member);
+      if (pending->remote_holder) {
+        add_replica(piece, *pending->remote_holder);
+      }
+    }
+    return receipt;
+  }
+};
+
+CheckpointWriter::CheckpointWriter(Network& network, Runtime& runtime, ReplicaStore& store,
+                                   Duration response_timeout, std::function<void()> notify_change)
+    : network_(network),
+      runtime_(runtime),
+      store_(store),
+      response_timeout_(response_timeout),
+      notify_change_(std::move(notify_change)),
+      error_log_(runtime),
+      archive_log_(runtime),
+      loop_(runtime, "checkpoint") {
+  loop_.start_loop([this] { return write_checkpoint(); });
+}
+
+void CheckpointWriter::start_generation(CheckpointDestination destination) {
+  const std::lock_guard lock(mutex_);
+  checkpoint_.reset();
+  session_ = std::make_shared<Session>(Session{
+      std::move(destination), std::make_unique<ReplicaClient>(network_, runtime_, response_timeout_)});
+}
+
+void CheckpointWriter::end_generation() {
+  const std::lock_guard lock(mutex_);
+  checkpoint_.reset();
+  session_.reset();
+}
+
+void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
+  const std::lock_guard lock(mutex_);
+  checkpoint_ = std::make_shared<PendingCheckpoint>(PendingCheckpoint{session_, step, is_final});
+}
+
+void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
+  const std::lock_guard lock(mutex_);
+  for (PiecePayload& payload : payloads) {
+    checkpoint_->pieces.push_back(std::make_shared<PendingPiece>(PendingPiece{std::move(payload)}));
+  }
+  checkpoint_->is_complete = is_last;
+  loop_.wake_loop();
+}
+
+void CheckpointWriter::expedite_checkpoint() {
+  const std::lock_guard lock(mutex_);
+  if (checkpoint_) {
+    checkpoint_->is_urgent = true;
+  }
+}
+
+void CheckpointWriter::set_replica_target(const proto::Member& target) {
+  const std::lock_guard lock(mutex_);
+  if (!is_same_member(target, replica_target_)) {
+    replica_target_ = target;
+    loop_.wake_loop();
+  }
+}
+
+void CheckpointWriter::set_saved_step(Step saved_step) {
+  const std::lock_guard lock(mutex_);
+  // A final checkpoint may repeat the step of a saved one, so it stays until the generation ends.
+  if (checkpoint_ && checkpoint_->is_complete && !checkpoint_->is_final && checkpoint_->step <= saved_step) {
+    checkpoint_.reset();
+    session_->status.error.clear();
+    session_->status.failed_replica_target.clear();
+  }
+}
+
+CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generation generation) const {
+  const std::lock_guard lock(mutex_);
+  if (!session_ || session_->destination.job_id != job_id || session_->destination.generation != generation) {
+    return {};
+  }
+  CheckpointStatus status = session_->status;
+  status.transferred_byte_count = session_->client->get_transferred_byte_count();
+  return status;
+}
+
+Instant CheckpointWriter::write_checkpoint() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<PendingCheckpoint> checkpoint = checkpoint_;
+  if (!checkpoint) {
+    return kNoDeadline;
+  }
+  const PieceList pieces = checkpoint->pieces;
+  const bool is_complete = checkpoint->is_complete;
+  const proto::Member target = replica_target_;
+  lock.unlock();
+
+  const CheckpointDestination& destination = checkpoint->session->destination;
+  for (const auto& pending : pieces) {
+    if (!pending->encoded) {
+      pending->encoded = encode_piece(pending->input.name, checkpoint->step, destination.generation,
+                                      std::move(pending->input.payload));
+    }
+  }
+  // The archive comes first, because the end of an allocation may take the replica target away.
+  archive_pieces(*checkpoint, pieces, is_complete);
+
+  std::string error_message;
+  std::string failed_target;
+  try {
+    for (const auto& pending : pieces) {
+      if (!store_.has_piece(destination.job_id, pending->encoded->piece)) {
+        store_.store_piece(destination.job_id, *pending->encoded);
+      }
+    }
+    failed_target = target.worker();
+    for (const auto& pending : pieces) {
+      replicate_piece(*checkpoint, *pending, target);
+    }
+    failed_target.clear();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kAborted) {
+      return runtime_.get_time();
+    }
+    error_message = fmt::format("save step {}{}: {}", checkpoint->step,
+                                failed_target.empty() ? "" : " on " + failed_target, error.what());
+    error_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, error_message));
+  }
+
+  publish_status(*checkpoint, [&](CheckpointStatus& status) {
+    status.error = error_message;
+    status.failed_replica_target = failed_target;
+    if (is_complete) {
+      status.attempted_step = checkpoint->step;
+    }
+    if (is_complete && error_message.empty()) {
+      status.receipt = checkpoint->make_receipt(pieces);
+    }
+  });
+  if (error_message.empty()) {
+    return runtime_.get_time() + kConfirmationInterval;
+  }
+  return runtime_.get_time() +
+         std::exchange(checkpoint->retry_delay, std::min(2 * checkpoint->retry_delay, kMaxRetryDelay));
+}
+
+void CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
+                                      bool is_complete) {
+  CheckpointDestination& destination = checkpoint.session->destination;
+  if (!destination.archive || checkpoint.is_archive_finished) {
+    return;
+  }
+  std::string error_message;
+  try {
+    for (const auto& pending : pieces) {
+      if (pending->input.is_sent_to_others && !std::exchange(pending->is_archive_attempted, true)) {
+        destination.archive->write_piece(*pending->encoded);
+      }
+    }
+    if (!is_complete) {
+      return;
+    }
+    destination.archive->publish_if_complete(checkpoint.step, checkpoint.is_final);
+  } catch (const Error& error) {
+    error_message = fmt::format("archive step {}: {}", checkpoint.step, error.what());
+    archive_log_.log_warning(fmt::format("job {}: {}", destination.job_id, error_message));
+  }
+  checkpoint.is_archive_finished = true;
+  publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = error_message; });
+}
+
+void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending,
+                                       const proto::Member& target) {
+  if (!pending.input.is_sent_to_others) {
+    return;
+  }
+  const CheckpointDestination& destination = checkpoint.session->destination;
+  if (target.worker().empty() || target.machine() == destination.local_member.machine()) {
+    throw_error(ErrorCode::kUnavailable,
+                "no worker on a machine other than {} is available for the second replica; start one",
+                destination.local_member.machine());
+  }
+  const auto get_pace = [&] {
+    loop_.throw_if_stopping();
+    const std::lock_guard lock(mutex_);
+    if (checkpoint_.get() != &checkpoint || !is_same_member(target, replica_target_)) {
+      throw_error(ErrorCode::kAborted, "the checkpoint or its replica target was replaced");
+    }
+    return checkpoint.is_urgent ? TransferPace::kUrgent : TransferPace::kBackground;
+  };
+  const EncodedPiece& encoded = *pending.encoded;
+  const PieceTransfer transfer{target.address(), destination.job_id, encoded.piece, get_pace};
+  ReplicaClient& client = *checkpoint.session->client;
+  if (pending.remote_holder && is_same_member(*pending.remote_holder, target)) {
+    try {
+      client.read_range(transfer, 0, 0);
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) {
+        throw;
+      }
+    }
+  }
+  pending.remote_holder.reset();
+  client.write_range(transfer, 0, std::array<ByteView, 2>{encoded.header, encoded.payload});
+  pending.remote_holder = target;
+}
+
+void CheckpointWriter::publish_status(const PendingCheckpoint& checkpoint,
+                                      const std::function<void(CheckpointStatus&)>& update_status) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (checkpoint_.get() != &checkpoint) {
+      return;
+    }
+    update_status(checkpoint.session->status);
+  }
+  notify_change_();
+}
+
+}  // namespace halograph

@@ -1,0 +1,95 @@
+// Makes one partition's pieces of a checkpoint durable, in the background, and produces its receipt.
+#pragma once
+
+#include <optional>
+
+#include "checkpoint/archive_writer.h"
+#include "checkpoint/replica_client.h"
+#include "checkpoint/replica_store.h"
+#include "common/background_loop.h"
+#include "common/log_limiter.h"
+
+namespace halograph {
+
+// What the checkpoints of one generation share.
+struct CheckpointDestination {
+  std::string job_id;
+  Generation generation = 0;
+  proto::Member local_member;
+  std::optional<ArchiveWriter> archive;
+};
+
+struct PiecePayload {
+  std::string name;
+  Bytes payload;
+  // False for the model on all partitions but one, since every partition stores it locally.
+  bool is_sent_to_others = true;
+};
+
+struct CheckpointStatus {
+  std::optional<proto::Receipt> receipt;  // the latest one of the generation
+  // The latest step whose pieces the writer has tried to store at least once, or -1.
+  Step attempted_step = -1;
+  std::string error;
+  std::string failed_replica_target;
+  std::string archive_error;
+  uint64_t transferred_byte_count = 0;
+};
+
+// Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
+// target and re-creates lost copies until that one is saved. The constructor's references must outlive it.
+class CheckpointWriter {
+ public:
+  // `notify_change` is called after a receipt or an error appears.
+  CheckpointWriter(Network& network, Runtime& runtime, ReplicaStore& store, Duration response_timeout,
+                   std::function<void()> notify_change);
+
+  // Each abandons the current checkpoint and clears the status.
+  void start_generation(CheckpointDestination destination);
+  void end_generation();
+
+  // Abandons the current checkpoint and starts one without pieces.
+  void begin_checkpoint(Step step, bool is_final);
+  // The receipt follows the call with `is_last`.
+  void add_pieces(std::vector<PiecePayload> payloads, bool is_last);
+  // Transfers the rest of the current checkpoint at the link's full speed.
+  void expedite_checkpoint();
+
+  // An empty worker name means that no other machine is available.
+  void set_replica_target(const proto::Member& target);
+  // Frees a checkpoint that is no longer pending.
+  void set_saved_step(Step saved_step);
+
+  // The status of `generation` of `job_id`; empty for any other.
+  CheckpointStatus get_status(const std::string& job_id, Generation generation) const;
+
+ private:
+  struct Session;
+  struct PendingPiece;
+  struct PendingCheckpoint;
+  using PieceList = std::vector<std::shared_ptr<PendingPiece>>;
+
+  Instant write_checkpoint();
+  void archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
+  void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
+  // Applies `update_status` unless `checkpoint` has been abandoned.
+  void publish_status(const PendingCheckpoint& checkpoint,
+                      const std::function<void(CheckpointStatus&)>& update_status);
+
+  Network& network_;
+  Runtime& runtime_;
+  ReplicaStore& store_;
+  Duration response_timeout_;
+  std::function<void()> notify_change_;
+  LogLimiter error_log_;
+  LogLimiter archive_log_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<Session> session_;
+  std::shared_ptr<PendingCheckpoint> checkpoint_;
+  proto::Member replica_target_;
+
+  BackgroundLoop loop_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,121 @@
+#include "checkpoint/replica_server.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::chrono::seconds kUploadTimeout{60};
+constexpr size_t kMaxUploadCount = 256;
+constexpr uint64_t kMaxReadBytes = uint64_t{8} << 20;
+// A piece up to this size is verified before its first byte is served, so that the reader turns to another
+// replica at once. A larger one would delay other requests; its reader and the scrubber verify it.
+constexpr uint64_t kMaxEagerVerificationBytes = uint64_t{256} << 20;
+
+}  // namespace
+
+ReplicaServer::ReplicaServer(Network& network, Runtime& runtime, ReplicaStore& store)
+    : network_(network),
+      runtime_(runtime),
+      store_(store),
+      inbox_(std::make_shared<ConnectionInbox>([this] { loop_.wake_loop(); })),
+      loop_(runtime, "replica-server") {
+  loop_.start_loop([this] { return serve_requests(); });
+  network_.set_service_handler(Service::kReplica, inbox_);
+}
+
+ReplicaServer::~ReplicaServer() {
+  network_.set_service_handler(Service::kReplica, nullptr);
+  inbox_->close_inbox();
+}
+
+Instant ReplicaServer::serve_requests() {
+  while (const std::optional<ConnectionEvent> event = inbox_->pop_event()) {
+    if (!event->close_reason) {
+      event->connection->send_message(answer_request(event->message).SerializeAsString());
+    }
+  }
+  const Instant now = runtime_.get_time();
+  std::erase_if(uploads_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  return uploads_.empty() ? kNoDeadline : now + kUploadTimeout;
+}
+
+proto::ReplicaResponse ReplicaServer::answer_request(const Bytes& message) {
+  proto::ReplicaRequest request;
+  proto::ReplicaResponse response;
+  try {
+    if (!request.ParseFromString(message) ||
+        request.operation_case() == proto::ReplicaRequest::OPERATION_NOT_SET) {
+      throw_error(ErrorCode::kInvalidArgument, "the replica request of {} bytes is malformed",
+                  message.size());
+    }
+    if (request.has_write_data()) {
+      write_chunk(request);
+    } else {
+      response.set_data(read_chunk(request));
+    }
+  } catch (const Error& error) {
+    const bool is_missing = request.has_read_byte_count() && error.get_code() == ErrorCode::kNotFound;
+    response.set_status(is_missing ? proto::ReplicaResponse::NOT_FOUND : proto::ReplicaResponse::FAILED);
+    response.set_error(error.what());
+  }
+  return response;
+}
+
+Bytes ReplicaServer::read_chunk(const proto::ReplicaRequest& request) {
+  if (request.read_byte_count() > kMaxReadBytes) {
+    throw_error(ErrorCode::kInvalidArgument, "read_byte_count={} exceeds the limit of {}",
+                request.read_byte_count(), kMaxReadBytes);
+  }
+  if (request.offset() == 0 && request.read_byte_count() > 0 &&
+      request.piece().byte_count() <= kMaxEagerVerificationBytes) {
+    store_.verify_checksum(request.job_id(), request.piece());
+  }
+  return store_.read_range(request.job_id(), request.piece(), request.offset(), request.read_byte_count());
+}
+
+bool ReplicaServer::has_intact_piece(const proto::ReplicaRequest& request) {
+  if (!store_.has_piece(request.job_id(), request.piece())) {
+    return false;
+  }
+  try {
+    if (request.offset() == 0) {
+      store_.verify_checksum(request.job_id(), request.piece());
+    }
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void ReplicaServer::write_chunk(const proto::ReplicaRequest& request) {
+  const std::filesystem::path path = get_piece_path(request.job_id(), request.piece());
+  // The upload stays out of the table while it is written, so that an exception removes its file.
+  auto entry = uploads_.extract(path);
+  if (!entry && has_intact_piece(request)) {
+    return;
+  }
+  std::unique_ptr<PieceWriter> writer = entry ? std::move(entry.mapped().writer) : nullptr;
+  if (request.offset() == 0) {
+    if (uploads_.size() >= kMaxUploadCount) {
+      throw_error(ErrorCode::kResourceExhausted, "write {}: {} uploads are already open", path.native(),
+                  uploads_.size());
+    }
+    writer.reset();
+    writer = store_.create_writer(request.job_id(), request.piece());
+  }
+  const uint64_t written_byte_count = writer ? writer->get_written_byte_count() : 0;
+  if (request.offset() > written_byte_count ||
+      writer->get_piece().byte_count() != request.piece().byte_count()) {
+    throw_error(ErrorCode::kConflict,
+                "write {}: offset={} does not continue the {} bytes received; start at 0", path.native(),
+                request.offset(), written_byte_count);
+  }
+  const ByteView bytes = request.write_data();
+  writer->append_bytes(bytes.substr(std::min<uint64_t>(bytes.size(), written_byte_count - request.offset())));
+  if (writer->get_written_byte_count() == request.piece().byte_count()) {
+    store_.commit_piece(request.job_id(), *writer);
+  } else {
+    uploads_.emplace(path, Upload{std::move(writer), runtime_.get_time() + kUploadTimeout});
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,398 @@
+#include "checkpoint/replica_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/manifest.h"
+
+namespace halograph {
+namespace {
+
+// The generation in this piece's name is the highest that the worker has started. Its payload is empty.
+constexpr std::string_view kGenerationPieceName = "generation";
+constexpr uint64_t kVerificationBlockBytes = uint64_t{256} << 10;
+
+EncodedPiece encode_generation(Generation generation) {
+  return encode_piece(kGenerationPieceName, 0, generation, {});
+}
+
+bool is_metadata(const proto::Piece& piece) {
+  return piece.name() == kManifestPieceName || piece.name() == kGenerationPieceName;
+}
+
+bool is_deletable(const proto::Piece& piece, const proto::Retention& retention) {
+  const bool is_retained = std::ranges::any_of(retention.retained(), [&](const proto::CheckpointId& id) {
+    return id.step() == piece.step() && id.generation() == piece.generation();
+  });
+  return !is_retained && !is_metadata(piece) &&
+         (piece.step() < retention.saved_step() || piece.generation() < retention.generation());
+}
+
+}  // namespace
+
+const proto::Manifest* ReplicaStore::Job::find_durable_manifest() const {
+  if (files.contains(manifest_file_name)) {
+    return manifest.get();
+  }
+  return files.contains(previous_manifest_file_name) ? previous_manifest.get() : nullptr;
+}
+
+ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path directory,
+                           std::function<void()> notify_change)
+    : file_system_(file_system), directory_(std::move(directory)) {
+  for (const std::string& job_id : file_system_.list_directory(directory_ / kJobsDirectoryName)) {
+    if (is_valid_identifier(job_id)) {
+      load_job(job_id);
+    }
+  }
+  notify_change_ = std::move(notify_change);
+}
+
+void ReplicaStore::load_job(const std::string& job_id) {
+  const std::filesystem::path directory = get_directory(job_id);
+  try {
+    for (const std::string& file_name : file_system_.list_directory(directory)) {
+      if (file_name.ends_with(kTemporaryFileSuffix)) {
+        file_system_.remove_path(directory / file_name);
+      }
+    }
+    // The previous process may have ended between a rename and this sync.
+    file_system_.sync_directory(directory);
+  } catch (const Error& error) {
+    spdlog::warn("clean up the directory of job {}: {}", job_id, error.what());
+  }
+  Job& job = jobs_[job_id];
+  for (const proto::Piece& piece : list_piece_files(file_system_, directory)) {
+    job.files.emplace(get_piece_file_name(piece), piece);
+    if (piece.name() == kGenerationPieceName) {
+      raise_generation(job_id, piece.generation());
+    } else if (piece.name() == kManifestPieceName) {
+      load_manifest(job_id, piece);
+    }
+  }
+}
+
+void ReplicaStore::load_manifest(const std::string& job_id, const proto::Piece& piece) {
+  try {
+    const proto::Manifest manifest = parse_manifest(read_payload(job_id, piece), get_piece_file_name(piece));
+    if (manifest.job_id() == job_id) {
+      raise_manifest(manifest);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("load a manifest of job {}: {}", job_id, error.what());
+  }
+}
+
+std::filesystem::path ReplicaStore::get_directory(const std::string& job_id) const {
+  return directory_ / get_job_directory(job_id);
+}
+
+void ReplicaStore::create_job_directory(const std::string& job_id) {
+  for (const auto& directory : {directory_, directory_ / kJobsDirectoryName, get_directory(job_id)}) {
+    create_durable_directory(file_system_, directory);
+  }
+  const std::lock_guard lock(mutex_);
+  jobs_[job_id].has_durable_directory = true;
+}
+
+std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_id,
+                                                         const proto::Piece& piece) {
+  const std::filesystem::path directory = get_directory(job_id);
+  validate_piece(piece);
+  std::unique_lock lock(mutex_);
+  const bool has_durable_directory = jobs_[job_id].has_durable_directory;
+  lock.unlock();
+  if (!has_durable_directory) {
+    create_job_directory(job_id);
+  }
+  try {
+    return std::make_unique<PieceWriter>(file_system_, directory, piece, ++writer_count_);
+  } catch (const Error&) {
+    // The directory may have been deleted, so the next attempt creates it.
+    lock.lock();
+    jobs_[job_id].has_durable_directory = false;
+    throw;
+  }
+}
+
+void ReplicaStore::commit_piece(const std::string& job_id, PieceWriter& writer) {
+  writer.commit_file();
+  proto::Piece piece = writer.get_piece();
+  piece.clear_replicas();
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_[job_id].files.insert_or_assign(get_piece_file_name(piece), piece);
+  }
+  publish_change();
+}
+
+void ReplicaStore::store_piece(const std::string& job_id, const EncodedPiece& encoded) {
+  const std::unique_ptr<PieceWriter> writer = create_writer(job_id, encoded.piece);
+  writer->append_bytes(encoded.header);
+  writer->append_bytes(encoded.payload);
+  commit_piece(job_id, *writer);
+}
+
+bool ReplicaStore::has_piece(const std::string& job_id, const proto::Piece& piece) const {
+  const std::string file_name = get_piece_file_name(piece);
+  const std::lock_guard lock(mutex_);
+  const auto job = jobs_.find(job_id);
+  if (job == jobs_.end()) {
+    return false;
+  }
+  const auto file = job->second.files.find(file_name);
+  return file != job->second.files.end() && file->second.byte_count() == piece.byte_count();
+}
+
+void ReplicaStore::read_or_discard(const std::string& job_id, const proto::Piece& piece,
+                                   const std::function<void(const std::filesystem::path&)>& read_file) {
+  const std::filesystem::path path = directory_ / get_piece_path(job_id, piece);
+  if (!has_piece(job_id, piece)) {
+    throw_error(ErrorCode::kNotFound, "{} with {} bytes is not stored", path.native(), piece.byte_count());
+  }
+  try {
+    read_file(path);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kCorruption) {
+      throw;
+    }
+    delete_pieces(job_id, [&](const Job& /*job*/, const proto::Piece& stored_piece) {
+      const bool is_match = get_piece_file_name(stored_piece) == path.filename();
+      if (is_match) {
+        spdlog::warn("discarding a damaged replica of job {}: {}", job_id, error.what());
+      }
+      return is_match;
+    });
+    throw_error(ErrorCode::kNotFound, "{} is missing or damaged: {}", path.native(), error.what());
+  }
+}
+
+Bytes ReplicaStore::read_payload(const std::string& job_id, const proto::Piece& piece) {
+  Bytes payload;
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    payload = read_piece_payload(file_system_, path.parent_path(), piece);
+  });
+  return payload;
+}
+
+Bytes ReplicaStore::read_range(const std::string& job_id, const proto::Piece& piece, uint64_t offset,
+                               uint64_t byte_count) {
+  if (offset > piece.byte_count() || byte_count > piece.byte_count() - offset) {
+    throw_error(ErrorCode::kInvalidArgument, "read piece {}: {} bytes at offset {} exceed its byte_count={}",
+                piece.name(), byte_count, offset, piece.byte_count());
+  }
+  Bytes bytes;
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    bytes = file_system_.read_range(path, offset, byte_count);
+  });
+  return bytes;
+}
+
+void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece& piece,
+                                   const std::function<void(uint64_t)>& finish_block) {
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    ChecksumStream checksum;
+    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kVerificationBlockBytes) {
+      const uint64_t block_size = std::min(kVerificationBlockBytes, piece.byte_count() - offset);
+      checksum.add_bytes(file_system_.read_range(path, offset, block_size));
+      if (finish_block) {
+        finish_block(block_size);
+      }
+    }
+    if (checksum.get_checksum() != piece.checksum()) {
+      throw_error(ErrorCode::kCorruption, "{} has checksum {}", path.native(), checksum.get_checksum());
+    }
+  });
+}
+
+void ReplicaStore::verify_size(const std::string& job_id, const proto::Piece& piece) {
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    if (const auto byte_count = file_system_.get_file_size(path); byte_count != piece.byte_count()) {
+      throw_error(ErrorCode::kCorruption, "{} {}, expected {} bytes", path.native(),
+                  byte_count ? fmt::format("has {} bytes", *byte_count) : "is missing", piece.byte_count());
+    }
+  });
+}
+
+void ReplicaStore::raise_manifest(const proto::Manifest& manifest) {
+  validate_job_id(manifest.job_id());
+  {
+    const std::lock_guard lock(mutex_);
+    Job& job = jobs_[manifest.job_id()];
+    if (job.manifest && !is_newer_manifest(manifest, *job.manifest)) {
+      return;
+    }
+    if (job.files.contains(job.manifest_file_name)) {
+      job.previous_manifest = job.manifest;
+      job.previous_manifest_file_name = job.manifest_file_name;
+    }
+    job.manifest = std::make_shared<const proto::Manifest>(manifest);
+    job.manifest_file_name = get_piece_file_name(encode_manifest(manifest).piece);
+  }
+  raise_generation(manifest.job_id(), manifest.generation());
+}
+
+void ReplicaStore::raise_generation(const std::string& job_id, Generation generation) {
+  validate_job_id(job_id);
+  {
+    const std::lock_guard lock(mutex_);
+    Job& job = jobs_[job_id];
+    if (generation <= job.highest_generation) {
+      return;
+    }
+    job.highest_generation = generation;
+    job.generation_file_name = get_piece_file_name(encode_generation(generation).piece);
+  }
+  publish_change();
+}
+
+void ReplicaStore::flush_metadata(const std::string& job_id) {
+  std::vector<EncodedPiece> missing_pieces;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = jobs_.find(job_id);
+    if (entry == jobs_.end()) {
+      return;
+    }
+    const Job& job = entry->second;
+    if (job.manifest && !job.files.contains(job.manifest_file_name)) {
+      missing_pieces.push_back(encode_manifest(*job.manifest));
+    }
+    if (job.highest_generation > 0 && !job.files.contains(job.generation_file_name)) {
+      missing_pieces.push_back(encode_generation(job.highest_generation));
+    }
+  }
+  for (const EncodedPiece& encoded : missing_pieces) {
+    store_piece(job_id, encoded);
+  }
+  delete_pieces(job_id, [](const Job& job, const proto::Piece& piece) {
+    const std::string& successor =
+        piece.name() == kManifestPieceName ? job.manifest_file_name : job.generation_file_name;
+    return is_metadata(piece) && job.files.contains(successor) && get_piece_file_name(piece) != successor;
+  });
+}
+
+void ReplicaStore::apply_retention(const proto::Retention& retention) {
+  if (!retention.is_deleted()) {
+    delete_pieces(retention.job_id(), [&](const Job& job, const proto::Piece& piece) {
+      return (!job.manifest || job.manifest->step() <= retention.saved_step()) &&
+             is_deletable(piece, retention);
+    });
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  if (jobs_.contains(retention.job_id())) {
+    lock.unlock();
+    file_system_.remove_path(get_directory(retention.job_id()));
+    lock.lock();
+    jobs_.erase(retention.job_id());
+    lock.unlock();
+    publish_change();
+  }
+}
+
+void ReplicaStore::delete_pieces(const std::string& job_id,
+                                 const std::function<bool(const Job&, const proto::Piece&)>& is_selected) {
+  std::vector<std::string> file_names;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto job = jobs_.find(job_id);
+    if (job == jobs_.end()) {
+      return;
+    }
+    std::erase_if(job->second.files, [&](const auto& file) {
+      const bool is_deleted = is_selected(job->second, file.second);
+      if (is_deleted) {
+        file_names.push_back(file.first);
+      }
+      return is_deleted;
+    });
+  }
+  for (const std::string& file_name : file_names) {
+    try {
+      file_system_.remove_path(get_directory(job_id) / file_name);
+    } catch (const Error& error) {
+      spdlog::warn("delete a piece of job {}: {}", job_id, error.what());
+    }
+  }
+  if (!file_names.empty()) {
+    publish_change();
+  }
+}
+
+void ReplicaStore::publish_change() {
+  ++inventory_version_;
+  if (notify_change_) {
+    notify_change_();
+  }
+}
+
+Generation ReplicaStore::get_highest_generation(const std::string& job_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto job = jobs_.find(job_id);
+  return job == jobs_.end() ? 0 : job->second.highest_generation;
+}
+
+Step ReplicaStore::get_highest_manifest_step(const std::string& job_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto job = jobs_.find(job_id);
+  return job == jobs_.end() || !job->second.manifest ? -1 : job->second.manifest->step();
+}
+
+std::vector<proto::Manifest> ReplicaStore::get_manifests() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<proto::Manifest> manifests;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.manifest) {
+      manifests.push_back(*job.manifest);
+    }
+  }
+  return manifests;
+}
+
+std::vector<proto::StoredJob> ReplicaStore::get_inventory() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<proto::StoredJob> inventory;
+  for (const auto& [job_id, job] : jobs_) {
+    proto::StoredJob& stored_job = inventory.emplace_back();
+    stored_job.set_job_id(job_id);
+    stored_job.set_highest_generation(job.highest_generation);
+    const proto::Manifest* manifest = job.find_durable_manifest();
+    stored_job.set_manifest_step(manifest ? manifest->step() : -1);
+    if (manifest) {
+      stored_job.set_manifest_generation(manifest->generation());
+      stored_job.set_manifest_revision(manifest->revision());
+      stored_job.set_manifest_is_final(manifest->is_final());
+    }
+    for (const auto& [file_name, piece] : job.files) {
+      if (!is_metadata(piece)) {
+        *stored_job.add_pieces() = piece;
+      }
+    }
+  }
+  return inventory;
+}
+
+std::vector<std::string> ReplicaStore::get_job_ids() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> job_ids;
+  job_ids.reserve(jobs_.size());
+  for (const auto& [job_id, job] : jobs_) {
+    job_ids.push_back(job_id);
+  }
+  return job_ids;
+}
+
+std::vector<StoredPiece> ReplicaStore::get_all_pieces() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<StoredPiece> pieces;
+  for (const auto& [job_id, job] : jobs_) {
+    for (const auto& [file_name, piece] : job.files) {
+      pieces.push_back({job_id, piece});
+    }
+  }
+  return pieces;
+}
+
+}  // namespace halograph

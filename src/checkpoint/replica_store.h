@@ -1,0 +1,104 @@
+// The piece files in one worker's directory, and the inventory that the worker reports of them.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "checkpoint/piece_writer.h"
+#include "control.pb.h"
+
+namespace halograph {
+
+struct StoredPiece {
+  std::string job_id;
+  proto::Piece piece;
+};
+
+// Thread-safe. A piece enters the inventory only once it is durable, and leaves it when a read finds its file
+// missing or damaged; that read throws kNotFound. `file_system` must outlive the store.
+//
+// Per job, the store also keeps the highest manifest and the highest generation that it has been given.
+class ReplicaStore {
+ public:
+  // Lists the files in `directory` and removes temporary ones. `notify_change` is called, without a lock,
+  // after each later change of the inventory.
+  ReplicaStore(FileSystem& file_system, std::filesystem::path directory, std::function<void()> notify_change);
+
+  std::unique_ptr<PieceWriter> create_writer(const std::string& job_id, const proto::Piece& piece);
+  void commit_piece(const std::string& job_id, PieceWriter& writer);
+  void store_piece(const std::string& job_id, const EncodedPiece& encoded);
+
+  bool has_piece(const std::string& job_id, const proto::Piece& piece) const;
+  // Verifies the checksum.
+  Bytes read_payload(const std::string& job_id, const proto::Piece& piece);
+  // Does not verify the checksum.
+  Bytes read_range(const std::string& job_id, const proto::Piece& piece, uint64_t offset,
+                   uint64_t byte_count);
+  // Compares the checksum of the whole file, and calls `finish_block` with the size of each block read.
+  void verify_checksum(const std::string& job_id, const proto::Piece& piece,
+                       const std::function<void(uint64_t)>& finish_block = {});
+  void verify_size(const std::string& job_id, const proto::Piece& piece);
+
+  // Each ignores a value that is not higher than the current one. flush_metadata makes the values durable.
+  void raise_manifest(const proto::Manifest& manifest);
+  void raise_generation(const std::string& job_id, Generation generation);
+  // Writes the job's manifest and generation unless their files are in the inventory.
+  void flush_metadata(const std::string& job_id);
+
+  // Deletes what `retention` allows. Ignores it if its saved_step is below the highest manifest's step, since
+  // its author has then lost a commit.
+  void apply_retention(const proto::Retention& retention);
+
+  Generation get_highest_generation(const std::string& job_id) const;
+  // Returns -1 without a manifest.
+  Step get_highest_manifest_step(const std::string& job_id) const;
+  std::vector<proto::Manifest> get_manifests() const;
+
+  // Rises with every change of get_inventory().
+  uint64_t get_inventory_version() const { return inventory_version_; }
+  std::vector<proto::StoredJob> get_inventory() const;
+  std::vector<std::string> get_job_ids() const;
+  // Includes the files of manifests and generations.
+  std::vector<StoredPiece> get_all_pieces() const;
+
+ private:
+  struct Job {
+    std::map<std::string, proto::Piece> files;  // by file name
+    bool has_durable_directory = false;
+    Generation highest_generation = 0;
+    std::shared_ptr<const proto::Manifest> manifest;
+    // The file names that hold the two values above; empty without a value.
+    std::string generation_file_name;
+    std::string manifest_file_name;
+    // The latest manifest that `manifest` replaced while its file existed. Its file stays until the new one
+    // is durable.
+    std::shared_ptr<const proto::Manifest> previous_manifest;
+    std::string previous_manifest_file_name;
+
+    const proto::Manifest* find_durable_manifest() const;
+  };
+
+  void load_job(const std::string& job_id);
+  void load_manifest(const std::string& job_id, const proto::Piece& piece);
+  std::filesystem::path get_directory(const std::string& job_id) const;
+  void create_job_directory(const std::string& job_id);
+  // Runs `read_file` on the piece's path, and discards the piece if that reports a missing or damaged file.
+  void read_or_discard(const std::string& job_id, const proto::Piece& piece,
+                       const std::function<void(const std::filesystem::path&)>& read_file);
+  // Removes the selected pieces from the inventory, then deletes their files.
+  void delete_pieces(const std::string& job_id,
+                     const std::function<bool(const Job&, const proto::Piece&)>& is_selected);
+  void publish_change();
+
+  FileSystem& file_system_;
+  std::filesystem::path directory_;
+  std::function<void()> notify_change_;
+  std::atomic<uint64_t> inventory_version_ = 0;
+  std::atomic<uint64_t> writer_count_ = 0;
+  mutable std::mutex mutex_;
+  std::map<std::string, Job> jobs_;
+};
+
+}  // namespace halograph

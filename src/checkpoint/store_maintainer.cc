@@ -1,0 +1,163 @@
+#include "checkpoint/store_maintainer.h"
+
+#include <algorithm>
+
+#include "checkpoint/manifest.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaintenanceInterval = 1s;
+// A pass over the store starts this long after the previous one, or later if that one takes longer.
+constexpr Duration kScrubInterval = 5s;
+// About 0.2% of one core. A lab-sized partition with its replica, some 10 GB, takes 40 minutes.
+constexpr double kScrubBytesPerSecond = 4 << 20;
+
+}  // namespace
+
+StoreMaintainer::StoreMaintainer(Network& network, Runtime& runtime, ReplicaStore& store,
+                                 Duration response_timeout)
+    : runtime_(runtime),
+      store_(store),
+      client_(network, runtime, response_timeout),
+      metadata_log_(runtime),
+      replica_log_(runtime),
+      metadata_loop_(runtime, "metadata"),
+      replica_loop_(runtime, "replica-repair") {
+  metadata_loop_.start_loop([this] { return maintain_metadata(); });
+  replica_loop_.start_loop([this] { return maintain_replicas(); });
+}
+
+void StoreMaintainer::set_orders(const proto::Directive& directive) {
+  for (const proto::Manifest& manifest : directive.manifests()) {
+    validate_manifest(manifest, "the leader's manifest");
+    store_.raise_manifest(manifest);
+  }
+  for (const proto::CopyOrder& order : directive.copy_orders()) {
+    validate_piece(order.piece());
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    retentions_.assign(directive.retentions().begin(), directive.retentions().end());
+    copy_orders_.assign(directive.copy_orders().begin(), directive.copy_orders().end());
+    next_copy_time_ = {};
+  }
+  metadata_loop_.wake_loop();
+  if (!directive.copy_orders().empty()) {
+    replica_loop_.wake_loop();
+  }
+}
+
+Instant StoreMaintainer::maintain_metadata() {
+  const auto run_logged = [&](const std::function<void()>& operation) {
+    try {
+      operation();
+    } catch (const Error& error) {
+      metadata_log_.log_warning(fmt::format("maintain stored checkpoints: {}", error.what()));
+    }
+  };
+  for (const std::string& job_id : store_.get_job_ids()) {
+    run_logged([&] { store_.flush_metadata(job_id); });
+  }
+  std::unique_lock lock(mutex_);
+  const std::vector<proto::Retention> retentions = retentions_;
+  lock.unlock();
+  for (const proto::Retention& retention : retentions) {
+    run_logged([&] { store_.apply_retention(retention); });
+  }
+  if (runtime_.get_time() >= next_size_check_time_) {
+    next_size_check_time_ = runtime_.get_time() + kMaintenanceInterval;
+    verify_sizes();
+  }
+  return next_size_check_time_;
+}
+
+void StoreMaintainer::verify_sizes() {
+  for (const auto& [job_id, piece] : store_.get_all_pieces()) {
+    try {
+      store_.verify_size(job_id, piece);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) {
+        metadata_log_.log_warning(fmt::format("check a stored piece: {}", error.what()));
+      }
+    }
+  }
+}
+
+Instant StoreMaintainer::maintain_replicas() {
+  execute_copy_orders();
+  if (runtime_.get_time() >= next_scrub_time_) {
+    next_scrub_time_ = runtime_.get_time() + kScrubInterval;
+    for (const StoredPiece& stored : store_.get_all_pieces()) {
+      scrub_piece(stored);
+    }
+  }
+  return runtime_.get_time() + kMaintenanceInterval;
+}
+
+void StoreMaintainer::execute_copy_orders() {
+  replica_loop_.throw_if_stopping();
+  std::unique_lock lock(mutex_);
+  if (runtime_.get_time() < next_copy_time_) {
+    return;
+  }
+  next_copy_time_ = runtime_.get_time() + kMaintenanceInterval;
+  const std::vector<proto::CopyOrder> orders = copy_orders_;
+  lock.unlock();
+  for (const proto::CopyOrder& order : orders) {
+    for (const proto::Member& source : order.sources()) {
+      replica_loop_.throw_if_stopping();
+      try {
+        copy_piece(order, source);
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kAborted) {
+          replica_log_.log_warning(fmt::format("copy piece {} of job {} from {}: {}", order.piece().name(),
+                                               order.job_id(), source.worker(), error.what()));
+        }
+      }
+    }
+  }
+}
+
+void StoreMaintainer::copy_piece(const proto::CopyOrder& order, const proto::Member& source) {
+  if (store_.has_piece(order.job_id(), order.piece())) {
+    return;
+  }
+  const auto get_pace = [&] {
+    replica_loop_.throw_if_stopping();
+    if (!is_copy_ordered(order.job_id(), order.piece())) {
+      throw_error(ErrorCode::kAborted, "the copy order was withdrawn");
+    }
+    return TransferPace::kBackground;
+  };
+  const std::unique_ptr<PieceWriter> writer = store_.create_writer(order.job_id(), order.piece());
+  client_.stream_range({source.address(), order.job_id(), order.piece(), get_pace}, 0,
+                       order.piece().byte_count(), [&](ByteView chunk) { writer->append_bytes(chunk); });
+  store_.commit_piece(order.job_id(), *writer);
+}
+
+bool StoreMaintainer::is_copy_ordered(const std::string& job_id, const proto::Piece& piece) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(copy_orders_, [&](const proto::CopyOrder& order) {
+    return order.job_id() == job_id && order.piece().checksum() == piece.checksum();
+  });
+}
+
+void StoreMaintainer::scrub_piece(const StoredPiece& stored) {
+  try {
+    store_.verify_checksum(stored.job_id, stored.piece, [&](uint64_t block_size) {
+      runtime_.sleep_for(convert_to_duration(static_cast<double>(block_size) / kScrubBytesPerSecond));
+      // A missing replica matters more than a scrub, which may take minutes.
+      execute_copy_orders();
+    });
+  } catch (const Error& error) {
+    replica_loop_.throw_if_stopping();
+    if (error.get_code() != ErrorCode::kNotFound) {
+      replica_log_.log_warning(fmt::format("scrub a stored piece: {}", error.what()));
+    }
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,49 @@
+// The background work on a worker's store: manifests, retention, re-created replicas and scrubbing.
+#pragma once
+
+#include "checkpoint/replica_client.h"
+#include "checkpoint/replica_store.h"
+#include "common/background_loop.h"
+#include "common/log_limiter.h"
+
+namespace halograph {
+
+// Thread-safe. Failed work is retried for as long as the leader orders it. The arguments must outlive it.
+//
+// A commit waits for its manifest to be stored, so metadata has one thread, and the slow work has another.
+class StoreMaintainer {
+ public:
+  StoreMaintainer(Network& network, Runtime& runtime, ReplicaStore& store, Duration response_timeout);
+
+  // Replaces the orders with the manifests, retentions and copy_orders of `directive`. Never blocks.
+  void set_orders(const proto::Directive& directive);
+
+ private:
+  Instant maintain_metadata();
+  Instant maintain_replicas();
+  void copy_piece(const proto::CopyOrder& order, const proto::Member& source);
+  void execute_copy_orders();
+  bool is_copy_ordered(const std::string& job_id, const proto::Piece& piece) const;
+  void verify_sizes();
+  void scrub_piece(const StoredPiece& stored);
+
+  Runtime& runtime_;
+  ReplicaStore& store_;
+  ReplicaClient client_;
+
+  mutable std::mutex mutex_;
+  std::vector<proto::Retention> retentions_;
+  std::vector<proto::CopyOrder> copy_orders_;
+  Instant next_copy_time_{};
+
+  LogLimiter metadata_log_;
+  Instant next_size_check_time_{};
+
+  LogLimiter replica_log_;
+  Instant next_scrub_time_{};
+
+  BackgroundLoop metadata_loop_;
+  BackgroundLoop replica_loop_;
+};
+
+}  // namespace halograph
