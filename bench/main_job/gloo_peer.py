@@ -1,0 +1,47 @@
+"""Runs bench/peers/gloo_trainer.py with one rank per network namespace."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from bench.main_job.cluster import get_pinning_prefix, start_process
+from bench.main_job.namespaces import INTERFACE, Topology
+
+# With the default allocator, page faults make PyTorch up to twice as slow.
+PEER_ENVIRONMENT = {
+    "LD_PRELOAD": "libjemalloc.so.2",
+    "MALLOC_CONF": "thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1,oversize_threshold:0",
+    "OMP_NUM_THREADS": "1",
+    "GLOO_SOCKET_IFNAME": INTERFACE,
+}
+
+
+def run_gloo_peer(
+    topology: Topology, partitions_directory: Path, flags: Sequence[object], output_directory: Path
+) -> dict[str, Any]:
+    output_directory.mkdir(parents=True)
+    command = [sys.executable, "-m", "bench.peers.gloo_trainer", "--partitions", partitions_directory, *flags]
+    command += ["--output", output_directory, "--rendezvous", f"file://{output_directory}/rendezvous"]
+    with ExitStack() as stack:
+        processes = []
+        for rank, machine in enumerate(topology.machines):
+            prefix = get_pinning_prefix(rank, len(topology.machines))
+            rank_command = machine.wrap_command([*prefix, *command, "--rank", rank])
+            environment = os.environ | PEER_ENVIRONMENT
+            processes.append(
+                stack.enter_context(start_process(rank_command, env=environment, stdout=subprocess.PIPE))
+            )
+        while (exit_codes := [process.poll() for process in processes]) != [0] * len(processes):
+            if any(exit_codes):
+                raise RuntimeError(f"the peer's ranks have exit_codes={exit_codes}")
+            time.sleep(0.5)
+        summary: dict[str, Any] = json.loads(processes[0].communicate()[0].splitlines()[-1])
+        return summary

@@ -1,0 +1,1 @@
+"""The systems that Halograph is timed against."""
