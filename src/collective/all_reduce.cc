@@ -1,7 +1,9 @@
 // A recursive reduce-scatter and all-gather. The members split into groups. Within a group, the first few
 // members each sum one slice of the values. The owners of the same slice in all groups then reduce it
-// recursively, and each returns the result to its group. 64 partitions take 3 rounds of 7 messages, and
-// 1,000 partitions take 5 rounds of 9.
+// recursively, and each returns the result to its group. 64 partitions take 3 rounds, and 1,000 take 5.
+//
+// The groups fix the order of additions. The number of slices does not affect it, so it can follow the
+// network: many slices spread the bytes over all links, and one slice is a tree with the fewest messages.
 #include "collective/all_reduce.h"
 
 #include <algorithm>
@@ -16,6 +18,9 @@ namespace {
 constexpr size_t kMaxGroupSize = 16;
 // Below this many bytes sent per member, one round of whole vectors is faster than two rounds of slices.
 constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
+// The size at which a message's bytes take about as long as its fixed cost.
+constexpr size_t kMinNetworkSliceBytes = size_t{2} << 10;
+constexpr size_t kMinSingleHostSliceBytes = size_t{64} << 10;
 constexpr uint8_t kTag = 0;
 
 // Part `index` of `values` divided into `part_count` nearly equal parts.
@@ -58,7 +63,10 @@ class Reduction {
       ++group_index;
     }
     const Members group = get_part(members, group_index, group_count);
-    const Members owners = group.first(members.size() / group_count);
+    const size_t min_slice_bytes =
+        transport_.is_single_host() ? kMinSingleHostSliceBytes : kMinNetworkSliceBytes;
+    const Members owners = group.first(
+        std::clamp<size_t>(values.size_bytes() / min_slice_bytes, 1, members.size() / group_count));
     const auto get_slice = [&](size_t index) { return get_part(values, index, owners.size()); };
 
     send_to_members(owners, get_slice);

@@ -12,12 +12,15 @@ namespace {
 
 class MemoryTransport final : public Transport {
  public:
-  MemoryTransport(PartitionId partition, const std::vector<std::unique_ptr<Mailbox>>& mailboxes)
-      : partition_(partition), mailboxes_(mailboxes) {}
+  MemoryTransport(PartitionId partition, const std::vector<std::unique_ptr<Mailbox>>& mailboxes,
+                  bool is_single_host)
+      : partition_(partition), mailboxes_(mailboxes), is_single_host_(is_single_host) {}
 
   PartitionId get_partition() const override { return partition_; }
 
   uint32_t get_partition_count() const override { return mailboxes_.size(); }
+
+  bool is_single_host() const override { return is_single_host_; }
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     check_invariant(peer != partition_ && peer < mailboxes_.size(), "peer is another partition");
@@ -36,12 +39,14 @@ class MemoryTransport final : public Transport {
  private:
   PartitionId partition_;
   const std::vector<std::unique_ptr<Mailbox>>& mailboxes_;
+  bool is_single_host_;
   TrafficCounter traffic_;
 };
 
 }  // namespace
 
-void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body) {
+void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body,
+                              bool is_single_host) {
   std::vector<std::unique_ptr<Mailbox>> mailboxes(partition_count);
   for (auto& mailbox : mailboxes) {
     mailbox = std::make_unique<Mailbox>(get_system_runtime());
@@ -50,7 +55,7 @@ void run_partitions_in_memory(uint32_t partition_count, const std::function<void
   std::exception_ptr first_exception;
   const auto run_partition = [&](PartitionId partition) {
     try {
-      MemoryTransport transport(partition, mailboxes);
+      MemoryTransport transport(partition, mailboxes, is_single_host);
       body(transport);
     } catch (...) {
       if (!has_failed.test_and_set()) {

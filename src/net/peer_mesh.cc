@@ -20,6 +20,8 @@ constexpr size_t kRoundTripSampleCount = 128;
 
 using LinkId = std::pair<PartitionId, Lane>;
 
+bool is_loopback_address(const std::string& address) { return is_loopback_host(parse_address(address).host); }
+
 // What a TCP connection adds to `frame_byte_count` bytes: the length prefix and TLS 1.3 records.
 size_t get_framing_byte_count(size_t frame_byte_count, bool uses_tls) {
   constexpr size_t kLengthPrefixBytes = 4;
@@ -174,7 +176,7 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
                       "peer is a member");
       // The parity spreads the client side of the handshakes evenly over the partitions.
       const bool connects_first = (membership_.partition < peer) == ((membership_.partition + peer) % 2 == 0);
-      const bool uses_tls = !is_loopback_host(parse_address(membership_.addresses[peer]).host);
+      const bool uses_tls = !is_loopback_address(membership_.addresses[peer]);
       entry = links_.emplace(id, Link{PeerLink(connects_first, now), uses_tls}).first;
     }
     return entry->second;
@@ -247,7 +249,9 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
 class NetworkMesh final : public PeerMesh {
  public:
   NetworkMesh(Network& network, Runtime& runtime, MeshMembership membership)
-      : network_(network), links_(std::make_shared<LinkTable>(network, runtime, std::move(membership))) {
+      : network_(network),
+        is_single_host_(std::ranges::all_of(membership.addresses, is_loopback_address)),
+        links_(std::make_shared<LinkTable>(network, runtime, std::move(membership))) {
     maintenance_thread_ = runtime.start_thread("mesh", [this] { links_->maintain_links(); });
     network.set_service_handler(Service::kMesh, links_);
   }
@@ -260,6 +264,8 @@ class NetworkMesh final : public PeerMesh {
   PartitionId get_partition() const override { return links_->get_membership().partition; }
 
   uint32_t get_partition_count() const override { return links_->get_membership().addresses.size(); }
+
+  bool is_single_host() const override { return is_single_host_; }
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     links_->send_message({peer, lane}, tag, message, traffic);
@@ -288,6 +294,7 @@ class NetworkMesh final : public PeerMesh {
 
  private:
   Network& network_;
+  bool is_single_host_;
   std::shared_ptr<LinkTable> links_;
   std::unique_ptr<Thread> maintenance_thread_;
 };

@@ -27,6 +27,9 @@ class Transport {
   virtual PartitionId get_partition() const = 0;
   virtual uint32_t get_partition_count() const = 0;
 
+  // Whether all partitions share one host, where bytes are cheap and messages are not. All give one answer.
+  virtual bool is_single_host() const { return false; }
+
   // Returns without blocking. `message` may have any size. `peer` differs from get_partition().
   virtual void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message,
                             TrafficClass traffic) = 0;

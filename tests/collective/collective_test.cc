@@ -21,16 +21,22 @@ TEST_P(CollectiveTest, AllReduceGivesEveryPartitionTheSameAccurateSums) {
   };
   for (const size_t value_count : {0, 1, 7, 20'011}) {
     std::vector<std::vector<float>> results(GetParam(), std::vector<float>(value_count));
-    run_partitions_in_memory(GetParam(), [&](Transport& transport) {
+    const auto reduce_values = [&](Transport& transport) {
       std::vector<float>& values = results[transport.get_partition()];
       for (size_t index = 0; index < value_count; ++index) {
         values[index] = get_term(transport.get_partition(), index);
       }
       all_reduce(transport, values, TrafficClass::kAllReduce);
-      EXPECT_LE(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)],
-                3 * sizeof(float) * value_count + (64 << 10));
-    });
-    EXPECT_THAT(results, testing::Each(results[0]));
+      if (!transport.is_single_host()) {
+        EXPECT_LE(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)],
+                  3 * sizeof(float) * value_count + (64 << 10));
+      }
+    };
+    run_partitions_in_memory(GetParam(), reduce_values, /*is_single_host=*/false);
+    const std::vector<float> network_result = results[0];
+    EXPECT_THAT(results, testing::Each(network_result));
+    run_partitions_in_memory(GetParam(), reduce_values, /*is_single_host=*/true);
+    EXPECT_THAT(results, testing::Each(network_result));
     for (size_t index = 0; index < value_count; ++index) {
       double expected = 0;
       for (PartitionId partition = 0; partition < GetParam(); ++partition) {
