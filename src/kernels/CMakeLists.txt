@@ -1,1 +1,3 @@
 add_halograph_module(kernels halograph_common PkgConfig::highway)
+# Processors without AVX2 use Highway's portable target.
+target_compile_definitions(halograph_kernels PRIVATE "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4)")

@@ -34,6 +34,9 @@ struct TensorLayout {
 // The weights of a model are one fp32 array: these row-major tensors, sorted by key, without padding.
 std::vector<TensorLayout> get_tensor_layouts(const ModelSpec& spec);
 
+// The length of that array.
+size_t get_weight_count(const ModelSpec& spec);
+
 // A function of `spec` alone, with PyTorch Geometric's distributions.
 std::vector<float> make_initial_weights(const ModelSpec& spec);
 

@@ -1,0 +1,173 @@
+#include "kernels/activation.h"
+
+#include <algorithm>
+
+#include "common/random.h"
+
+#ifndef HALOGRAPH_KERNELS_DROPOUT_HASH
+#define HALOGRAPH_KERNELS_DROPOUT_HASH
+namespace halograph {
+namespace {
+
+// One 32-bit hash serves two columns: in each block of 32, column j has the low half of hash j and column
+// j + 16 has the high half. A column is dropped if its 16 bits are below the threshold.
+constexpr uint32_t kHashBlockWidth = 2 * kColumnAlignment;
+constexpr uint32_t kColumnMultiplier = 0x9e3779b9;
+constexpr uint32_t kFirstMultiplier = 0x21f0aaad;
+constexpr uint32_t kSecondMultiplier = 0x735a2d97;
+
+uint32_t get_threshold(const Dropout& dropout) {
+  return static_cast<uint32_t>(dropout.probability * 0x1p16F) << 16;
+}
+
+uint32_t hash_node(const Dropout& dropout, InputNodeId node) { return mix_bits(dropout.key + node); }
+
+}  // namespace
+}  // namespace halograph
+#endif
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/activation.cc"
+#include <hwy/foreach_target.h>
+
+#include "kernels/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+namespace {
+
+HWY_INLINE WordVector mix_words(WordVector words) {
+  words = hn::Mul(hn::Xor(words, hn::ShiftRight<16>(words)), hn::Set(kWords, kFirstMultiplier));
+  words = hn::Mul(hn::Xor(words, hn::ShiftRight<15>(words)), hn::Set(kWords, kSecondMultiplier));
+  return hn::Xor(words, hn::ShiftRight<15>(words));
+}
+
+template <typename Format, bool kHasRelu, bool kHasDropout>
+void activate_typed_rows(MatrixView values, Dropout dropout, const InputNodeId* nodes, MatrixView output) {
+  const FloatVector zero = hn::Zero(kFloats);
+  const FloatVector scale = hn::Set(kFloats, dropout.get_scale());
+  const WordVector threshold = hn::Set(kWords, get_threshold(dropout));
+  const WordVector lane_keys = hn::Mul(hn::Iota(kWords, 0), hn::Set(kWords, kColumnMultiplier));
+  // The upper halves of `random_bits` decide.
+  const auto activate_vector = [&](float* input, WordVector random_bits, typename Format::Element* address) {
+    const FloatVector original = hn::LoadU(kFloats, input);
+    const auto is_inactive = hn::Le(original, zero);  // False for NaN, which therefore propagates.
+    FloatVector result = original;
+    if constexpr (kHasRelu) {
+      hn::StoreU(hn::IfThenZeroElse(is_inactive, original), kFloats, input);
+    }
+    if constexpr (kHasDropout) {
+      result = hn::IfThenElse(hn::RebindMask(kFloats, hn::Lt(random_bits, threshold)), hn::SignBit(kFloats),
+                              hn::MulAdd(original, scale, zero));
+    } else if constexpr (!kHasRelu) {
+      result = hn::Add(original, zero);  // Turns -0 into +0.
+    }
+    Format::store_values(kHasRelu ? hn::IfThenZeroElse(is_inactive, result) : result, address);
+  };
+  for (uint32_t row = 0; row < values.row_count; ++row) {
+    float* input = values.get_row(row);
+    auto* address = output.get_row<typename Format::Element>(row);
+    const uint32_t node_key = kHasDropout ? hash_node(dropout, nodes[row]) : 0;
+    for (uint32_t block = 0; block < values.column_count; block += kHashBlockWidth) {
+      for (uint32_t column = block; column < block + kColumnAlignment; column += kLaneCount) {
+        const WordVector bits =
+            mix_words(hn::Add(lane_keys, hn::Set(kWords, node_key + column * kColumnMultiplier)));
+        activate_vector(input + column, hn::ShiftLeft<16>(bits), address + column);
+        if (block + kColumnAlignment < values.column_count) {
+          activate_vector(input + column + kColumnAlignment, bits, address + column + kColumnAlignment);
+        }
+      }
+    }
+  }
+}
+
+template <bool kHasRelu>
+void activate_rows(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                   const MatrixView& output) {
+  visit_format(output.type, [&]<typename Format>(Format) {
+    if (dropout.probability > 0) {
+      activate_typed_rows<Format, kHasRelu, true>(values, dropout, nodes, output);
+    } else {
+      activate_typed_rows<Format, kHasRelu, false>(values, dropout, nodes, output);
+    }
+  });
+}
+
+// Zeroes the gradient where the output's bits under `mask` equal `pattern`, and scales the rest.
+template <typename Format>
+void mask_typed_gradient(MatrixView output, uint32_t mask, uint32_t pattern, float scale,
+                         MatrixView gradient) {
+  for (uint32_t row = 0; row < gradient.row_count; ++row) {
+    const auto* activations = output.get_row<typename Format::Element>(row);
+    float* values = gradient.get_row(row);
+    for (uint32_t column = 0; column < gradient.column_count; column += kLaneCount) {
+      const WordVector bits =
+          hn::And(get_bits(Format::load_values(activations + column)), hn::Set(kWords, mask));
+      const auto is_zero = hn::RebindMask(kFloats, hn::Eq(bits, hn::Set(kWords, pattern)));
+      const FloatVector scaled = hn::Mul(hn::LoadU(kFloats, values + column), hn::Set(kFloats, scale));
+      hn::StoreU(hn::IfThenZeroElse(is_zero, scaled), kFloats, values + column);
+    }
+  }
+}
+
+}  // namespace
+
+void activate_with_relu(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                        const MatrixView& output) {
+  activate_rows<true>(values, dropout, nodes, output);
+}
+
+void activate_without_relu(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                           const MatrixView& output) {
+  activate_rows<false>(values, dropout, nodes, output);
+}
+
+void mask_gradient(Derivative derivative, const Dropout& dropout, const MatrixView& output,
+                   const MatrixView& gradient) {
+  constexpr uint32_t kSignBit = 0x80000000;
+  const uint32_t mask = derivative == Derivative::kReluAndDropout ? ~kSignBit : ~0U;
+  const uint32_t pattern = derivative == Derivative::kDropout ? kSignBit : 0;
+  const float scale = derivative == Derivative::kRelu ? 1 : dropout.get_scale();
+  visit_format(output.type, [&]<typename Format>(Format) {
+    mask_typed_gradient<Format>(output, mask, pattern, scale, gradient);
+  });
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halograph {
+
+HWY_EXPORT(activate_with_relu);
+HWY_EXPORT(activate_without_relu);
+HWY_EXPORT(mask_gradient);
+
+bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column) {
+  const bool uses_high_half = (column & kColumnAlignment) != 0;
+  uint32_t bits = hash_node(dropout, node) + (column & ~kColumnAlignment) * kColumnMultiplier;
+  bits = (bits ^ (bits >> 16)) * kFirstMultiplier;
+  bits = (bits ^ (bits >> 15)) * kSecondMultiplier;
+  bits ^= bits >> 15;
+  return (uses_high_half ? bits : bits << 16) < get_threshold(dropout);
+}
+
+void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                            const MatrixView& output) {
+  HALOGRAPH_DISPATCH(activate_with_relu)(values, dropout, nodes, output);
+}
+
+void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                   const MatrixView& output) {
+  HALOGRAPH_DISPATCH(activate_without_relu)(values, dropout, nodes, output);
+}
+
+void apply_derivative(Derivative derivative, const Dropout& dropout, const MatrixView& output,
+                      const MatrixView& gradient) {
+  if (derivative != Derivative::kDropout || dropout.probability > 0) {
+    HALOGRAPH_DISPATCH(mask_gradient)(derivative, dropout, output, gradient);
+  }
+}
+
+}  // namespace halograph
+#endif

@@ -1,0 +1,281 @@
+#include "kernels/gemm.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/error.h"
+#include "kernels/rows.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/gemm.cc"
+#include <hwy/foreach_target.h>
+
+#include "kernels/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+namespace {
+
+constexpr uint32_t kPanelWidth = PackedMatrix::kPanelWidth;
+
+// A block of the output in registers.
+template <typename Format, uint32_t kRowCount, uint32_t kVectorCount>
+struct Accumulators {
+  FloatVector sums[kRowCount][kVectorCount];
+
+  // Every row becomes `values`, or zero if that is null.
+  HWY_INLINE explicit Accumulators(const float* values) {
+    HALOGRAPH_UNROLL
+    for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+      const FloatVector initial =
+          values != nullptr ? hn::LoadU(kFloats, values + vector * kLaneCount) : hn::Zero(kFloats);
+      HALOGRAPH_UNROLL
+      for (uint32_t row = 0; row < kRowCount; ++row) {
+        sums[row][vector] = initial;
+      }
+    }
+  }
+
+  // Word k of row i of the left operand is left[i * row_step + k * depth_step].
+  HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
+                              size_t depth) {
+    const uint32_t* panel_end = panel + depth * kPanelWidth;
+    do {
+      WordVector right[kVectorCount];
+      HALOGRAPH_UNROLL
+      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+        right[vector] = load_words(panel + vector * kLaneCount);
+      }
+      HALOGRAPH_UNROLL
+      for (uint32_t row = 0; row < kRowCount; ++row) {
+        const WordVector word = broadcast_word(left + row * row_step);
+        HALOGRAPH_UNROLL
+        for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+          sums[row][vector] = Format::add_products(word, right[vector], sums[row][vector]);
+        }
+      }
+      left += depth_step;
+      panel += kPanelWidth;
+    } while (panel != panel_end);
+  }
+
+  template <bool kAccumulate>
+  HWY_INLINE void store_sums(float* output, size_t stride) const {
+    HALOGRAPH_UNROLL
+    for (uint32_t row = 0; row < kRowCount; ++row, output += stride) {
+      HALOGRAPH_UNROLL
+      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+        float* address = output + vector * kLaneCount;
+        const FloatVector sum = sums[row][vector];
+        hn::StoreU(kAccumulate ? hn::Add(sum, hn::LoadU(kFloats, address)) : sum, kFloats, address);
+      }
+    }
+  }
+};
+
+struct RowProduct {
+  std::span<const ProductTerm> terms;
+  MatrixView output;
+  ProductOptions options;
+
+  template <typename Format, uint32_t kRowCount, uint32_t kVectorCount>
+  HWY_INLINE void compute_block(uint32_t row, uint32_t column) const {
+    Accumulators<Format, kRowCount, kVectorCount> block(options.bias ? options.bias + column : nullptr);
+    for (const ProductTerm& term : terms) {
+      const PackedMatrix& weights = term.weights->get_matrix();
+      const size_t row_step = term.rows.stride * sizeof(typename Format::Element) / sizeof(uint32_t);
+      block.add_product(static_cast<const uint32_t*>(term.rows.data) + row * row_step, row_step, 1,
+                        weights.words + weights.get_column_offset(column), weights.depth);
+    }
+    if (options.accumulate) {
+      block.template store_sums<true>(output.get_row(row) + column, output.stride);
+    } else {
+      block.template store_sums<false>(output.get_row(row) + column, output.stride);
+    }
+  }
+};
+
+// Computes the rows of `output` that belong to one panel of the left operand.
+struct TransposedProduct {
+  const uint32_t* left_panel;
+  PackedMatrix right;
+  MatrixView output;
+
+  template <typename Format, uint32_t kRowCount, uint32_t kVectorCount>
+  HWY_INLINE void compute_block(uint32_t row, uint32_t column) const {
+    Accumulators<Format, kRowCount, kVectorCount> block(nullptr);
+    block.add_product(left_panel + row, 1, kPanelWidth, right.words + right.get_column_offset(column),
+                      right.depth);
+    block.template store_sums<true>(output.get_row(row) + column, output.stride);
+  }
+};
+
+// Covers the rows from `row` on with blocks of kRowCount rows, then with smaller ones.
+template <typename Format, uint32_t kRowCount, uint32_t kVectorCount, typename Product>
+HWY_NOINLINE void compute_column_blocks(const Product& shared_product, uint32_t row, uint32_t column) {
+  const Product product = shared_product;  // Stores to the output cannot alias a local copy.
+  for (; row + kRowCount <= product.output.row_count; row += kRowCount) {
+    product.template compute_block<Format, kRowCount, kVectorCount>(row, column);
+  }
+  if constexpr (kRowCount > 1) {
+    if (row < product.output.row_count) {
+      compute_column_blocks<Format, (kRowCount > 4 ? 4 : kRowCount / 2), kVectorCount>(product, row, column);
+    }
+  }
+}
+
+template <typename Product>
+void compute_product(ElementType type, const Product& product) {
+  constexpr uint32_t kRowCount = kHas32Registers ? 8 : 6;
+  visit_format(type, [&]<typename Format>(Format) {
+    uint32_t column = 0;
+    for (; column + 2 * kLaneCount <= product.output.column_count; column += 2 * kLaneCount) {
+      compute_column_blocks<Format, kRowCount, 2>(product, 0, column);
+    }
+    if constexpr (kLaneCount == kColumnAlignment) {
+      if (column < product.output.column_count) {
+        compute_column_blocks<Format, kRowCount, 1>(product, 0, column);
+      }
+    }
+  });
+}
+
+// Writes kLaneCount words from each of two rows of bf16 values. `second` may be null.
+HWY_INLINE void store_row_pair(const uint16_t* first, const uint16_t* second, uint32_t* words) {
+  WordVector pairs = hn::PromoteTo(kWords, hn::LoadU(Bfloat16Format::kHalfWords, first));
+  if (second != nullptr) {
+    pairs = hn::Or(pairs, get_bits(Bfloat16Format::load_values(second)));
+  }
+  hn::StoreU(pairs, kWords, words);
+}
+
+}  // namespace
+
+void multiply_terms(std::span<const ProductTerm> terms, const MatrixView& output,
+                    const ProductOptions& options) {
+  compute_product(terms.empty() ? ElementType::kFloat32 : terms[0].rows.type,
+                  RowProduct{terms, output, options});
+}
+
+void multiply_transposed(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {
+  for (uint32_t row = 0; row < left.column_count; row += kPanelWidth) {
+    const RowRange rows{row, std::min(row + kPanelWidth, left.column_count)};
+    compute_product(left.type,
+                    TransposedProduct{left.words + left.get_column_offset(row), right, sums.get_rows(rows)});
+  }
+}
+
+// `rows` has at most kPanelWidth columns of bf16 values.
+void interleave_row_pairs(MatrixView rows, uint32_t* panel) {
+  for (uint32_t row = 0; row < rows.row_count; row += 2, panel += kPanelWidth) {
+    const uint16_t* first = rows.get_row<uint16_t>(row);
+    const bool has_second = row + 1 < rows.row_count;
+    for (uint32_t column = 0; column < rows.column_count; column += kLaneCount) {
+      store_row_pair(first + column, has_second ? first + rows.stride + column : nullptr, panel + column);
+    }
+  }
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halograph {
+
+HWY_EXPORT(multiply_terms);
+HWY_EXPORT(multiply_transposed);
+HWY_EXPORT(interleave_row_pairs);
+
+namespace {
+
+constexpr uint32_t kPanelWidth = PackedMatrix::kPanelWidth;
+
+uint32_t get_depth(ElementType type, uint32_t row_count) {
+  return type == ElementType::kFloat32 ? row_count : (row_count + 1) / 2;
+}
+
+// Writes the rows of at most kPanelWidth columns to a panel.
+void pack_panel(const MatrixView& rows, uint32_t* panel) {
+  if (rows.type == ElementType::kBfloat16) {
+    HALOGRAPH_DISPATCH(interleave_row_pairs)(rows, panel);
+  } else {
+    copy_rows(rows, {panel, ElementType::kFloat32, rows.row_count, rows.column_count, kPanelWidth});
+  }
+}
+
+}  // namespace
+
+size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t column_count) {
+  return divide_rounding_up(column_count, kPanelWidth) * kPanelWidth * get_depth(type, row_count);
+}
+
+PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer) {
+  PackedMatrix packed{buffer.data(), rows.type, get_depth(rows.type, rows.row_count), rows.column_count};
+  if (rows.type == ElementType::kFloat32 && rows.stride == kPanelWidth) {
+    packed.words = static_cast<const uint32_t*>(rows.data);
+    return packed;
+  }
+  check_invariant(buffer.size() >= get_packed_word_count(rows.type, rows.row_count, rows.column_count),
+                  "the buffer of pack_rows has get_packed_word_count words");
+  for (uint32_t column = 0; column < rows.column_count; column += kPanelWidth) {
+    pack_panel(rows.get_columns(column, std::min(kPanelWidth, rows.column_count - column)),
+               buffer.data() + packed.get_column_offset(column));
+  }
+  return packed;
+}
+
+PackedWeights::PackedWeights(ElementType type, uint32_t input_count, uint32_t output_count)
+    : input_count_(input_count),
+      output_count_(output_count),
+      words_(get_packed_word_count(type, pad_column_count(input_count), output_count), 0),
+      matrix_{words_.data(), type, get_depth(type, pad_column_count(input_count)),
+              pad_column_count(output_count)} {}
+
+void PackedWeights::assign_values(const float* values, size_t input_stride, size_t output_stride) {
+  constexpr uint32_t kBlockRowCount = kColumnAlignment;
+  std::array<float, kBlockRowCount * kPanelWidth> block;
+  std::array<float, kBlockRowCount * kPanelWidth> converted;
+  const MatrixView converted_rows{converted.data(), matrix_.type, kBlockRowCount, kPanelWidth, kPanelWidth};
+  for (uint32_t output = 0; output < output_count_; output += kPanelWidth) {
+    const uint32_t column_count = std::min(kPanelWidth, output_count_ - output);
+    for (uint32_t input = 0; input < input_count_; input += kBlockRowCount) {
+      const uint32_t row_count = std::min(kBlockRowCount, input_count_ - input);
+      block.fill(0);
+      for (uint32_t row = 0; row < row_count; ++row) {
+        for (uint32_t column = 0; column < column_count; ++column) {
+          block[row * kPanelWidth + column] =
+              values[(input + row) * input_stride + (output + column) * output_stride];
+        }
+      }
+      copy_rows(view_matrix(block.data(), kBlockRowCount, kPanelWidth), converted_rows);
+      pack_panel(converted_rows,
+                 &words_[matrix_.get_column_offset(output) + get_depth(matrix_.type, input) * kPanelWidth]);
+    }
+  }
+}
+
+void multiply_rows(std::span<const ProductTerm> terms, const MatrixView& output,
+                   const ProductOptions& options) {
+  for (const ProductTerm& term : terms) {
+    const PackedMatrix& weights = term.weights->get_matrix();
+    check_invariant(term.rows.type == weights.type && term.rows.type == terms[0].rows.type &&
+                        get_depth(weights.type, term.rows.column_count) == weights.depth &&
+                        term.rows.row_count == output.row_count &&
+                        weights.column_count == output.column_count && output.type == ElementType::kFloat32,
+                    "the operands of multiply_rows have matching types and shapes");
+  }
+  HALOGRAPH_DISPATCH(multiply_terms)(terms, output, options);
+}
+
+void add_transposed_product(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {
+  check_invariant(left.type == right.type && left.depth == right.depth &&
+                      sums.row_count == left.column_count && sums.column_count == right.column_count &&
+                      sums.type == ElementType::kFloat32,
+                  "the operands of add_transposed_product have matching types and shapes");
+  if (left.depth > 0) {
+    HALOGRAPH_DISPATCH(multiply_transposed)(left, right, sums);
+  }
+}
+
+}  // namespace halograph
+#endif

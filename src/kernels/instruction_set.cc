@@ -1,0 +1,66 @@
+#include "kernels/instruction_set.h"
+
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::array<std::string_view, 4> kNames = {"portable", "avx2", "avx512", "avx512_bf16"};
+
+InstructionSet read_environment_limit() {
+  const char* name = std::getenv("HALOGRAPH_INSTRUCTION_SET");
+  if (name == nullptr || *name == '\0') {
+    return InstructionSet::kAvx512Bf16;
+  }
+  const auto* match = std::ranges::find(kNames, name);
+  if (match == kNames.end()) {
+    throw_error(ErrorCode::kInvalidArgument, "HALOGRAPH_INSTRUCTION_SET is '{}', expected one of {}", name,
+                fmt::join(kNames, ", "));
+  }
+  return static_cast<InstructionSet>(match - kNames.begin());
+}
+
+bool has_avx512_bf16() {
+#if HWY_ARCH_X86
+  return __builtin_cpu_supports("avx512bf16");
+#else
+  return false;
+#endif
+}
+
+InstructionSet select_instruction_set(InstructionSet limit) {
+  hwy::DisableTargets((limit < InstructionSet::kAvx512 ? HWY_AVX3 | HWY_AVX3_DL : 0) |
+                      (limit < InstructionSet::kAvx2 ? HWY_AVX2 : 0));
+  const int64_t targets = hwy::SupportedTargets();
+  hwy::GetChosenTarget().Update(targets);
+  if ((targets & HWY_AVX3) != 0) {
+    return has_avx512_bf16() ? limit : InstructionSet::kAvx512;
+  }
+  return (targets & HWY_AVX2) != 0 ? InstructionSet::kAvx2 : InstructionSet::kPortable;
+}
+
+InstructionSet& get_selection() {
+  static InstructionSet selection = select_instruction_set(read_environment_limit());
+  return selection;
+}
+
+}  // namespace
+
+InstructionSet get_instruction_set() { return get_selection(); }
+
+void limit_instruction_set(InstructionSet limit) {
+  InstructionSet& selection = get_selection();
+  selection = select_instruction_set(limit);
+}
+
+std::string_view format_instruction_set(InstructionSet instruction_set) {
+  return kNames.at(static_cast<size_t>(instruction_set));
+}
+
+}  // namespace halograph

@@ -1,0 +1,23 @@
+// Run-time selection of the instruction set of all kernels.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace halograph {
+
+// In ascending order of capability.
+enum class InstructionSet : uint8_t { kPortable, kAvx2, kAvx512, kAvx512Bf16 };
+
+// The best instruction set of this processor, at most the one that the environment variable
+// HALOGRAPH_INSTRUCTION_SET names. Throws kInvalidArgument for an unknown name.
+InstructionSet get_instruction_set();
+
+// Replaces the limit from the environment, for Highway's dispatch in the whole process. No kernel may be
+// running.
+void limit_instruction_set(InstructionSet limit);
+
+// "portable", "avx2", "avx512" or "avx512_bf16".
+std::string_view format_instruction_set(InstructionSet instruction_set);
+
+}  // namespace halograph

@@ -1,0 +1,142 @@
+// Vector operations on fp32 and bf16 rows. Highway includes this file once per instruction set.
+#if defined(HALOGRAPH_KERNELS_SIMD_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef HALOGRAPH_KERNELS_SIMD_INL_H
+#undef HALOGRAPH_KERNELS_SIMD_INL_H
+#else
+#define HALOGRAPH_KERNELS_SIMD_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <cstring>
+
+#include "kernels/instruction_set.h"
+#include "kernels/matrix.h"
+
+// The version of `function` for get_instruction_set(), which applies the limit at its first call.
+#define HALOGRAPH_DISPATCH(function) (get_instruction_set(), HWY_DYNAMIC_DISPATCH(function))
+// Arrays of vectors stay in registers only if every loop over them is unrolled.
+#define HALOGRAPH_UNROLL _Pragma("GCC unroll 16")
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::CappedTag<float, kColumnAlignment> kFloats;
+constexpr hn::RebindToUnsigned<decltype(kFloats)> kWords;
+using FloatVector = hn::Vec<decltype(kFloats)>;
+using WordVector = hn::Vec<decltype(kWords)>;
+constexpr uint32_t kLaneCount = hn::MaxLanes(kFloats);
+constexpr bool kHas32Registers = HWY_TARGET == HWY_AVX3;
+
+HWY_INLINE WordVector get_bits(FloatVector values) { return hn::BitCast(kWords, values); }
+HWY_INLINE FloatVector get_floats(WordVector bits) { return hn::BitCast(kFloats, bits); }
+
+// A word is 32 bits: one fp32 value or two bf16 values.
+HWY_INLINE WordVector load_words(const void* address) {
+  return hn::LoadU(kWords, static_cast<const uint32_t*>(address));
+}
+
+HWY_INLINE WordVector broadcast_word(const void* address) {
+  uint32_t word = 0;
+  std::memcpy(&word, address, sizeof(word));
+  return hn::Set(kWords, word);
+}
+
+// The first and the second bf16 value of each word.
+HWY_INLINE FloatVector get_even_values(WordVector pairs) { return get_floats(hn::ShiftLeft<16>(pairs)); }
+HWY_INLINE FloatVector get_odd_values(WordVector pairs) {
+  return get_floats(hn::And(pairs, hn::Set(kWords, 0xffff0000U)));
+}
+
+// A format loads and stores kLaneCount elements as fp32, and adds the dot products of words to sums.
+struct Float32Format {
+  using Element = float;
+
+  static HWY_INLINE FloatVector load_values(const float* address) { return hn::LoadU(kFloats, address); }
+  static HWY_INLINE void store_values(FloatVector values, float* address) {
+    hn::StoreU(values, kFloats, address);
+  }
+  static HWY_INLINE FloatVector add_products(WordVector left, WordVector right, FloatVector sums) {
+    return hn::MulAdd(get_floats(left), get_floats(right), sums);
+  }
+};
+
+struct Bfloat16Format {
+  using Element = uint16_t;
+  static constexpr hn::Rebind<uint16_t, decltype(kFloats)> kHalfWords{};
+
+  static HWY_INLINE FloatVector load_values(const uint16_t* address) {
+    return get_even_values(hn::PromoteTo(kWords, hn::LoadU(kHalfWords, address)));
+  }
+
+  // As VCVTNEPS2BF16: rounds to nearest even, flushes subnormal values and keeps NaN.
+  static HWY_INLINE void store_values(FloatVector values, uint16_t* address) {
+    const WordVector bits = get_bits(values);
+    const WordVector parity = hn::And(hn::ShiftRight<16>(bits), hn::Set(kWords, 1));
+    FloatVector rounded = get_floats(hn::Add(hn::Add(bits, hn::Set(kWords, 0x7fff)), parity));
+    rounded = hn::IfThenElse(hn::Lt(hn::Abs(values), hn::Set(kFloats, 0x1p-126F)),
+                             hn::And(values, hn::SignBit(kFloats)), rounded);
+    rounded = hn::IfThenElse(hn::IsNaN(values), get_floats(hn::Or(bits, hn::Set(kWords, 0x400000))), rounded);
+    const auto upper_halves =
+        hn::BitCast(hn::RebindToSigned<decltype(kFloats)>(), hn::ShiftRight<16>(get_bits(rounded)));
+    hn::StoreU(hn::DemoteTo(kHalfWords, upper_halves), kHalfWords, address);
+  }
+
+  static HWY_INLINE FloatVector add_products(WordVector left, WordVector right, FloatVector sums) {
+    return hn::MulAdd(get_even_values(left), get_even_values(right),
+                      hn::MulAdd(get_odd_values(left), get_odd_values(right), sums));
+  }
+};
+
+#if HWY_TARGET == HWY_AVX3
+// Highway 1.0 has no AVX-512 BF16 target. Inline assembly lets its AVX-512 target use the two instructions.
+struct NativeBfloat16Format : Bfloat16Format {
+  static HWY_INLINE void store_values(FloatVector values, uint16_t* address) {
+    hn::Vec<decltype(kHalfWords)> rounded;
+    asm("vcvtneps2bf16 %1, %0" : "=v"(rounded.raw) : "v"(values.raw));
+    hn::StoreU(rounded, kHalfWords, address);
+  }
+
+  static HWY_INLINE FloatVector add_products(WordVector left, WordVector right, FloatVector sums) {
+    asm("vdpbf16ps %2, %1, %0" : "+v"(sums.raw) : "v"(left.raw), "v"(right.raw));
+    return sums;
+  }
+};
+#endif
+
+// Calls body(format) with the format of `type`.
+template <typename Body>
+HWY_INLINE void visit_format(ElementType type, const Body& body) {
+  if (type == ElementType::kFloat32) {
+    return body(Float32Format());
+  }
+#if HWY_TARGET == HWY_AVX3
+  if (get_instruction_set() == InstructionSet::kAvx512Bf16) {
+    return body(NativeBfloat16Format());
+  }
+#endif
+  body(Bfloat16Format());
+}
+
+// Interleaves the lanes of `even` and `odd`. Afterwards `even` holds the first half of the sequence.
+HWY_INLINE void interleave_lanes(FloatVector& even, FloatVector& odd) {
+#if HWY_TARGET == HWY_AVX3
+  const __m512i lower = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+  const __m512i upper = _mm512_setr_epi32(8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
+  const __m512 first_half = _mm512_permutex2var_ps(even.raw, lower, odd.raw);
+  odd.raw = _mm512_permutex2var_ps(even.raw, upper, odd.raw);
+  even.raw = first_half;
+#else
+  float sequence[2 * kLaneCount];
+  hn::StoreInterleaved2(even, odd, kFloats, sequence);
+  even = hn::LoadU(kFloats, sequence);
+  odd = hn::LoadU(kFloats, sequence + kLaneCount);
+#endif
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

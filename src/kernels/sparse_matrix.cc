@@ -1,0 +1,149 @@
+#include "kernels/sparse_matrix.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+using Slice = SparseMatrix::Slice;
+
+constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
+constexpr uint32_t kMaxTileRowCount = 256;
+// The fixed cost of a slice, in units of one entry.
+constexpr EdgeIndex kSliceCost = 32;
+
+// Calls add_slice(slice) for slices that cover each of `rows` once.
+template <typename AddSlice>
+void plan_slices(const CsrMatrix& matrix, RowRange rows, const AddSlice& add_slice) {
+  // Each key is a degree followed by 8 bits of the row.
+  std::array<uint64_t, kMaxTileRowCount> keys;
+  const uint32_t row_count = rows.get_row_count();
+  for (uint32_t row = 0; row < row_count; ++row) {
+    keys[row] = matrix.get_degree(rows.begin + row) << 8 | row;
+  }
+  std::sort(keys.begin(), keys.begin() + row_count);
+  for (uint32_t begin = 0; begin < row_count; begin += kSlotCount) {
+    const auto group = std::span(keys).subspan(begin, std::min(kSlotCount, row_count - begin));
+    const EdgeIndex max_degree = group.back() >> 8;
+    EdgeIndex separate_cost = 0;
+    Slice shared_slice{.length = static_cast<uint32_t>(max_degree)};
+    for (uint32_t slot = 0; slot < group.size(); ++slot) {
+      separate_cost += (group[slot] >> 8) + kSliceCost;
+      shared_slice.rows[slot] = static_cast<uint8_t>(group[slot]);
+    }
+    if (group.size() == kSlotCount && max_degree * kSlotCount + kSliceCost <= separate_cost) {
+      add_slice(shared_slice);
+      continue;
+    }
+    for (const uint64_t key : group) {
+      add_slice(Slice{static_cast<uint32_t>(divide_rounding_up(key >> 8, kSlotCount)),
+                      true,
+                      {static_cast<uint8_t>(key)}});
+    }
+  }
+}
+
+template <typename Value>
+void fill_slice(const CsrMatrix& matrix, const LargeVector<Value>& values, uint32_t first_row,
+                const Slice& slice, Value padding, Value* output) {
+  std::fill_n(output, size_t{slice.length} * kSlotCount, padding);
+  const size_t step = slice.is_single_row ? 1 : kSlotCount;
+  for (uint32_t slot = 0; slot < step; ++slot) {
+    const uint32_t row = first_row + slice.rows[slot];
+    const Value* input = values.data() + matrix.offsets[row];
+    for (EdgeIndex entry = 0, degree = matrix.get_degree(row); entry < degree; ++entry) {
+      output[entry * step + slot] = input[entry];
+    }
+  }
+}
+
+}  // namespace
+
+CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count) {
+  CsrMatrix result;
+  // Until the entries are placed, offsets[column + 1] is the position of the next entry of `column`.
+  result.offsets.assign(size_t{column_count} + 2, 0);
+  for (const uint32_t column : matrix.columns) {
+    ++result.offsets[size_t{column} + 2];
+  }
+  std::partial_sum(result.offsets.begin(), result.offsets.end(), result.offsets.begin());
+  result.columns.resize(matrix.columns.size());
+  result.weights.resize(matrix.weights.size());
+  for (uint32_t row = 0; row < matrix.get_row_count(); ++row) {
+    for (EdgeIndex entry = matrix.offsets[row], end = matrix.offsets[row + 1]; entry < end; ++entry) {
+      const EdgeIndex position = result.offsets[size_t{matrix.columns[entry]} + 1]++;
+      result.columns[position] = row;
+      if (!matrix.weights.empty()) {
+        result.weights[position] = matrix.weights[entry];
+      }
+    }
+  }
+  result.offsets.pop_back();
+  return result;
+}
+
+CsrMatrix select_rows(const CsrMatrix& matrix, std::span<const uint32_t> rows) {
+  CsrMatrix result;
+  result.offsets.reserve(rows.size() + 1);
+  for (const uint32_t row : rows) {
+    result.offsets.push_back(result.offsets.back() + matrix.get_degree(row));
+  }
+  const auto select_values = [&](const auto& values, auto& output) {
+    output.resize(values.empty() ? 0 : result.offsets.back());
+    for (size_t index = 0; index < rows.size() && !values.empty(); ++index) {
+      std::copy_n(values.data() + matrix.offsets[rows[index]], result.get_degree(index),
+                  output.data() + result.offsets[index]);
+    }
+  };
+  select_values(matrix.columns, result.columns);
+  select_values(matrix.weights, result.weights);
+  return result;
+}
+
+SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t column_count,
+                           uint32_t tile_row_count, ThreadPool& pool)
+    : rows_(rows), column_count_(column_count), tile_row_count_(tile_row_count) {
+  check_invariant(tile_row_count <= kMaxTileRowCount, "tile_row_count <= 256");
+  const size_t tile_count = divide_rounding_up(rows.get_row_count(), tile_row_count);
+  tile_offsets_.resize(tile_count + 1);
+  pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) {
+    TileOffsets size;
+    plan_slices(matrix, get_tile_rows(rows_, tile_row_count_, tile_index), [&](const Slice& slice) {
+      ++size.slice;
+      size.entry += EdgeIndex{slice.length} * kSlotCount;
+    });
+    tile_offsets_[tile_index + 1] = size;
+  });
+  for (size_t tile_index = 0; tile_index < tile_count; ++tile_index) {
+    tile_offsets_[tile_index + 1].slice += tile_offsets_[tile_index].slice;
+    tile_offsets_[tile_index + 1].entry += tile_offsets_[tile_index].entry;
+  }
+  slices_.resize(tile_offsets_.back().slice);
+  columns_.resize(tile_offsets_.back().entry);
+  weights_.resize(matrix.weights.empty() ? 0 : columns_.size());
+  pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) { fill_tile(matrix, tile_index); });
+}
+
+void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
+  const RowRange rows = get_tile_rows(rows_, tile_row_count_, tile_index);
+  TileOffsets position = tile_offsets_[tile_index];
+  plan_slices(matrix, rows, [&](const Slice& slice) {
+    slices_[position.slice++] = slice;
+    fill_slice(matrix, matrix.columns, rows.begin, slice, column_count_, columns_.data() + position.entry);
+    if (!weights_.empty()) {
+      fill_slice(matrix, matrix.weights, rows.begin, slice, 0.0F, weights_.data() + position.entry);
+    }
+    position.entry += EdgeIndex{slice.length} * kSlotCount;
+  });
+}
+
+SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index) const {
+  const TileOffsets& begin = tile_offsets_[tile_index];
+  return {std::span(slices_).subspan(begin.slice, tile_offsets_[tile_index + 1].slice - begin.slice),
+          columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
+}
+
+}  // namespace halograph

@@ -1,0 +1,80 @@
+// Sparse matrices in the layout of the aggregation kernel.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "kernels/matrix.h"
+
+namespace halograph {
+
+// Compressed sparse rows. Duplicate entries add up.
+struct CsrMatrix {
+  LargeVector<EdgeIndex> offsets = {0};  // [row_count + 1]
+  LargeVector<uint32_t> columns;
+  LargeVector<float> weights;  // as long as `columns`, or empty if every weight is 1
+
+  uint32_t get_row_count() const { return offsets.size() - 1; }
+  EdgeIndex get_degree(uint32_t row) const { return offsets[row + 1] - offsets[row]; }
+};
+
+// The entries of each row of the result are in ascending order.
+CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count);
+
+CsrMatrix select_rows(const CsrMatrix& matrix, std::span<const uint32_t> rows);
+
+// Sliced ELLPACK. The rows of each tile are sorted by degree and processed kSlotCount at a time, which gives
+// the kernel independent sums and one unpredictable branch per slice instead of one per row.
+class SparseMatrix {
+ public:
+  static constexpr uint32_t kSlotCount = 8;
+
+  // Has `length` entries for each slot, interleaved. Shorter slots are padded with the zero row.
+  struct Slice {
+    uint32_t length = 0;
+    // Whether the slots are parts of rows[0], because its degree is far from that of other rows.
+    bool is_single_row = false;
+    std::array<uint8_t, kSlotCount> rows = {};  // within the tile
+  };
+
+  struct TileEntries {
+    std::span<const Slice> slices;
+    const uint32_t* columns;
+    const float* weights;  // null if every weight is 1
+  };
+
+  SparseMatrix() = default;
+  // Holds `rows` of `matrix` as tiles of `tile_row_count` rows, at most 256. `column_count` is the row count
+  // of every Matrix that it will multiply.
+  SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t column_count, uint32_t tile_row_count,
+               ThreadPool& pool);
+
+  // Writes the product of one tile and `source` to `output`, which may have either element type. Row i is
+  // multiplied by row_scales[i] unless that is null. Sums are fp32.
+  void multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
+                     const MatrixView& output) const;
+
+ private:
+  struct TileOffsets {
+    size_t slice = 0;
+    EdgeIndex entry = 0;
+  };
+
+  TileEntries get_tile_entries(size_t tile_index) const;
+  void fill_tile(const CsrMatrix& matrix, size_t tile_index);
+
+  RowRange rows_;
+  uint32_t column_count_ = 0;
+  uint32_t tile_row_count_ = 1;
+  std::vector<TileOffsets> tile_offsets_;  // [tile_count + 1]
+  LargeVector<Slice> slices_;
+  LargeVector<uint32_t> columns_;
+  LargeVector<float> weights_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,90 @@
+#include "model/aggregation.h"
+
+#include <algorithm>
+
+#include "kernels/rows.h"
+
+namespace halograph {
+namespace {
+
+const float* get_scales(const LargeVector<float>& scales, uint32_t first_destination) {
+  return scales.empty() ? nullptr : scales.data() + first_destination;
+}
+
+}  // namespace
+
+Aggregation::Aggregation(const ModelContext& context, CsrMatrix edges, LargeVector<float> scales,
+                         bool has_training_rows, bool needs_transpose)
+    : context_(context),
+      has_training_rows_(has_training_rows),
+      destination_count_(edges.get_row_count()),
+      // A hidden layer keeps its gradients in its output matrix, which also has halo rows.
+      gradient_row_count_(has_training_rows ? destination_count_ : context.owned_count + context.halo_count),
+      edge_count_(edges.columns.size()),
+      scales_(std::move(scales)) {
+  const uint32_t source_count = context.owned_count + context.halo_count;
+  const uint32_t tile_row_count = context.scheduler.get_tile_row_count();
+  ThreadPool& pool = context.scheduler.get_pool();
+  edges_ = SparseMatrix(edges, {0, destination_count_}, source_count, tile_row_count, pool);
+  if (!needs_transpose) {
+    return;
+  }
+  edges = transpose_matrix(edges, source_count);
+  owned_transpose_ = SparseMatrix(edges, {0, context.owned_count}, gradient_row_count_, tile_row_count, pool);
+  halo_transpose_ =
+      SparseMatrix(edges, {context.owned_count, source_count}, gradient_row_count_, tile_row_count, pool);
+  inverse_scales_.resize(scales_.size());
+  std::ranges::transform(scales_, inverse_scales_.begin(), [](float scale) { return 1 / scale; });
+  for (size_t row = 0; has_training_rows && row < size_t{context.owned_count} + tile_row_count;
+       row += tile_row_count) {
+    tile_destinations_.push_back(std::ranges::lower_bound(context.training_rows, row) -
+                                 context.training_rows.begin());
+  }
+}
+
+void Aggregation::aggregate_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
+  edges_.multiply_tile(tile.get_rows(), sources, get_scales(scales_, tile.get_rows().begin), output);
+}
+
+MatrixView Aggregation::select_own_rows(const Tile& tile, const Matrix& sources,
+                                        const MatrixView& buffer) const {
+  if (destination_count_ == context_.owned_count) {
+    return sources.get_rows(tile.get_rows());
+  }
+  copy_rows(sources.get_view(), buffer, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
+  return buffer;
+}
+
+void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,
+                                 const Matrix& scaled_gradients) const {
+  copy_rows(gradient, scaled_gradients.get_rows(tile.get_rows()),
+            {.row_scales = get_scales(scales_, tile.get_rows().begin)});
+}
+
+void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients,
+                                     const MatrixView& output) const {
+  const bool is_owned = tile.get_rows().begin < context_.owned_count;
+  (is_owned ? owned_transpose_ : halo_transpose_)
+      .multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
+}
+
+void Aggregation::load_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
+                                    const MatrixView& output, bool accumulate) const {
+  RowRange destinations = tile.get_rows();
+  CopyOptions options{.accumulate = accumulate};
+  if (destination_count_ != context_.owned_count) {
+    const size_t tile_index = tile.get_rows().begin / context_.scheduler.get_tile_row_count();
+    destinations = {tile_destinations_[tile_index], tile_destinations_[tile_index + 1]};
+    options.destination_rows = context_.training_rows.data() + destinations.begin;
+    options.first_destination_row = tile.get_rows().begin;
+    if (!accumulate) {
+      fill_with_zeros(output);
+    }
+  }
+  options.row_scales = get_scales(inverse_scales_, destinations.begin);
+  if (destinations.get_row_count() > 0) {
+    copy_rows(scaled_gradients.get_rows(destinations), output, options);
+  }
+}
+
+}  // namespace halograph

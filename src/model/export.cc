@@ -1,0 +1,125 @@
+#include "model/export.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+#include "model/architecture.h"
+
+namespace halograph {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kMetadataKey = "__metadata__";
+constexpr size_t kHeaderAlignment = 8;
+constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
+// The header, a tensor, its shape and the shape's numbers.
+constexpr int kMaxHeaderDepth = 3;
+
+template <typename... Arguments>
+[[noreturn]] void refuse_file(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw_error(ErrorCode::kInvalidArgument, "the safetensors file {}",
+              fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Removes the header from `file`.
+json read_header(ByteView& file) {
+  if (file.size() < sizeof(uint64_t)) {
+    refuse_file("has {} bytes, too few for a header", file.size());
+  }
+  ByteReader reader(file, "the safetensors file");
+  const auto header_size = reader.read_value<uint64_t>();
+  const size_t max_header_size = std::min(reader.get_remaining_size(), kMaxHeaderBytes);
+  if (header_size > max_header_size) {
+    refuse_file("declares a header of {} bytes, expected at most {}; it is truncated or has another format",
+                header_size, max_header_size);
+  }
+  const auto limit_depth = [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
+    if (depth > kMaxHeaderDepth) {
+      refuse_file("has a header nested deeper than {} levels", kMaxHeaderDepth);
+    }
+    return true;
+  };
+  json header = json::parse(reader.read_bytes(header_size), limit_depth, /*allow_exceptions=*/false);
+  if (!header.is_object()) {
+    refuse_file("has a header that is not a JSON object");
+  }
+  file.remove_prefix(sizeof(uint64_t) + header_size);
+  return header;
+}
+
+void read_tensor(json entry, const TensorLayout& layout, ByteView data, std::span<float> values) {
+  if (!entry.is_object() || entry["dtype"] != "F32" || entry["shape"] != json(layout.shape)) {
+    refuse_file("describes '{}' as {}, expected dtype F32 and shape [{}]", layout.key, entry.dump(),
+                fmt::join(layout.shape, ","));
+  }
+  const json& offsets = entry["data_offsets"];
+  const bool has_begin = offsets.is_array() && !offsets.empty() && offsets[0].is_number_unsigned();
+  const uint64_t begin = has_begin ? offsets[0].get<uint64_t>() : 0;
+  if (begin > data.size() || values.size_bytes() > data.size() - begin ||
+      offsets != json{begin, begin + values.size_bytes()}) {
+    refuse_file("has data_offsets {} for '{}', expected {} bytes within the {} bytes of data", offsets.dump(),
+                layout.key, values.size_bytes(), data.size());
+  }
+  data.copy(reinterpret_cast<char*>(values.data()), values.size_bytes(), begin);
+  if (!std::ranges::all_of(values, [](float value) { return std::isfinite(value); })) {
+    refuse_file("has a value in '{}' that is not finite", layout.key);
+  }
+}
+
+}  // namespace
+
+Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights) {
+  check_invariant(weights.size() == get_weight_count(spec), "weights has get_weight_count values");
+  json header = {{kMetadataKey, {{"format", "pt"}}}};
+  for (const TensorLayout& layout : get_tensor_layouts(spec)) {
+    header[layout.key] = {
+        {"dtype", "F32"},
+        {"shape", layout.shape},
+        {"data_offsets",
+         {layout.offset * sizeof(float), (layout.offset + layout.element_count) * sizeof(float)}}};
+  }
+  std::string text = header.dump();
+  text.resize(divide_rounding_up(text.size(), kHeaderAlignment) * kHeaderAlignment, ' ');
+  Bytes file;
+  ByteWriter writer(file);
+  writer.write_value<uint64_t>(text.size());
+  writer.write_bytes(text);
+  writer.write_bytes(view_bytes(weights));
+  return file;
+}
+
+std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
+  json header = read_header(file);
+  header.erase(std::string(kMetadataKey));
+  std::vector<float> weights(get_weight_count(spec));
+  for (const TensorLayout& layout : get_tensor_layouts(spec)) {
+    if (!header.contains(layout.key)) {
+      refuse_file("lacks the tensor '{}'; check the job's model and layers", layout.key);
+    }
+    read_tensor(header[layout.key], layout, file,
+                std::span(weights).subspan(layout.offset, layout.element_count));
+    header.erase(layout.key);
+  }
+  if (!header.empty()) {
+    refuse_file("has the tensor '{}', which the job's model does not have", header.begin().key());
+  }
+  return weights;
+}
+
+json describe_model(const ModelSpec& spec) {
+  return {{"library", "torch_geometric"},
+          {"version", "2.7.0"},
+          {"class", fmt::format("torch_geometric.nn.models.{}", get_architecture(spec).class_name)},
+          {"arguments",
+           {{"in_channels", spec.feature_count},
+            {"hidden_channels", spec.config.hidden},
+            {"num_layers", spec.config.layers},
+            {"out_channels", spec.output_count},
+            {"dropout", spec.config.dropout}}},
+          {"task", get_task_name(spec.task)}};
+}
+
+}  // namespace halograph

@@ -1,0 +1,100 @@
+// The contract between the model's driver and a layer type.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "kernels/matrix.h"
+#include "model/model_spec.h"
+#include "model/parameters.h"
+#include "model/tile.h"
+#include "model/tile_scheduler.h"
+
+namespace halograph {
+
+// A graph layer without its ReLU and dropout. It reads the rows of its sources (owned and halo rows) and
+// computes those of its destinations. The driver makes these passes, each complete before the next begins:
+//
+//   1. compute_messages        source tiles
+//   2. compute_output          destination tiles
+//   3. accept_output_gradient  destination tiles (for the output layer, directly after 2 on the same tile)
+//   4. propagate_gradient      source tiles
+//
+// Tiles run concurrently. Owned and destination tiles start at multiples of the scheduler's tile_row_count,
+// and halo tiles at owned_count plus such a multiple. The matrices passed to a layer are fp32 with one row
+// per tile row; a layer keeps their padding columns zero.
+class Layer {
+ public:
+  virtual ~Layer() = default;
+
+  // Called once the tile's rows of LayerOptions::input are stored, while they are in the cache.
+  virtual void compute_messages(Tile /*tile*/) {}
+
+  virtual void compute_output(Tile tile, const MatrixView& output) = 0;
+
+  // May overwrite `gradient`.
+  virtual void accept_output_gradient(Tile tile, const MatrixView& gradient) = 0;
+
+  struct SourceGradients {
+    // To be overwritten with the gradient of the tile's input rows. If absent, only the weights' gradients
+    // are needed.
+    std::optional<MatrixView> input;
+    // If messages are exchanged: the gradient of the tile's messages from other partitions' edges.
+    std::optional<MatrixView> remote_messages;
+  };
+
+  // The last use of the tile's input rows in this step.
+  virtual void propagate_gradient(Tile tile, const SourceGradients& gradients) = 0;
+
+  // Whether passes 1 and 4 do nothing if this is the first layer.
+  virtual bool is_input_precomputed() const { return false; }
+
+  // A layer may offer messages for exchange: rows narrower than its input that are all that its destinations
+  // need of a halo row. For halo tiles, the driver then replaces pass 1 by writing get_messages(), and pass 4
+  // by compute_message_gradient. The width is 0 for no offer, and otherwise a function of the ModelSpec.
+  virtual uint32_t get_message_width() const { return 0; }
+  virtual MatrixView get_messages() const { return {}; }
+  virtual void compute_message_gradient(Tile /*tile*/, const MatrixView& /*gradient*/) {}
+};
+
+struct LayerOptions {
+  int index = 0;
+  // owned_count + halo_count rows: the features, or the previous layer's output after dropout.
+  const Matrix* input = nullptr;
+  // For a hidden layer, the next layer's input. In pass 3 the layer may overwrite the tile's rows of it.
+  const Matrix* reusable_output = nullptr;
+  // If set, destination i is ModelContext::training_rows[i]. Otherwise it is owned row i.
+  bool computes_training_rows = false;
+  // Whether the driver will exchange messages if the layer offers them.
+  bool can_exchange_messages = false;
+};
+
+// What the layers of one model share. All of it outlives them.
+struct ModelContext {
+  const ModelSpec& spec;
+  // Of stored activations and of the operands of matrix products.
+  ElementType element_type;
+  LocalRowId owned_count;
+  LocalRowId halo_count;
+  std::span<const InputNodeId> input_node_ids;  // [owned_count + halo_count]
+  std::span<const LocalRowId> training_rows;    // ascending
+  const Matrix& features;                       // owned_count + halo_count rows
+  // The step of the current training pass, or nullopt during inference.
+  const std::optional<Step>& training_step;
+  TileScheduler& scheduler;
+  ParameterStore& parameters;
+};
+
+// Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once
+// for each value of computes_training_rows and can_exchange_messages. A pass uses only one of those four, so
+// a layer should not write to its buffers before a pass does. The factory outlives its layers.
+class LayerFactory {
+ public:
+  virtual ~LayerFactory() = default;
+
+  virtual std::unique_ptr<Layer> make_layer(const LayerOptions& options) = 0;
+};
+
+}  // namespace halograph

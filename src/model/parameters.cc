@@ -1,0 +1,115 @@
+#include "model/parameters.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "kernels/rows.h"
+
+namespace halograph {
+
+GradientSums::GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count)
+    : offset_(layout.offset),
+      row_count_(row_count),
+      column_count_(layout.element_count / row_count),
+      padded_row_count_(pad_column_count(row_count)),
+      chunk_count_(chunk_count),
+      sums_(size_t{chunk_count} * padded_row_count_ * pad_column_count(column_count_)) {}
+
+MatrixView GradientSums::get_sums(uint32_t chunk_index) {
+  const uint32_t stride = pad_column_count(column_count_);
+  return view_matrix(sums_.data() + size_t{chunk_index} * padded_row_count_ * stride, padded_row_count_,
+                     stride);
+}
+
+void GradientSums::collect_gradient(std::span<float> gradient, ThreadPool& pool) {
+  constexpr uint32_t kRowsPerTask = 16;
+  pool.run_tasks(divide_rounding_up(row_count_, kRowsPerTask), [&](size_t task_index, int /*thread_index*/) {
+    const RowRange rows = get_tile_rows({0, row_count_}, kRowsPerTask, task_index);
+    const MatrixView total = get_sums(0);
+    for (uint32_t chunk_index = 1; chunk_index < chunk_count_; ++chunk_index) {
+      copy_rows(get_sums(chunk_index).get_rows(rows), total.get_rows(rows), {.accumulate = true});
+    }
+    for (size_t row = rows.begin; row < rows.end; ++row) {
+      std::copy_n(total.get_row(row), column_count_, &gradient[offset_ + row * column_count_]);
+    }
+  });
+}
+
+ParameterStore::ParameterStore(const ModelSpec& spec, ElementType element_type,
+                               const TileScheduler& scheduler)
+    : layouts_(get_tensor_layouts(spec)),
+      weight_count_(get_weight_count(spec)),
+      element_type_(element_type),
+      scheduler_(scheduler) {}
+
+const TensorLayout& ParameterStore::find_layout(const std::string& key) const {
+  const auto layout = std::ranges::find(layouts_, key, &TensorLayout::key);
+  check_invariant(layout != layouts_.end(), "the architecture lists the tensor " + key);
+  return *layout;
+}
+
+LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_input_gradient) {
+  const TensorLayout& layout = find_layout(key);
+  const uint32_t output_count = layout.shape.at(0);
+  const uint32_t input_count = layout.shape.at(1);
+  if (!linears_.contains(key)) {
+    linears_.emplace(
+        key, LinearParameter{layout, PackedWeights(element_type_, input_count, output_count), std::nullopt,
+                             GradientSums(layout, output_count, scheduler_.get_chunk_count())});
+  }
+  LinearParameter& linear = linears_.at(key);
+  if (needs_input_gradient && !linear.backward) {
+    linear.backward =
+        PackedWeights(element_type_, /*input_count=*/layout.shape[0], /*output_count=*/layout.shape[1]);
+  }
+  return linear;
+}
+
+VectorParameter& ParameterStore::get_vector(const std::string& key) {
+  if (!vectors_.contains(key)) {
+    const TensorLayout& layout = find_layout(key);
+    vectors_.emplace(key,
+                     VectorParameter{layout, LargeVector<float>(pad_column_count(layout.element_count), 0),
+                                     GradientSums(layout, 1, scheduler_.get_chunk_count())});
+  }
+  return vectors_.at(key);
+}
+
+void ParameterStore::load_weights(std::span<const float> weights, bool is_training) {
+  check_invariant(weights.size() == weight_count_, "weights has get_weight_count values");
+  for (auto& [key, vector] : vectors_) {
+    std::copy_n(&weights[vector.layout.offset], vector.layout.element_count, vector.values.begin());
+  }
+  ThreadPool& pool = scheduler_.get_pool();
+  pool.run_tasks(2 * linears_.size(), [&](size_t task_index, int /*thread_index*/) {
+    LinearParameter& linear = std::next(linears_.begin(), task_index / 2)->second;
+    const float* values = &weights[linear.layout.offset];
+    if (task_index % 2 == 0) {
+      linear.forward.assign_values(values, 1, linear.layout.shape[1]);
+    } else if (is_training && linear.backward) {
+      linear.backward->assign_values(values, linear.layout.shape[1], 1);
+    }
+  });
+  pool.run_tasks(is_training ? scheduler_.get_chunk_count() : 0,
+                 [&](size_t chunk_index, int /*thread_index*/) {
+                   for (auto& [key, linear] : linears_) {
+                     fill_with_zeros(linear.gradient.get_sums(chunk_index));
+                   }
+                   for (auto& [key, vector] : vectors_) {
+                     fill_with_zeros(vector.gradient.get_sums(chunk_index).get_rows({0, 1}));
+                   }
+                 });
+}
+
+void ParameterStore::collect_gradient(std::span<float> gradient) {
+  check_invariant(gradient.size() == weight_count_, "gradient has get_weight_count values");
+  std::ranges::fill(gradient, 0);
+  for (auto& [key, linear] : linears_) {
+    linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
+  }
+  for (auto& [key, vector] : vectors_) {
+    vector.gradient.collect_gradient(gradient, scheduler_.get_pool());
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,82 @@
+// The tensors of a model in the layouts of the kernels, with the sums of their gradients.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "kernels/gemm.h"
+#include "model/model_spec.h"
+#include "model/tile_scheduler.h"
+
+namespace halograph {
+
+// The gradient of one tensor, as a padded matrix for each chunk.
+class GradientSums {
+ public:
+  GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count);
+
+  MatrixView get_sums(uint32_t chunk_index);
+  // Adds the chunks in order and writes the tensor's part of `gradient`.
+  void collect_gradient(std::span<float> gradient, ThreadPool& pool);
+
+ private:
+  size_t offset_;
+  uint32_t row_count_;
+  uint32_t column_count_;
+  uint32_t padded_row_count_;
+  uint32_t chunk_count_;
+  LargeVector<float> sums_;
+};
+
+// A weight of shape [output_count, input_count], as in torch.nn.Linear.
+struct LinearParameter {
+  // Adds transpose(output_gradient) * input. Both come from Tile::pack_operand.
+  void add_gradient(const Tile& tile, const PackedMatrix& output_gradient, const PackedMatrix& input) {
+    add_transposed_product(output_gradient, input, gradient.get_sums(tile.get_chunk_index()));
+  }
+
+  TensorLayout layout;
+  PackedWeights forward;
+  // Maps an output gradient to an input gradient. Present if any caller of get_linear asked for it.
+  std::optional<PackedWeights> backward;
+  GradientSums gradient;
+};
+
+// A tensor of any shape as one padded fp32 row, such as a bias.
+struct VectorParameter {
+  float* get_gradient(const Tile& tile) { return gradient.get_sums(tile.get_chunk_index()).get_row(0); }
+
+  TensorLayout layout;
+  LargeVector<float> values;
+  GradientSums gradient;
+};
+
+// Layers request their tensors by key when they are constructed. Equal keys give the same object, which lives
+// as long as the store. A tensor that no layer requests has a gradient of zero.
+class ParameterStore {
+ public:
+  ParameterStore(const ModelSpec& spec, ElementType element_type, const TileScheduler& scheduler);
+
+  LinearParameter& get_linear(const std::string& key, bool needs_input_gradient);
+  VectorParameter& get_vector(const std::string& key);
+
+  // With `is_training`, also prepares the backward pass and zeroes the gradient sums.
+  void load_weights(std::span<const float> weights, bool is_training);
+  void collect_gradient(std::span<float> gradient);
+
+ private:
+  const TensorLayout& find_layout(const std::string& key) const;
+
+  std::vector<TensorLayout> layouts_;
+  size_t weight_count_;
+  ElementType element_type_;
+  const TileScheduler& scheduler_;
+  std::map<std::string, LinearParameter> linears_;
+  std::map<std::string, VectorParameter> vectors_;
+};
+
+}  // namespace halograph

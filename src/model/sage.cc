@@ -1,0 +1,37 @@
+// GraphSAGE with mean aggregation: lin_l(mean of the in-neighbors) + lin_r(own row).
+#include <algorithm>
+
+#include "model/architecture.h"
+#include "model/convolution.h"
+
+namespace halograph {
+namespace {
+
+constexpr ConvolutionKeys kKeys = {
+    .neighbor_weight = "lin_l.weight", .self_weight = "lin_r.weight", .bias = "lin_l.bias"};
+
+std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
+  const uint32_t input_width = get_input_width(spec, layer_index);
+  const uint32_t output_width = get_output_width(spec, layer_index);
+  const auto make_tensor = [&](std::string_view name, std::vector<int64_t> shape) {
+    return make_linear_tensor(format_layer_key(layer_index, name), std::move(shape), input_width);
+  };
+  return {make_tensor(kKeys.neighbor_weight, {output_width, input_width}),
+          make_tensor(kKeys.self_weight, {output_width, input_width}),
+          make_tensor(kKeys.bias, {output_width})};
+}
+
+std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
+                                           StaticExchange& /*exchange*/) {
+  LargeVector<float> inverse_degrees(context.owned_count);
+  for (LocalRowId row = 0; row < context.owned_count; ++row) {
+    inverse_degrees[row] = 1 / static_cast<float>(std::max<EdgeIndex>(in_edges.get_degree(row), 1));
+  }
+  return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(inverse_degrees));
+}
+
+}  // namespace
+
+const Architecture kSageArchitecture = {"sage", "GraphSAGE", list_tensors, make_factory};
+
+}  // namespace halograph

@@ -1,0 +1,38 @@
+#include "model/tile_scheduler.h"
+
+namespace halograph {
+namespace {
+
+// A tile's scratch memory holds this many fp32 tiles of the widest rows.
+constexpr size_t kScratchTileCount = 16;
+constexpr size_t kChunksPerThread = 8;
+constexpr size_t kMinTilesPerChunk = 8;
+constexpr size_t kMaxGradientSumBytes = size_t{256} << 20;
+
+uint32_t get_max_width(const ModelSpec& spec) {
+  return pad_column_count(std::max<int64_t>(
+      {spec.feature_count, spec.config.hidden, spec.config.heads * pad_column_count(spec.output_count)}));
+}
+
+uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thread_count) {
+  if (thread_count == 1) {
+    return 1;
+  }
+  const size_t limit = std::min({thread_count * kChunksPerThread, tile_count / kMinTilesPerChunk,
+                                 kMaxGradientSumBytes / (get_weight_count(spec) * sizeof(float))});
+  return std::max<size_t>(limit / thread_count, 1) * thread_count;
+}
+
+}  // namespace
+
+TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool)
+    : pool_(pool),
+      tile_row_count_(spec.config.hidden <= 64 ? 64 : 128),
+      chunk_count_(choose_chunk_count(spec, owned_count / tile_row_count_, pool.get_thread_count())),
+      scratch_(pool.get_thread_count()) {
+  for (LargeVector<std::byte>& scratch : scratch_) {
+    scratch.resize(kScratchTileCount * tile_row_count_ * std::max(get_max_width(spec), 32U) * sizeof(float));
+  }
+}
+
+}  // namespace halograph

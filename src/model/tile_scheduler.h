@@ -1,0 +1,47 @@
+// Runs a function over row tiles on a thread pool, with deterministic sums.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "common/large_vector.h"
+#include "common/parallel.h"
+#include "model/model_spec.h"
+#include "model/tile.h"
+
+namespace halograph {
+
+// A pass is divided into fixed chunks of consecutive tiles, which threads take dynamically. Each chunk index
+// has its own sums, so the result depends on the thread count but not on timing.
+class TileScheduler {
+ public:
+  TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool);
+
+  ThreadPool& get_pool() const { return pool_; }
+  uint32_t get_tile_row_count() const { return tile_row_count_; }
+  // Every chunk index is below this count.
+  uint32_t get_chunk_count() const { return chunk_count_; }
+
+  // Calls body(Tile) for the tiles of `rows`, the first of which starts at rows.begin.
+  template <typename Body>
+  void run_tiles(RowRange rows, const Body& body) {
+    const size_t tile_count = divide_rounding_up(rows.get_row_count(), tile_row_count_);
+    const size_t chunk_count = std::min<size_t>(chunk_count_, tile_count);
+    pool_.run_tasks(chunk_count, [&](size_t chunk_index, int thread_index) {
+      const size_t end = (chunk_index + 1) * tile_count / chunk_count;
+      for (size_t tile_index = chunk_index * tile_count / chunk_count; tile_index < end; ++tile_index) {
+        body(Tile(get_tile_rows(rows, tile_row_count_, tile_index), chunk_index, thread_index,
+                  scratch_[thread_index]));
+      }
+    });
+  }
+
+ private:
+  ThreadPool& pool_;
+  uint32_t tile_row_count_;
+  uint32_t chunk_count_;
+  std::vector<LargeVector<std::byte>> scratch_;  // per thread
+};
+
+}  // namespace halograph

@@ -1,0 +1,287 @@
+#include "tests/model/partitioned_model.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <atomic>
+#include <barrier>
+#include <cstring>
+#include <numeric>
+#include <set>
+#include <thread>
+
+namespace halograph {
+namespace {
+
+// The nodes of the local rows: those that other partitions read, the other owned ones, then the halo.
+std::vector<uint32_t> order_rows(const TestGraph& graph, RowRange owned, LocalGraph& local) {
+  const auto is_owned = [&](uint32_t node) { return node >= owned.begin && node < owned.end; };
+  std::set<uint32_t> boundary_nodes;
+  std::set<uint32_t> halo_nodes;
+  for (const TestEdge& edge : graph.edges) {
+    if (is_owned(edge.source) != is_owned(edge.destination)) {
+      (is_owned(edge.source) ? boundary_nodes : halo_nodes).insert(edge.source);
+    }
+  }
+  std::vector<uint32_t> nodes(owned.get_row_count());
+  std::iota(nodes.begin(), nodes.end(), owned.begin);
+  std::ranges::stable_partition(nodes, [&](uint32_t node) { return boundary_nodes.contains(node); });
+  nodes.insert(nodes.end(), halo_nodes.begin(), halo_nodes.end());
+  local.owned_count = owned.get_row_count();
+  local.halo_count = halo_nodes.size();
+  local.interior_begin = boundary_nodes.size();
+  return nodes;
+}
+
+// Appends row `node` of `values`, which has one row per node.
+template <typename Input, typename Output>
+void append_row(const TestGraph& graph, const Input& values, uint32_t node, Output& output) {
+  const size_t width = values.size() / graph.node_count;
+  output.insert(output.end(), values.begin() + node * width, values.begin() + (node + 1) * width);
+}
+
+LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
+  LocalGraph local{.edge_offsets = {0}, .feature_count = graph.feature_count};
+  const std::vector<uint32_t> nodes = order_rows(graph, owned, local);
+  local.input_node_ids.assign(nodes.begin(), nodes.end());
+  std::vector<LocalRowId> node_rows(graph.node_count);
+  for (LocalRowId row = 0; row < nodes.size(); ++row) {
+    node_rows[nodes[row]] = row;
+  }
+  std::vector<std::vector<TestEdge>> in_edges(graph.node_count);
+  for (const TestEdge& edge : graph.edges) {
+    in_edges[edge.destination].push_back(edge);
+  }
+  for (const uint32_t node : std::span(nodes).first(local.owned_count)) {
+    for (const TestEdge& edge : in_edges[node]) {
+      local.edge_sources.push_back(node_rows[edge.source]);
+      if (graph.has_edge_weights) {
+        local.edge_weights.push_back(edge.weight);
+      }
+    }
+    local.edge_offsets.push_back(local.edge_sources.size());
+    append_row(graph, graph.features, node, local.features);
+    append_row(graph, graph.targets.splits, node, local.targets.splits);
+    append_row(graph, graph.targets.classes, node, local.targets.classes);
+    append_row(graph, graph.targets.values, node, local.targets.values);
+  }
+  return local;
+}
+
+}  // namespace
+
+struct PartitionedModel::SharedState {
+  SharedState(const PartitioningOptions& partitioning, uint32_t graph_node_count)
+      : options(partitioning), node_count(graph_node_count), barrier(std::ssize(partitioning.first_nodes)) {}
+
+  PartitioningOptions options;
+  uint32_t node_count;
+  std::barrier<> barrier;
+  uint32_t gradient_phase = 0;
+  std::vector<const std::byte*> static_rows = std::vector<const std::byte*>(node_count);
+  std::vector<std::unique_ptr<Partition>> partitions;
+};
+
+class PartitionedModel::Partition final : public Boundary, public StaticExchange {
+ public:
+  Partition(SharedState& shared, int point_count, LocalGraph graph)
+      : shared_(shared),
+        pool_(shared.options.thread_count),
+        graph_(std::move(graph)),
+        nodes_(graph_.input_node_ids.begin(), graph_.input_node_ids.end()),
+        halo_rows_{graph_.owned_count, graph_.owned_count + graph_.halo_count},
+        interior_begin_(graph_.interior_begin),
+        embeddings_(shared.node_count),
+        gradients_(point_count, NodeRows(shared.node_count)) {}
+
+  void build_model(const ModelSpec& spec) { model_ = make_model(spec, std::move(graph_), *this, pool_); }
+  Model& get_model() { return *model_; }
+  std::span<const uint32_t> get_owned_nodes() const { return std::span(nodes_).first(halo_rows_.begin); }
+
+  RowForm get_row_form() const override { return shared_.options.row_form; }
+
+  void write_embeddings(int point, const RowTile& tile, int /*thread_index*/) override {
+    store_rows(point, tile, embeddings_);
+    count_rows(tile, interior_begin_);
+  }
+
+  void send_embeddings(int /*point*/) override { expect_row_count(interior_begin_); }
+
+  void wait_for_embeddings(int /*point*/) override {
+    expect_row_count(0);
+    shared_.barrier.arrive_and_wait();
+    for (const auto& owner : shared_.partitions) {
+      for (const uint32_t node :
+           owner.get() == this ? std::span<const uint32_t>() : owner->get_owned_nodes()) {
+        embeddings_[node] = owner->embeddings_[node];
+      }
+    }
+    shared_.barrier.arrive_and_wait();
+  }
+
+  void read_halo_embeddings(int /*point*/, const RowTile& tile, int /*thread_index*/) override {
+    std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0);
+    add_rows(embeddings_, tile);
+  }
+
+  RowRange get_required_gradient_rows(int /*point*/) const override {
+    const auto get_phase_begin = [&](uint32_t phase) {
+      return halo_rows_.begin + halo_rows_.get_row_count() * phase / shared_.options.gradient_phase_count;
+    };
+    return {get_phase_begin(shared_.gradient_phase), get_phase_begin(shared_.gradient_phase + 1)};
+  }
+
+  void write_halo_gradients(int point, const RowTile& tile, int /*thread_index*/) override {
+    store_rows(point, tile, gradients_[point]);
+    count_rows(tile, halo_rows_.end);
+  }
+
+  void send_gradients(int point) override {
+    expect_row_count(get_required_gradient_rows(point).get_row_count());
+  }
+
+  void wait_for_gradients(int /*point*/) override { shared_.barrier.arrive_and_wait(); }
+
+  void add_remote_gradients(int point, const RowTile& tile, int /*thread_index*/) override {
+    for (const auto& reader : shared_.partitions) {
+      add_rows(reader->gradients_[point], tile);
+    }
+  }
+
+  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
+                       size_t row_bytes) override {
+    EXPECT_EQ(owned_rows.size(), halo_rows_.begin * row_bytes);
+    EXPECT_EQ(halo_rows.size(), halo_rows_.get_row_count() * row_bytes);
+    for (LocalRowId row = 0; row < halo_rows_.begin; ++row) {
+      shared_.static_rows[nodes_[row]] = &owned_rows[row * row_bytes];
+    }
+    shared_.barrier.arrive_and_wait();
+    for (LocalRowId row = halo_rows_.begin; row < halo_rows_.end; ++row) {
+      std::memcpy(&halo_rows[(row - halo_rows_.begin) * row_bytes], shared_.static_rows[nodes_[row]],
+                  row_bytes);
+    }
+    shared_.barrier.arrive_and_wait();
+  }
+
+  void sum_over_partitions(std::span<double> values) override {
+    summands_.assign(values.begin(), values.end());
+    shared_.barrier.arrive_and_wait();
+    std::ranges::fill(values, 0);
+    for (const auto& partition : shared_.partitions) {
+      std::ranges::transform(values, partition->summands_, values.begin(), std::plus());
+    }
+    shared_.barrier.arrive_and_wait();
+  }
+
+ private:
+  // Indexed by node. A row that was never written is empty.
+  using NodeRows = std::vector<std::vector<float>>;
+
+  void store_rows(int point, const RowTile& tile, NodeRows& output) const {
+    const uint32_t width = model_->get_exchange_width(point, get_row_form());
+    EXPECT_TRUE(tile.rows.get_row_count() <= kMaxTileRows && tile.stride % 16 == 0 && tile.stride >= width);
+    for (LocalRowId row = tile.rows.begin; row < tile.rows.end; ++row) {
+      const float* values = tile.values + (row - tile.rows.begin) * tile.stride;
+      output[nodes_[row]].assign(values, values + width);
+      EXPECT_EQ(std::count(values + width, values + tile.stride, 0.0F), tile.stride - width);
+    }
+  }
+
+  void add_rows(const NodeRows& input, const RowTile& tile) const {
+    for (LocalRowId row = tile.rows.begin; row < tile.rows.end; ++row) {
+      float* values = tile.values + (row - tile.rows.begin) * tile.stride;
+      std::transform(input[nodes_[row]].begin(), input[nodes_[row]].end(), values, values, std::plus());
+    }
+  }
+
+  void count_rows(const RowTile& tile, LocalRowId end_row) {
+    written_row_count_ += std::clamp(end_row, tile.rows.begin, tile.rows.end) - tile.rows.begin;
+  }
+
+  void expect_row_count(uint32_t expected_count) {
+    EXPECT_EQ(written_row_count_.exchange(0), expected_count);
+  }
+
+  SharedState& shared_;
+  ThreadPool pool_;
+  LocalGraph graph_;
+  std::vector<uint32_t> nodes_;
+  RowRange halo_rows_;
+  LocalRowId interior_begin_;
+  NodeRows embeddings_;
+  std::vector<NodeRows> gradients_;  // per exchange point
+  std::vector<double> summands_;
+  std::atomic<uint32_t> written_row_count_ = 0;
+  std::unique_ptr<Model> model_;
+};
+
+PartitionedModel::PartitionedModel(const ModelSpec& spec, const TestGraph& graph,
+                                   const PartitioningOptions& options)
+    : spec_(spec), shared_(std::make_unique<SharedState>(options, graph.node_count)) {
+  const std::vector<uint32_t>& first_nodes = options.first_nodes;
+  for (size_t index = 0; index < first_nodes.size(); ++index) {
+    const RowRange owned{first_nodes[index],
+                         index + 1 < first_nodes.size() ? first_nodes[index + 1] : graph.node_count};
+    shared_->partitions.push_back(
+        std::make_unique<Partition>(*shared_, spec.config.layers - 1, make_local_graph(graph, owned)));
+  }
+  run_partitions([&](Partition& partition, size_t /*index*/) { partition.build_model(spec); });
+}
+
+PartitionedModel::~PartitionedModel() = default;
+
+// Partition 0 runs on the caller's thread, so a test with one partition can catch its exceptions.
+void PartitionedModel::run_partitions(const std::function<void(Partition&, size_t index)>& body) {
+  std::vector<std::jthread> threads;
+  for (size_t index = 1; index < shared_->partitions.size(); ++index) {
+    threads.emplace_back([&, index] { body(*shared_->partitions[index], index); });
+  }
+  body(*shared_->partitions[0], 0);
+}
+
+GradientResult PartitionedModel::compute_gradient(std::span<const float> weights, Step step) {
+  std::vector<GradientResult> shares(shared_->partitions.size(), {0, std::vector<float>(weights.size(), 1)});
+  // A gradient needs one round of all phases to pass each exchange point.
+  const uint32_t phase_count = shared_->options.gradient_phase_count;
+  const int64_t pass_count = phase_count == 1 ? 1 : phase_count * spec_.config.layers;
+  for (int64_t pass = 0; pass < pass_count; ++pass) {
+    shared_->gradient_phase = pass % phase_count;
+    run_partitions([&](Partition& partition, size_t index) {
+      shares[index].loss =
+          partition.get_model().compute_gradient(weights, step, partition, shares[index].gradient);
+    });
+  }
+  GradientResult total{0, std::vector<float>(weights.size())};
+  for (const GradientResult& share : shares) {
+    total.loss += share.loss;
+    std::ranges::transform(total.gradient, share.gradient, total.gradient.begin(), std::plus());
+  }
+  return total;
+}
+
+EvaluationResult PartitionedModel::evaluate_nodes(std::span<const float> weights) {
+  const size_t embedding_width = spec_.config.layers > 1 ? spec_.config.hidden : 0;
+  const size_t score_width = spec_.output_count;
+  EvaluationResult result{.scores = std::vector<float>(shared_->node_count * score_width),
+                          .embeddings = std::vector<float>(shared_->node_count * embedding_width)};
+  std::vector<std::vector<double>> sums(shared_->partitions.size());
+  run_partitions([&](Partition& partition, size_t index) {
+    NodeOutputs outputs{.include_embeddings = embedding_width > 0};
+    sums[index] = partition.get_model().evaluate_nodes(weights, partition, &outputs);
+    size_t row = 0;
+    for (const uint32_t node : partition.get_owned_nodes()) {
+      std::copy_n(outputs.scores.data() + row * score_width, score_width,
+                  result.scores.data() + node * score_width);
+      std::copy_n(outputs.embeddings.data() + row * embedding_width, embedding_width,
+                  result.embeddings.data() + node * embedding_width);
+      ++row;
+    }
+  });
+  result.sums.resize(sums[0].size());
+  for (const std::vector<double>& share : sums) {
+    std::ranges::transform(result.sums, share, result.sums.begin(), std::plus());
+  }
+  return result;
+}
+
+}  // namespace halograph

@@ -1,0 +1,55 @@
+// Runs one Model per partition of a TestGraph, each on its own thread, with exact exchange through memory.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "model/model.h"
+#include "tests/model/test_graph.h"
+
+namespace halograph {
+
+struct PartitioningOptions {
+  // Partition p owns the nodes from first_nodes[p] to first_nodes[p + 1], or to the end.
+  std::vector<uint32_t> first_nodes = {0};
+  int thread_count = 1;
+  RowForm row_form = RowForm::kHidden;
+  // Above 1, each pass is repeated this many times and requires only that share of the halo gradients. The
+  // others come from earlier repetitions, as in a stale exchange with constant weights.
+  uint32_t gradient_phase_count = 1;
+};
+
+struct GradientResult {
+  double loss = 0;
+  std::vector<float> gradient;
+};
+
+// In node order, or summed over the partitions.
+struct EvaluationResult {
+  std::vector<double> sums;
+  std::vector<float> scores;
+  std::vector<float> embeddings;
+};
+
+// Also checks that the models follow the call order of boundary.h.
+class PartitionedModel {
+ public:
+  PartitionedModel(const ModelSpec& spec, const TestGraph& graph, const PartitioningOptions& options);
+  ~PartitionedModel();
+
+  GradientResult compute_gradient(std::span<const float> weights, Step step);
+  EvaluationResult evaluate_nodes(std::span<const float> weights);
+
+ private:
+  class Partition;
+  struct SharedState;
+
+  void run_partitions(const std::function<void(Partition&, size_t index)>& body);
+
+  ModelSpec spec_;
+  std::unique_ptr<SharedState> shared_;
+};
+
+}  // namespace halograph

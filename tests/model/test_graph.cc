@@ -1,0 +1,41 @@
+#include "tests/model/test_graph.h"
+
+#include "common/random.h"
+
+namespace halograph {
+
+TestGraph make_test_graph(const TestGraphOptions& options) {
+  const uint32_t node_count = options.node_count;
+  uint64_t counter = 0;
+  const auto draw_index = [&](uint32_t bound) { return convert_to_index(hash_keys(1, counter++), bound); };
+  const auto draw_fraction = [&] { return convert_to_unit_interval(hash_keys(2, counter++)); };
+  TestGraph graph{.node_count = node_count, .feature_count = options.feature_count};
+  const auto add_edge = [&](uint32_t source, uint32_t destination) {
+    if (source % 17 != 16 && destination % 17 != 16) {
+      graph.edges.push_back({source, destination, 0.25F + draw_fraction()});
+    }
+  };
+  for (uint32_t node = 0; node < node_count; ++node) {
+    for (uint32_t remaining = draw_index(2 * options.mean_degree); remaining > 0; --remaining) {
+      add_edge((node + draw_index(draw_index(40) == 0 ? node_count : 6)) % node_count, node);
+    }
+    if (node % 5 == 0) {
+      add_edge(node, 0);
+      add_edge(node_count - 1, node);
+    }
+    const bool is_training = draw_fraction() < options.training_fraction;
+    const Split other_split = node % 3 == 0   ? Split::kNone
+                              : node % 3 == 1 ? Split::kValidation
+                                              : Split::kTest;
+    graph.targets.splits.push_back(is_training ? Split::kTrain : other_split);
+    graph.targets.classes.push_back(graph.targets.splits.back() == Split::kNone
+                                        ? -1
+                                        : static_cast<int32_t>(draw_index(options.class_count)));
+    for (uint32_t column = 0; column < options.feature_count; ++column) {
+      graph.features.push_back(4 * draw_fraction() - 2);
+    }
+  }
+  return graph;
+}
+
+}  // namespace halograph
