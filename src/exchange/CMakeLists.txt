@@ -1,1 +1,2 @@
 add_halograph_module(exchange halograph_collective halograph_model halograph_dataset)
+target_compile_definitions(halograph_exchange PRIVATE $<TARGET_PROPERTY:halograph_kernels,COMPILE_DEFINITIONS>)

@@ -1,16 +1,15 @@
 #include "training/model_state.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include <climits>
+#include <cmath>
 
 #include "training/trainer.h"
 
 namespace halograph {
 namespace {
-
-size_t get_weight_count(const ModelSpec& spec) {
-  const TensorLayout last_tensor = get_tensor_layouts(spec).back();
-  return last_tensor.offset + last_tensor.element_count;
-}
 
 std::vector<float> load_array(ByteView bytes, size_t weight_count, std::string_view name) {
   if (bytes.size() != weight_count * sizeof(float)) {
@@ -41,7 +40,7 @@ Bytes make_initial_model_state(const ModelSpec& spec, std::span<const float> wei
   const std::vector<float> zeros(weights.size());
   proto::ModelState state;
   store_parameters({{weights.begin(), weights.end()}, {0, zeros, zeros}}, state);
-  return state.SerializeAsString();
+  return serialize_message(state);
 }
 
 proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes) {
@@ -71,6 +70,46 @@ void store_parameters(const Parameters& parameters, proto::ModelState& state) {
   state.mutable_first_moments()->assign(view_bytes(parameters.optimizer.first_moments));
   state.mutable_second_moments()->assign(view_bytes(parameters.optimizer.second_moments));
   state.set_optimizer_step_count(parameters.optimizer.step_count);
+}
+
+void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
+  state.mutable_history()->rbegin()->mutable_metrics()->insert(metrics.begin(), metrics.end());
+  const SelectionMetric selection = get_selection_metric(spec);
+  const auto metric = metrics.find(selection.key);
+  if (metric == metrics.end() || std::isnan(metric->second)) {
+    return;
+  }
+  const auto best_metric = state.best_metrics().find(selection.key);
+  if (best_metric == state.best_metrics().end() ||
+      (selection.is_higher_better ? metric->second > best_metric->second
+                                  : metric->second < best_metric->second)) {
+    state.set_best_step(state.step());
+    state.set_best_weights(state.weights());
+    *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
+    state.set_evaluations_since_best(0);
+  } else {
+    state.set_evaluations_since_best(state.evaluations_since_best() + 1);
+  }
+  const int64_t limit = spec.config.early_stopping_evaluations;
+  state.set_stopped_early(limit > 0 && state.evaluations_since_best() >= limit &&
+                          state.step() < spec.config.steps);
+}
+
+Bytes serialize_message(const google::protobuf::MessageLite& message) {
+  const size_t byte_count = message.ByteSizeLong();
+  if (byte_count > INT_MAX) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "{} has {} bytes, expected at most {}; use more workers or a smaller hidden width",
+                message.GetTypeName(), byte_count, INT_MAX);
+  }
+  Bytes bytes(byte_count, '\0');
+  google::protobuf::io::ArrayOutputStream array_stream(bytes.data(), static_cast<int>(byte_count));
+  {
+    google::protobuf::io::CodedOutputStream stream(&array_stream);
+    stream.SetSerializationDeterministic(true);
+    message.SerializeWithCachedSizes(&stream);
+  }
+  return bytes;
 }
 
 }  // namespace halograph

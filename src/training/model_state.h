@@ -1,8 +1,9 @@
-// Conversions between a proto::ModelState and the arrays that an update changes.
+// Reading and updating a proto::ModelState.
 #pragma once
 
 #include <vector>
 
+#include "model/metrics.h"
 #include "model/model_spec.h"
 #include "model/optimizer.h"
 #include "training.pb.h"
@@ -21,5 +22,12 @@ proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes);
 Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state);
 
 void store_parameters(const Parameters& parameters, proto::ModelState& state);
+
+// Appends `metrics` of the current weights to the last history record, and updates the best model and the
+// early-stopping state.
+void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state);
+
+// Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
+Bytes serialize_message(const google::protobuf::MessageLite& message);
 
 }  // namespace halograph

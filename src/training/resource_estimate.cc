@@ -7,8 +7,7 @@ namespace halograph {
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
                                     uint32_t partition_count) {
   const JobConfig& config = spec.config;
-  const TensorLayout last_tensor = get_tensor_layouts(spec).back();
-  const uint64_t weight_count = last_tensor.offset + last_tensor.element_count;
+  const uint64_t weight_count = get_weight_count(spec);
   const uint64_t value_bytes = config.precision == "bf16" ? 2 : 4;
   const uint64_t row_count = partition.node_count + partition.halo_row_count;
   const uint64_t channel_values = 2 * (config.layers - 1) * config.hidden * partition.halo_row_count;

@@ -50,8 +50,10 @@ class Trainer {
 
   // Continues from `model_state`, or from step 0 if it is empty. The caches are restored if every
   // partition passes its cache_state of that step and this partition map; otherwise all partitions rebuild
-  // them with one exact exchange, and the result is false. `transport` is the one passed to make_trainer or
-  // one of a later generation with the same partition map, and must outlive its use.
+  // them with one fresh exchange, and the result is false unless the job has no caches at that step, as at
+  // step 0 or with unquantized synchronous exchange. Throws kCorruption for a malformed state. `transport` is
+  // the one passed to make_trainer or one of a later generation with the same partition map, and must outlive
+  // its use.
   virtual bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                                 ByteView cache_state) = 0;
 
@@ -61,6 +63,9 @@ class Trainer {
 
   // Waits for the frames in flight and copies the state. It does not change any later step.
   virtual Snapshot take_snapshot() = 0;
+
+  // Snapshot::model_state alone.
+  virtual Bytes serialize_model_state() const = 0;
 
   // Runs the exact forward pass of the finished job and records its metrics in the model state. Returns
   // this partition's serialized proto::NodeResults.

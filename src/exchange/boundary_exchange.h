@@ -1,0 +1,112 @@
+// The Boundary of a partition: it moves rows between the model's tiles, the caches and the neighbors.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "collective/all_to_all.h"
+#include "common/parallel.h"
+#include "exchange/channel.h"
+#include "exchange/drift_predictor.h"
+#include "exchange/row_trace.h"
+#include "model/boundary.h"
+
+namespace halograph {
+
+struct ExchangeSettings {
+  RowForm form = RowForm::kTransformed;
+  std::vector<uint32_t> widths;  // by exchange point
+  uint32_t wire_bits = 32;
+  // With 0, every pass is fresh. Otherwise only the first one is, and this is at least the phase count.
+  int64_t staleness_bound = 0;
+  bool corrects_drift = false;
+  // Without gradients the exchange serves forward passes only, and counts as evaluation traffic.
+  bool has_gradients = true;
+};
+
+// Every method that sends or waits is a collective call. Destroy an exchange only after
+// apply_pending_frames, or together with its AllToAll.
+class BoundaryExchange final : public Boundary {
+ public:
+  // `layout`, `all_to_all` and `pool` must outlive the exchange.
+  BoundaryExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
+                   ThreadPool& pool);
+
+  // Precedes each pass of the model. Passes have consecutive steps. `trace` may be null.
+  void start_pass(Step step, const RowTrace* trace);
+
+  bool is_fresh_pass() const { return plan_.is_fresh; }
+
+  // The largest age among the rows that this pass has used, from their version stamps.
+  int64_t get_max_staleness() const { return max_staleness_; }
+
+  // Returns and clears the errors measured on the rows that arrived since the last call.
+  CacheErrorSums take_error_sums() { return std::exchange(error_sums_, {}); }
+
+  // Waits for the frames of the last pass and applies them. The next pass would do so before it reads a row,
+  // so calling this changes no result.
+  void apply_pending_frames();
+
+  // Whether a pass depends on earlier ones.
+  bool has_state() const;
+
+  // Applies pending frames and appends the caches and predictors. Throws kInternal if the checksum of a cache
+  // differs from that of its sender's references.
+  void save_state(Bytes& output);
+
+  // Reads what save_state wrote after the pass of `step` - 1, and throws kCorruption for anything else.
+  // restore_references must follow on every partition.
+  void restore_state(Step step, ByteReader& reader);
+
+  // Copies every cache to its sender.
+  void restore_references();
+
+  RowForm get_row_form() const override { return settings_.form; }
+  void write_embeddings(int point, const RowTile& owned_tile, int thread_index) override;
+  void send_embeddings(int point) override;
+  void wait_for_embeddings(int point) override;
+  void read_halo_embeddings(int point, const RowTile& halo_tile, int thread_index) override;
+  RowRange get_required_gradient_rows(int point) const override;
+  void write_halo_gradients(int point, const RowTile& halo_tile, int thread_index) override;
+  void send_gradients(int point) override;
+  void wait_for_gradients(int point) override;
+  void add_remote_gradients(int point, const RowTile& owned_tile, int thread_index) override;
+
+ private:
+  // A round that has started and is not applied yet.
+  struct Round {
+    uint8_t tag = 0;
+    std::span<Channel* const> channels;
+    PassPlan plan;
+  };
+
+  Channel& get_embedding_channel(int point) const { return *channels_[point]; }
+  Channel& get_gradient_channel(int point) const { return *channels_[settings_.widths.size() + point]; }
+  bool is_delta_coded() const { return RowFormat{.wire_bits = settings_.wire_bits}.is_delta_coded(); }
+
+  void start_round(uint8_t tag, std::span<Channel* const> channels);
+  void apply_oldest_round();
+  // Applies every round that is due for `channel` and checks the ages of its rows against the bound.
+  void prepare_cache(const Channel& channel);
+  void compare_reference_checksums();
+
+  ExchangeSettings settings_;
+  const HaloLayout& layout_;
+  AllToAll& all_to_all_;
+  ThreadPool& pool_;
+
+  std::deque<Channel> channel_storage_;
+  std::vector<Channel*> channels_;         // the embeddings of every point, then the gradients of every point
+  std::deque<DriftPredictor> predictors_;  // by point, or empty
+
+  bool has_rows_ = false;
+  PassPlan plan_;
+  const RowTrace* trace_ = nullptr;
+  std::deque<Round> pending_rounds_;
+  int64_t max_staleness_ = 0;
+  CacheErrorSums error_sums_;
+};
+
+}  // namespace halograph

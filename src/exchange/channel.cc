@@ -1,0 +1,101 @@
+#include "exchange/channel.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace halograph {
+namespace {
+
+// The version of a group before its first frame. It is older than any bound allows.
+constexpr Step kNoVersion = std::numeric_limits<int32_t>::min();
+
+}  // namespace
+
+RowSender::RowSender(const SlotGroups& groups, RowFormat format)
+    : groups_(groups), format_(format), references_(groups, format.is_delta_coded() ? format : RowFormat{}) {}
+
+void RowSender::start_pass(const PassPlan& plan) {
+  format_.wire_bits = plan.wire_bits;
+  phases_ = plan.phases;
+  sent_slots_ = groups_.get_phase_slots(plan.phases);
+  wire_rows_.resize(sent_slots_.get_row_count() * format_.get_wire_bytes());
+  scales_.resize(sent_slots_.get_row_count());
+  // The first pass of a stale exchange sends many times more than the others.
+  if (wire_rows_.capacity() > 4 * wire_rows_.size()) {
+    wire_rows_.shrink_to_fit();
+  }
+}
+
+size_t RowSender::get_max_section_bytes(uint32_t neighbor) const {
+  return count_sent_rows(neighbor) * (format_.get_wire_bytes() + sizeof(ScaleCode)) + phases_.end -
+         phases_.begin;
+}
+
+void RowSender::write_section(uint32_t neighbor, Bytes& frame) const {
+  for (uint32_t phase = phases_.begin; phase < phases_.end; ++phase) {
+    const RowRange slots = groups_.get_group_slots(phase, neighbor);
+    const size_t first_index = slots.begin - sent_slots_.begin;
+    if (slots.get_row_count() > 0 && format_.is_delta_coded()) {
+      write_scales(std::span(scales_).subspan(first_index, slots.get_row_count()), frame);
+    }
+    frame.append(view_bytes(std::span(wire_rows_)
+                                .subspan(first_index * format_.get_wire_bytes(),
+                                         slots.get_row_count() * format_.get_wire_bytes())));
+  }
+}
+
+RowCache::RowCache(const SlotGroups& groups, RowFormat format)
+    : groups_(groups),
+      format_(format),
+      rows_(groups, format),
+      versions_(groups.offsets.size() - 1, kNoVersion) {}
+
+void RowCache::apply_section(uint32_t neighbor, const PassPlan& plan, Step version, ByteReader& reader) {
+  const RowFormat format = {format_.width, plan.wire_bits};
+  thread_local std::vector<ScaleCode> scales;
+  for (uint32_t phase = plan.phases.begin; phase < plan.phases.end; ++phase) {
+    const RowRange slots = groups_.get_group_slots(phase, neighbor);
+    if (slots.get_row_count() == 0) {
+      continue;
+    }
+    if (format.is_delta_coded()) {
+      scales.resize(slots.get_row_count());
+      read_scales(reader, scales);
+    }
+    const ByteView wire = reader.read_bytes(slots.get_row_count() * format.get_wire_bytes());
+    decode_rows(format, reinterpret_cast<const std::byte*>(wire.data()), scales.data(), slots.get_row_count(),
+                rows_.get_row(slots.begin));
+    versions_[groups_.get_group_index(phase, neighbor)] = version;
+  }
+}
+
+std::optional<Step> RowCache::get_version(uint32_t phase, uint32_t neighbor) const {
+  if (groups_.get_group_slots(phase, neighbor).get_row_count() == 0) {
+    return std::nullopt;
+  }
+  return versions_[groups_.get_group_index(phase, neighbor)];
+}
+
+int64_t RowCache::get_max_age(Step step) const {
+  Step oldest_version = step;
+  for (size_t group = 0; group < versions_.size(); ++group) {
+    const bool has_slots = groups_.offsets[group] < groups_.offsets[group + 1];
+    oldest_version = std::min(oldest_version, has_slots ? versions_[group] : step);
+  }
+  return step - oldest_version;
+}
+
+void RowCache::save_state(ByteWriter& writer) const {
+  writer.write_sized(versions_);
+  writer.write_sized(rows_.get_bytes());
+}
+
+void RowCache::restore_state(ByteReader& reader) {
+  reader.read_sized_into(std::span(versions_));
+  reader.read_sized_into(rows_.get_bytes());
+  if (std::ranges::any_of(versions_, [](Step version) { return version < kNoVersion; })) {
+    throw_error(ErrorCode::kCorruption, "cache state has a version below {}", kNoVersion);
+  }
+}
+
+}  // namespace halograph

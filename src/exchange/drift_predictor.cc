@@ -1,0 +1,172 @@
+#include "exchange/drift_predictor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "kernels/rows.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kMinSampleRows = 256;
+constexpr uint32_t kSampleRowsPerColumn = 2;
+constexpr uint32_t kMaxScoredRows = 128;
+constexpr double kScoreDecay = 0.9;
+// Above zero, so that the maps still yield a forecast to score.
+constexpr float kMinGain = 0x1p-10F;
+
+// Takes evenly spaced boundary rows, which resemble halo rows more than interior ones do, and adds interior
+// rows if they are too few.
+std::vector<LocalRowId> choose_sample_rows(const HaloLayout& layout, size_t sample_count) {
+  std::vector<bool> is_boundary(layout.owned_count);
+  for (const LocalRowId row : layout.boundary_rows) {
+    is_boundary[row] = true;
+  }
+  std::vector<LocalRowId> sample_rows;
+  for (const bool takes_boundary : {true, false}) {
+    std::vector<LocalRowId> candidates;
+    for (LocalRowId row = 0; row < layout.owned_count; ++row) {
+      if (is_boundary[row] == takes_boundary) {
+        candidates.push_back(row);
+      }
+    }
+    const size_t count = std::min(candidates.size(), sample_count - sample_rows.size());
+    for (size_t index = 0; index < count; ++index) {
+      sample_rows.push_back(candidates[index * candidates.size() / count]);
+    }
+  }
+  return sample_rows;
+}
+
+std::span<std::byte> get_matrix_bytes(const MatrixView& matrix) {
+  return {static_cast<std::byte*>(matrix.data), matrix.row_count * matrix.get_stride_bytes()};
+}
+
+}  // namespace
+
+DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, bool is_enabled,
+                               ThreadPool& pool)
+    : groups_(layout.halo_groups), cache_(cache), is_enabled_(is_enabled), pool_(pool) {
+  const MatrixView cached_rows = cache.get_rows().get_view();
+  const uint32_t width = cached_rows.column_count;
+  for (Matrix* matrix : {&held_rows_, &forecast_drifts_, &arrived_rows_}) {
+    *matrix = Matrix(ElementType::kFloat32, kMaxScoredRows, width);
+  }
+  const std::vector<LocalRowId> sample_rows =
+      choose_sample_rows(layout, is_enabled ? std::max(kMinSampleRows, kSampleRowsPerColumn * width) : 0);
+  sample_index_ = SlotIndex(sample_rows, 0, layout.owned_count);
+  if (!is_enabled) {
+    return;
+  }
+  sampled_rows_ = Matrix(ElementType::kBfloat16, sample_rows.size(), width);
+  phase_samples_.resize(groups_.phase_count);
+  for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
+    maps_.push_back({PackedWeights(cached_rows.type, width, width), std::vector<float>(width)});
+  }
+  for (int thread_index = 0; thread_index < pool.get_thread_count(); ++thread_index) {
+    transitions_.emplace_back(ElementType::kFloat32, width, width);
+  }
+}
+
+void DriftPredictor::sample_owned_rows(const RowTile& owned_tile) {
+  for (const SlotEntry entry : sample_index_.find_entries(owned_tile.rows)) {
+    const float* values = owned_tile.values + (entry.row - owned_tile.rows.begin) * owned_tile.stride;
+    copy_rows(view_matrix(values, 1, sampled_rows_.get_view().column_count),
+              sampled_rows_.get_rows({entry.slot, entry.slot + 1}));
+  }
+}
+
+void DriftPredictor::fit_maps(const PassPlan& plan) {
+  if (!is_enabled_) {
+    return;
+  }
+  latest_sample_ = std::make_shared<const RowSample>(sampled_rows_.get_view());
+  if (plan.is_fresh) {
+    std::ranges::fill(phase_samples_, latest_sample_);
+    return;
+  }
+  const double least_squares_gain = scores_.forecast_times_drift / scores_.forecast_squared;
+  gain_ = least_squares_gain > kMinGain ? static_cast<float>(std::min(least_squares_gain, 1.0)) : kMinGain;
+  pool_.run_tasks(maps_.size(), [&](size_t phase, int thread_index) {
+    const MatrixView transition = transitions_[thread_index].get_view();
+    phase_samples_[phase]->fit_drift(*latest_sample_, gain_, transition, maps_[phase].bias.data());
+    maps_[phase].transition.assign_values(transition.get_row(0), transition.stride, 1);
+  });
+}
+
+void DriftPredictor::add_phase_drift(uint32_t phase, const MatrixView& cached_rows,
+                                     const MatrixView& output) const {
+  if (is_enabled_ && cached_rows.row_count > 0) {
+    multiply_rows(cached_rows, maps_[phase].transition, output,
+                  {.bias = maps_[phase].bias.data(), .accumulate = true});
+  }
+}
+
+void DriftPredictor::add_drift(RowRange slots, const MatrixView& output) const {
+  for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
+    const RowRange phase_slots = groups_.get_phase_slots({phase, phase + 1});
+    const RowRange part = {std::max(slots.begin, phase_slots.begin), std::min(slots.end, phase_slots.end)};
+    if (part.begin < part.end) {
+      add_phase_drift(phase, cache_.get_rows().get_view().get_rows(part),
+                      output.get_rows({part.begin - slots.begin, part.end - slots.begin}));
+    }
+  }
+}
+
+MatrixView DriftPredictor::view_scored_rows(uint32_t phase) const {
+  MatrixView rows = cache_.get_rows().get_view().get_rows(groups_.get_phase_slots({phase, phase + 1}));
+  rows.stride *= std::max<uint32_t>(rows.row_count / kMaxScoredRows, 1);
+  rows.row_count = std::min(rows.row_count, kMaxScoredRows);
+  return rows;
+}
+
+void DriftPredictor::record_forecasts(uint32_t phase) {
+  const MatrixView rows = view_scored_rows(phase);
+  copy_rows(rows, held_rows_.get_rows({0, rows.row_count}));
+  fill_with_zeros(forecast_drifts_.get_rows({0, rows.row_count}));
+  add_phase_drift(phase, rows, forecast_drifts_.get_rows({0, rows.row_count}));
+}
+
+void DriftPredictor::score_forecasts(uint32_t phase, CacheErrorSums& error_sums) {
+  const MatrixView rows = view_scored_rows(phase);
+  copy_rows(rows, arrived_rows_.get_rows({0, rows.row_count}));
+  const float* held = held_rows_.get_view().get_row(0);
+  const float* forecast = forecast_drifts_.get_view().get_row(0);
+  const float* arrived = arrived_rows_.get_view().get_row(0);
+  double rows_squared = 0;
+  double drift_squared = 0;
+  Scores scores;
+  for (size_t index = 0; index < size_t{rows.row_count} * rows.column_count; ++index) {
+    const double drift = arrived[index] - held[index];
+    rows_squared += double{arrived[index]} * arrived[index];
+    drift_squared += drift * drift;
+    scores.forecast_times_drift += forecast[index] * drift;
+    scores.forecast_squared += double{forecast[index]} * forecast[index];
+  }
+  error_sums.rows += rows_squared;
+  error_sums.errors_before_correction += drift_squared;
+  error_sums.errors_after_correction +=
+      drift_squared - 2 * scores.forecast_times_drift + scores.forecast_squared;
+  scores_ = {kScoreDecay * scores_.forecast_times_drift + scores.forecast_times_drift / gain_,
+             kScoreDecay * scores_.forecast_squared + scores.forecast_squared / gain_ / gain_};
+  if (is_enabled_) {
+    phase_samples_[phase] = latest_sample_;
+  }
+}
+
+void DriftPredictor::save_state(ByteWriter& writer) const {
+  writer.write_value(scores_);
+  for (const auto& sample : phase_samples_) {
+    writer.write_sized(get_matrix_bytes(sample->get_rows()));
+  }
+}
+
+void DriftPredictor::restore_state(ByteReader& reader) {
+  scores_ = reader.read_value<Scores>();
+  for (auto& sample : phase_samples_) {
+    reader.read_sized_into(get_matrix_bytes(sampled_rows_.get_view()));
+    sample = std::make_shared<const RowSample>(sampled_rows_.get_view());
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,85 @@
+// Estimates the current value of cached halo embeddings.
+//
+// A partition knows how a sample of its own rows has moved since each phase was sent. A ridge regression
+// per phase turns that into an affine map, which is applied to the cached rows of that phase. Each arriving
+// phase scores the forecast made for it, and least squares on the scores sets the gain of the maps.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/parallel.h"
+#include "exchange/channel.h"
+#include "exchange/drift_regression.h"
+#include "exchange/halo_layout.h"
+
+namespace halograph {
+
+// Squared norms over a sample of the rows that were refreshed, at the largest age that they reached.
+struct CacheErrorSums {
+  double rows = 0;
+  double errors_before_correction = 0;
+  double errors_after_correction = 0;
+};
+
+// In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames of a
+// stale pass: record_forecasts, then score_forecasts, both before the next fit_maps.
+class DriftPredictor {
+ public:
+  // `layout` has halo rows. Unless `is_enabled`, the predictor only measures errors. The references must
+  // outlive it.
+  DriftPredictor(const HaloLayout& layout, const RowCache& cache, bool is_enabled, ThreadPool& pool);
+
+  // Thread-safe for disjoint tiles.
+  void sample_owned_rows(const RowTile& owned_tile);
+
+  void fit_maps(const PassPlan& plan);
+
+  // Adds the predicted drift to `output`, which holds the cached rows of `slots` in fp32. Thread-safe.
+  void add_drift(RowRange slots, const MatrixView& output) const;
+
+  void record_forecasts(uint32_t phase);
+  void score_forecasts(uint32_t phase, CacheErrorSums& error_sums);
+
+  // Valid while no frame is pending.
+  void save_state(ByteWriter& writer) const;
+  void restore_state(ByteReader& reader);
+
+ private:
+  struct DriftMap {
+    PackedWeights transition;
+    std::vector<float> bias;
+  };
+
+  // Decayed sums for the least-squares gain.
+  struct Scores {
+    double forecast_times_drift = 0;
+    double forecast_squared = 0;
+  };
+
+  // Evenly spaced rows of the cache within `phase`.
+  MatrixView view_scored_rows(uint32_t phase) const;
+  void add_phase_drift(uint32_t phase, const MatrixView& cached_rows, const MatrixView& output) const;
+
+  const SlotGroups& groups_;
+  const RowCache& cache_;
+  bool is_enabled_;
+  ThreadPool& pool_;
+
+  SlotIndex sample_index_;
+  Matrix sampled_rows_;
+  std::shared_ptr<const RowSample> latest_sample_;
+  std::vector<std::shared_ptr<const RowSample>> phase_samples_;  // of the step that sent each cached phase
+
+  Scores scores_;
+  float gain_ = 1;                   // contained in maps_
+  std::vector<DriftMap> maps_;       // by phase
+  std::vector<Matrix> transitions_;  // scratch space, by thread
+
+  Matrix held_rows_;
+  Matrix forecast_drifts_;
+  Matrix arrived_rows_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,282 @@
+#include "exchange/partition_builder.h"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+
+#include "collective/all_to_all.h"
+#include "common/checksum.h"
+#include "common/random.h"
+#include "exchange/node_set.h"
+#include "exchange/row_order.h"
+#include "exchange/static_exchange.h"
+
+namespace halograph {
+namespace {
+
+// Above this many owners, a partition with fewer rows per owner than phases mixes ages across owners only.
+constexpr size_t kManyOwners = 64;
+
+// The node IDs that one partition reads from another, by phase, each ascending.
+using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
+
+Bytes encode_request(const PhaseLists& lists) {
+  Bytes request;
+  ByteWriter writer(request);
+  for (const std::vector<GlobalNodeId>& nodes : lists) {
+    writer.write_varint(nodes.size());
+    GlobalNodeId previous_node = 0;
+    for (const GlobalNodeId node : nodes) {
+      writer.write_varint(node - previous_node);
+      previous_node = node;
+    }
+  }
+  return request;
+}
+
+PhaseLists decode_request(ByteView request, uint32_t phase_count) {
+  PhaseLists lists(request.empty() ? 0 : phase_count);
+  ByteReader reader(request, "halo request");
+  for (std::vector<GlobalNodeId>& nodes : lists) {
+    GlobalNodeId node = 0;
+    for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count) {
+      node += reader.read_varint();
+      nodes.push_back(node);
+    }
+  }
+  reader.expect_end();
+  return lists;
+}
+
+// Returns the node of every slot. `lists` is indexed by partition, and is empty for one without rows.
+std::vector<GlobalNodeId> arrange_slots(const std::vector<PhaseLists>& lists,
+                                        std::span<const PartitionId> neighbors, uint32_t phase_count,
+                                        SlotGroups& groups) {
+  std::vector<GlobalNodeId> slot_nodes;
+  groups = {.phase_count = phase_count, .neighbor_count = static_cast<uint32_t>(neighbors.size())};
+  for (uint32_t phase = 0; phase < phase_count; ++phase) {
+    for (const PartitionId neighbor : neighbors) {
+      if (!lists[neighbor].empty()) {
+        slot_nodes.insert(slot_nodes.end(), lists[neighbor][phase].begin(), lists[neighbor][phase].end());
+      }
+      groups.offsets.push_back(slot_nodes.size());
+    }
+  }
+  return slot_nodes;
+}
+
+class PartitionBuilder {
+ public:
+  PartitionBuilder(const DatasetInfo& dataset, const PartitionMap& map, ShardData shards,
+                   Transport& transport, ThreadPool& pool)
+      : dataset_(dataset),
+        map_(map),
+        transport_(transport),
+        pool_(pool),
+        shards_(std::move(shards.shards)),
+        foreign_sources_(dataset.node_count) {
+    check_invariant(
+        std::ranges::count(map.shard_partitions, transport.get_partition()) == std::ssize(shards_),
+        "shards holds every shard of this partition");
+    for (const ShardId shard : shards_) {
+      check_invariant(map.shard_partitions.at(shard) == transport.get_partition(),
+                      "this partition owns shard");
+      shard_rows_.push_back(shard_rows_.back() + dataset.shard_offsets[shard + 1] -
+                            dataset.shard_offsets[shard]);
+    }
+    check_invariant(shard_rows_.back() == shards.input_node_ids.size(),
+                    "shards holds the nodes of its shards");
+    graph_.owned_count = graph_.interior_begin = layout_.owned_count = shard_rows_.back();
+    graph_.input_node_ids = std::move(shards.input_node_ids);
+    graph_.edge_offsets = std::move(shards.edge_offsets);
+    graph_.edge_offsets.resize(graph_.owned_count + 1, 0);
+    graph_.edge_sources = std::move(shards.edge_sources);
+    graph_.edge_weights = std::move(shards.edge_weights);
+    graph_.feature_count = dataset.feature_count;
+    graph_.features = std::move(shards.features);
+    graph_.targets = std::move(shards.targets);
+  }
+
+  Partition build_partition(const JobConfig& config) && {
+    const uint32_t phase_count = get_phase_count(config);
+    const std::vector<GlobalNodeId> sources = collect_foreign_sources();
+    const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), phase_count);
+    const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
+    for (PartitionId partition = 0; partition < map_.partition_count; ++partition) {
+      if (!halo_lists[partition].empty() || !boundary_lists[partition].empty()) {
+        layout_.neighbors.push_back(partition);
+      }
+    }
+    const auto halo_nodes = arrange_slots(halo_lists, layout_.neighbors, phase_count, layout_.halo_groups);
+    const auto boundary_nodes =
+        arrange_slots(boundary_lists, layout_.neighbors, phase_count, layout_.boundary_groups);
+    for (const ByteView bytes :
+         {view_bytes(halo_nodes), view_bytes(boundary_nodes), view_bytes(layout_.neighbors),
+          view_bytes(layout_.halo_groups.offsets), view_bytes(layout_.boundary_groups.offsets)}) {
+      layout_.fingerprint = compute_hash(bytes, layout_.fingerprint);
+    }
+    graph_.halo_count = halo_nodes.size();
+    relabel_sources(sources, halo_nodes);
+    layout_.boundary_rows = find_owned_rows(boundary_nodes);
+    if (!has_stale_schedule(config)) {
+      move_boundary_rows_first(graph_, layout_.boundary_rows, pool_);
+    }
+    index_boundary_rows();
+    fetch_halo_node_ids();
+    return {std::move(graph_), std::move(layout_)};
+  }
+
+ private:
+  // Calls visit(source, first_node, first_row, row_count) for every edge, with the extent of its
+  // destination's shard. Most sources are in that shard and need no lookup.
+  template <typename Visitor>
+  void visit_edges(const Visitor& visit) {
+    pool_.run_tasks(shards_.size(), [&](size_t index, int /*thread_index*/) {
+      const LocalRowId first_row = shard_rows_[index];
+      const LocalRowId row_count = shard_rows_[index + 1] - first_row;
+      const GlobalNodeId first_node = dataset_.shard_offsets[shards_[index]];
+      const std::span sources(graph_.edge_sources.data() + graph_.edge_offsets[first_row],
+                              graph_.edge_sources.data() + graph_.edge_offsets[first_row + row_count]);
+      for (uint32_t& source : sources) {
+        visit(source, first_node, first_row, row_count);
+      }
+    });
+  }
+
+  // The sources outside their destination's shard, ascending.
+  std::vector<GlobalNodeId> collect_foreign_sources() {
+    visit_edges([&](GlobalNodeId source, GlobalNodeId first_node, LocalRowId, LocalRowId row_count) {
+      if (source - first_node >= row_count) {
+        check_invariant(source < dataset_.node_count, "edge source < node_count");
+        foreign_sources_.insert_node(source);
+      }
+    });
+    return foreign_sources_.rank_members();
+  }
+
+  // The index of the shard that holds `node`.
+  ShardId find_shard(GlobalNodeId node) const {
+    return std::ranges::upper_bound(dataset_.shard_offsets, node) - dataset_.shard_offsets.begin() - 1;
+  }
+
+  std::vector<std::vector<GlobalNodeId>> group_by_owner(std::span<const GlobalNodeId> sources) const {
+    std::vector<std::vector<GlobalNodeId>> owner_nodes(map_.partition_count);
+    ShardId shard = 0;
+    for (const GlobalNodeId node : sources) {
+      if (node >= dataset_.shard_offsets[shard + 1]) {
+        shard = find_shard(node);
+      }
+      if (map_.shard_partitions[shard] != transport_.get_partition()) {
+        owner_nodes[map_.shard_partitions[shard]].push_back(node);
+      }
+    }
+    return owner_nodes;
+  }
+
+  // Consecutive rows of an owner take consecutive phases, so a node's neighbors have mixed ages.
+  std::vector<PhaseLists> assign_phases(const std::vector<std::vector<GlobalNodeId>>& owner_nodes,
+                                        uint32_t phase_count) const {
+    const size_t owner_count = std::ranges::count_if(owner_nodes, [](auto& nodes) { return !nodes.empty(); });
+    std::vector<PhaseLists> lists(map_.partition_count);
+    for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
+      const std::vector<GlobalNodeId>& nodes = owner_nodes[owner];
+      const bool shares_phase = owner_count > kManyOwners && nodes.size() <= size_t{2} * phase_count;
+      const size_t first_phase = convert_to_index(hash_keys(owner, transport_.get_partition()), phase_count);
+      lists[owner].resize(nodes.empty() ? 0 : phase_count);
+      for (size_t index = 0; index < nodes.size(); ++index) {
+        lists[owner][(first_phase + (shares_phase ? 0 : index)) % phase_count].push_back(nodes[index]);
+      }
+    }
+    return lists;
+  }
+
+  std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count) {
+    std::vector<Bytes> requests(halo_lists.size());
+    std::ranges::transform(halo_lists, requests.begin(), encode_request);
+    std::vector<PhaseLists> boundary_lists;
+    for (const Bytes& request : exchange_with_all(transport_, std::move(requests), TrafficClass::kSetup)) {
+      boundary_lists.push_back(decode_request(request, phase_count));
+    }
+    return boundary_lists;
+  }
+
+  // Throws kCorruption for a node of another partition.
+  std::vector<LocalRowId> find_owned_rows(std::span<const GlobalNodeId> nodes) const {
+    std::vector<LocalRowId> rows;
+    rows.reserve(nodes.size());
+    GlobalNodeId first_node = 0;
+    RowRange shard_rows;
+    for (const GlobalNodeId node : nodes) {
+      if (node - first_node >= shard_rows.get_row_count()) {
+        const ShardId shard = find_shard(node);
+        const size_t index = std::ranges::lower_bound(shards_, shard) - shards_.begin();
+        if (index == shards_.size() || shards_[index] != shard) {
+          throw_error(ErrorCode::kCorruption, "halo request names node={}, which partition={} does not own",
+                      node, transport_.get_partition());
+        }
+        first_node = dataset_.shard_offsets[shard];
+        shard_rows = {shard_rows_[index], shard_rows_[index + 1]};
+      }
+      rows.push_back(shard_rows.begin + (node - first_node));
+    }
+    return rows;
+  }
+
+  void relabel_sources(std::span<const GlobalNodeId> sources, std::span<const GlobalNodeId> halo_nodes) {
+    std::vector<LocalRowId> source_rows(sources.size());
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      const GlobalNodeId first_node = dataset_.shard_offsets[shards_[index]];
+      const uint32_t end_rank = foreign_sources_.get_rank(dataset_.shard_offsets[shards_[index] + 1]);
+      for (uint32_t rank = foreign_sources_.get_rank(first_node); rank < end_rank; ++rank) {
+        source_rows[rank] = shard_rows_[index] + (sources[rank] - first_node);
+      }
+    }
+    for (SlotId slot = 0; slot < halo_nodes.size(); ++slot) {
+      source_rows[foreign_sources_.get_rank(halo_nodes[slot])] = graph_.owned_count + slot;
+    }
+    visit_edges([&](uint32_t& source, GlobalNodeId first_node, LocalRowId first_row, LocalRowId row_count) {
+      const uint32_t offset = source - first_node;
+      source = offset < row_count ? first_row + offset : source_rows[foreign_sources_.get_rank(source)];
+    });
+  }
+
+  void index_boundary_rows() {
+    const std::span<const LocalRowId> rows = layout_.boundary_rows;
+    layout_.boundary_index = SlotIndex(rows, 0, graph_.owned_count);
+    for (uint32_t phase = 0; phase < layout_.boundary_groups.phase_count; ++phase) {
+      const RowRange slots = layout_.boundary_groups.get_phase_slots({phase, phase + 1});
+      layout_.phase_indices.emplace_back(rows.subspan(slots.begin, slots.get_row_count()), slots.begin,
+                                         graph_.owned_count);
+    }
+  }
+
+  void fetch_halo_node_ids() {
+    graph_.input_node_ids.resize(graph_.owned_count + graph_.halo_count);
+    const std::span<InputNodeId> node_ids = graph_.input_node_ids;
+    TransportStaticExchange(layout_, transport_)
+        .fetch_halo_rows(std::as_bytes(node_ids.first(graph_.owned_count)),
+                         std::as_writable_bytes(node_ids.last(graph_.halo_count)), sizeof(InputNodeId));
+  }
+
+  const DatasetInfo& dataset_;
+  const PartitionMap& map_;
+  Transport& transport_;
+  ThreadPool& pool_;
+  std::vector<ShardId> shards_;
+  std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
+  NodeSet foreign_sources_;
+  LocalGraph graph_;
+  HaloLayout layout_;
+};
+
+}  // namespace
+
+Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, const PartitionMap& map,
+                          ShardData shards, Transport& transport, ThreadPool& pool) {
+  check_invariant(map.partition_count == transport.get_partition_count() &&
+                      map.shard_partitions.size() + 1 == dataset.shard_offsets.size(),
+                  "the partition map matches the transport and the dataset");
+  return PartitionBuilder(dataset, map, std::move(shards), transport, pool).build_partition(config);
+}
+
+}  // namespace halograph

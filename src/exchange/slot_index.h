@@ -1,0 +1,51 @@
+// Finds the slots that belong to the rows of a tile.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace halograph {
+
+// An index into an array with one row per slot, such as a cache.
+using SlotId = uint32_t;
+
+struct SlotEntry {
+  LocalRowId row = 0;
+  SlotId slot = 0;
+};
+
+// An immutable map from owned rows to slots. A row may have any number of slots.
+class SlotIndex {
+ public:
+  SlotIndex() = default;
+
+  // Slot `first_slot + i` belongs to slot_rows[i], which is below `row_count`.
+  SlotIndex(std::span<const LocalRowId> slot_rows, SlotId first_slot, LocalRowId row_count);
+
+  // Ordered by row, then by slot.
+  std::span<const SlotEntry> get_entries() const { return entries_; }
+
+  // The part of get_entries() whose rows are in `rows`.
+  std::span<const SlotEntry> find_entries(RowRange rows) const {
+    return {find_first_entry(rows.begin), find_first_entry(rows.end)};
+  }
+
+ private:
+  static constexpr LocalRowId kBlockRows = 16;
+
+  const SlotEntry* find_first_entry(LocalRowId row) const {
+    size_t index = block_offsets_[row / kBlockRows];
+    while (index < entries_.size() && entries_[index].row < row) {
+      ++index;
+    }
+    return entries_.data() + index;
+  }
+
+  std::vector<SlotEntry> entries_;
+  std::vector<uint32_t> block_offsets_;  // the first entry of every kBlockRows rows
+};
+
+}  // namespace halograph

@@ -1,0 +1,62 @@
+// The stored rows of one end of a channel.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "common/bytes.h"
+#include "common/large_vector.h"
+#include "exchange/halo_layout.h"
+#include "exchange/row_codec.h"
+
+namespace halograph {
+
+// One row per slot, initially zero. `groups` must outlive the object.
+class SlotRows {
+ public:
+  SlotRows(const SlotGroups& groups, RowFormat format)
+      : groups_(groups),
+        format_(format),
+        row_bytes_(format.get_stored_bytes()),
+        bytes_(groups.get_slot_count() * row_bytes_, std::byte{0}) {}
+
+  // To be used as an input only.
+  MatrixView get_view() const {
+    const auto stride = static_cast<uint32_t>(format_.get_stride());
+    return {const_cast<std::byte*>(bytes_.data()), format_.get_stored_type(), groups_.get_slot_count(),
+            stride, stride};
+  }
+
+  std::byte* get_row(SlotId slot) { return bytes_.data() + slot * row_bytes_; }
+  const std::byte* get_row(SlotId slot) const { return bytes_.data() + slot * row_bytes_; }
+
+  std::span<std::byte> get_bytes() { return bytes_; }
+  std::span<const std::byte> get_bytes() const { return bytes_; }
+
+  // Starts loading the rows of as many entries of `index` as follow `entries`. The model's next tile usually
+  // needs them, and slots that are adjacent by row are far apart in memory.
+  void prefetch_next_rows(const SlotIndex& index, std::span<const SlotEntry> entries) const {
+    constexpr size_t kCacheLineBytes = 64;
+    const std::span next_entries(entries.data() + entries.size(), std::to_address(index.get_entries().end()));
+    for (const SlotEntry entry : next_entries.first(std::min(next_entries.size(), entries.size() + 2))) {
+      for (size_t offset = 0; offset < std::min(row_bytes_, 2 * kCacheLineBytes); offset += kCacheLineBytes) {
+        __builtin_prefetch(get_row(entry.slot) + offset);
+      }
+    }
+  }
+
+  // These three cover the slots of one neighbor in every phase.
+  uint64_t hash_neighbor_rows(uint32_t neighbor, uint64_t seed) const;
+  void write_neighbor_rows(uint32_t neighbor, Bytes& output) const;
+  void read_neighbor_rows(uint32_t neighbor, ByteReader& reader);
+
+ private:
+  ByteView view_group(uint32_t phase, uint32_t neighbor) const;
+
+  const SlotGroups& groups_;
+  RowFormat format_;
+  size_t row_bytes_;
+  LargeVector<std::byte> bytes_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,33 @@
+#include "training/exchange_settings.h"
+
+#include <algorithm>
+
+namespace halograph {
+
+ExchangeSettings make_exchange_settings(const JobConfig& config, const Model& model,
+                                        ExchangePurpose purpose) {
+  ExchangeSettings settings = {.wire_bits = static_cast<uint32_t>(config.wire_bits)};
+  switch (purpose) {
+    case ExchangePurpose::kStaleTraining:
+      settings.form = RowForm::kHidden;
+      settings.staleness_bound = config.staleness;
+      settings.corrects_drift = config.correction;
+      break;
+    case ExchangePurpose::kFreshTraining:
+      break;
+    case ExchangePurpose::kEvaluation:
+      settings.has_gradients = false;
+      settings.wire_bits = std::max(settings.wire_bits, 8U);
+      break;
+    case ExchangePurpose::kExactEvaluation:
+      settings.has_gradients = false;
+      settings.wire_bits = 32;
+      break;
+  }
+  for (int point = 0; point + 1 < config.layers; ++point) {
+    settings.widths.push_back(model.get_exchange_width(point, settings.form));
+  }
+  return settings;
+}
+
+}  // namespace halograph

@@ -1,0 +1,20 @@
+// The exchanges that a job's settings imply.
+#pragma once
+
+#include "common/job_config.h"
+#include "exchange/boundary_exchange.h"
+#include "model/model.h"
+
+namespace halograph {
+
+enum class ExchangePurpose : uint8_t {
+  kStaleTraining,
+  kFreshTraining,
+  // An evaluation during training. Its rows have at least 8 bits.
+  kEvaluation,
+  kExactEvaluation,
+};
+
+ExchangeSettings make_exchange_settings(const JobConfig& config, const Model& model, ExchangePurpose purpose);
+
+}  // namespace halograph

@@ -1,0 +1,39 @@
+// The one all-reduce of a step.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/bytes.h"
+#include "exchange/drift_predictor.h"
+#include "net/transport.h"
+#include "training/trainer.h"
+
+namespace halograph {
+
+// One partition's share before the reduction, and the whole job's values after it.
+struct StepTotals {
+  double loss = 0;
+  int64_t max_staleness = 0;
+  StepRequests requests;
+  CacheErrorSums cache_errors;
+};
+
+class StepReduction {
+ public:
+  StepReduction(size_t weight_count, int64_t staleness_bound);
+
+  // Holds this partition's share before reduce_step and the sum after it.
+  std::span<float> get_gradient() { return std::span(values_).first(weight_count_); }
+
+  // A collective call. `weights_digest` is that of the weights that produced the gradient. Throws kInternal
+  // if it differs between partitions.
+  StepTotals reduce_step(Transport& transport, const StepTotals& share, ByteView weights_digest);
+
+ private:
+  size_t weight_count_;
+  std::vector<float> values_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,263 @@
+#include "training/trainer.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "collective/all_reduce.h"
+#include "exchange/partition_builder.h"
+#include "exchange/static_exchange.h"
+#include "training/exchange_settings.h"
+#include "training/model_state.h"
+#include "training/node_results.h"
+#include "training/step_reduction.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kCacheStateVersion = 1;
+
+bool are_all_finite(std::span<const float> values) {
+  constexpr uint32_t kExponentMask = 0x7f800000;
+  uint32_t max_exponent = 0;
+  for (const float value : values) {
+    max_exponent = std::max(max_exponent, std::bit_cast<uint32_t>(value) & kExponentMask);
+  }
+  return max_exponent != kExponentMask;
+}
+
+[[noreturn]] void throw_non_finite(std::string_view quantity, Step step, double loss) {
+  throw_error(ErrorCode::kNumerical,
+              "the {} is not finite at step {} (loss={}); lower learning_rate, set max_gradient_norm, or "
+              "normalize the features and targets",
+              quantity, step, loss);
+}
+
+float get_relative_error(double squared_error, double squared_norm) {
+  return squared_norm > 0 ? static_cast<float>(std::sqrt(std::max(squared_error, 0.0) / squared_norm)) : 0;
+}
+
+class PartitionTrainer final : public Trainer {
+ public:
+  PartitionTrainer(const TrainerOptions& options, const DatasetInfo& dataset, Partition partition,
+                   Transport& transport, ThreadPool& pool)
+      : spec_(make_model_spec(options.config, dataset)),
+        write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
+        pool_(pool),
+        layout_(std::move(partition.layout)),
+        input_node_ids_(partition.graph.input_node_ids.begin(),
+                        partition.graph.input_node_ids.begin() + layout_.owned_count),
+        uses_stale_rows_(has_stale_schedule(spec_.config) && spec_.config.layers > 1 &&
+                         transport.get_partition_count() > 1) {
+    TransportStaticExchange static_exchange(layout_, transport);
+    model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
+  }
+
+  bool start_generation(Transport& transport, Generation generation, ByteView model_state,
+                        ByteView cache_state) override {
+    exchange_.reset();
+    transport_ = &transport;
+    generation_ = generation;
+    max_staleness_ = 0;
+    final_results_.reset();
+    load_model_state(model_state);
+    if (write_trace_line_) {
+      trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
+    }
+    all_to_all_ = std::make_unique<AllToAll>(transport, layout_.neighbors, estimate_round_bytes());
+    exchange_ = make_exchange(get_training_purpose());
+    return restore_caches(cache_state);
+  }
+
+  StepRequests run_step(StepRequests requests) override {
+    check_invariant(!is_finished(), "run_step is not called on a finished job");
+    const StepTotals totals = compute_gradient(requests);
+    apply_update(spec_.config, reduction_->get_gradient(), parameters_.optimizer, parameters_.weights);
+    if (!are_all_finite(parameters_.weights) || !are_all_finite(parameters_.optimizer.second_moments)) {
+      throw_non_finite("update", state_.step() + 1, totals.loss);
+    }
+    weights_digest_ = compute_weights_digest(parameters_.weights);
+    const std::optional<Metrics> metrics = evaluate_if_due(state_.step() + 1);
+    record_step(totals);
+    if (metrics) {
+      record_evaluation(spec_, *metrics, state_);
+    }
+    return totals.requests;
+  }
+
+  Snapshot take_snapshot() override {
+    Snapshot snapshot = {.step = state_.step(), .model_state = serialize_model_state()};
+    ByteWriter writer(snapshot.cache_state);
+    writer.write_value(get_cache_header());
+    exchange_->save_state(snapshot.cache_state);
+    return snapshot;
+  }
+
+  Bytes serialize_model_state() const override { return serialize_message(state_); }
+
+  Bytes compute_results() override {
+    exchange_->apply_pending_frames();
+    if (!final_results_) {
+      evaluate_exactly(state_.step());
+    }
+    FinalResults results = *std::exchange(final_results_, std::nullopt);
+    *state_.mutable_final_metrics() = {results.metrics.begin(), results.metrics.end()};
+    return std::move(results.node_results);
+  }
+
+  bool is_finished() const override { return state_.step() >= spec_.config.steps || state_.stopped_early(); }
+
+  const proto::ModelState& get_model_state() const override { return state_; }
+
+  int64_t get_max_staleness() const override { return max_staleness_; }
+
+ private:
+  struct FinalResults {
+    Metrics metrics;
+    Bytes node_results;
+  };
+
+  // The format version, the step and the layout's fingerprint.
+  using CacheHeader = std::array<uint64_t, 3>;
+
+  CacheHeader get_cache_header() const {
+    return {kCacheStateVersion, static_cast<uint64_t>(state_.step()), layout_.fingerprint};
+  }
+
+  void load_model_state(ByteView model_state) {
+    state_ = parse_model_state(spec_, model_state);
+    parameters_ = load_parameters(spec_, state_);
+    weights_digest_ = compute_weights_digest(parameters_.weights);
+    reduction_.emplace(parameters_.weights.size(), spec_.config.staleness);
+  }
+
+  ExchangePurpose get_training_purpose() const {
+    return uses_stale_rows_ ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
+  }
+
+  uint64_t estimate_round_bytes() const {
+    const JobConfig& config = spec_.config;
+    const uint64_t channel_bytes =
+        uint64_t{layout_.boundary_groups.get_slot_count()} * config.hidden * config.wire_bits / 8;
+    return uses_stale_rows_ ? channel_bytes * (config.layers - 1) / get_phase_count(config) : channel_bytes;
+  }
+
+  std::unique_ptr<BoundaryExchange> make_exchange(ExchangePurpose purpose) {
+    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_.config, *model_, purpose), layout_,
+                                              *all_to_all_, pool_);
+  }
+
+  bool restore_caches(ByteView cache_state) {
+    if (state_.step() == 0 || !exchange_->has_state()) {
+      return true;
+    }
+    ByteReader reader(cache_state, "cache state");
+    const bool is_usable = !cache_state.empty() && reader.read_value<CacheHeader>() == get_cache_header();
+    std::array<float, 1> unusable_count = {is_usable ? 0.0F : 1.0F};
+    all_reduce(*transport_, unusable_count, TrafficClass::kSetup);
+    if (unusable_count[0] > 0) {
+      return false;
+    }
+    exchange_->restore_state(state_.step(), reader);
+    reader.expect_end();
+    exchange_->restore_references();
+    return true;
+  }
+
+  // Leaves the whole graph's gradient in reduction_.
+  StepTotals compute_gradient(StepRequests requests) {
+    exchange_->start_pass(state_.step(), trace_ ? &*trace_ : nullptr);
+    const double loss =
+        model_->compute_gradient(parameters_.weights, state_.step(), *exchange_, reduction_->get_gradient());
+    max_staleness_ = exchange_->get_max_staleness();
+    const StepTotals totals = reduction_->reduce_step(
+        *transport_, {loss, max_staleness_, requests, exchange_->take_error_sums()}, weights_digest_);
+    if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
+      throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
+    }
+    return totals;
+  }
+
+  void record_step(const StepTotals& totals) {
+    state_.set_step(state_.step() + 1);
+    state_.clear_final_metrics();
+    store_parameters(parameters_, state_);
+    proto::StepRecord& record = *state_.add_history();
+    record.set_step(state_.step());
+    record.set_generation(generation_);
+    record.set_loss(totals.loss);
+    record.set_max_staleness(totals.max_staleness);
+    record.set_is_fresh(exchange_->is_fresh_pass());
+    record.set_weights_digest(weights_digest_);
+    const CacheErrorSums& errors = totals.cache_errors;
+    record.set_cache_error_before_correction(
+        get_relative_error(errors.errors_before_correction, errors.rows));
+    record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
+  }
+
+  // The last step's evaluation is the exact one, whose outputs compute_results returns.
+  std::optional<Metrics> evaluate_if_due(Step step) {
+    final_results_.reset();
+    if (step == spec_.config.steps) {
+      evaluate_exactly(step);
+      return final_results_->metrics;
+    }
+    if (step % spec_.config.evaluation_interval == 0) {
+      return evaluate_weights(step, ExchangePurpose::kEvaluation, nullptr);
+    }
+    return std::nullopt;
+  }
+
+  void evaluate_exactly(Step step) {
+    NodeOutputs outputs = {.include_embeddings = spec_.config.output_embeddings};
+    Metrics metrics = evaluate_weights(step, ExchangePurpose::kExactEvaluation, &outputs);
+    final_results_ = {std::move(metrics), encode_node_results(spec_, input_node_ids_, outputs)};
+  }
+
+  Metrics evaluate_weights(Step step, ExchangePurpose purpose, NodeOutputs* outputs) {
+    const std::unique_ptr<BoundaryExchange> exchange = make_exchange(purpose);
+    exchange->start_pass(step, nullptr);
+    std::vector<double> sums = model_->evaluate_nodes(parameters_.weights, *exchange, outputs);
+    all_reduce(*transport_, sums, TrafficClass::kEvaluation);
+    Metrics metrics = compute_metrics(spec_, sums);
+    if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {
+      throw_non_finite("evaluation loss", step, loss->second);
+    }
+    return metrics;
+  }
+
+  const ModelSpec spec_;
+  const RowTrace::LineWriter write_trace_line_;
+  ThreadPool& pool_;
+  const HaloLayout layout_;
+  const std::vector<InputNodeId> input_node_ids_;
+  const bool uses_stale_rows_;
+  std::unique_ptr<Model> model_;
+
+  Transport* transport_ = nullptr;
+  Generation generation_ = 0;
+  std::optional<RowTrace> trace_;
+  std::unique_ptr<AllToAll> all_to_all_;
+  std::unique_ptr<BoundaryExchange> exchange_;
+
+  proto::ModelState state_;
+  Parameters parameters_;
+  Bytes weights_digest_;
+  std::optional<StepReduction> reduction_;
+  int64_t max_staleness_ = 0;
+  std::optional<FinalResults> final_results_;
+};
+
+}  // namespace
+
+std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
+                                      ShardData shards, Transport& transport, ThreadPool& pool) {
+  validate_model_spec(make_model_spec(options.config, dataset));
+  check_invariant(options.config.wire_bits != 0, "options.config is resolved");
+  return std::make_unique<PartitionTrainer>(
+      options, dataset,
+      build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool),
+      transport, pool);
+}
+
+}  // namespace halograph

@@ -1,0 +1,127 @@
+#include <gtest/gtest.h>
+
+#include "tests/support/error_matchers.h"
+#include "tests/training/training_job.h"
+#include "training/model_state.h"
+
+namespace halograph {
+namespace {
+
+// Snapshots, computes a step that is then lost, and restores.
+void roll_back_one_step(Trainer& trainer, Transport& transport) {
+  const Snapshot snapshot = trainer.take_snapshot();
+  trainer.run_step({});
+  trainer.take_snapshot();  // Leaves no frame in the transport, as a new generation would.
+  EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
+  const Snapshot restored = trainer.take_snapshot();
+  EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_state == snapshot.cache_state);
+}
+
+class SnapshotTest : public testing::TestWithParam<JobConfig> {
+ protected:
+  const MemoryGraph graph_ = make_memory_graph(600);
+  const proto::ModelState expected_ = run_job(graph_, GetParam(), 3).state;
+};
+
+TEST_P(SnapshotTest, RestoringAtEveryStepChangesNothing) {
+  EXPECT_TRUE(serialize_message(run_job(graph_, GetParam(), 3, roll_back_one_step).state) ==
+              serialize_message(expected_));
+}
+
+TEST_P(SnapshotTest, SnapshotsAndEvaluationsChangeNoWeight) {
+  JobConfig config = GetParam();
+  config.evaluation_interval = 2;
+  const JobOutcome outcome = run_job(graph_, config, 3, [](Trainer& trainer, Transport&) {
+    if (trainer.get_model_state().step() % 3 == 0) {
+      trainer.take_snapshot();
+    }
+  });
+  EXPECT_TRUE(outcome.state.weights() == expected_.weights());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Jobs, SnapshotTest,
+    testing::Values(JobConfig{.hidden = 20, .dropout = 0.1, .steps = 70},
+                    JobConfig{
+                        .layers = 4, .hidden = 16, .steps = 20, .staleness = 5, .wire_bits = 8, .threads = 2},
+                    JobConfig{.hidden = 16, .steps = 20, .wire_bits = 16, .correction = false},
+                    JobConfig{.layers = 2, .hidden = 16, .steps = 20, .wire_bits = 32, .precision = "fp32"},
+                    JobConfig{.hidden = 16, .dropout = 0.1, .steps = 10, .staleness = 0, .wire_bits = 4},
+                    JobConfig{.hidden = 16, .steps = 10, .staleness = 0}),
+    [](const auto& info) {
+      return fmt::format("Staleness{}Bits{}", info.param.staleness, info.param.wire_bits);
+    });
+
+const JobConfig kStale = {.hidden = 16, .steps = 30, .guard = false};
+
+// Replaces partition 1's cache state at step 12 with change_caches(that of step 11, that of step 12).
+JobOutcome run_with_changed_caches(const std::function<Bytes(const Bytes&, const Bytes&)>& change_caches) {
+  return run_job(make_memory_graph(600), kStale, 3, [&](Trainer& trainer, Transport& transport) {
+    if (trainer.get_model_state().step() != 11) {
+      return;
+    }
+    const Snapshot earlier = trainer.take_snapshot();
+    trainer.run_step({});
+    Snapshot snapshot = trainer.take_snapshot();
+    if (transport.get_partition() == 1) {
+      snapshot.cache_state = change_caches(earlier.cache_state, snapshot.cache_state);
+    }
+    EXPECT_FALSE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
+  });
+}
+
+TEST(CacheRebuildTest, OneMissingOrOlderCacheRebuildsAllWithAFreshStep) {
+  const JobOutcome missing = run_with_changed_caches([](const Bytes&, const Bytes&) { return Bytes(); });
+  const JobOutcome older =
+      run_with_changed_caches([](const Bytes& earlier, const Bytes&) { return earlier; });
+  EXPECT_TRUE(missing.state.weights() == older.state.weights());
+  EXPECT_TRUE(missing.state.history(12).is_fresh());
+  EXPECT_EQ(missing.state.history(12).generation(), 2);
+  EXPECT_EQ(missing.state.history(13).max_staleness(), 1);
+  EXPECT_THAT(
+      missing.get_losses(),
+      testing::Pointwise(testing::DoubleNear(0.03), run_job(make_memory_graph(600), kStale, 3).get_losses()));
+}
+
+TEST(CacheRebuildTest, RefusesMalformedCacheStates) {
+  for (const size_t size : {5, 30, 100, 20'000}) {
+    EXPECT_THAT(
+        [&] {
+          run_with_changed_caches([&](const Bytes&, const Bytes& state) { return state.substr(0, size); });
+        },
+        throws_error(ErrorCode::kCorruption, "cache state is truncated"));
+  }
+}
+
+TEST(CacheRebuildTest, ContinuesOnAnotherPartitionMapAndWithMoreSteps) {
+  const MemoryGraph graph = make_memory_graph(600);
+  std::vector<Snapshot> snapshots(3);
+  run_job(graph, kStale, 3, [&](Trainer& trainer, Transport& transport) {
+    snapshots[transport.get_partition()] = trainer.take_snapshot();
+  });
+  JobConfig config = kStale;
+  config.steps = 40;
+  const JobOutcome outcome = run_job(graph, config, 2, [&](Trainer& trainer, Transport& transport) {
+    if (trainer.get_model_state().step() == 0) {
+      const Snapshot& snapshot = snapshots[transport.get_partition()];
+      EXPECT_FALSE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
+    }
+  });
+  EXPECT_EQ(outcome.state.history_size(), 40);
+  EXPECT_TRUE(outcome.state.history(29).is_fresh());
+}
+
+TEST(ModelStateTest, RefusesMalformedStatesAndThoseOfAnotherModel) {
+  const ModelSpec spec = make_model_spec({.hidden = 16}, make_memory_graph(20).get_info());
+  const ModelSpec wider_spec = make_model_spec({.hidden = 17}, make_memory_graph(20).get_info());
+  const proto::ModelState state = parse_model_state(spec, {});
+  EXPECT_THAT([&] { parse_model_state(spec, serialize_message(state).substr(0, 100)); },
+              throws_error(ErrorCode::kCorruption, "not a valid ModelState"));
+  EXPECT_THAT([&] { load_parameters(wider_spec, state); },
+              throws_error(ErrorCode::kCorruption, "bytes of weights"));
+  EXPECT_THAT([&] { make_initial_model_state(wider_spec, make_initial_weights(spec)); },
+              throws_error(ErrorCode::kInvalidArgument, "initial weights"));
+}
+
+}  // namespace
+}  // namespace halograph

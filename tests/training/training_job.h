@@ -1,0 +1,65 @@
+// Runs the trainers of one job on threads of the test process.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "net/memory_transport.h"
+#include "tests/support/memory_graph.h"
+#include "training/trainer.h"
+
+namespace halograph {
+
+struct JobOutcome {
+  proto::ModelState state;
+  std::vector<proto::NodeResults> results;  // by partition
+  std::vector<std::string> trace_lines;
+
+  std::vector<double> get_losses() const {
+    std::vector<double> losses;
+    for (const proto::StepRecord& record : state.history()) {
+      losses.push_back(record.loss());
+    }
+    return losses;
+  }
+};
+
+// Runs before every step, on every partition.
+using StepHook = std::function<void(Trainer&, Transport&)>;
+
+inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, const PartitionMap& map,
+                          const StepHook& before_step = nullptr) {
+  JobOutcome outcome = {.results = std::vector<proto::NodeResults>(map.partition_count)};
+  std::mutex mutex;
+  const TrainerOptions options = {resolve_job_config(config, true, 1), map, [&](std::string_view line) {
+                                    const std::scoped_lock lock(mutex);
+                                    outcome.trace_lines.emplace_back(line);
+                                  }};
+  run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
+    const PartitionId partition = transport.get_partition();
+    ThreadPool pool(static_cast<int>(options.config.threads));
+    const auto trainer =
+        make_trainer(options, graph.get_info(), graph.read_partition(map, partition), transport, pool);
+    trainer->start_generation(transport, 1, {}, {});
+    while (!trainer->is_finished()) {
+      if (before_step) {
+        before_step(*trainer, transport);
+      }
+      trainer->run_step({});
+    }
+    outcome.results[partition].ParseFromString(trainer->compute_results());
+    if (partition == 0) {
+      outcome.state = trainer->get_model_state();
+    }
+  });
+  return outcome;
+}
+
+inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, uint32_t partition_count,
+                          const StepHook& before_step = nullptr) {
+  return run_job(graph, config, graph.make_partition_map(partition_count), before_step);
+}
+
+}  // namespace halograph
