@@ -122,10 +122,11 @@ void CheckpointWriter::set_replica_target(const proto::Member& target) {
   }
 }
 
-void CheckpointWriter::set_saved_step(Step saved_step) {
+void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step) {
   const std::lock_guard lock(mutex_);
   // A final checkpoint may repeat the step of a saved one, so it stays until the generation ends.
-  if (checkpoint_ && checkpoint_->is_complete && !checkpoint_->is_final && checkpoint_->step <= saved_step) {
+  if (checkpoint_ && session_->destination.job_id == job_id && checkpoint_->is_complete &&
+      !checkpoint_->is_final && checkpoint_->step <= saved_step) {
     checkpoint_.reset();
     session_->status.error.clear();
     session_->status.failed_replica_target.clear();

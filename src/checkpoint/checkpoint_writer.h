@@ -58,7 +58,7 @@ class CheckpointWriter {
   // An empty worker name means that no other machine is available.
   void set_replica_target(const proto::Member& target);
   // Frees a checkpoint that is no longer pending.
-  void set_saved_step(Step saved_step);
+  void set_saved_step(const std::string& job_id, Step saved_step);
 
   // The status of `generation` of `job_id`; empty for any other.
   CheckpointStatus get_status(const std::string& job_id, Generation generation) const;

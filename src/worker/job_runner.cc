@@ -1,0 +1,253 @@
+#include "worker/job_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "collective/all_reduce.h"
+#include "worker/snapshot_fetcher.h"
+#include "worker/step_loop.h"
+
+namespace halograph {
+namespace {
+
+// Runs a function when the scope ends.
+class ScopeExit {
+ public:
+  explicit ScopeExit(std::function<void()> run_cleanup) : run_cleanup_(std::move(run_cleanup)) {}
+  ScopeExit(const ScopeExit&) = delete;
+  ScopeExit& operator=(const ScopeExit&) = delete;
+  ~ScopeExit() { run_cleanup_(); }
+
+ private:
+  std::function<void()> run_cleanup_;
+};
+
+bool is_permanent_error(const std::exception& exception) {
+  const auto* error = dynamic_cast<const Error*>(&exception);
+  return error != nullptr &&
+         (error->get_code() == ErrorCode::kNumerical || error->get_code() == ErrorCode::kInvalidArgument ||
+          error->get_code() == ErrorCode::kConflict);
+}
+
+MeshMembership get_membership(const proto::Assignment& assignment) {
+  MeshMembership membership{assignment.job_id(), assignment.generation(), assignment.partition()};
+  for (const proto::Member& member : assignment.members()) {
+    membership.addresses.push_back(member.address());
+  }
+  return membership;
+}
+
+}  // namespace
+
+JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment, ReplicaStore& store,
+                     CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
+                     std::function<void()> notify_change)
+    : options_(options),
+      environment_(environment),
+      store_(store),
+      checkpoint_writer_(checkpoint_writer),
+      shard_loader_(shard_loader),
+      notify_change_(std::move(notify_change)),
+      trace_writer_(environment.file_system, options.directory),
+      loop_(environment.runtime, "training") {
+  loop_.start_loop([this] { return run_latest_assignment(); });
+}
+
+JobRunner::~JobRunner() { replace_run({}, nullptr); }
+
+void JobRunner::replace_run(std::string job_id, std::shared_ptr<RunState> run) {
+  const std::lock_guard lock(mutex_);
+  if (latest_run_) {
+    latest_run_->abort_run();
+  }
+  latest_job_id_ = std::move(job_id);
+  latest_run_ = std::move(run);
+  is_latest_run_started_ = false;
+  loop_.wake_loop();
+}
+
+Instant JobRunner::run_latest_assignment() {
+  std::unique_lock lock(mutex_);
+  const std::string job_id = latest_job_id_;
+  const std::shared_ptr<RunState> run = std::exchange(is_latest_run_started_, true) ? nullptr : latest_run_;
+  lock.unlock();
+  if (job_id != job_id_) {
+    graph_.reset();
+    environment_.release_memory();
+    job_id_ = job_id;
+    last_snapshot_time_ = environment_.runtime.get_time();
+  }
+  if (run) {
+    execute_run(*run);
+  }
+  return kNoDeadline;
+}
+
+void JobRunner::execute_run(RunState& run) {
+  const proto::Assignment& assignment = run.get_assignment();
+  spdlog::info("job {}: starting generation {} as partition {} of {} at step {}", assignment.job_id(),
+               assignment.generation(), assignment.partition(), assignment.members_size(),
+               assignment.restore_manifest().step());
+  std::unique_ptr<PeerMesh> mesh;
+  const ScopeExit end_run([&] {
+    run.set_mesh(nullptr);
+    checkpoint_writer_.end_generation();
+    trace_writer_.close_trace();
+  });
+  try {
+    accept_assignment(assignment);
+    mesh =
+        environment_.make_peer_mesh(environment_.network, environment_.runtime, get_membership(assignment));
+    run.set_mesh(mesh.get());
+    train_partition(run, *mesh);
+  } catch (const std::exception& error) {
+    report_failure(run, error);
+  }
+  // A peer may still need a retransmission, so the mesh lives until the leader ends the generation.
+  run.wait_for_abort();
+  spdlog::info("job {}: generation {} ended at step {}", assignment.job_id(), assignment.generation(),
+               run.get_step());
+}
+
+void JobRunner::accept_assignment(const proto::Assignment& assignment) {
+  const std::string& job_id = assignment.job_id();
+  if (std::cmp_not_equal(assignment.members_size(), get_partition_map(assignment).partition_count)) {
+    throw_error(ErrorCode::kInvalidArgument, "the assignment has {} members, expected partition_count={}",
+                assignment.members_size(), assignment.partition_map().partition_count());
+  }
+  if (const Generation highest = store_.get_highest_generation(job_id); assignment.generation() <= highest) {
+    throw_error(ErrorCode::kUnavailable, "refusing generation {}: this worker has already seen generation {}",
+                assignment.generation(), highest);
+  }
+  const Step restore_step = assignment.has_restore_manifest() ? assignment.restore_manifest().step() : -1;
+  if (const Step saved_step = store_.get_highest_manifest_step(job_id); restore_step < saved_step) {
+    throw_error(ErrorCode::kUnavailable,
+                "refusing to restore step {}: this worker knows that step {} was saved", restore_step,
+                saved_step);
+  }
+  store_.raise_generation(job_id, assignment.generation());
+  try {
+    store_.flush_metadata(job_id);
+  } catch (const Error& error) {
+    // The store retries. A disk that refuses this file refuses the generation's pieces too.
+    spdlog::warn("job {}: record generation {}: {}", job_id, assignment.generation(), error.what());
+  }
+}
+
+void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
+  const proto::Assignment& assignment = run.get_assignment();
+  const JobConfig config = parse_job_config(nlohmann::json::parse(assignment.config_json()));
+  if (config.trace_rows) {
+    trace_writer_.open_trace(assignment);
+  }
+  restore_trainer(run, mesh, config);
+  checkpoint_writer_.start_generation(make_destination(assignment, config));
+  StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_, config.checkpoint_interval,
+            options_.checkpoint_period, last_snapshot_time_, notify_change_})
+      .run_to_completion();
+}
+
+void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config) {
+  const proto::Assignment& assignment = run.get_assignment();
+  SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
+  if (!agree_to_keep_graph(assignment, config, mesh)) {
+    load_graph(run, mesh, config);
+  }
+  const Instant start_time = environment_.runtime.get_time();
+  const Snapshot snapshot = fetcher.wait_for_snapshot();
+  const bool has_restored_caches = graph_->trainer->start_generation(
+      mesh, assignment.generation(), snapshot.model_state, snapshot.cache_state);
+  if (const Step step = graph_->trainer->get_model_state().step(); step != snapshot.step) {
+    throw_error(ErrorCode::kConflict, "the restored model has step={}, expected the manifest's step={}", step,
+                snapshot.step);
+  }
+  run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    report.set_rebuilt_caches(snapshot.step > 0 && !has_restored_caches);
+  });
+  record_phase(run, "restore", start_time);
+}
+
+bool JobRunner::agree_to_keep_graph(const proto::Assignment& assignment, const JobConfig& config,
+                                    PeerMesh& mesh) const {
+  // Every partition sees the same manifest, so a first start or a move needs no agreement.
+  if (!restores_same_partition_map(assignment)) {
+    return false;
+  }
+  const bool can_keep = graph_ && graph_->partition == assignment.partition() && graph_->config == config &&
+                        graph_->dataset_checksum == assignment.dataset_checksum() &&
+                        graph_->partition_map == get_partition_map(assignment);
+  std::array objection_count{can_keep ? 0.0 : 1.0};
+  all_reduce(mesh, std::span<double>(objection_count), TrafficClass::kSetup);
+  return objection_count[0] == 0;
+}
+
+void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
+  const proto::Assignment& assignment = run.get_assignment();
+  const Instant start_time = environment_.runtime.get_time();
+  graph_.reset();
+  LoadedGraph graph{assignment.dataset_checksum(), config, get_partition_map(assignment),
+                    assignment.partition(),
+                    std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1)))};
+  LoadedShards shards = shard_loader_.load_shards(assignment, *graph.pool);
+  const Instant setup_start_time = record_phase(run, "load", start_time);
+  run.throw_if_aborted();
+
+  TrainerOptions trainer_options{config, graph.partition_map};
+  if (config.trace_rows) {
+    trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
+  }
+  graph.trainer =
+      environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.data), mesh, *graph.pool);
+  graph_ = std::move(graph);
+  record_phase(run, "setup", setup_start_time);
+}
+
+CheckpointDestination JobRunner::make_destination(const proto::Assignment& assignment,
+                                                  const JobConfig& config) const {
+  CheckpointDestination destination{assignment.job_id(), assignment.generation()};
+  destination.local_member.set_worker(options_.info.name());
+  destination.local_member.set_machine(options_.info.machine());
+  if (!config.archive_directory.empty()) {
+    proto::Manifest manifest;
+    manifest.set_job_id(assignment.job_id());
+    manifest.set_generation(assignment.generation());
+    *manifest.mutable_partition_map() = assignment.partition_map();
+    manifest.set_config_json(assignment.config_json());
+    manifest.set_dataset_checksum(assignment.dataset_checksum());
+    destination.archive.emplace(environment_.file_system, config.archive_directory, std::move(manifest),
+                                assignment.partition(), config.keep_checkpoints);
+  }
+  return destination;
+}
+
+void JobRunner::report_failure(RunState& run, const std::exception& error) {
+  if (const auto* known = dynamic_cast<const Error*>(&error);
+      known && known->get_code() == ErrorCode::kAborted) {
+    return;
+  }
+  graph_.reset();
+  const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+  const std::string message = is_out_of_memory
+                                  ? "out of memory; use more workers, a smaller model or --precision bf16"
+                                  : error.what();
+  spdlog::error("job {}: generation {} failed: {}", run.get_assignment().job_id(),
+                run.get_assignment().generation(), message);
+  run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    report.set_phase(proto::RunReport::FAILED);
+    report.set_error(message);
+    report.set_is_error_permanent(is_permanent_error(error));
+  });
+  notify_change_();
+}
+
+Instant JobRunner::record_phase(RunState& run, const std::string& phase, Instant start_time) const {
+  const Instant now = environment_.runtime.get_time();
+  run.update_report([&](proto::RunReport& /*report*/, StepStatistics& statistics) {
+    statistics.add_phase_time(phase, now - start_time);
+  });
+  return now;
+}
+
+}  // namespace halograph

@@ -1,0 +1,72 @@
+// The training thread: it loads, restores and trains one run after another.
+#pragma once
+
+#include <optional>
+
+#include "checkpoint/checkpoint_writer.h"
+#include "worker/run_state.h"
+#include "worker/shard_loader.h"
+#include "worker/trace_writer.h"
+
+namespace halograph {
+
+// Thread-safe; no public method blocks. A failure ends the run, whose report then names it, and never the
+// thread. The references must outlive the runner.
+class JobRunner {
+ public:
+  JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment, ReplicaStore& store,
+            CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
+            std::function<void()> notify_change);
+  ~JobRunner();
+
+  // Aborts the current run and starts `run`, which may be null. The graph stays in memory for as long as
+  // `job_id` is the same.
+  void replace_run(std::string job_id, std::shared_ptr<RunState> run);
+
+ private:
+  // A trainer, and what it was built from.
+  struct LoadedGraph {
+    std::string dataset_checksum;
+    JobConfig config;
+    PartitionMap partition_map;
+    PartitionId partition;
+    std::unique_ptr<ThreadPool> pool;
+    std::unique_ptr<Trainer> trainer;
+  };
+
+  Instant run_latest_assignment();
+  void execute_run(RunState& run);
+  void accept_assignment(const proto::Assignment& assignment);
+  void train_partition(RunState& run, PeerMesh& mesh);
+  void restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config);
+  // A collective call. Building a trainer is one too, so either every partition keeps its own or none does.
+  bool agree_to_keep_graph(const proto::Assignment& assignment, const JobConfig& config,
+                           PeerMesh& mesh) const;
+  void load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config);
+  CheckpointDestination make_destination(const proto::Assignment& assignment, const JobConfig& config) const;
+  void report_failure(RunState& run, const std::exception& error);
+  // Adds the time since `start_time` to the run's statistics, and returns the current time.
+  Instant record_phase(RunState& run, const std::string& phase, Instant start_time) const;
+
+  const WorkerOptions& options_;
+  const WorkerEnvironment& environment_;
+  ReplicaStore& store_;
+  CheckpointWriter& checkpoint_writer_;
+  ShardLoader& shard_loader_;
+  std::function<void()> notify_change_;
+
+  std::mutex mutex_;
+  std::string latest_job_id_;
+  std::shared_ptr<RunState> latest_run_;
+  bool is_latest_run_started_ = false;
+
+  // Only the training thread uses these.
+  std::string job_id_;
+  Instant last_snapshot_time_{};
+  TraceWriter trace_writer_;
+  std::optional<LoadedGraph> graph_;
+
+  BackgroundLoop loop_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,70 @@
+// A worker's control connections: it finds the leader among the coordinators and follows it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/log_limiter.h"
+#include "common/runtime.h"
+#include "control.pb.h"
+#include "net/connection_inbox.h"
+
+namespace halograph {
+
+// While it has a leader, it keeps one connection. Otherwise it connects to every coordinator and adopts the
+// one that sends a directive with the highest term. Not thread-safe; no method blocks.
+class LeaderLink {
+ public:
+  // `notify_event` is called on the network's thread when receive_directives has work.
+  LeaderLink(Network& network, Runtime& runtime, const std::vector<std::string>& coordinator_addresses,
+             Duration failure_timeout, std::function<void()> notify_event);
+  ~LeaderLink();
+
+  // Returns the leader's new directives in order, and opens and closes connections as needed.
+  std::vector<proto::Directive> receive_directives();
+
+  // Sends `heartbeat` on every open connection. `add_inventory` is applied for those that may not have seen
+  // `inventory_version`.
+  void send_heartbeat(proto::Heartbeat heartbeat, uint64_t inventory_version,
+                      const std::function<void(proto::Heartbeat&)>& add_inventory);
+
+  // Whether a leader has spoken within a quarter of the failure timeout.
+  bool has_leader() const;
+
+  // Whether a connection has not had a heartbeat yet, or the leader has changed since the last one.
+  bool needs_heartbeat() const { return needs_heartbeat_; }
+
+  // Without a leader: the time between attempts, which grows with the duration of the search.
+  Duration get_search_interval() const;
+
+  // Whether the host of every coordinator refused the latest connection.
+  bool are_all_coordinators_down() const;
+
+ private:
+  struct Coordinator {
+    std::string address;
+    std::shared_ptr<Connection> connection;
+    Instant last_activity_time{};  // of opening, closing or receiving
+    std::optional<uint64_t> sent_inventory_version;
+    bool has_refused = false;
+  };
+
+  std::optional<proto::Directive> handle_event(Coordinator& coordinator, const ConnectionEvent& event);
+  void maintain_connections();
+  void disconnect_coordinator(Coordinator& coordinator);
+
+  Network& network_;
+  Runtime& runtime_;
+  Duration failure_timeout_;
+  std::shared_ptr<ConnectionInbox> inbox_;
+  LogLimiter rejection_log_;
+  std::vector<Coordinator> coordinators_;
+  Coordinator* leader_ = nullptr;
+  Instant last_directive_time_;
+  uint64_t highest_term_ = 0;
+  bool needs_heartbeat_ = false;
+};
+
+}  // namespace halograph

@@ -1,0 +1,78 @@
+#include "worker/process_facts.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "common/build_info.h"
+#include "common/files.h"
+#include "common/parallel.h"
+#include "kernels/instruction_set.h"
+
+namespace halograph {
+namespace {
+
+// Processes that run under one kernel have the same boot ID, also in different containers.
+std::string read_host_id() {
+  try {
+    const Bytes boot_id = read_file("/proc/sys/kernel/random/boot_id");
+    return boot_id.substr(0, boot_id.find('\n'));
+  } catch (const Error&) {
+    return get_host_name();
+  }
+}
+
+}  // namespace
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  if (::gethostname(name.data(), HOST_NAME_MAX) != 0) {
+    throw_system_error("read", "the host name");
+  }
+  return name.data();
+}
+
+proto::WorkerInfo describe_host() {
+  proto::WorkerInfo info;
+  info.set_core_count(get_core_count());
+  info.set_memory_bytes(static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE));
+  info.set_has_native_bf16(get_instruction_set() == InstructionSet::kAvx512Bf16);
+  info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
+  info.set_build_commit(std::string(get_build_commit()));
+  info.set_host_id(read_host_id());
+  return info;
+}
+
+uint64_t get_process_peak_memory_bytes() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return static_cast<uint64_t>(usage.ru_maxrss) << 10;
+}
+
+void release_process_memory() {
+  ::malloc_trim(0);
+  try {
+    // proc(5): the value 5 resets the peak resident set size.
+    File("/proc/self/clear_refs", O_WRONLY).write_at(0, "5");
+  } catch (const Error& error) {
+    spdlog::debug("the peak memory of the next job includes earlier jobs: {}", error.what());
+  }
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    throw_system_error("read", "the descriptor limit");
+  }
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    spdlog::warn("cannot raise the descriptor limit to {}; a job with many workers may fail", limit.rlim_max);
+  }
+}
+
+}  // namespace halograph

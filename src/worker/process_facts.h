@@ -1,0 +1,25 @@
+// What a worker process reads from, and asks of, the operating system.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "control.pb.h"
+
+namespace halograph {
+
+std::string get_host_name();
+
+// Every field but name, machine, address and incarnation.
+proto::WorkerInfo describe_host();
+
+// The largest resident size of this process since its start or the last release_process_memory.
+uint64_t get_process_peak_memory_bytes();
+
+// Returns the allocator's free memory to the system and restarts the measurement of the peak.
+void release_process_memory();
+
+// Raises the limit on open descriptors to its maximum, since a worker may connect to every other one.
+void raise_descriptor_limit();
+
+}  // namespace halograph

@@ -1,0 +1,98 @@
+#include "worker/run_state.h"
+
+namespace halograph {
+
+RunState::RunState(Runtime& runtime, proto::Assignment assignment)
+    : assignment_(std::move(assignment)), condition_(runtime.make_condition_variable()) {
+  report_.set_job_id(assignment_.job_id());
+  report_.set_generation(assignment_.generation());
+  report_.set_partition(assignment_.partition());
+  report_.set_step(assignment_.restore_manifest().step());
+}
+
+void RunState::set_orders(const RunOrders& orders) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(orders_, orders) != orders) {
+    condition_->notify_all();
+  }
+}
+
+void RunState::abort_run() {
+  const std::lock_guard lock(mutex_);
+  is_aborted_ = true;
+  if (mesh_ != nullptr) {
+    mesh_->abort_transport();
+  }
+  condition_->notify_all();
+}
+
+void RunState::throw_if_aborted_locked() const {
+  if (is_aborted_) {
+    throw_error(ErrorCode::kAborted, "generation {} of job {} has ended", assignment_.generation(),
+                assignment_.job_id());
+  }
+}
+
+void RunState::throw_if_aborted() const {
+  const std::lock_guard lock(mutex_);
+  throw_if_aborted_locked();
+}
+
+RunOrders RunState::get_orders() const {
+  const std::lock_guard lock(mutex_);
+  throw_if_aborted_locked();
+  return orders_;
+}
+
+bool RunState::wait_for_orders(Instant deadline, const std::function<bool(const RunOrders&)>& is_ready) {
+  std::unique_lock lock(mutex_);
+  const bool result =
+      condition_->wait_until(lock, deadline, [&] { return is_aborted_ || is_ready(orders_); });
+  throw_if_aborted_locked();
+  return result;
+}
+
+void RunState::wait_for_abort() {
+  std::unique_lock lock(mutex_);
+  condition_->wait_until(lock, kNoDeadline, [&] { return is_aborted_; });
+}
+
+void RunState::set_mesh(PeerMesh* mesh) {
+  const std::lock_guard lock(mutex_);
+  mesh_ = mesh;
+  if (mesh_ != nullptr && is_aborted_) {
+    mesh_->abort_transport();
+  }
+}
+
+void RunState::update_report(const std::function<void(proto::RunReport&, StepStatistics&)>& update_progress) {
+  const std::lock_guard lock(mutex_);
+  update_progress(report_, statistics_);
+}
+
+proto::RunReport::Phase RunState::get_phase() const {
+  const std::lock_guard lock(mutex_);
+  return report_.phase();
+}
+
+Step RunState::get_step() const {
+  const std::lock_guard lock(mutex_);
+  return report_.step();
+}
+
+proto::RunReport RunState::get_report(Duration unreachable_timeout) const {
+  const std::lock_guard lock(mutex_);
+  proto::RunReport report = report_;
+  statistics_.fill_report(report);
+  const TrafficCounts counts = mesh_ == nullptr ? TrafficCounts{} : mesh_->get_sent_byte_counts();
+  report.mutable_statistics()->mutable_sent_byte_counts()->Add(counts.begin(), counts.end());
+  if (mesh_ != nullptr) {
+    report.set_round_trip_seconds(convert_to_seconds(mesh_->get_statistics().round_trip_time));
+    for (const PartitionId peer : mesh_->get_unreachable_peers(unreachable_timeout)) {
+      report.add_unreachable_partitions(peer);
+    }
+  }
+  return report;
+}
+
+}  // namespace halograph

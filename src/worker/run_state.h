@@ -1,0 +1,68 @@
+// What the control thread and the training thread share about one run: one generation of one partition.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "common/runtime.h"
+#include "control.pb.h"
+#include "net/peer_mesh.h"
+#include "worker/step_statistics.h"
+
+namespace halograph {
+
+// What the step loop needs of the latest directive and of the process.
+struct RunOrders {
+  Step saved_step = -1;
+  Step requested_checkpoint_step = 0;
+  bool pause_at_checkpoint = false;
+  bool has_leader = false;
+  bool is_shutting_down = false;
+
+  bool operator==(const RunOrders&) const = default;
+};
+
+// Thread-safe.
+class RunState {
+ public:
+  RunState(Runtime& runtime, proto::Assignment assignment);
+
+  const proto::Assignment& get_assignment() const { return assignment_; }
+
+  void set_orders(const RunOrders& orders);
+
+  // Makes the mesh and the next three methods throw kAborted.
+  void abort_run();
+  void throw_if_aborted() const;
+  RunOrders get_orders() const;
+  // Returns the final value of `is_ready`.
+  bool wait_for_orders(Instant deadline, const std::function<bool(const RunOrders&)>& is_ready);
+
+  void wait_for_abort();
+
+  // The mesh must stay alive until it is replaced with null.
+  void set_mesh(PeerMesh* mesh);
+
+  // `update_progress` runs under the lock.
+  void update_report(const std::function<void(proto::RunReport&, StepStatistics&)>& update_progress);
+
+  proto::RunReport::Phase get_phase() const;
+  Step get_step() const;
+
+  // Includes the statistics and the mesh's view, but nothing about checkpoints.
+  proto::RunReport get_report(Duration unreachable_timeout) const;
+
+ private:
+  void throw_if_aborted_locked() const;
+
+  const proto::Assignment assignment_;
+  mutable std::mutex mutex_;
+  std::unique_ptr<ConditionVariable> condition_;
+  RunOrders orders_;
+  bool is_aborted_ = false;
+  PeerMesh* mesh_ = nullptr;
+  proto::RunReport report_;
+  StepStatistics statistics_;
+};
+
+}  // namespace halograph

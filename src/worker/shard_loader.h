@@ -1,0 +1,55 @@
+// Reads a partition's shards, and reads those of an upcoming layout ahead of time.
+#pragma once
+
+#include <optional>
+
+#include "common/background_loop.h"
+#include "worker/worker_environment.h"
+
+namespace halograph {
+
+struct LoadedShards {
+  DatasetInfo dataset;
+  ShardData data;
+};
+
+// Throws kInvalidArgument unless the assignment's partition is in its map.
+PartitionMap get_partition_map(const proto::Assignment& assignment);
+
+// Thread-safe. `environment` must outlive it.
+class ShardLoader {
+ public:
+  // `notify_change` is called when a prefetch has finished.
+  ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
+              std::function<void()> notify_change);
+
+  // Takes the prefetched shards if they are the right ones. Throws kConflict if the dataset has changed.
+  LoadedShards load_shards(const proto::Assignment& assignment, ThreadPool& pool);
+
+  // Starts to read the shards of `upcoming`, unless that has been done. Never blocks.
+  void prefetch_shards(const proto::Assignment& upcoming);
+  void discard_prefetch();
+
+  // Sets prepared_job_id and prepared_generation once a prefetch has finished.
+  void fill_heartbeat(proto::Heartbeat& heartbeat) const;
+
+ private:
+  struct Prefetch {
+    proto::Assignment assignment;
+    bool is_attempted = false;
+    std::optional<LoadedShards> shards;
+  };
+
+  LoadedShards read_shards(const proto::Assignment& assignment, ThreadPool& pool) const;
+  Instant run_prefetch();
+
+  const WorkerEnvironment& environment_;
+  std::filesystem::path cache_directory_;
+  std::function<void()> notify_change_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<Prefetch> prefetch_;
+  bool is_loop_started_ = false;
+  BackgroundLoop loop_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,45 @@
+// Obtains the pieces from which a run restores, from the local store or from other workers.
+#pragma once
+
+#include <exception>
+
+#include "checkpoint/replica_client.h"
+#include "checkpoint/replica_store.h"
+#include "worker/run_state.h"
+#include "worker/worker_environment.h"
+
+namespace halograph {
+
+// Works on its own thread, so that it overlaps with loading the graph. Every byte that it returns matches the
+// checksums of the assignment's manifest. The arguments must outlive it.
+class SnapshotFetcher {
+ public:
+  SnapshotFetcher(const WorkerEnvironment& environment, ReplicaStore& store, const RunState& run,
+                  Duration failure_timeout);
+  ~SnapshotFetcher();
+
+  // Both states are empty without a manifest. cache_state is also empty if the manifest lists no cache for
+  // this partition and partition map. Throws kUnavailable if no holder delivers a listed piece.
+  Snapshot wait_for_snapshot();
+
+ private:
+  void fetch_snapshot();
+  Bytes fetch_payload(const proto::Piece& piece);
+  std::vector<proto::Member> get_holders(const proto::Piece& piece) const;
+  void throw_if_cancelled() const;
+
+  Runtime& runtime_;
+  ReplicaStore& store_;
+  const RunState& run_;
+  Duration failure_timeout_;
+  ReplicaClient client_;
+  std::atomic<bool> is_cancelled_ = false;
+  Snapshot snapshot_;
+  std::exception_ptr exception_;
+  std::unique_ptr<Thread> thread_;
+};
+
+// Whether the assignment continues from a checkpoint that had the same partition map.
+bool restores_same_partition_map(const proto::Assignment& assignment);
+
+}  // namespace halograph

@@ -1,0 +1,192 @@
+#include "worker/step_loop.h"
+
+namespace halograph {
+namespace {
+
+constexpr std::chrono::milliseconds kCommitTimeout{500};
+
+void update_summary(proto::StepSummary& summary, const proto::StepRecord& record) {
+  summary.set_loss(record.loss());
+  summary.set_is_fresh(record.is_fresh());
+  summary.set_cache_error_before_correction(record.cache_error_before_correction());
+  summary.set_cache_error_after_correction(record.cache_error_after_correction());
+  if (!record.guard_decision().empty()) {
+    summary.set_guard_decision(record.guard_decision());
+  }
+  if (!record.metrics().empty()) {
+    *summary.mutable_metrics() = record.metrics();
+    summary.set_metrics_step(record.step());
+  }
+}
+
+const proto::StepRecord& get_last_record(const proto::ModelState& state) {
+  check_invariant(!state.history().empty(), "a step appends to the history");
+  return *state.history().rbegin();
+}
+
+std::vector<PiecePayload> make_payload_list(PiecePayload payload) {
+  std::vector<PiecePayload> payloads;
+  payloads.push_back(std::move(payload));
+  return payloads;
+}
+
+}  // namespace
+
+StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {}
+
+void StepLoop::run_to_completion() {
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    report.set_phase(proto::RunReport::TRAINING);
+    if (report.partition() == 0) {
+      for (const proto::StepRecord& record : context_.trainer.get_model_state().history()) {
+        update_summary(*report.mutable_summary(), record);
+      }
+    }
+  });
+  context_.notify_change();
+  while (!context_.trainer.is_finished()) {
+    wait_while_paused();
+    run_step();
+  }
+  save_final_checkpoint();
+}
+
+void StepLoop::wait_while_paused() {
+  const Step step = get_step();
+  if (snapshot_step_ != step) {
+    return;
+  }
+  context_.run.wait_for_orders(kNoDeadline, [&](const RunOrders& orders) {
+    const bool is_paused = orders.is_shutting_down || (orders.has_leader && orders.pause_at_checkpoint &&
+                                                       step >= orders.requested_checkpoint_step);
+    if (is_paused) {
+      context_.checkpoint_writer.expedite_checkpoint();
+    }
+    return !is_paused;
+  });
+}
+
+void StepLoop::run_step() {
+  Runtime& runtime = context_.runtime;
+  const Instant start_time = runtime.get_time();
+  if (is_checkpoint_due(context_.run.get_orders())) {
+    wait_for_commit();
+  }
+  const RunOrders orders = context_.run.get_orders();
+  const StepRequests local_requests{.checkpoint = is_checkpoint_due(orders),
+                                    .checkpoint_pending = is_checkpoint_pending(orders)};
+  const proto::ModelState& state = context_.trainer.get_model_state();
+  const int64_t discarded_step_count = state.discarded_step_count();
+  const uint64_t boundary_byte_count = get_boundary_byte_count();
+  const Duration wait_time = context_.mesh.get_statistics().wait_time;
+
+  const Instant step_start_time = runtime.get_time();
+  const StepRequests requests = context_.trainer.run_step(local_requests);
+  StepMeasurement measurement{.is_fresh = get_last_record(state).is_fresh(),
+                              .step_time = runtime.get_time() - step_start_time,
+                              .wait_time = context_.mesh.get_statistics().wait_time - wait_time,
+                              .boundary_byte_count = get_boundary_byte_count() - boundary_byte_count};
+  if (state.discarded_step_count() != discarded_step_count) {
+    measurement.kind = StepMeasurement::Kind::kGuardTrial;
+  } else if (!get_last_record(state).metrics().empty()) {
+    measurement.kind = StepMeasurement::Kind::kEvaluation;
+  }
+
+  // The report shows the step before a receipt can, so a saved step is never ahead of it.
+  context_.run.update_report(
+      [&](proto::RunReport& report, StepStatistics& /*statistics*/) { report.set_step(state.step()); });
+  if (requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished()) {
+    save_checkpoint(orders);
+  }
+  measurement.snapshot_time = runtime.get_time() - start_time - measurement.step_time;
+  report_step(measurement);
+}
+
+bool StepLoop::is_checkpoint_due(const RunOrders& orders) const {
+  const Step next_step = get_step() + 1;
+  const Step covered_step = snapshot_step_.value_or(first_step_);
+  const Step interval = context_.checkpoint_interval;
+  const bool is_periodic_due =
+      interval > 0 ? next_step / interval > covered_step / interval
+                   : context_.runtime.get_time() - context_.last_snapshot_time >= context_.checkpoint_period;
+  const Step requested_step = orders.requested_checkpoint_step;
+  const bool is_requested = orders.saved_step < requested_step &&
+                            snapshot_step_.value_or(0) < requested_step && next_step >= requested_step;
+  return is_periodic_due || is_requested || orders.is_shutting_down;
+}
+
+bool StepLoop::is_checkpoint_pending(const RunOrders& orders) const {
+  // When a whole allocation ends, no leader may be left to commit. The archive still needs the latest step.
+  const bool is_abandoned = orders.is_shutting_down && !orders.has_leader;
+  return snapshot_step_ && *snapshot_step_ > orders.saved_step && !is_abandoned;
+}
+
+void StepLoop::wait_for_commit() {
+  if (!is_checkpoint_pending(context_.run.get_orders()) || std::exchange(has_waited_for_commit_, true)) {
+    return;
+  }
+  context_.checkpoint_writer.expedite_checkpoint();
+  context_.run.wait_for_orders(context_.runtime.get_time() + kCommitTimeout, [&](const RunOrders& orders) {
+    return !orders.has_leader || !is_checkpoint_pending(orders);
+  });
+}
+
+PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
+  return {std::string(kModelPieceName), std::move(model_state), context_.mesh.get_partition() == 0};
+}
+
+void StepLoop::save_checkpoint(const RunOrders& orders) {
+  Snapshot snapshot = context_.trainer.take_snapshot();
+  snapshot_step_ = snapshot.step;
+  context_.last_snapshot_time = context_.runtime.get_time();
+  has_waited_for_commit_ = false;
+
+  std::vector<PiecePayload> payloads = make_payload_list(make_model_payload(std::move(snapshot.model_state)));
+  payloads.push_back({get_cache_piece_name(context_.mesh.get_partition()), std::move(snapshot.cache_state)});
+  context_.checkpoint_writer.begin_checkpoint(snapshot.step, /*is_final=*/false);
+  context_.checkpoint_writer.add_pieces(std::move(payloads), /*is_last=*/true);
+  if (orders.pause_at_checkpoint) {
+    context_.checkpoint_writer.expedite_checkpoint();
+  }
+}
+
+// The caches travel while the results are computed. See journal/checkpoint-schedule.md.
+void StepLoop::save_final_checkpoint() {
+  const Instant start_time = context_.runtime.get_time();
+  const PartitionId partition = context_.mesh.get_partition();
+  CheckpointWriter& writer = context_.checkpoint_writer;
+  wait_for_commit();
+  Bytes cache_state = context_.trainer.take_snapshot().cache_state;
+  writer.begin_checkpoint(get_step(), /*is_final=*/true);
+  writer.expedite_checkpoint();
+  writer.add_pieces(make_payload_list({get_cache_piece_name(partition), std::move(cache_state)}),
+                    /*is_last=*/false);
+
+  const Instant results_start_time = context_.runtime.get_time();
+  std::vector<PiecePayload> payloads =
+      make_payload_list({get_results_piece_name(partition), context_.trainer.compute_results()});
+  payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
+    report.set_phase(proto::RunReport::FINISHED);
+    statistics.add_phase_time("snapshot", results_start_time - start_time);
+    statistics.add_phase_time("results", context_.runtime.get_time() - results_start_time);
+  });
+  writer.add_pieces(std::move(payloads), /*is_last=*/true);
+  context_.notify_change();
+}
+
+void StepLoop::report_step(const StepMeasurement& measurement) {
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
+    report.set_max_staleness(context_.trainer.get_max_staleness());
+    if (report.partition() == 0) {
+      update_summary(*report.mutable_summary(), get_last_record(context_.trainer.get_model_state()));
+    }
+    statistics.add_step(measurement);
+  });
+}
+
+uint64_t StepLoop::get_boundary_byte_count() const {
+  return context_.mesh.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)];
+}
+
+}  // namespace halograph

@@ -1,0 +1,60 @@
+// Runs a restored trainer to the end of the job, and decides when it takes checkpoints.
+//
+// At most one checkpoint is uncommitted. One that becomes due meanwhile waits briefly for that commit, and is
+// otherwise deferred to the first step after it, so steps continue without a leader. See
+// journal/checkpoint-schedule.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "checkpoint/checkpoint_writer.h"
+#include "training/trainer.h"
+#include "worker/run_state.h"
+
+namespace halograph {
+
+// The references must outlive the loop.
+struct StepLoopContext {
+  Runtime& runtime;
+  RunState& run;
+  Trainer& trainer;
+  PeerMesh& mesh;
+  CheckpointWriter& checkpoint_writer;
+  // In steps. With 0, checkpoint_period applies.
+  Step checkpoint_interval;
+  Duration checkpoint_period;
+  // It spans generations, so that frequent recoveries cannot postpone every checkpoint.
+  Instant& last_snapshot_time;
+  // Called after a change that the leader waits for.
+  std::function<void()> notify_change;
+};
+
+class StepLoop {
+ public:
+  explicit StepLoop(StepLoopContext context);
+
+  // Returns once the final checkpoint has been handed to the writer. Throws what the trainer throws.
+  void run_to_completion();
+
+ private:
+  void run_step();
+  void wait_while_paused();
+  bool is_checkpoint_due(const RunOrders& orders) const;
+  bool is_checkpoint_pending(const RunOrders& orders) const;
+  // Waits, once per checkpoint and for a bounded time, until the pending checkpoint is saved.
+  void wait_for_commit();
+  void save_checkpoint(const RunOrders& orders);
+  void save_final_checkpoint();
+  void report_step(const StepMeasurement& measurement);
+  PiecePayload make_model_payload(Bytes model_state) const;
+  Step get_step() const { return context_.trainer.get_model_state().step(); }
+  uint64_t get_boundary_byte_count() const;
+
+  StepLoopContext context_;
+  Step first_step_;
+  std::optional<Step> snapshot_step_;  // the latest of this run
+  bool has_waited_for_commit_ = false;
+};
+
+}  // namespace halograph

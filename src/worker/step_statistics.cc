@@ -1,0 +1,80 @@
+#include "worker/step_statistics.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace halograph {
+namespace {
+
+constexpr size_t kRecentStepCount = 5;
+// The natural logarithm of the ratio between consecutive histogram buckets.
+constexpr double kBucketWidth = 0.005;
+
+template <typename Projection>
+double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection get_duration) {
+  std::vector<Duration> durations(steps.size());
+  std::ranges::transform(steps, durations.begin(), get_duration);
+  std::ranges::sort(durations);
+  return durations.empty() ? 0 : convert_to_seconds(durations[durations.size() / 2]);
+}
+
+}  // namespace
+
+void StepStatistics::add_step(const StepMeasurement& measurement) {
+  add_phase_time("snapshot", measurement.snapshot_time);
+  if (measurement.kind != StepMeasurement::Kind::kPlain) {
+    // The update inside such a step is assumed to take the median time.
+    const Duration update_time =
+        std::min(measurement.step_time, convert_to_duration(get_step_seconds_quantile(0.5)));
+    add_phase_time("steps", update_time);
+    add_phase_time(measurement.kind == StepMeasurement::Kind::kEvaluation ? "evaluation" : "guard",
+                   measurement.step_time - update_time);
+    return;
+  }
+  add_phase_time("steps", measurement.step_time);
+  const Duration total_time = std::max(measurement.step_time + measurement.snapshot_time, Duration{1});
+  ++step_time_histogram_[static_cast<int>(
+      std::lround(std::log(convert_to_seconds(total_time)) / kBucketWidth))];
+  ++plain_step_count_;
+  recent_steps_.push_back(measurement);
+  if (recent_steps_.size() > kRecentStepCount) {
+    recent_steps_.pop_front();
+  }
+  if (measurement.is_fresh) {
+    totals_.set_fresh_step_count(totals_.fresh_step_count() + 1);
+    totals_.set_fresh_step_boundary_bytes(totals_.fresh_step_boundary_bytes() +
+                                          measurement.boundary_byte_count);
+  } else {
+    totals_.set_stale_step_count(totals_.stale_step_count() + 1);
+    totals_.set_stale_step_boundary_bytes(totals_.stale_step_boundary_bytes() +
+                                          measurement.boundary_byte_count);
+  }
+}
+
+void StepStatistics::add_phase_time(const std::string& phase, Duration duration) {
+  (*totals_.mutable_phase_seconds())[phase] += convert_to_seconds(duration);
+}
+
+void StepStatistics::fill_report(proto::RunReport& report) const {
+  report.set_busy_seconds(get_median_seconds(
+      recent_steps_, [](const StepMeasurement& step) { return step.step_time - step.wait_time; }));
+  report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
+  proto::RunStatistics& statistics = *report.mutable_statistics() = totals_;
+  statistics.set_step_seconds_median(get_step_seconds_quantile(0.5));
+  statistics.set_step_seconds_p99(get_step_seconds_quantile(0.99));
+}
+
+double StepStatistics::get_step_seconds_quantile(double quantile) const {
+  const double rank = quantile * static_cast<double>(plain_step_count_);
+  uint64_t cumulative_count = 0;
+  for (const auto& [bucket, count] : step_time_histogram_) {
+    cumulative_count += count;
+    if (static_cast<double>(cumulative_count) >= rank) {
+      return std::exp(bucket * kBucketWidth);
+    }
+  }
+  return 0;
+}
+
+}  // namespace halograph

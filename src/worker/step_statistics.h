@@ -1,0 +1,42 @@
+// The timings and byte counts of one generation's steps, in memory that does not grow with their number.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "common/runtime.h"
+#include "control.pb.h"
+
+namespace halograph {
+
+struct StepMeasurement {
+  enum class Kind : uint8_t { kPlain, kEvaluation, kGuardTrial };
+
+  Kind kind = Kind::kPlain;
+  bool is_fresh = false;
+  Duration step_time{};      // of Trainer::run_step
+  Duration wait_time{};      // the part of step_time spent waiting for peers
+  Duration snapshot_time{};  // for the previous commit before the step, and for a snapshot after it
+  uint64_t boundary_byte_count = 0;
+};
+
+class StepStatistics {
+ public:
+  void add_step(const StepMeasurement& measurement);
+  void add_phase_time(const std::string& phase, Duration duration);
+
+  // Sets the busy and wait times, and the members of `statistics` that describe steps and phases.
+  void fill_report(proto::RunReport& report) const;
+
+ private:
+  // Accurate to 0.25%.
+  double get_step_seconds_quantile(double quantile) const;
+
+  proto::RunStatistics totals_;
+  std::deque<StepMeasurement> recent_steps_;
+  std::map<int, uint64_t> step_time_histogram_;  // by logarithmic bucket
+  uint64_t plain_step_count_ = 0;
+};
+
+}  // namespace halograph

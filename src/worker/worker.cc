@@ -1,0 +1,244 @@
+#include "worker/worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "checkpoint/replica_server.h"
+#include "checkpoint/store_maintainer.h"
+#include "worker/job_runner.h"
+#include "worker/leader_link.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinHeartbeatInterval = 100ms;
+constexpr Duration kMaxHeartbeatInterval = 500ms;
+// A large job's workers report less often, so that the leader receives about this many heartbeats a second.
+constexpr int kHeartbeatsPerSecondPerJob = 2500;
+constexpr std::string_view kDatasetCacheName = "dataset-cache";
+
+WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& environment) {
+  options.info.set_address(environment.network.get_address());
+  options.info.set_incarnation(environment.runtime.generate_random_number());
+  return options;
+}
+
+bool has_archive_directory(const proto::Assignment& assignment) {
+  const auto config = nlohmann::json::parse(assignment.config_json(), nullptr, /*allow_exceptions=*/false);
+  return config.is_object() && !config.value("archive_directory", "").empty();
+}
+
+}  // namespace
+
+// The control thread. It applies directives and sends heartbeats, and never waits for the disk or a peer.
+class Worker::Implementation {
+ public:
+  Implementation(WorkerOptions options, WorkerEnvironment environment)
+      : environment_(std::move(environment)),
+        options_(complete_options(std::move(options), environment_)),
+        runtime_(environment_.runtime),
+        shutdown_condition_(runtime_.make_condition_variable()),
+        loop_(runtime_, "control"),
+        store_(environment_.file_system, options_.directory, make_notifier()),
+        server_(environment_.network, runtime_, store_),
+        maintainer_(environment_.network, runtime_, store_, options_.failure_timeout),
+        checkpoint_writer_(environment_.network, runtime_, store_, options_.failure_timeout, make_notifier()),
+        shard_loader_(environment_, options_.directory / kDatasetCacheName, make_notifier()),
+        runner_(options_, environment_, store_, checkpoint_writer_, shard_loader_, make_notifier()),
+        link_(environment_.network, runtime_, options_.coordinator_addresses, options_.failure_timeout,
+              [this] { loop_.wake_loop(); }) {
+    loop_.start_loop([this] { return run_control_iteration(); });
+  }
+
+  ~Implementation() { loop_.stop_loop(); }
+
+  void request_shutdown() {
+    const std::lock_guard lock(shutdown_mutex_);
+    if (!shutdown_deadline_) {
+      shutdown_deadline_ = runtime_.get_time() + options_.shutdown_timeout;
+      make_notifier()();
+    }
+  }
+
+  bool wait_for_shutdown(Instant deadline) {
+    std::unique_lock lock(shutdown_mutex_);
+    return shutdown_condition_->wait_until(lock, deadline, [&] { return is_shutdown_complete_; });
+  }
+
+ private:
+  // The returned function causes a heartbeat at once.
+  std::function<void()> make_notifier() {
+    return [this] {
+      has_unreported_change_ = true;
+      loop_.wake_loop();
+    };
+  }
+
+  Instant run_control_iteration() {
+    for (proto::Directive& directive : link_.receive_directives()) {
+      apply_directive(std::move(directive));
+    }
+    std::unique_lock lock(shutdown_mutex_);
+    const std::optional<Instant> shutdown_deadline = shutdown_deadline_;
+    lock.unlock();
+    if (run_) {
+      run_->set_orders({directive_.saved_step(), directive_.requested_checkpoint_step(),
+                        directive_.pause_at_checkpoint(), link_.has_leader(), shutdown_deadline.has_value()});
+    }
+    update_prefetch();
+
+    const Instant now = runtime_.get_time();
+    if (has_unreported_change_.exchange(false) || link_.needs_heartbeat() ||
+        now >= last_heartbeat_time_ + get_heartbeat_interval()) {
+      last_heartbeat_time_ = now;
+      send_heartbeat(shutdown_deadline.has_value());
+    }
+    if (shutdown_deadline && is_ready_to_exit(*shutdown_deadline)) {
+      lock.lock();
+      is_shutdown_complete_ = true;
+      shutdown_condition_->notify_all();
+    }
+    return last_heartbeat_time_ + get_heartbeat_interval();
+  }
+
+  void apply_directive(proto::Directive directive) {
+    if (directive.request_stored_manifests()) {
+      are_manifests_requested_ = true;
+      has_unreported_change_ = true;
+    }
+    if (directive.keep_previous()) {
+      return;
+    }
+    const bool is_same_run =
+        directive.job_id() == directive_.job_id() && directive.generation() == directive_.generation();
+    const bool has_assignment = !directive.job_id().empty() &&
+                                directive.assignment().job_id() == directive.job_id() &&
+                                directive.assignment().generation() == directive.generation();
+    if (!is_same_run || (has_assignment && !run_)) {
+      run_ = has_assignment ? std::make_shared<RunState>(runtime_, directive.assignment()) : nullptr;
+      runner_.replace_run(directive.job_id(), run_);
+      has_unreported_change_ = true;
+    }
+    directive_ = std::move(directive);
+    checkpoint_writer_.set_replica_target(directive_.replica_target());
+    checkpoint_writer_.set_saved_step(directive_.job_id(), directive_.saved_step());
+    maintainer_.set_orders(directive_);
+    if (directive_.has_upcoming_assignment()) {
+      shard_loader_.prefetch_shards(directive_.upcoming_assignment());
+    }
+  }
+
+  // Prefetched shards outlive their directive until the run that may need them has loaded.
+  void update_prefetch() {
+    const bool is_loading =
+        !directive_.job_id().empty() && (!run_ || run_->get_phase() == proto::RunReport::LOADING);
+    if (!directive_.has_upcoming_assignment() && !is_loading) {
+      shard_loader_.discard_prefetch();
+    }
+  }
+
+  Duration get_heartbeat_interval() const {
+    if (!link_.has_leader()) {
+      return link_.get_search_interval();
+    }
+    const Duration interval =
+        run_ ? std::clamp(Duration{1s} * run_->get_assignment().members_size() / kHeartbeatsPerSecondPerJob,
+                          kMinHeartbeatInterval, kMaxHeartbeatInterval)
+             : kMaxHeartbeatInterval;
+    return std::min(interval, options_.failure_timeout / 10);
+  }
+
+  void send_heartbeat(bool is_shutting_down) {
+    proto::Heartbeat heartbeat;
+    *heartbeat.mutable_worker() = options_.info;
+    heartbeat.set_is_shutting_down(is_shutting_down);
+    shard_loader_.fill_heartbeat(heartbeat);
+    if (run_) {
+      *heartbeat.mutable_run() = make_run_report();
+    }
+    const auto add_inventory = [&](proto::Heartbeat& message) {
+      message.set_has_inventory(true);
+      for (proto::StoredJob& job : store_.get_inventory()) {
+        *message.add_stored_jobs() = std::move(job);
+      }
+    };
+    if (std::exchange(are_manifests_requested_, false)) {
+      for (proto::Manifest& manifest : store_.get_manifests()) {
+        *heartbeat.add_stored_manifests() = std::move(manifest);
+      }
+    }
+    link_.send_heartbeat(std::move(heartbeat), store_.get_inventory_version(), add_inventory);
+  }
+
+  proto::RunReport make_run_report() {
+    // The receipt is read first, so that the rest of the report is no older than it.
+    const CheckpointStatus status =
+        checkpoint_writer_.get_status(directive_.job_id(), directive_.generation());
+    proto::RunReport report = run_->get_report(options_.failure_timeout);
+    if (status.receipt) {
+      *report.mutable_receipt() = *status.receipt;
+    }
+    report.set_checkpoint_error(status.error);
+    report.set_failed_replica_target(status.failed_replica_target);
+    report.set_archive_error(status.archive_error);
+    proto::RunStatistics& statistics = *report.mutable_statistics();
+    statistics.mutable_sent_byte_counts()->at(static_cast<int>(TrafficClass::kCheckpoint)) +=
+        status.transferred_byte_count;
+    statistics.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
+    return report;
+  }
+
+  bool is_ready_to_exit(Instant shutdown_deadline) {
+    if (directive_.may_exit() || runtime_.get_time() >= shutdown_deadline) {
+      return true;
+    }
+    if (!run_ || run_->get_phase() == proto::RunReport::FAILED) {
+      return !link_.has_leader();
+    }
+    // Nothing can be committed any more, but the archive needs no leader.
+    return link_.are_all_coordinators_down() &&
+           (!has_archive_directory(run_->get_assignment()) ||
+            checkpoint_writer_.get_status(directive_.job_id(), directive_.generation()).attempted_step ==
+                run_->get_step());
+  }
+
+  const WorkerEnvironment environment_;
+  const WorkerOptions options_;
+  Runtime& runtime_;
+  std::atomic<bool> has_unreported_change_ = false;
+
+  std::mutex shutdown_mutex_;
+  std::unique_ptr<ConditionVariable> shutdown_condition_;
+  std::optional<Instant> shutdown_deadline_;
+  bool is_shutdown_complete_ = false;
+
+  // Declared before the components, whose threads wake it until they are destroyed.
+  BackgroundLoop loop_;
+  ReplicaStore store_;
+  ReplicaServer server_;
+  StoreMaintainer maintainer_;
+  CheckpointWriter checkpoint_writer_;
+  ShardLoader shard_loader_;
+  JobRunner runner_;
+
+  // Only the control thread uses these.
+  LeaderLink link_;
+  proto::Directive directive_;  // the latest full one
+  std::shared_ptr<RunState> run_;
+  Instant last_heartbeat_time_{};
+  bool are_manifests_requested_ = false;
+};
+
+Worker::Worker(WorkerOptions options, WorkerEnvironment environment)
+    : implementation_(std::make_unique<Implementation>(std::move(options), std::move(environment))) {}
+
+Worker::~Worker() = default;
+
+void Worker::request_shutdown() { implementation_->request_shutdown(); }
+
+bool Worker::wait_for_shutdown(Instant deadline) { return implementation_->wait_for_shutdown(deadline); }
+
+}  // namespace halograph
