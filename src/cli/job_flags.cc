@@ -12,6 +12,7 @@ namespace halograph {
 namespace {
 
 constexpr const char* kHelpGroup = "Job settings";
+constexpr std::string_view kOutputPrefix = "output_";
 
 // Text that is not a number stays a string, which parse_job_config refuses with the expected range.
 template <typename Value>
@@ -74,7 +75,11 @@ void JobFlags::add_to_command(CLI::App& command) {
     const std::string flag_name = get_flag_name(field.name);
     const std::string description(field.description);
     CLI::Option* option = nullptr;
-    if (default_value == false) {
+    if (field.name.starts_with(kOutputPrefix)) {
+      // The short form is the flag of export and predict.
+      const std::string short_name = get_flag_name(field.name.substr(kOutputPrefix.size()));
+      option = command.add_flag(fmt::format("{},{}", short_name, flag_name), description);
+    } else if (default_value == false) {
       option = command.add_flag(flag_name, description);
     } else {
       option = command.add_option(flag_name)

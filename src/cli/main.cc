@@ -2,28 +2,77 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <csignal>
+#include <span>
 
 #include "cli/commands.h"
+#include "cli/exit_status.h"
 #include "common/build_info.h"
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+constexpr const char* kHelpFooter = R"(Start with:
+  halograph generate road-sensor --nodes 100000 --output graph
+  halograph train graph --workers 4 --output run
+
+Run `halograph SUBCOMMAND --help` for the options of a subcommand.
+Exit status: 0 success, 1 error, 2 wrong usage, 3 job failed, 4 job cancelled, 5 cluster unavailable,
+6 --timeout of wait passed, 128+N interrupted by signal N.)";
+
+// Returns the arguments in the reverse order that CLI11 expects. "--flag on" becomes "--flag=on", the only
+// form in which a flag that is valid without a value accepts one.
+std::vector<std::string> collect_arguments(std::span<char*> arguments) {
+  std::vector<std::string> result;
+  for (const std::string_view argument : arguments) {
+    const bool follows_flag = !result.empty() && result.back().size() > 2 &&
+                              result.back().starts_with("--") && result.back().find('=') == std::string::npos;
+    if (follows_flag && (argument == "on" || argument == "off")) {
+      result.back() += fmt::format("={}", argument);
+    } else {
+      result.emplace_back(argument);
+    }
+  }
+  std::ranges::reverse(result);
+  return result;
+}
+
+int report_error(const std::exception& error, int exit_status) {
+  std::fputs(fmt::format("error: {}\n", error.what()).c_str(), stderr);
+  return exit_status;
+}
+
+int run_program(std::span<char*> arguments) {
+  CLI::App app("Trains graph neural networks on whole graphs across many machines.", "halograph");
+  app.set_version_flag("--version", fmt::format("halograph {} ({})", get_version(), get_build_commit()));
+  app.get_formatter()->column_width(38);
+  app.require_subcommand(1);
+  add_registered_commands(app);
+  // Set last, so that the subcommands do not inherit it.
+  app.footer(kHelpFooter);
+  try {
+    app.parse(collect_arguments(arguments));
+    if (std::fflush(stdout) != 0) {
+      throw_system_error("write to", "standard output");
+    }
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitUsage;
+  } catch (const CommandExit& error) {
+    return report_error(error, error.get_exit_status());
+  } catch (const std::exception& error) {
+    return report_error(error, kExitError);
+  }
+}
+
+}  // namespace
+}  // namespace halograph
 
 int main(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("halograph"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l %v");
-
-  CLI::App app("Trains graph neural networks on whole graphs across many machines.", "halograph");
-  app.set_version_flag(
-      "--version", fmt::format("halograph {} ({})", halograph::get_version(), halograph::get_build_commit()));
-  app.require_subcommand(1);
-  halograph::add_registered_commands(app);
-  try {
-    app.parse(argument_count, arguments);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
-    return 1;
-  }
-  return 0;
+  return halograph::run_program(std::span(arguments, argument_count).subspan(1));
 }

@@ -1,0 +1,200 @@
+#include "cli/client/api_client.h"
+
+#include <algorithm>
+#include <cctype>
+#include <sstream>
+
+#include "cli/exit_status.h"
+#include "cli/interruption.h"
+#include "common/files.h"
+#include "net/credentials.h"
+
+namespace halograph {
+namespace {
+
+// Short, because a paused coordinator accepts the connection and never answers.
+constexpr Duration kFirstAttemptTimeout = std::chrono::seconds(3);
+constexpr Duration kMaxAttemptTimeout = std::chrono::seconds(300);
+// Enough for a coordinator that is just starting, but a stopped cluster is reported quickly.
+constexpr Duration kStoppedClusterTimeout = std::chrono::seconds(3);
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
+
+ClusterConfig read_client_config(const ClientOptions& options) {
+  if (options.cluster_file.empty()) {
+    throw CommandExit(kExitUsage, "no cluster is named; pass --cluster FILE or set HALOGRAPH_CLUSTER");
+  }
+  ClusterConfig config = read_cluster_config(options.cluster_file);
+  if (!options.token_file.empty()) {
+    config.token_file = options.token_file;
+  }
+  if (config.token_file.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has no token_file; add one or pass --token-file",
+                options.cluster_file);
+  }
+  for (std::string& url : config.coordinator_urls) {
+    if (!url.starts_with("http://") && !url.starts_with("https://")) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} has the coordinator URL '{}', expected http:// or https://", options.cluster_file, url);
+    }
+    url.erase(url.find_last_not_of('/') + 1);
+  }
+  return config;
+}
+
+std::string read_token(const std::filesystem::path& path) {
+  std::istringstream contents(read_file(path));
+  std::string token;
+  std::string extra_word;
+  contents >> token >> extra_word;
+  const auto is_visible = [](unsigned char character) { return std::isgraph(character) != 0; };
+  if (token.empty() || !extra_word.empty() || !std::ranges::all_of(token, is_visible)) {
+    throw_error(ErrorCode::kInvalidArgument, "{} must hold one token, in ASCII, and nothing else",
+                path.native());
+  }
+  return token;
+}
+
+ErrorCode get_error_code(int http_status) {
+  switch (http_status) {
+    case 400:
+      return ErrorCode::kInvalidArgument;
+    case 401:
+    case 403:
+      return ErrorCode::kPermissionDenied;
+    case 404:
+      return ErrorCode::kNotFound;
+    case 409:
+      return ErrorCode::kConflict;
+    case 413:
+      return ErrorCode::kResourceExhausted;
+    default:
+      return ErrorCode::kInternal;
+  }
+}
+
+std::string get_error_message(const HttpResponse& response) {
+  const auto body = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (body.contains("error") && body["error"].is_string()) {
+    return escape_for_terminal(body["error"].get<std::string>());
+  }
+  return fmt::format("the server answered with HTTP status {}", response.status);
+}
+
+}  // namespace
+
+// The outcome of one attempt at each coordinator.
+struct ApiClient::Round {
+  std::optional<HttpResponse> response;
+  std::vector<std::string> failures;
+  size_t refusal_count = 0;
+  bool has_timed_out = false;
+};
+
+ApiClient::ApiClient(ClientOptions options)
+    : options_(std::move(options)),
+      cluster_(read_client_config(options_)),
+      token_(read_token(cluster_.token_file)),
+      http_client_({.ca_file = cluster_.ca_file,
+                    .server_name = cluster_.ca_file.empty() ? "" : kNodeCertificateName}) {}
+
+ApiClient::Round ApiClient::try_each_coordinator(const HttpRequest& request) {
+  Round round;
+  HttpRequest attempt = request;
+  const size_t first_index = preferred_index_;
+  for (size_t offset = 0; offset < cluster_.coordinator_urls.size() && !round.response; ++offset) {
+    throw_if_interrupted();
+    if (options_.check_cluster) {
+      options_.check_cluster();
+    }
+    const size_t index = (first_index + offset) % cluster_.coordinator_urls.size();
+    attempt.url = cluster_.coordinator_urls[index] + request.url;
+    try {
+      HttpResponse response = http_client_.send_request(attempt);
+      has_reached_cluster_ = true;
+      if (response.status == 503) {
+        round.failures.push_back(
+            fmt::format("{}: {}", cluster_.coordinator_urls[index], get_error_message(response)));
+      } else {
+        preferred_index_ = index;
+        round.response = std::move(response);
+      }
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kTimeout) {
+        throw;
+      }
+      round.failures.emplace_back(error.what());
+      round.refusal_count += dynamic_cast<const ConnectionRefusedError*>(&error) != nullptr ? 1 : 0;
+      round.has_timed_out |= error.get_code() == ErrorCode::kTimeout;
+    }
+  }
+  return round;
+}
+
+Bytes ApiClient::send_request(HttpRequest request) {
+  request.headers["Authorization"] = "Bearer " + token_;
+  Runtime& runtime = get_system_runtime();
+  const Instant start_time = runtime.get_time();
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    Round round = try_each_coordinator(request);
+    if (round.response && round.response->status / 100 == 2) {
+      return std::move(round.response->body);
+    }
+    if (round.response) {
+      throw Error(get_error_code(round.response->status), get_error_message(*round.response));
+    }
+    const Duration elapsed = runtime.get_time() - start_time;
+    const bool is_stopped = !has_reached_cluster_ && round.refusal_count == cluster_.coordinator_urls.size();
+    if (convert_to_seconds(elapsed) >= options_.retry_timeout_seconds ||
+        (is_stopped && elapsed >= kStoppedClusterTimeout)) {
+      throw CommandExit(kExitUnavailable, fmt::format("no coordinator of {} could answer in {:.0f} s:\n  {}",
+                                                      options_.cluster_file, convert_to_seconds(elapsed),
+                                                      fmt::join(round.failures, "\n  ")));
+    }
+    if (round.has_timed_out) {
+      request.timeout = std::min(2 * request.timeout, kMaxAttemptTimeout);
+    }
+    runtime.sleep_for(delay);
+  }
+}
+
+nlohmann::json ApiClient::get_json(const std::string& path) {
+  return nlohmann::json::parse(send_request({.url = path, .timeout = kFirstAttemptTimeout}));
+}
+
+nlohmann::json ApiClient::send_json(const std::string& method, const std::string& path,
+                                    const nlohmann::json& body, HttpHeaders headers) {
+  headers["Content-Type"] = "application/json";
+  const Bytes reply = send_request({.method = method,
+                                    .url = path,
+                                    .headers = std::move(headers),
+                                    .body = body.dump(),
+                                    .timeout = 3 * kFirstAttemptTimeout});
+  return reply.empty() ? nlohmann::json() : nlohmann::json::parse(reply);
+}
+
+std::string get_job_path(const std::string& job_id, std::string_view suffix) {
+  if (job_id.empty()) {
+    throw CommandExit(kExitUsage, "the job ID is empty");
+  }
+  return fmt::format("/v1/jobs/{}{}", encode_url_component(job_id), suffix);
+}
+
+std::string escape_for_terminal(std::string_view text) {
+  std::string result;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const auto byte = static_cast<uint8_t>(text[index]);
+    const auto next_byte = static_cast<uint8_t>(index + 1 < text.size() ? text[index + 1] : 0);
+    if (byte < 0x20 || byte == 0x7f) {
+      result += fmt::format("\\x{:02x}", byte);
+    } else if (byte == 0xc2 && next_byte >= 0x80 && next_byte < 0xa0) {  // U+0080 to U+009F
+      result += fmt::format("\\x{:02x}", next_byte);
+      ++index;
+    } else {
+      result += text[index];
+    }
+  }
+  return result;
+}
+
+}  // namespace halograph

@@ -1,0 +1,60 @@
+// Requests to a cluster's HTTP API that outlast the failure of a coordinator.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "common/cluster_config.h"
+#include "common/http_client.h"
+
+namespace halograph {
+
+struct ClientOptions {
+  std::string cluster_file;
+  // Overrides the token_file of the cluster file.
+  std::string token_file;
+  double retry_timeout_seconds = 60;
+  // Called before each attempt, from the requesting thread. An exception that it throws ends the request.
+  std::function<void()> check_cluster;
+};
+
+// Thread-safe.
+class ApiClient {
+ public:
+  explicit ApiClient(ClientOptions options);
+
+  // `request.url` is a path, and `request.timeout` is that of a first attempt. Tries each coordinator in turn
+  // until one gives an answer other than 503, so the request must be safe to repeat. Returns the body.
+  // Throws Error with the coordinator's message, or CommandExit when interrupted or out of retries.
+  Bytes send_request(HttpRequest request);
+
+  nlohmann::json get_json(const std::string& path);
+
+  // Returns null for an empty reply.
+  nlohmann::json send_json(const std::string& method, const std::string& path,
+                           const nlohmann::json& body = nlohmann::json::object(), HttpHeaders headers = {});
+
+  const ClusterConfig& get_cluster_config() const { return cluster_; }
+
+ private:
+  struct Round;
+
+  Round try_each_coordinator(const HttpRequest& request);
+
+  const ClientOptions options_;
+  const ClusterConfig cluster_;
+  const std::string token_;
+  HttpClient http_client_;
+  std::atomic<size_t> preferred_index_ = 0;
+  std::atomic<bool> has_reached_cluster_ = false;
+};
+
+// "/v1/jobs/{job_id}" followed by `suffix`.
+std::string get_job_path(const std::string& job_id, std::string_view suffix = "");
+
+// Replaces control characters, so that other users' text cannot act on a terminal.
+std::string escape_for_terminal(std::string_view text);
+
+}  // namespace halograph

@@ -1,0 +1,86 @@
+#include "cli/client/job_progress.h"
+
+#include <algorithm>
+
+#include "cli/exit_status.h"
+#include "cli/progress_bar.h"
+
+namespace halograph {
+namespace {
+
+// The coordinator answers early when the job ends, so this only paces the progress bar.
+constexpr double kPollSeconds = 0.2;
+
+std::string describe_validation(const nlohmann::json& progress) {
+  if (progress.at("validation_accuracy").is_number()) {
+    return fmt::format(" val_acc {:.1f}%", 100 * progress.at("validation_accuracy").get<double>());
+  }
+  const nlohmann::json rmse = progress.value("/metrics/validation_rmse"_json_pointer, nlohmann::json());
+  return rmse.is_number() ? fmt::format(" val_rmse {:.4g}", rmse.get<double>()) : "";
+}
+
+void throw_unless_succeeded(const std::string& job_id, const nlohmann::json& progress) {
+  if (progress.at("state") == "cancelled") {
+    throw CommandExit(kExitJobCancelled, fmt::format("job {} was cancelled", job_id));
+  }
+  if (progress.at("state") == "failed") {
+    throw CommandExit(kExitJobFailed, fmt::format("job {} failed: {}", job_id,
+                                                  escape_for_terminal(progress.value("reason", ""))));
+  }
+}
+
+}  // namespace
+
+bool has_job_ended(const nlohmann::json& progress) {
+  const nlohmann::json& state = progress.at("state");
+  return state == "succeeded" || state == "failed" || state == "cancelled";
+}
+
+std::string describe_progress(const nlohmann::json& progress) {
+  std::string text = fmt::format("step {}/{}", progress.at("step").dump(), progress.at("total_steps").dump());
+  if (progress.at("loss").is_number()) {
+    text += fmt::format(" loss {:.3g}", progress.at("loss").get<double>());
+  }
+  text += describe_validation(progress);
+  if (!progress.at("partitions").empty()) {
+    int64_t staleness = 0;
+    for (const nlohmann::json& partition : progress.at("partitions")) {
+      const nlohmann::json& value = partition.at("max_staleness");
+      staleness = std::max(staleness, value.is_number() ? value.get<int64_t>() : 0);
+    }
+    text += fmt::format(" staleness {}", staleness);
+  }
+  const nlohmann::json& saved_step = progress.at("saved_step");
+  return text + fmt::format(" saved {}", saved_step.is_null() ? "-" : saved_step.dump());
+}
+
+void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOptions& options) {
+  const std::string path = get_job_path(job_id, fmt::format("/progress?wait_seconds={}", kPollSeconds));
+  const Instant start_time = get_system_runtime().get_time();
+  ProgressBar progress_bar;
+  std::string previous_reason;
+  while (true) {
+    const nlohmann::json progress = client.get_json(path);
+    const std::string state = progress.at("state");
+    const std::string reason = has_job_ended(progress) ? "" : progress.value("reason", "");
+    if (options.shows_progress) {
+      progress_bar.show_progress(state, progress.at("step"), progress.at("total_steps"),
+                                 describe_progress(progress));
+      if (!reason.empty() && reason != previous_reason) {
+        progress_bar.print_message(fmt::format("{}: {}", state, escape_for_terminal(reason)));
+      }
+      previous_reason = reason;
+    }
+    if (has_job_ended(progress)) {
+      throw_unless_succeeded(job_id, progress);
+      return;
+    }
+    const double elapsed_seconds = convert_to_seconds(get_system_runtime().get_time() - start_time);
+    if (options.timeout_seconds && elapsed_seconds >= *options.timeout_seconds) {
+      throw CommandExit(kExitWaitTimeout, fmt::format("job {} is still {} after --timeout {}", job_id, state,
+                                                      *options.timeout_seconds));
+    }
+  }
+}
+
+}  // namespace halograph

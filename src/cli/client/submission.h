@@ -1,0 +1,27 @@
+// Creates jobs, and uploads the state from which they start.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "checkpoint/checkpoint_directory.h"
+#include "cli/client/api_client.h"
+#include "common/job_config.h"
+
+namespace halograph {
+
+struct Submission {
+  // An absolute path or a URL.
+  std::string dataset_location;
+  int worker_count = 0;
+  std::string name;
+  JobConfig config;
+  // At most one of these is present: a serialized proto::ModelState, or a checkpoint to continue.
+  Bytes initial_model_state;
+  std::optional<StoredCheckpoint> checkpoint;
+};
+
+// Returns the job ID. Retries create no second job.
+std::string submit_job(ApiClient& client, const Submission& submission);
+
+}  // namespace halograph

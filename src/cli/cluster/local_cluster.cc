@@ -1,0 +1,248 @@
+#include "cli/cluster/local_cluster.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/ports.h"
+#include "cli/interruption.h"
+#include "cli/json_files.h"
+#include "common/directory_lock.h"
+#include "common/http_client.h"
+
+namespace halograph {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, machine_count, worker_count, coordinator_count)
+
+namespace {
+
+constexpr const char* kWorkerRole = "worker";
+constexpr const char* kCoordinatorRole = "coordinator";
+constexpr Duration kStartTimeout = std::chrono::seconds(180);
+constexpr Duration kCoordinatorStopTimeout = std::chrono::seconds(10);
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+
+std::string read_log_end(const std::filesystem::path& path) {
+  const File file(path, O_RDONLY);
+  const uint64_t size = file.get_size();
+  std::string text(std::min<uint64_t>(size, 1000), '\0');
+  file.read_at(size - text.size(), text);
+  return text.size() < size ? text.substr(text.find('\n') + 1) : text;
+}
+
+// Returns an empty string once the coordinator at `url` has a leader with `worker_count` workers.
+std::string get_unready_reason(HttpClient& client, const std::string& url, int worker_count) {
+  try {
+    const HttpResponse response = client.send_request({.url = url + "/v1/health"});
+    const bool is_ready =
+        response.status == 200 && nlohmann::json::parse(response.body).at("worker_count") >= worker_count;
+    return is_ready ? "" : fmt::format("{}/v1/health answers {}", url, response.body);
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+bool has_directory_argument(const ProcessInfo& process, std::string_view role,
+                            const std::set<std::string>& directories) {
+  const std::vector<std::string>& arguments = process.arguments;
+  return arguments.size() > 3 && arguments[1] == role && arguments[2] == "--directory" &&
+         directories.contains(arguments[3]);
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const std::filesystem::path& directory)
+    : directory_(resolve_location(directory)), program_(std::filesystem::read_symlink("/proc/self/exe")) {
+  if (std::filesystem::exists(get_cluster_file())) {
+    load_cluster();
+  }
+}
+
+std::filesystem::path LocalCluster::get_cluster_file() const { return directory_ / kClusterFileName; }
+
+std::filesystem::path LocalCluster::get_log_path(const Node& node) const {
+  return directory_ / "logs" / (node.name + ".log");
+}
+
+std::vector<std::string> LocalCluster::get_command(const Node& node) const {
+  return {program_,    node.role,          "--directory", directory_ / node.name,
+          "--cluster", get_cluster_file(), "--name",      node.name,
+          "--machine", node.machine};
+}
+
+void LocalCluster::load_cluster() {
+  config_ = read_cluster_config(get_cluster_file());
+  const nlohmann::json contents = read_json_file(get_cluster_file());
+  if (!contents.contains("layout")) {
+    throw_error(ErrorCode::kConflict, "{} does not describe a local cluster from `halograph cluster up`",
+                get_cluster_file().native());
+  }
+  set_layout(contents.at("layout").get<ClusterLayout>());
+}
+
+void LocalCluster::create_cluster(const ClusterLayout& layout) {
+  set_layout(layout);
+  std::filesystem::create_directories(directory_);
+  std::vector<CoordinatorConfig> coordinators;
+  for (const Node& node : nodes_) {
+    check_path_is_unused(directory_ / node.name);
+    if (node.role == kCoordinatorRole) {
+      assign_ports(coordinators.emplace_back(CoordinatorConfig{node.name, "127.0.0.1"}),
+                   reserve_ports(directory_));
+    }
+  }
+  config_ = create_cluster_directory(directory_, std::move(coordinators));
+  config_.dataset_roots = {"/"};
+  config_.is_simulated = true;
+}
+
+void LocalCluster::set_layout(const ClusterLayout& layout) {
+  layout_ = layout;
+  const auto add_node = [this](const char* role, int index, int machine_index) {
+    nodes_.push_back({role, fmt::format("{}-{}", role, index), fmt::format("machine-{}", machine_index)});
+  };
+  for (int index = 0; index < layout.coordinator_count; ++index) {
+    add_node(kCoordinatorRole, index, index % layout.machine_count);
+  }
+  for (int index = 0; index < layout.worker_count; ++index) {
+    add_node(kWorkerRole, index, index * layout.machine_count / layout.worker_count);
+  }
+}
+
+// The paths are derived from the directory each time, so a stopped cluster can be moved.
+void LocalCluster::write_cluster_file() const {
+  nlohmann::json contents = format_cluster_config(config_);
+  contents["token_file"] = directory_ / kTokenFileName;
+  contents["credentials_directory"] = directory_ / config_.credentials_directory.filename();
+  contents["layout"] = layout_;
+  for (const Node& node : nodes_) {
+    contents["processes"].push_back(
+        {{"role", node.role},
+         {"name", node.name},
+         {"machine", node.machine},
+         {"pid", node.process.pid == 0 ? nullptr : nlohmann::json(node.process.pid)},
+         {"directory", directory_ / node.name},
+         {"command", get_command(node)}});
+  }
+  write_json_file(get_cluster_file(), contents);
+}
+
+void LocalCluster::start_cluster(const LocalClusterOptions& options) {
+  const std::vector<ProcessInfo> processes = list_processes();
+  for (const char* role : {kCoordinatorRole, kWorkerRole}) {
+    if (const std::vector<ProcessId> ids = find_node_processes(role, processes); !ids.empty()) {
+      throw_error(ErrorCode::kConflict,
+                  "a {} of the cluster in {} is running as process {}; run `halograph cluster down` first",
+                  role, directory_.native(), ids.front().pid);
+    }
+  }
+  if (nodes_.empty() && !options.layout) {
+    throw_error(ErrorCode::kInvalidArgument, "{} holds no cluster; pass --machines to create one",
+                directory_.native());
+  }
+  if (nodes_.empty()) {
+    create_cluster(*options.layout);
+  } else if (options.layout && options.layout != layout_) {
+    throw_error(ErrorCode::kConflict,
+                "the cluster in {} has --machines {} --workers-per-machine {} --coordinators {}; omit these "
+                "flags, or choose another directory",
+                directory_.native(), layout_.machine_count, layout_.worker_count / layout_.machine_count,
+                layout_.coordinator_count);
+  }
+  if (!options.dataset_roots.empty()) {
+    config_.dataset_roots = options.dataset_roots;
+  }
+  config_.failure_timeout_seconds = options.failure_timeout_seconds.value_or(config_.failure_timeout_seconds);
+  lifetime_ = options.lifetime;
+  write_cluster_file();
+  std::ranges::for_each(config_.coordinators, check_ports_are_free);
+  std::filesystem::create_directories(directory_ / "logs");
+  try {
+    for (Node& node : nodes_) {
+      node.process = start_process(get_command(node), get_log_path(node), lifetime_);
+    }
+    write_cluster_file();
+    wait_until_ready();
+  } catch (const std::exception&) {
+    stop_cluster(Duration::zero());
+    throw;
+  }
+}
+
+void LocalCluster::wait_until_ready() {
+  Runtime& runtime = get_system_runtime();
+  const Instant deadline = runtime.get_time() + kStartTimeout;
+  HttpClient client;
+  for (const std::string& url : config_.coordinator_urls) {
+    for (std::string reason; !(reason = get_unready_reason(client, url, layout_.worker_count)).empty();) {
+      throw_if_interrupted();
+      restart_ended_nodes(/*max_restart_count=*/0);
+      if (runtime.get_time() > deadline) {
+        throw_error(ErrorCode::kTimeout, "the cluster is not ready after {} s: {}; see the logs in {}/logs",
+                    convert_to_seconds(kStartTimeout), reason, directory_.native());
+      }
+      runtime.sleep_for(kPollInterval);
+    }
+  }
+}
+
+std::vector<std::string> LocalCluster::restart_ended_nodes(int max_restart_count) {
+  std::vector<std::string> names;
+  for (Node& node : nodes_) {
+    if (is_process_running(node.process)) {
+      continue;
+    }
+    if (++node.restart_count > max_restart_count) {
+      throw_error(ErrorCode::kUnavailable, "{} has ended{}. The end of {}:\n{}", node.name,
+                  node.restart_count > 1 ? fmt::format(" {} times", node.restart_count) : "",
+                  get_log_path(node).native(), read_log_end(get_log_path(node)));
+    }
+    node.process = start_process(get_command(node), get_log_path(node), lifetime_);
+    names.push_back(node.name);
+  }
+  if (!names.empty()) {
+    write_cluster_file();
+  }
+  return names;
+}
+
+// The recorded pids are never used: they miss restarted nodes, and may have been reused. A node that has not
+// taken its lock yet, or whose directory was deleted, is recognized by its arguments.
+std::vector<ProcessId> LocalCluster::find_node_processes(std::string_view role,
+                                                         const std::vector<ProcessInfo>& processes) const {
+  std::set<std::string> directories;
+  std::set<pid_t> pids;
+  for (const Node& node : nodes_) {
+    if (node.role == role) {
+      directories.insert(directory_ / node.name);
+      pids.insert(find_lock_holder(directory_ / node.name).value_or(0));
+      pids.insert(is_process_running(node.process) ? node.process.pid : 0);
+    }
+  }
+  std::vector<ProcessId> ids;
+  for (const ProcessInfo& process : processes) {
+    if (pids.contains(process.id.pid) || has_directory_argument(process, role, directories)) {
+      ids.push_back(process.id);
+    }
+  }
+  return ids;
+}
+
+// Workers stop first, because only a coordinator can commit the checkpoint that they save.
+void LocalCluster::stop_cluster(Duration timeout) const {
+  stop_processes(find_node_processes(kWorkerRole, list_processes()), timeout);
+  const std::vector<ProcessInfo> processes = list_processes();
+  const std::vector<ProcessId> coordinators = find_node_processes(kCoordinatorRole, processes);
+  std::vector<ProcessId> etcd_members;
+  for (const ProcessInfo& process : processes) {
+    if (std::ranges::count(coordinators, process.parent_pid, &ProcessId::pid) > 0) {
+      etcd_members.push_back(process.id);
+    }
+  }
+  stop_processes(coordinators, std::min(timeout, kCoordinatorStopTimeout));
+  stop_processes(etcd_members, Duration::zero());
+}
+
+}  // namespace halograph

@@ -1,0 +1,41 @@
+#include "cli/cluster/temporary_cluster.h"
+
+#include <algorithm>
+
+namespace halograph {
+namespace {
+
+constexpr int kMachineCount = 2;
+constexpr int kMaxRestartCount = 3;
+constexpr Duration kCheckpointTimeout = std::chrono::seconds(60);
+
+}  // namespace
+
+TemporaryCluster::TemporaryCluster(const std::filesystem::path& directory, int worker_count,
+                                   const std::string& dataset_location)
+    : cluster_(directory) {
+  cluster_.start_cluster({.layout = ClusterLayout{kMachineCount, std::max(worker_count, kMachineCount), 1},
+                          .dataset_roots = {"/", dataset_location},
+                          .lifetime = ProcessLifetime::kBoundToParent});
+  client_.emplace(ClientOptions{.cluster_file = cluster_.get_cluster_file(),
+                                .check_cluster = [this] { restart_crashed_nodes(); }});
+}
+
+TemporaryCluster::~TemporaryCluster() {
+  try {
+    cluster_.stop_cluster(Duration::zero());
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "warning: the local cluster did not stop: {}\n", error.what());
+  }
+}
+
+void TemporaryCluster::stop_gracefully() { cluster_.stop_cluster(kCheckpointTimeout); }
+
+void TemporaryCluster::restart_crashed_nodes() {
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : cluster_.restart_ended_nodes(kMaxRestartCount)) {
+    fmt::print(stderr, "warning: {} ended unexpectedly and was restarted\n", name);
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,133 @@
+// workers, drain and user.
+#include "cli/cluster/cluster_directory.h"
+#include "cli/commands/client_command.h"
+#include "cli/json_files.h"
+#include "cli/progress_bar.h"
+#include "cli/table.h"
+
+namespace halograph {
+namespace {
+
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(200);
+
+struct AdministrationFlags {
+  std::string name;
+  bool prints_json = false;
+  bool undoes_drain = false;
+  bool is_administrator = false;
+  std::filesystem::path output_directory;
+};
+
+void list_workers(ApiClient& client, const AdministrationFlags& flags) {
+  nlohmann::json reply = client.get_json("/v1/workers");
+  if (flags.prints_json) {
+    fmt::print("{}", format_json(reply));
+    return;
+  }
+  for (nlohmann::json& worker : reply.at("workers")) {
+    worker["memory"] = format_byte_count(worker.at("memory_bytes"));
+  }
+  print_table(reply.at("workers"),
+              {"name", "machine", "address", "state", "job_id", "partition", "core_count", "memory"});
+  if (reply.at("is_simulated")) {
+    fmt::print("The machines are simulated on one host.\n");
+  }
+}
+
+void drain_machine(ApiClient& client, const AdministrationFlags& flags) {
+  const std::string path = fmt::format("/v1/machines/{}/drain", encode_url_component(flags.name));
+  if (flags.undoes_drain) {
+    client.send_json("DELETE", path);
+    return;
+  }
+  nlohmann::json previous_reason;
+  for (nlohmann::json reply; !(reply = client.send_json("POST", path)).at("is_drained");) {
+    if (reply.at("reason") != previous_reason) {
+      previous_reason = reply.at("reason");
+      fmt::print(stderr, "waiting: {}\n", format_cell(previous_reason));
+    }
+    get_system_runtime().sleep_for(kDrainPollInterval);
+  }
+  fmt::print("Machine {} is drained: no job and no saved checkpoint depends on it.\n", flags.name);
+}
+
+// Holds all that a client needs and none of the nodes' credentials.
+void write_client_files(const ClusterConfig& cluster, const std::string& token,
+                        const std::filesystem::path& directory) {
+  nlohmann::json config = {{"coordinator_urls", cluster.coordinator_urls},
+                           {"token_file", kTokenFileName},
+                           {"is_simulated", cluster.is_simulated}};
+  write_file_atomically(directory / kTokenFileName, token, kSecretFileMode);
+  if (!cluster.ca_file.empty()) {
+    config["ca_file"] = "ca.pem";
+    write_file_atomically(directory / "ca.pem", read_file(cluster.ca_file));
+  }
+  write_json_file(directory / kClusterFileName, config);
+}
+
+void add_user(ApiClient& client, const AdministrationFlags& flags) {
+  if (!flags.output_directory.empty()) {
+    check_path_is_unused(flags.output_directory / kClusterFileName);
+    check_path_is_unused(flags.output_directory / kTokenFileName);
+    std::filesystem::create_directories(flags.output_directory);
+  }
+  const std::string token =
+      client
+          .send_json("POST", "/v1/users",
+                     {{"name", flags.name}, {"is_administrator", flags.is_administrator}})
+          .at("token");
+  if (flags.output_directory.empty()) {
+    fmt::print("{}\n", token);
+    return;
+  }
+  write_client_files(client.get_cluster_config(), token, flags.output_directory);
+  fmt::print("Give the directory {} to {}, who passes its {} as --cluster.\n",
+             flags.output_directory.native(), flags.name, kClusterFileName);
+}
+
+void list_users(ApiClient& client, const AdministrationFlags& flags) {
+  const nlohmann::json reply = client.get_json("/v1/users");
+  if (flags.prints_json) {
+    fmt::print("{}", format_json(reply));
+    return;
+  }
+  print_table(reply.at("users"), {"name", "is_administrator"});
+}
+
+void remove_user(ApiClient& client, const AdministrationFlags& flags) {
+  client.send_json("DELETE", "/v1/users/" + encode_url_component(flags.name));
+}
+
+void add_administration_commands(CLI::App& app) {
+  const auto flags = std::make_shared<AdministrationFlags>();
+  const auto add_name = [&](CLI::App* command, const char* name, const char* description) {
+    command->add_option(name, flags->name, description)->type_name("")->required();
+  };
+
+  add_client_command(app, "workers", "List the workers of a cluster", flags, list_workers)
+      ->add_flag("--json", flags->prints_json, "Print JSON");
+
+  CLI::App* drain =
+      add_client_command(app, "drain", "Move all work and replicas off a machine, and wait until it can stop",
+                         flags, drain_machine);
+  add_name(drain, "MACHINE", "The machine, as `halograph workers` lists it");
+  drain->add_flag("--undo", flags->undoes_drain, "Let the machine take work again");
+
+  CLI::App* user = app.add_subcommand("user", "Add, list and remove users and their tokens");
+  user->require_subcommand(1);
+  CLI::App* add = add_client_command(*user, "add", "Add a user and print the new token", flags, add_user);
+  add_name(add, "NAME", "The user's name");
+  add->add_flag("--administrator", flags->is_administrator, "May manage users, machines and all jobs");
+  add->add_option("--output", flags->output_directory,
+                  "Write the token, with a cluster.json for the user, instead of printing it")
+      ->type_name("DIR");
+  add_client_command(*user, "list", "List the users", flags, list_users)
+      ->add_flag("--json", flags->prints_json, "Print JSON");
+  add_name(add_client_command(*user, "remove", "Revoke a user's token; the jobs stay", flags, remove_user),
+           "NAME", "The user's name");
+}
+
+const CommandRegistration kRegistration(70, add_administration_commands);
+
+}  // namespace
+}  // namespace halograph

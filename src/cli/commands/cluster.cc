@@ -1,0 +1,182 @@
+// cluster init, cluster up and cluster down.
+#include <algorithm>
+
+#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/ports.h"
+#include "cli/commands.h"
+#include "cli/common_flags.h"
+#include "cli/interruption.h"
+#include "cli/json_files.h"
+#include "common/directory_lock.h"
+#include "net/address.h"
+
+namespace halograph {
+namespace {
+
+struct ClusterFlags {
+  std::string directory;
+  std::vector<std::string> dataset_roots;
+  std::optional<double> failure_timeout_seconds;
+
+  std::vector<std::string> coordinator_hosts;
+  uint16_t first_port = 7400;
+
+  int machine_count = 0;
+  int workers_per_machine = 1;
+  int coordinator_count = 3;
+
+  double stop_timeout_seconds = 60;
+};
+
+std::vector<std::string> resolve_dataset_roots(std::vector<std::string> roots) {
+  std::ranges::transform(roots, roots.begin(), resolve_location);
+  return roots;
+}
+
+std::vector<CoordinatorConfig> make_coordinators(const ClusterFlags& flags) {
+  const std::vector<std::string>& hosts = flags.coordinator_hosts;
+  if (hosts.size() != 1 && hosts.size() != 3) {
+    throw_error(ErrorCode::kInvalidArgument, "--coordinator names {} hosts, expected 1 or 3", hosts.size());
+  }
+  std::vector<CoordinatorConfig> coordinators;
+  for (const std::string& host : hosts) {
+    if (is_loopback_host(host) != is_loopback_host(hosts.front())) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "of the coordinators {} and {}, one is a loopback address, which the other cannot reach",
+                  hosts.front(), host);
+    }
+    const auto earlier_count = std::ranges::count(coordinators, host, &CoordinatorConfig::host);
+    CoordinatorConfig coordinator{fmt::format("coordinator-{}", coordinators.size()), host};
+    assign_ports(coordinator, flags.first_port + earlier_count * kPortsPerCoordinator);
+    coordinators.push_back(coordinator);
+  }
+  return coordinators;
+}
+
+void initialize_cluster(const ClusterFlags& flags) {
+  const std::filesystem::path directory = resolve_location(flags.directory);
+  ClusterConfig config = create_cluster_directory(directory, make_coordinators(flags));
+  config.dataset_roots = resolve_dataset_roots(flags.dataset_roots);
+  config.failure_timeout_seconds = flags.failure_timeout_seconds.value_or(config.failure_timeout_seconds);
+  const std::string cluster_file = directory / kClusterFileName;
+  write_json_file(cluster_file, format_cluster_config(config));
+
+  fmt::print("Wrote {}. Make that directory readable by the nodes on every machine, then run\n",
+             cluster_file);
+  for (const CoordinatorConfig& coordinator : config.coordinators) {
+    fmt::print("on {}:\n  halograph coordinator --cluster {} --name {} --directory STATE_DIRECTORY\n",
+               coordinator.host, cluster_file, coordinator.name);
+  }
+  fmt::print("and on every worker machine:\n  halograph worker --cluster {} --directory STATE_DIRECTORY\n",
+             cluster_file);
+}
+
+void start_local_cluster(const ClusterFlags& flags) {
+  LocalClusterOptions options{.dataset_roots = resolve_dataset_roots(flags.dataset_roots),
+                              .failure_timeout_seconds = flags.failure_timeout_seconds};
+  if (flags.machine_count > 0) {
+    options.layout = {flags.machine_count, flags.machine_count * flags.workers_per_machine,
+                      flags.coordinator_count};
+    if (options.layout->worker_count > kMaxWorkerCount) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "--machines times --workers-per-machine is {}, the limit is {}",
+                  options.layout->worker_count, kMaxWorkerCount);
+    }
+  }
+  defer_interruptions();
+  const DirectoryLock lock(flags.directory);
+  LocalCluster cluster(flags.directory);
+  cluster.start_cluster(options);
+  const ClusterLayout& layout = cluster.get_layout();
+  if (layout.machine_count == 1) {
+    fmt::print(stderr, "warning: a checkpoint needs two machines, so jobs on this cluster will stall\n");
+  }
+  fmt::print("The cluster is ready: {} workers on {} machines simulated on this host.\n", layout.worker_count,
+             layout.machine_count);
+  fmt::print("Dashboard: {}\nCluster file, for --cluster or HALOGRAPH_CLUSTER: {}\n",
+             read_cluster_config(cluster.get_cluster_file()).coordinator_urls.front(),
+             cluster.get_cluster_file().native());
+}
+
+void stop_local_cluster(const ClusterFlags& flags) {
+  if (!std::filesystem::exists(std::filesystem::path(flags.directory) / kClusterFileName)) {
+    throw_error(ErrorCode::kNotFound, "{} has no {}; pass the --directory of `cluster up`", flags.directory,
+                kClusterFileName);
+  }
+  const DirectoryLock lock(flags.directory);
+  LocalCluster(flags.directory).stop_cluster(convert_to_duration(flags.stop_timeout_seconds));
+}
+
+CLI::Option* add_dataset_root_flag(CLI::App& command, ClusterFlags& flags, std::string_view default_text) {
+  return command
+      .add_option("--dataset-root", flags.dataset_roots,
+                  fmt::format("A directory or URL below which jobs may read datasets and write archives; "
+                              "repeat it for several{}",
+                              default_text))
+      ->type_name("LOCATION");
+}
+
+void add_failure_timeout_flag(CLI::App& command, ClusterFlags& flags) {
+  command
+      .add_option("--failure-timeout", flags.failure_timeout_seconds,
+                  "Seconds of silence after which a worker counts as lost")
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", ClusterConfig().failure_timeout_seconds))
+      ->check(make_range_validator(0.1, 3600.0));
+}
+
+void add_cluster_commands(CLI::App& app) {
+  CLI::App* cluster = app.add_subcommand("cluster", "Create a real cluster, or start and stop a local one");
+  cluster->require_subcommand(1);
+  const auto flags = std::make_shared<ClusterFlags>();
+  const auto add_command = [&](const char* name, const char* description, void (*run)(const ClusterFlags&)) {
+    CLI::App* command = cluster->add_subcommand(name, description)->callback([flags, run] { run(*flags); });
+    command->add_option("--directory", flags->directory, "The directory of cluster.json and the credentials")
+        ->type_name("DIR")
+        ->required();
+    return command;
+  };
+
+  CLI::App* init =
+      add_command("init", "Write the credentials and cluster.json of a real cluster", initialize_cluster);
+  init->add_option("--coordinator", flags->coordinator_hosts,
+                   "The host of a coordinator; give three, to survive the loss of one, or one")
+      ->type_name("HOST")
+      ->delimiter(',')
+      ->required();
+  init->add_option("--port", flags->first_port, "The port of the HTTP API; a coordinator uses the next 4 too")
+      ->capture_default_str()
+      ->check(make_range_validator(1, 65535 - 3 * kPortsPerCoordinator));
+  add_dataset_root_flag(*init, *flags, "")->required();
+  add_failure_timeout_flag(*init, *flags);
+
+  CLI::App* up =
+      add_command("up", "Start a cluster of simulated machines on this host, or a stopped one again",
+                  start_local_cluster);
+  CLI::Option* machines =
+      up->add_option("--machines", flags->machine_count, "Simulated machines; a checkpoint needs two")
+          ->check(make_range_validator(1, kMaxWorkerCount));
+  up->add_option("--workers-per-machine", flags->workers_per_machine, "Worker processes on each machine")
+      ->capture_default_str()
+      ->check(make_range_validator(1, kMaxWorkerCount))
+      ->needs(machines);
+  up->add_option("--coordinators", flags->coordinator_count, "Coordinators; 3 survive the loss of one")
+      ->capture_default_str()
+      ->check(CLI::IsMember({1, 3}))
+      ->needs(machines);
+  add_dataset_root_flag(*up, *flags, ". The default is any local path");
+  add_failure_timeout_flag(*up, *flags);
+
+  add_command("down", "Stop a local cluster and keep its state", stop_local_cluster)
+      ->add_option("--timeout", flags->stop_timeout_seconds,
+                   "Seconds that running jobs get to save a checkpoint before SIGKILL")
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->check(make_range_validator(0.0, 86400.0));
+}
+
+const CommandRegistration kRegistration(80, add_cluster_commands);
+
+}  // namespace
+}  // namespace halograph

@@ -1,0 +1,38 @@
+// Assembles a RUN_DIR from the pieces that a cluster has saved. docs/commands.md describes its files.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+namespace halograph {
+
+class ApiClient;
+
+constexpr const char* kModelFileName = "model.safetensors";
+constexpr const char* kBestModelFileName = "best_model.safetensors";
+
+struct ResultSelection {
+  std::string model = "final";  // or "best"
+  bool has_scores = false;
+  bool has_embeddings = false;
+};
+
+struct ExportOptions {
+  std::filesystem::path output_directory;
+  ResultSelection selection;
+  bool has_checkpoint = false;
+  // Replaces the results of another job.
+  bool overwrites = false;
+  // Where this host can read the dataset's node IDs, if not at the job's location.
+  std::string dataset_location;
+};
+
+// Returns the contents of summary.json. Results that the job did not save are computed by a further job.
+// After a failure, the output directory has its previous files.
+nlohmann::json export_job(ApiClient& client, const std::string& job_id, const ExportOptions& options);
+
+// Throws kConflict if `directory` holds results, unless they are those of `job_id`.
+void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id = "");
+
+}  // namespace halograph
