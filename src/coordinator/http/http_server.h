@@ -42,7 +42,7 @@ struct HttpServerOptions {
   std::function<size_t(const HttpServerRequest&)> get_body_limit = [](const HttpServerRequest&) {
     return size_t{1} << 20;
   };
-  // At the limit the longest-idle connection is closed or, if none is idle, the new one is refused.
+  // At the limit the longest-idle connection is closed or, if none is idle, the new one.
   size_t max_connection_count = 512;
   size_t handler_thread_count = 32;
   // For the TLS handshake, for a request's headers, and for each MiB of a body in either direction.
@@ -59,7 +59,7 @@ class HttpServer {
   virtual uint16_t get_port() const = 0;
 };
 
-// The server's own refusals (400, 408, 413, 431, 500, 503) have the body of make_error_response.
+// The server's own refusals (400, 413, 431, 500) have the body of make_error_response.
 // Throws kIo, naming the address, if it cannot listen there, and kInvalidArgument for a bad certificate.
 std::unique_ptr<HttpServer> start_http_server(HttpServerOptions options, HttpHandler handler);
 

@@ -1,0 +1,88 @@
+// A client of etcd's JSON gateway.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/http_client.h"
+#include "coordinator/metadata_store.h"
+
+namespace halograph {
+
+struct EtcdValue {
+  Bytes bytes;
+  uint64_t lease_id = 0;
+};
+
+struct EtcdWrite : MetadataWrite {
+  uint64_t lease_id = 0;
+};
+
+// A comparison that holds if `key` has `value` or, without a value, if it is absent.
+using EtcdCondition = MetadataWrite;
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string peer_url;
+  bool is_learner = false;
+
+  bool operator==(const EtcdMember&) const = default;
+};
+
+struct EtcdMemberStatus {
+  uint64_t member_id = 0;
+  uint64_t leader_id = 0;
+  uint64_t revision = 0;
+  uint64_t database_bytes = 0;
+  bool has_space_alarm = false;
+};
+
+// Thread-safe. A call tries the URLs in turn for up to `timeout`, and then throws kUnavailable or kTimeout.
+// It may therefore take effect twice. A request that etcd rejects throws kConflict, kNotFound or
+// kResourceExhausted.
+class EtcdClient {
+ public:
+  // `http_client` must outlive this client.
+  EtcdClient(HttpClient& http_client, std::vector<std::string> urls, Duration timeout);
+
+  // Linearizable reads.
+  std::optional<EtcdValue> read_value(const std::string& key);
+  std::map<std::string, Bytes> read_prefix(const std::string& prefix);
+
+  // Returns whether all `conditions` held, and so `writes` were applied, in the last attempt.
+  bool run_transaction(const std::vector<EtcdCondition>& conditions, const std::vector<EtcdWrite>& writes);
+
+  uint64_t grant_lease(std::chrono::seconds time_to_live);
+  // Returns false if the lease has expired.
+  bool renew_lease(uint64_t lease_id);
+  void revoke_lease(uint64_t lease_id);
+
+  // Includes every change that was committed before the call, so it needs a quorum.
+  std::vector<EtcdMember> list_members();
+  // Returns the members, with the new one.
+  std::vector<EtcdMember> add_learner(const std::string& peer_url);
+  // Throws kConflict until the learner has caught up.
+  void promote_learner(uint64_t member_id);
+  void remove_member(uint64_t member_id);
+
+  EtcdMemberStatus get_member_status();
+  // Discards old revisions, shrinks the member's database file and clears space alarms.
+  void reclaim_space(const EtcdMemberStatus& status);
+
+ private:
+  nlohmann::json call_method(const std::string& method, const nlohmann::json& request);
+  // Ignores an error with `code`, which means that the call has already taken effect.
+  void call_method_ignoring(ErrorCode code, const std::string& method, const nlohmann::json& request);
+
+  HttpClient& http_client_;
+  const std::vector<std::string> urls_;
+  const Duration timeout_;
+  std::atomic<size_t> url_index_ = 0;
+};
+
+}  // namespace halograph

@@ -1,0 +1,158 @@
+#include "coordinator/etcd/etcd_store.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "coordinator/etcd/leader_election.h"
+#include "coordinator/etcd/member_process.h"
+#include "coordinator/etcd/supervisor.h"
+#include "coordinator/etcd/supervisor_peers.h"
+#include "net/address.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Bounds the failover from a leader that is paused or cut off.
+constexpr auto kLeaseDuration = 4s;
+// Nobody could take over from a sole coordinator, so an expiry would only interrupt it.
+constexpr auto kSoleCoordinatorLeaseDuration = 600s;
+constexpr Duration kReadTimeout = 6s;
+
+const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const std::string& name) {
+  const auto coordinator = std::ranges::find(cluster.coordinators, name, &CoordinatorConfig::name);
+  if (coordinator == cluster.coordinators.end()) {
+    throw_error(ErrorCode::kInvalidArgument, "the cluster file has no coordinator named '{}'", name);
+  }
+  return *coordinator;
+}
+
+std::unique_ptr<EtcdSupervisor> start_supervisor(const EtcdStoreOptions& options) {
+  if (!options.external_urls.empty()) {
+    return nullptr;
+  }
+  const size_t coordinator_count = options.cluster.coordinators.size();
+  if (coordinator_count != 1 && coordinator_count != 3) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the cluster file has {} coordinators, expected 1 or 3; other counts need --etcd URL",
+                coordinator_count);
+  }
+  return start_etcd_supervisor(options.cluster, find_coordinator(options.cluster, options.coordinator_name),
+                               options.directory);
+}
+
+// Returns `url` without a trailing slash.
+std::string normalize_external_url(const std::string& url) {
+  std::smatch match;
+  if (!std::regex_match(url, match, std::regex("((https?)://([^/]+:[0-9]+))/?"))) {
+    throw_error(ErrorCode::kInvalidArgument, "etcd URL '{}' is not of the form https://HOST:PORT", url);
+  }
+  if (match[2] == "http" && !is_loopback_host(parse_address(match.str(3)).host)) {
+    throw_error(ErrorCode::kInvalidArgument, "etcd URL '{}' is not on loopback, so it must use https", url);
+  }
+  return match[1];
+}
+
+// This coordinator's member comes first.
+std::vector<std::string> get_client_urls(const EtcdStoreOptions& options) {
+  std::vector<std::string> urls;
+  if (!options.external_urls.empty()) {
+    std::ranges::transform(options.external_urls, std::back_inserter(urls), normalize_external_url);
+    return urls;
+  }
+  for (const CoordinatorConfig& coordinator : options.cluster.coordinators) {
+    urls.insert(coordinator.name == options.coordinator_name ? urls.begin() : urls.end(),
+                get_etcd_client_url(coordinator));
+  }
+  return urls;
+}
+
+HttpClientOptions make_client_options(const EtcdStoreOptions& options) {
+  if (options.external_urls.empty()) {
+    return make_member_client_options(options.cluster);
+  }
+  const auto find_file = [&](const char* name) {
+    const std::filesystem::path path = options.cluster.credentials_directory / name;
+    return std::filesystem::exists(path) ? path : std::filesystem::path();
+  };
+  return {.ca_file = find_file("etcd-ca.pem"),
+          .client_certificate_file = find_file("etcd-client.pem"),
+          .client_key_file = find_file("etcd-client-key.pem")};
+}
+
+class GatewayStore final : public EtcdStore {
+ public:
+  explicit GatewayStore(const EtcdStoreOptions& options)
+      : cluster_(options.cluster),
+        data_prefix_(fmt::format("halograph/{}/data/", cluster_.cluster_id)),
+        supervisor_(start_supervisor(options)),
+        http_client_(make_client_options(options)),
+        read_client_(http_client_, get_client_urls(options), kReadTimeout),
+        election_({.client_options = make_client_options(options),
+                   .urls = get_client_urls(options),
+                   .key_prefix = fmt::format("halograph/{}/election/", cluster_.cluster_id),
+                   .candidate_name = find_coordinator(cluster_, options.coordinator_name).name,
+                   .lease_duration =
+                       cluster_.coordinators.size() == 1 ? kSoleCoordinatorLeaseDuration : kLeaseDuration,
+                   .has_candidate_exited = [this](const std::string& name) { return has_exited(name); }}) {}
+
+  ~GatewayStore() override { http_client_.abort_requests(); }
+
+  std::optional<Leadership> get_leadership() override { return election_.get_leadership(); }
+
+  void resign_leadership(uint64_t term) override { election_.resign_leadership(term); }
+
+  bool confirm_leadership(uint64_t term) override { return election_.confirm_leadership(term); }
+
+  std::map<std::string, Bytes> read_prefix(const std::string& prefix) override {
+    std::map<std::string, Bytes> values;
+    for (auto& [key, value] : read_client_.read_prefix(data_prefix_ + prefix)) {
+      values.emplace(key.substr(data_prefix_.size()), std::move(value));
+    }
+    return values;
+  }
+
+  bool commit_writes(uint64_t term, const std::vector<MetadataWrite>& writes) override {
+    // etcd rejects a transaction that writes a key twice, so only the last write of each is sent.
+    std::map<std::string, const MetadataWrite*> last_writes;
+    for (const MetadataWrite& write : writes) {
+      last_writes[write.key] = &write;
+    }
+    std::vector<EtcdWrite> etcd_writes;
+    etcd_writes.reserve(last_writes.size());
+    for (const auto& [key, write] : last_writes) {
+      etcd_writes.push_back({{data_prefix_ + key, write->value}});
+    }
+    return election_.commit_writes(term, std::move(etcd_writes));
+  }
+
+  std::string get_unavailability_reason() override {
+    if (std::string reason = supervisor_ ? supervisor_->get_wait_reason() : ""; !reason.empty()) {
+      return reason;
+    }
+    const std::string error = election_.get_last_error();
+    return error.empty() ? "the coordinators are electing a leader" : "etcd is unavailable: " + error;
+  }
+
+ private:
+  bool has_exited(const std::string& name) {
+    return supervisor_ &&
+           probe_supervisor(http_client_, find_coordinator(cluster_, name)) == Reachability::kRefused;
+  }
+
+  const ClusterConfig cluster_;
+  const std::string data_prefix_;
+  const std::unique_ptr<EtcdSupervisor> supervisor_;
+  HttpClient http_client_;
+  EtcdClient read_client_;
+  LeaderElection election_;
+};
+
+}  // namespace
+
+std::unique_ptr<EtcdStore> start_etcd_store(const EtcdStoreOptions& options) {
+  return std::make_unique<GatewayStore>(options);
+}
+
+}  // namespace halograph

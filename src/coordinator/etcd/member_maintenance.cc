@@ -1,0 +1,82 @@
+#include "coordinator/etcd/member_maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/etcd/member_process.h"
+#include "coordinator/etcd/supervisor_peers.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A member that is only paused or cut off could still form a quorum later, so it is not removed early.
+constexpr Duration kRemovalTimeout = 30s;
+constexpr uint64_t kMinReclaimableBytes = uint64_t{16} << 20;
+// Defragmentation blocks a member, so the members take turns of this length.
+constexpr Duration kDefragmentationTurn = 2s;
+
+}  // namespace
+
+const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const EtcdMember& member) {
+  const auto coordinator = std::ranges::find(cluster.coordinators, member.peer_url, get_etcd_peer_url);
+  if (coordinator == cluster.coordinators.end()) {
+    throw_error(ErrorCode::kConflict,
+                "etcd has a member at {}, which is no coordinator's address; restore the cluster file",
+                member.peer_url);
+  }
+  return *coordinator;
+}
+
+MemberMaintenance::MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
+                                     HttpClient& http_client)
+    : cluster_(cluster),
+      http_client_(http_client),
+      client_(http_client, {get_etcd_client_url(coordinator)}, 1s),
+      defragmentation_client_(http_client, {get_etcd_client_url(coordinator)}, 30s) {}
+
+void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
+  const EtcdMemberStatus status = client_.get_member_status();
+  limit_database_size(status, members);
+  if (status.member_id != status.leader_id || members.size() < 3) {
+    unreachable_since_.clear();
+    return;
+  }
+  const bool has_learner = std::ranges::any_of(members, &EtcdMember::is_learner);
+  for (const EtcdMember& member : members) {
+    const bool leaves_two_voters = member.is_learner || !has_learner;
+    if (member.id != status.member_id && leaves_two_voters && is_member_down(member)) {
+      spdlog::warn("removing the etcd member of {}, which is down", find_coordinator(cluster_, member).name);
+      client_.remove_member(member.id);
+      return;
+    }
+  }
+}
+
+void MemberMaintenance::limit_database_size(const EtcdMemberStatus& status,
+                                            const std::vector<EtcdMember>& members) {
+  const uint64_t turn = std::chrono::system_clock::now().time_since_epoch() / kDefragmentationTurn;
+  const bool is_oversized = status.database_bytes > 2 * defragmented_bytes_ + kMinReclaimableBytes;
+  if ((is_oversized || status.has_space_alarm) && members[turn % members.size()].id == status.member_id) {
+    defragmentation_client_.reclaim_space(status);
+    defragmented_bytes_ = client_.get_member_status().database_bytes;
+  }
+}
+
+bool MemberMaintenance::is_member_down(const EtcdMember& member) {
+  const Reachability reachability = probe_member(http_client_, find_coordinator(cluster_, member));
+  if (reachability == Reachability::kReachable) {
+    unreachable_since_.erase(member.id);
+    return false;
+  }
+  // A voter whose process has ended is replaced when it returns, whereas a learner may be about to start.
+  if (reachability == Reachability::kRefused && !member.is_learner) {
+    return true;
+  }
+  const Instant now = get_system_runtime().get_time();
+  return now - unreachable_since_.emplace(member.id, now).first->second > kRemovalTimeout;
+}
+
+}  // namespace halograph

@@ -1,0 +1,38 @@
+// The upkeep of a running etcd member.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/cluster_config.h"
+#include "coordinator/etcd/etcd_client.h"
+
+namespace halograph {
+
+// The coordinator that supervises `member`. Throws kConflict if there is none.
+const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const EtcdMember& member);
+
+// For one run of the member. The arguments must outlive it.
+class MemberMaintenance {
+ public:
+  MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
+                    HttpClient& http_client);
+
+  // Keeps the database file within about twice its live data. As the Raft leader, also removes a third
+  // member that is down: the other two then both hold every entry, so they can restart without it.
+  void run_checks(const std::vector<EtcdMember>& members);
+
+ private:
+  void limit_database_size(const EtcdMemberStatus& status, const std::vector<EtcdMember>& members);
+  bool is_member_down(const EtcdMember& member);
+
+  const ClusterConfig& cluster_;
+  HttpClient& http_client_;
+  EtcdClient client_;
+  EtcdClient defragmentation_client_;
+  uint64_t defragmented_bytes_ = 0;
+  std::map<uint64_t, Instant> unreachable_since_;  // by member ID
+};
+
+}  // namespace halograph

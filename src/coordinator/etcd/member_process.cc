@@ -1,0 +1,161 @@
+#include "coordinator/etcd/member_process.h"
+
+#include <arpa/inet.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <sstream>
+
+#include "net/address.h"
+#include "net/credentials.h"
+
+namespace halograph {
+namespace {
+
+std::string format_url(const std::string& host, uint16_t port) {
+  return "https://" + format_address({host, port});
+}
+
+std::string format_initial_cluster(const std::vector<CoordinatorConfig>& members) {
+  std::vector<std::string> entries;
+  entries.reserve(members.size());
+  for (const CoordinatorConfig& member : members) {
+    entries.push_back(member.name + "=" + get_etcd_peer_url(member));
+  }
+  return fmt::format("{}", fmt::join(entries, ","));
+}
+
+std::vector<std::string> make_arguments(const MemberOptions& options) {
+  const CoordinatorConfig& self = options.coordinator;
+  const std::string listen_host = get_listen_host(self.host);
+  const int heartbeat_milliseconds = options.is_sole_member ? 10 : 50;
+  std::vector<std::string> arguments = {
+      find_etcd_program(),
+      "--name=" + self.name,
+      "--data-dir=" + options.data_directory.string(),
+      "--listen-client-urls=" + format_url(listen_host, self.etcd_client_port),
+      "--listen-peer-urls=" + format_url(listen_host, self.etcd_peer_port),
+      "--advertise-client-urls=" + get_etcd_client_url(self),
+      "--initial-advertise-peer-urls=" + get_etcd_peer_url(self),
+      "--initial-cluster=" + format_initial_cluster(options.initial_members),
+      fmt::format("--initial-cluster-state={}", options.new_cluster_token != 0 ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={}", options.new_cluster_token),
+      fmt::format("--heartbeat-interval={}", heartbeat_milliseconds),
+      fmt::format("--election-timeout={}", 10 * heartbeat_milliseconds),
+      "--pre-vote",
+      // The check delays every replacement by 5 s, and the supervisor removes only members that are down.
+      "--strict-reconfig-check=false",
+      // A machine with several interfaces may connect from an address that its certificate does not name.
+      "--experimental-peer-skip-client-san-verification",
+      "--quota-backend-bytes=4294967296",
+      "--snapshot-count=1000",
+      "--max-snapshots=2",
+      "--max-wals=2",
+      "--logger=zap",
+      "--log-outputs=stderr",
+      "--log-level=error",
+  };
+  const CredentialPaths credentials = get_credential_paths(options.credentials_directory);
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth");
+    arguments.push_back(prefix + "trusted-ca-file=" + credentials.authority_certificate.string());
+    arguments.push_back(prefix + "cert-file=" + credentials.node_certificate.string());
+    arguments.push_back(prefix + "key-file=" + credentials.node_key.string());
+  }
+  return arguments;
+}
+
+// Runs between fork and exec, so it makes only async-signal-safe calls.
+[[noreturn]] void execute_child(pid_t parent_pid, char* const* arguments) {
+  // ETCD_* and proxy variables of the coordinator must not reach etcd.
+  static constexpr std::array<const char*, 2> kEnvironment = {"GOMAXPROCS=4", nullptr};
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid) {
+    closefrom(STDERR_FILENO + 1);
+    execve(arguments[0], arguments, const_cast<char* const*>(kEnvironment.data()));
+  }
+  _exit(127);
+}
+
+}  // namespace
+
+std::string get_etcd_client_url(const CoordinatorConfig& coordinator) {
+  return format_url(coordinator.host, coordinator.etcd_client_port);
+}
+
+std::string get_etcd_peer_url(const CoordinatorConfig& coordinator) {
+  return format_url(coordinator.host, coordinator.etcd_peer_port);
+}
+
+std::string get_listen_host(const std::string& host) {
+  in6_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1 || inet_pton(AF_INET6, host.c_str(), &address) == 1) {
+    return host;
+  }
+  // A machine's own name often resolves to 127.0.1.1 on that machine.
+  return is_loopback_host(host) ? "127.0.0.1" : "0.0.0.0";
+}
+
+HttpClientOptions make_member_client_options(const ClusterConfig& cluster) {
+  const CredentialPaths credentials = get_credential_paths(cluster.credentials_directory);
+  return {.ca_file = credentials.authority_certificate,
+          .client_certificate_file = credentials.node_certificate,
+          .client_key_file = credentials.node_key,
+          .server_name = kNodeCertificateName};
+}
+
+std::filesystem::path find_etcd_program() {
+  const char* variable = std::getenv("PATH");
+  std::istringstream directories(variable != nullptr ? variable : "/usr/bin");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    std::filesystem::path path = std::filesystem::path(directory) / "etcd";
+    if (access(path.c_str(), X_OK) == 0 && !std::filesystem::is_directory(path)) {
+      return path;
+    }
+  }
+  throw_error(ErrorCode::kNotFound,
+              "the program etcd is not in PATH={}; install the package etcd-server, or pass --etcd URL",
+              directories.str());
+}
+
+MemberProcess::MemberProcess(const MemberOptions& options) {
+  std::vector<std::string> arguments = make_arguments(options);
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  const pid_t parent_pid = getpid();
+  pid_ = fork();
+  if (pid_ < 0) {
+    throw_system_error("start", arguments[0]);
+  }
+  if (pid_ == 0) {
+    execute_child(parent_pid, pointers.data());
+  }
+}
+
+MemberProcess::~MemberProcess() {
+  if (pid_ != 0) {
+    // etcd syncs what it acknowledges, and its graceful shutdown can wait seconds for peers.
+    kill(pid_, SIGKILL);
+    TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+  }
+}
+
+bool MemberProcess::is_running() {
+  int status = 0;
+  if (pid_ != 0 && waitpid(pid_, &status, WNOHANG) != 0) {
+    spdlog::warn("etcd (pid {}) ended with {} {}", pid_, WIFSIGNALED(status) ? "signal" : "exit status",
+                 WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
+    pid_ = 0;
+  }
+  return pid_ != 0;
+}
+
+}  // namespace halograph

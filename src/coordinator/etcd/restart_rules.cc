@@ -1,0 +1,51 @@
+#include "coordinator/etcd/restart_rules.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace halograph {
+namespace {
+
+constexpr size_t kCoordinatorCount = 3;
+
+bool has_usable_log(const SupervisorStatus& status) { return !status.is_damaged && !status.log.is_empty(); }
+
+size_t count_usable_logs(const SupervisorStatuses& statuses, std::optional<uint64_t> cluster_id = {}) {
+  return std::ranges::count_if(statuses, [&](const auto& entry) {
+    const SupervisorStatus& status = entry.second;
+    return has_usable_log(status) && (!cluster_id || status.log.cluster_id == *cluster_id);
+  });
+}
+
+// With two voters every committed entry is in both logs, so the third coordinator is not needed.
+bool has_both_of_two_members(const SupervisorStatuses& waiting, const SupervisorStatus& source) {
+  const auto is_waiting = [&](const auto& entry) { return waiting.contains(entry.first); };
+  return has_usable_log(source) && source.member_ids.size() == 2 &&
+         std::ranges::all_of(source.member_ids, is_waiting) &&
+         count_usable_logs(waiting, source.log.cluster_id) == count_usable_logs(waiting);
+}
+
+}  // namespace
+
+std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses) {
+  SupervisorStatuses waiting = statuses;
+  std::erase_if(waiting, [](const auto& entry) { return entry.second.wait_id == 0; });
+  const bool has_damage =
+      std::ranges::any_of(waiting, [](const auto& entry) { return entry.second.is_damaged; });
+  // A failure to start may be temporary, so a damaged log is given up only if it is the single loss.
+  if (waiting.empty() || (has_damage && count_usable_logs(waiting) + 1 < waiting.size())) {
+    return std::nullopt;
+  }
+  // Positions are comparable only within a cluster; a copy from an earlier cluster is outvoted.
+  const auto& [name, source] = *std::ranges::max_element(waiting, {}, [&](const auto& entry) {
+    const SupervisorStatus& status = entry.second;
+    return std::tuple(has_usable_log(status), count_usable_logs(waiting, status.log.cluster_id),
+                      status.log.position);
+  });
+  if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source)) {
+    return name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace halograph

@@ -1,0 +1,39 @@
+// Decides which etcd member restarts a cluster that has no quorum.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "coordinator/etcd/member_directory.h"
+
+namespace halograph {
+
+// What a supervisor tells the others.
+struct SupervisorStatus {
+  // Nonzero while the member is stopped and its supervisor waits for a safe way to start it. It is random
+  // and new for each wait.
+  uint64_t wait_id = 0;
+  // The wait_id of the one supervisor that may start its member to give this one a quorum.
+  uint64_t invited_wait_id = 0;
+  // With an invitation: nonzero if the two create the cluster. It is random, so that a directory of an
+  // earlier cluster is recognized.
+  uint64_t new_cluster_token = 0;
+  // As of the start of the wait.
+  MemberLog log;
+  // etcd repeatedly failed to start on the directory.
+  bool is_damaged = false;
+  // As recorded in the directory. A learner is promoted only after every voter has recorded it.
+  MemberIds member_ids;
+};
+
+// By coordinator name, of the supervisors that answered.
+using SupervisorStatuses = std::map<std::string, SupervisorStatus>;
+
+// The waiting member whose log has every committed entry, provided that at most one of the three directories
+// is empty, old or damaged. Nothing if a member that has not answered, or still runs, may be the only one
+// with some entry. If all logs are empty, the result is the member that creates the cluster.
+std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses);
+
+}  // namespace halograph

@@ -1,0 +1,88 @@
+#include "coordinator/etcd/supervisor_peers.h"
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/etcd/member_process.h"
+#include "net/address.h"
+#include "net/credentials.h"
+
+namespace halograph {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberLog, cluster_id, member_id, position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SupervisorStatus, wait_id, invited_wait_id, new_cluster_token, log,
+                                   is_damaged, member_ids)
+
+namespace {
+
+using nlohmann::json;
+
+HttpRequest make_request(const std::string& url) { return {.url = url, .timeout = std::chrono::seconds(1)}; }
+
+std::string get_status_url(const CoordinatorConfig& coordinator) {
+  return fmt::format("https://{}/status",
+                     format_address({coordinator.host, coordinator.etcd_supervisor_port}));
+}
+
+std::optional<json> fetch_json(HttpClient& client, const std::string& url) {
+  try {
+    const HttpResponse response = client.send_request(make_request(url));
+    return response.status == 200 ? std::optional(json::parse(response.body)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+Reachability probe_url(HttpClient& client, const std::string& url) {
+  try {
+    client.send_request(make_request(url));
+    return Reachability::kReachable;
+  } catch (const ConnectionRefusedError&) {
+    return Reachability::kRefused;
+  } catch (const Error&) {
+    return Reachability::kUnreachable;
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster,
+                                                    const CoordinatorConfig& coordinator,
+                                                    std::function<SupervisorStatus()> get_status) {
+  const CredentialPaths credentials = get_credential_paths(cluster.credentials_directory);
+  return start_http_server({.host = get_listen_host(coordinator.host),
+                            .port = coordinator.etcd_supervisor_port,
+                            .certificate_file = credentials.node_certificate,
+                            .key_file = credentials.node_key,
+                            .client_ca_file = credentials.authority_certificate,
+                            .max_connection_count = 64,
+                            .handler_thread_count = 1},
+                           [get_status = std::move(get_status)](const HttpServerRequest&) {
+                             return HttpResponse{.body = json(get_status()).dump()};
+                           });
+}
+
+std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
+                                                        const CoordinatorConfig& coordinator) {
+  const std::optional<json> status = fetch_json(client, get_status_url(coordinator));
+  return status ? std::optional(status->get<SupervisorStatus>()) : std::nullopt;
+}
+
+std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator) {
+  std::vector<EtcdMember> members;
+  for (const json& member :
+       fetch_json(client, get_etcd_peer_url(coordinator) + "/members").value_or(json())) {
+    members.push_back({member.at("id"), member.at("peerURLs").at(0), member.value("isLearner", false)});
+  }
+  return members;
+}
+
+Reachability probe_supervisor(HttpClient& client, const CoordinatorConfig& coordinator) {
+  return probe_url(client, get_status_url(coordinator));
+}
+
+Reachability probe_member(HttpClient& client, const CoordinatorConfig& coordinator) {
+  return probe_url(client, get_etcd_peer_url(coordinator) + "/version");
+}
+
+}  // namespace halograph

@@ -1,0 +1,33 @@
+// The exchange of statuses between the supervisors, over HTTPS with client certificates.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/cluster_config.h"
+#include "coordinator/etcd/etcd_client.h"
+#include "coordinator/etcd/restart_rules.h"
+#include "coordinator/http/http_server.h"
+
+namespace halograph {
+
+std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster,
+                                                    const CoordinatorConfig& coordinator,
+                                                    std::function<SupervisorStatus()> get_status);
+
+// Nothing if the supervisor does not answer within a second.
+std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
+                                                        const CoordinatorConfig& coordinator);
+
+// The members as the coordinator's etcd knows them, with or without a quorum. Empty if it does not answer.
+std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator);
+
+enum class Reachability : uint8_t { kReachable, kRefused, kUnreachable };
+
+Reachability probe_supervisor(HttpClient& client, const CoordinatorConfig& coordinator);
+Reachability probe_member(HttpClient& client, const CoordinatorConfig& coordinator);
+
+}  // namespace halograph

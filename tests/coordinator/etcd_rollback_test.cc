@@ -1,0 +1,319 @@
+// Members A and B have committed saved=20 while C lags at 10, and then B returns with an empty or old
+// directory.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <csignal>
+
+#include "coordinator/etcd/member_directory.h"
+#include "coordinator/etcd/restart_rules.h"
+#include "tests/coordinator/etcd_test_cluster.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto& wait_until = EtcdTestCluster::wait_until;
+constexpr const char* kStoredKey = "halograph/test/data/saved";
+
+enum class Loss { kEmpty, kOldCopy };
+
+void PrintTo(Loss loss, std::ostream* output) { *output << (loss == Loss::kEmpty ? "Empty" : "OldCopy"); }
+
+class EtcdRollbackTest : public testing::TestWithParam<Loss> {
+ protected:
+  // Makes A the Raft leader.
+  void start_with_saved_10() {
+    cluster_.start_all_stores();
+    cluster_.wait_for_voters({0, 1, 2});
+    cluster_.commit_value("saved", "10");
+    a_ = cluster_.find_raft_leader(0);
+    b_ = (a_ + 1) % 3;
+    c_ = (a_ + 2) % 3;
+    back_up_directory_of_b();
+  }
+
+  void back_up_directory_of_b() {
+    for (const int index : {b_, c_}) {
+      ASSERT_EQ(cluster_.make_client(index).read_value(kStoredKey).value().bytes, "10");
+    }
+    cluster_.back_up_directory(b_);
+  }
+
+  // Leaves C paused. The padding fills its socket buffers, so that it cannot read saved=20 from them later.
+  void commit_20_without_c() {
+    ASSERT_EQ(kill(cluster_.find_member_pid(c_), SIGSTOP), 0);
+    const auto write_value = [&](const std::string& key, const Bytes& value) {
+      wait_until("a write",
+                 [&] { return cluster_.make_client(a_, 5s).run_transaction({}, {{{key, value}}}); });
+    };
+    for (int index = 0; index < 12; ++index) {
+      write_value("padding", Bytes(1 << 20, 'x'));
+    }
+    write_value(kStoredKey, "20");
+  }
+
+  // Stops A and B before either can remove the other.
+  void stop_a_and_b() {
+    ASSERT_EQ(kill(cluster_.find_member_pid(a_), SIGSTOP), 0);
+    cluster_.stop_store(b_);
+    cluster_.stop_store(a_);
+  }
+
+  void lose_directory_of_b() {
+    if (GetParam() == Loss::kEmpty) {
+      std::filesystem::remove_all(cluster_.get_directory(b_));
+    } else {
+      cluster_.restore_directory(b_);
+    }
+  }
+
+  // Lasts longer than a member without a quorum runs before its supervisor considers a restart.
+  void expect_b_to_wait_for_a() {
+    wait_until("the wait for A", [&] {
+      const std::string reason = cluster_.get_store(b_).get_unavailability_reason();
+      return reason.find(fmt::format("waits for coordinator-{},", a_)) != std::string::npos;
+    });
+    EXPECT_THROW(cluster_.make_client(c_, 5s).read_value(kStoredKey), Error);
+    EXPECT_EQ(cluster_.find_member_pid(b_), 0);
+  }
+
+  void expect_20_on(const std::vector<int>& indices) {
+    EXPECT_EQ(cluster_.read_value("saved"), "20");
+    cluster_.wait_for_voters(indices);
+    for (const int index : indices) {
+      EXPECT_EQ(cluster_.make_client(index).read_value(kStoredKey).value().bytes, "20");
+    }
+  }
+
+  EtcdTestCluster cluster_{3};
+  int a_ = 0;
+  int b_ = 1;
+  int c_ = 2;
+};
+
+TEST_P(EtcdRollbackTest, PlainEtcdRollsBackFrom20To10) {
+  std::array<std::unique_ptr<MemberProcess>, 3> members;
+  const auto write_saved_step = [&](const Bytes& step) {
+    wait_until("a write",
+               [&] { return cluster_.make_client(a_, 2s).run_transaction({}, {{{kStoredKey, step}}}); });
+  };
+  for (const int index : {a_, b_, c_}) {
+    members[index] = cluster_.start_plain_member(index, /*is_new_cluster=*/true);
+  }
+  write_saved_step("10");
+  back_up_directory_of_b();
+  members[c_].reset();
+  write_saved_step("20");
+  members[a_].reset();
+  members[b_].reset();
+  lose_directory_of_b();
+
+  members[c_] = cluster_.start_plain_member(c_, /*is_new_cluster=*/false);
+  wait_until("a quorum of B and C", [&] {
+    if (!members[b_] || !members[b_]->is_running()) {
+      members[b_] = cluster_.start_plain_member(b_, /*is_new_cluster=*/false);
+    }
+    return cluster_.make_client(c_, 1s).read_value(kStoredKey).has_value();
+  });
+  EXPECT_EQ(cluster_.make_client(c_).read_value(kStoredKey).value().bytes, "10");
+}
+
+TEST_P(EtcdRollbackTest, KeepsTheWriteWithTheSameLeaderUp) {
+  start_with_saved_10();
+  cluster_.commit_value("saved", "20");
+  const uint64_t old_member_id = cluster_.make_client(b_).get_member_status().member_id;
+  cluster_.stop_store(b_);
+  lose_directory_of_b();
+  cluster_.start_store(b_);
+
+  expect_20_on({0, 1, 2});
+  EXPECT_NE(cluster_.make_client(b_).get_member_status().member_id, old_member_id);
+}
+
+TEST_P(EtcdRollbackTest, KeepsTheWriteWithANewLeaderUp) {
+  start_with_saved_10();
+  std::swap(a_, b_);
+  cluster_.back_up_directory(b_);
+  cluster_.commit_value("saved", "20");
+  cluster_.stop_store(b_);
+  lose_directory_of_b();
+  cluster_.start_store(b_);
+
+  expect_20_on({0, 1, 2});
+}
+
+TEST_P(EtcdRollbackTest, KeepsTheWriteWithADownAndCUp) {
+  start_with_saved_10();
+  commit_20_without_c();
+  stop_a_and_b();
+  ASSERT_EQ(kill(cluster_.find_member_pid(c_), SIGCONT), 0);
+  lose_directory_of_b();
+  cluster_.start_store(b_);
+  expect_b_to_wait_for_a();
+  ASSERT_LT(MemberDirectory(cluster_.get_directory(c_)).read_log().position,
+            MemberDirectory(cluster_.get_directory(a_)).read_log().position);
+
+  cluster_.start_store(a_);
+  expect_20_on({0, 1, 2});
+}
+
+TEST_P(EtcdRollbackTest, KeepsTheWriteWithADownAndCStartingAfterB) {
+  start_with_saved_10();
+  commit_20_without_c();
+  cluster_.kill_all_stores();
+  lose_directory_of_b();
+  cluster_.start_store(b_);
+  cluster_.start_store(c_);
+  expect_b_to_wait_for_a();
+
+  cluster_.start_store(a_);
+  expect_20_on({0, 1, 2});
+}
+
+TEST_P(EtcdRollbackTest, KeepsTheWriteWhenAllThreeRestartAtOnce) {
+  start_with_saved_10();
+  commit_20_without_c();
+  cluster_.kill_all_stores();
+  lose_directory_of_b();
+  cluster_.start_all_stores();
+
+  expect_20_on({0, 1, 2});
+}
+
+TEST_P(EtcdRollbackTest, KeepsTheWriteWithCPermanentlyDown) {
+  start_with_saved_10();
+  cluster_.stop_store(c_);
+  cluster_.wait_for_voters({a_, b_});
+  cluster_.commit_value("saved", "20");
+  cluster_.stop_store(b_);
+  lose_directory_of_b();
+  cluster_.start_store(b_);
+  expect_20_on({a_, b_});
+
+  cluster_.kill_all_stores();
+  cluster_.start_store(a_);
+  cluster_.start_store(b_);
+  expect_20_on({a_, b_});
+}
+
+TEST_P(EtcdRollbackTest, WaitsForAMemberThatRejoinedAfterTheCopyWasMade) {
+  cluster_.start_all_stores();
+  cluster_.wait_for_voters({0, 1, 2});
+  cluster_.stop_store(a_);
+  cluster_.wait_for_voters({b_, c_});
+  cluster_.commit_value("saved", "10");
+  back_up_directory_of_b();
+  cluster_.start_store(a_);
+  cluster_.wait_for_voters({0, 1, 2});
+  commit_20_without_c();
+  cluster_.kill_all_stores();
+  lose_directory_of_b();
+  cluster_.start_store(b_);
+  cluster_.start_store(c_);
+  expect_b_to_wait_for_a();
+
+  cluster_.start_store(a_);
+  expect_20_on({0, 1, 2});
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, EtcdRollbackTest, testing::Values(Loss::kEmpty, Loss::kOldCopy),
+                         testing::PrintToStringParamName());
+
+TEST(EtcdRestartTest, ReplacesTheMostAdvancedMemberIfItsDatabaseIsDamaged) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.commit_value("saved", "20");
+  cluster.kill_all_stores();
+  SupervisorStatuses statuses;
+  for (int index = 0; index < 3; ++index) {
+    statuses[std::to_string(index)] = {.wait_id = 1,
+                                       .log = MemberDirectory(cluster.get_directory(index)).read_log()};
+  }
+  const MemberDirectory source(cluster.get_directory(std::stoi(select_restart_source(statuses).value())));
+  File(source.get_data_path() / "member/snap/db", O_WRONLY).write_at(0, Bytes(8192, 'x'));
+  cluster.start_all_stores();
+
+  EXPECT_EQ(cluster.read_value("saved"), "20");
+  cluster.wait_for_voters({0, 1, 2});
+}
+
+TEST(EtcdRestartTest, RejoinsFromASnapshotAndThenRestartsTheCluster) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.stop_store(2);
+  cluster.commit_value("saved", "20");
+  // etcd keeps 5,000 entries below a snapshot for members that lag.
+  std::vector<std::unique_ptr<Thread>> writers(32);
+  for (auto& writer : writers) {
+    writer = get_system_runtime().start_thread("writer", [&] {
+      for (int index = 0; index < 200; ++index) {
+        wait_until("a write",
+                   [&] { return cluster.make_client(0, 5s).run_transaction({}, {{{"padding", "x"}}}); });
+      }
+    });
+  }
+  writers.clear();
+  cluster.start_store(2);
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.kill_all_stores();
+  EXPECT_GT(MemberDirectory(cluster.get_directory(2)).read_log().position.index, 6400);
+  std::filesystem::remove_all(cluster.get_directory(0));
+  cluster.start_all_stores();
+
+  EXPECT_EQ(cluster.read_value("saved"), "20");
+  cluster.wait_for_voters({0, 1, 2});
+}
+
+SupervisorStatus make_waiting_status(LogPosition position, MemberIds member_ids = {},
+                                     uint64_t cluster_id = 1) {
+  return {.wait_id = 1,
+          .log = {.cluster_id = cluster_id, .position = position},
+          .member_ids = std::move(member_ids)};
+}
+
+TEST(EtcdRestartRulesTest, ComparesTermsBeforeIndices) {
+  EXPECT_EQ(select_restart_source({{"a", make_waiting_status({2, 90})},
+                                   {"b", make_waiting_status({3, 20})},
+                                   {"c", make_waiting_status({3, 19})}}),
+            "b");
+}
+
+TEST(EtcdRestartRulesTest, OutvotesACopyFromAnEarlierCluster) {
+  EXPECT_EQ(select_restart_source({{"a", make_waiting_status({9, 900}, {}, /*cluster_id=*/2)},
+                                   {"b", make_waiting_status({2, 10})},
+                                   {"c", make_waiting_status({2, 11})}}),
+            "c");
+}
+
+TEST(EtcdRestartRulesTest, OmitsTheThirdOnlyIfTheMostAdvancedLogDoes) {
+  const MemberIds two_members = {{"a", 1}, {"b", 2}};
+  const MemberIds three_members = {{"a", 1}, {"b", 2}, {"c", 3}};
+  const auto select_source = [](const MemberIds& members_of_a, const MemberIds& members_of_b) {
+    return select_restart_source({{"a", make_waiting_status({2, 20}, members_of_a)},
+                                  {"b", make_waiting_status({2, 10}, members_of_b)}});
+  };
+  EXPECT_EQ(select_source(two_members, three_members), "a");
+  EXPECT_EQ(select_source(three_members, two_members), std::nullopt);
+  EXPECT_EQ(select_source({{"a", 1}, {"c", 3}}, two_members), std::nullopt);
+  EXPECT_EQ(select_source({}, two_members), std::nullopt);
+}
+
+TEST(EtcdRestartRulesTest, WaitsForARunningMemberAndForASecondLoss) {
+  SupervisorStatuses statuses = {{"a", make_waiting_status({2, 20})},
+                                 {"b", make_waiting_status({2, 10})},
+                                 {"c", make_waiting_status({})}};
+  EXPECT_EQ(select_restart_source(statuses), "a");
+  statuses["a"].is_damaged = true;
+  EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+  statuses["a"] = {};
+  EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+}
+
+}  // namespace
+}  // namespace halograph

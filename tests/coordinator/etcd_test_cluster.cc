@@ -1,0 +1,181 @@
+#include "tests/coordinator/etcd_test_cluster.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+#include "coordinator/etcd/member_directory.h"
+#include "coordinator/etcd/member_maintenance.h"
+#include "net/credentials.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+// A loopback address of this process alone, so that tests in parallel can use the same fixed ports.
+std::string get_private_loopback_host() {
+  const pid_t pid = getpid();
+  return fmt::format("127.{}.{}.{}", 64 + (pid >> 16), (pid >> 8) & 0xff, pid & 0xff);
+}
+
+}  // namespace
+
+EtcdTestCluster::EtcdTestCluster(int coordinator_count) : stores_(coordinator_count) {
+  config_.cluster_id = "test";
+  config_.credentials_directory = root_.get_path() / "credentials";
+  create_credentials(config_.credentials_directory, {get_private_loopback_host()});
+  for (int index = 0; index < coordinator_count; ++index) {
+    config_.coordinators.push_back({.name = fmt::format("coordinator-{}", index),
+                                    .host = get_private_loopback_host(),
+                                    .etcd_client_port = static_cast<uint16_t>(7100 + index),
+                                    .etcd_peer_port = static_cast<uint16_t>(7110 + index),
+                                    .etcd_supervisor_port = static_cast<uint16_t>(7120 + index)});
+  }
+  http_client_ = std::make_unique<HttpClient>(make_member_client_options(config_));
+}
+
+fs::path EtcdTestCluster::get_directory(int index) const {
+  return root_.get_path() / config_.coordinators.at(index).name;
+}
+
+EtcdStoreOptions EtcdTestCluster::make_store_options(int index) const {
+  return {config_, config_.coordinators.at(index).name, get_directory(index)};
+}
+
+void EtcdTestCluster::start_store(int index) {
+  stores_.at(index) = start_etcd_store(make_store_options(index));
+}
+
+void EtcdTestCluster::start_all_stores() {
+  for (int index = 0; index < std::ssize(stores_); ++index) {
+    start_store(index);
+  }
+}
+
+void EtcdTestCluster::kill_all_stores() {
+  for (int index = 0; index < std::ssize(stores_); ++index) {
+    if (const pid_t pid = find_member_pid(index)) {
+      kill(pid, SIGSTOP);
+    }
+  }
+  std::ranges::fill(stores_, nullptr);
+}
+
+std::unique_ptr<MemberProcess> EtcdTestCluster::start_plain_member(int index, bool is_new_cluster) {
+  return std::make_unique<MemberProcess>(
+      MemberOptions{.credentials_directory = config_.credentials_directory,
+                    .data_directory = MemberDirectory(get_directory(index)).get_data_path(),
+                    .coordinator = config_.coordinators.at(index),
+                    .initial_members = config_.coordinators,
+                    .new_cluster_token = is_new_cluster ? 1U : 0U});
+}
+
+pid_t EtcdTestCluster::find_member_pid(int index) const {
+  for (const fs::directory_entry& task : fs::directory_iterator("/proc/self/task")) {
+    std::ifstream children(task.path() / "children");
+    for (pid_t pid = 0; children >> pid;) {
+      std::string command;
+      std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), command);
+      if (command.find(get_directory(index)) != std::string::npos) {
+        return pid;
+      }
+    }
+  }
+  return 0;
+}
+
+EtcdClient EtcdTestCluster::make_client(int index, Duration timeout) {
+  return {*http_client_, {get_etcd_client_url(config_.coordinators.at(index))}, timeout};
+}
+
+int EtcdTestCluster::wait_for_leader() {
+  auto leader = stores_.end();
+  wait_until("a leader", [&] {
+    leader = std::ranges::find_if(stores_, [](const auto& store) {
+      const auto leadership = store ? store->get_leadership() : std::nullopt;
+      return leadership && leadership->is_self && store->confirm_leadership(leadership->term);
+    });
+    return leader != stores_.end();
+  });
+  return leader - stores_.begin();
+}
+
+void EtcdTestCluster::wait_for_voters(const std::vector<int>& indices) {
+  const auto is_settled = [&](int index) {
+    MemberIds voter_ids;
+    for (const EtcdMember& member : make_client(index, 1s).list_members()) {
+      if (!member.is_learner) {
+        voter_ids[find_coordinator(config_, member).name] = member.id;
+      }
+    }
+    return voter_ids.size() == indices.size() &&
+           MemberDirectory(get_directory(index)).read_member_ids() == voter_ids;
+  };
+  wait_until(fmt::format("the voters {}", fmt::join(indices, ", ")),
+             [&] { return std::ranges::all_of(indices, is_settled); });
+}
+
+int EtcdTestCluster::find_raft_leader(int asked_index) {
+  int leader_index = -1;
+  wait_until("a Raft leader", [&] {
+    EtcdClient client = make_client(asked_index, 1s);
+    const std::vector<EtcdMember> members = client.list_members();
+    const auto leader = std::ranges::find(members, client.get_member_status().leader_id, &EtcdMember::id);
+    if (leader != members.end()) {
+      leader_index = &find_coordinator(config_, *leader) - config_.coordinators.data();
+    }
+    return leader_index >= 0;
+  });
+  return leader_index;
+}
+
+void EtcdTestCluster::commit_value(const std::string& key, const Bytes& value) {
+  wait_until("a commit", [&] {
+    EtcdStore& store = get_store(wait_for_leader());
+    return store.commit_writes(store.get_leadership().value_or(Leadership{}).term, {{key, value}});
+  });
+}
+
+Bytes EtcdTestCluster::read_value(const std::string& key) {
+  Bytes value;
+  wait_until("a read", [&] {
+    value = get_store(wait_for_leader()).read_prefix(key)[key];
+    return true;
+  });
+  return value;
+}
+
+void EtcdTestCluster::back_up_directory(int index) {
+  const pid_t pid = find_member_pid(index);
+  check_invariant(pid != 0, "the member runs");
+  kill(pid, SIGSTOP);
+  fs::copy(get_directory(index), get_directory(index) += ".backup", fs::copy_options::recursive);
+  kill(pid, SIGCONT);
+}
+
+void EtcdTestCluster::restore_directory(int index) {
+  fs::remove_all(get_directory(index));
+  fs::rename(get_directory(index) += ".backup", get_directory(index));
+}
+
+void EtcdTestCluster::wait_until(const std::string& description, const std::function<bool()>& is_ready) {
+  Runtime& runtime = get_system_runtime();
+  std::string last_error = "none";
+  for (const Instant deadline = runtime.get_time() + 2min; runtime.get_time() < deadline;) {
+    try {
+      if (is_ready()) {
+        return;
+      }
+    } catch (const Error& error) {
+      last_error = error.what();
+    }
+    runtime.sleep_for(10ms);
+  }
+  throw_error(ErrorCode::kTimeout, "timeout while waiting for {}; last error: {}", description, last_error);
+}
+
+}  // namespace halograph

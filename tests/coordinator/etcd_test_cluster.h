@@ -1,0 +1,66 @@
+// Coordinators' stores on real etcd processes, for tests.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/files.h"
+#include "coordinator/etcd/etcd_client.h"
+#include "coordinator/etcd/etcd_store.h"
+#include "coordinator/etcd/member_process.h"
+
+namespace halograph {
+
+class EtcdTestCluster {
+ public:
+  explicit EtcdTestCluster(int coordinator_count);
+
+  const ClusterConfig& get_config() const { return config_; }
+  std::filesystem::path get_directory(int index) const;
+  EtcdStoreOptions make_store_options(int index) const;
+  EtcdStore& get_store(int index) { return *stores_.at(index); }
+
+  void start_store(int index);
+  void start_all_stores();
+  // Kills the member with SIGKILL.
+  void stop_store(int index) { stores_.at(index).reset(); }
+  // Kills every member before any supervisor can react.
+  void kill_all_stores();
+
+  // An unsupervised member on the coordinator's directory and ports.
+  std::unique_ptr<MemberProcess> start_plain_member(int index, bool is_new_cluster);
+
+  // 0 if this process has no such child.
+  pid_t find_member_pid(int index) const;
+  EtcdClient make_client(int index, Duration timeout = std::chrono::seconds(60));
+  HttpClient& get_http_client() { return *http_client_; }
+
+  // Returns the index of the leading store.
+  int wait_for_leader();
+  // Waits until exactly these coordinators vote and have recorded that.
+  void wait_for_voters(const std::vector<int>& indices);
+  int find_raft_leader(int asked_index);
+
+  // Through whichever store leads, with retries.
+  void commit_value(const std::string& key, const Bytes& value);
+  Bytes read_value(const std::string& key);
+
+  // Copies a directory while its member is paused, and replaces a stopped member's directory with the copy.
+  void back_up_directory(int index);
+  void restore_directory(int index);
+
+  // Throws kTimeout after two minutes. An Error from `is_ready` counts as false.
+  static void wait_until(const std::string& description, const std::function<bool()>& is_ready);
+
+ private:
+  TemporaryDirectory root_;
+  ClusterConfig config_;
+  std::unique_ptr<HttpClient> http_client_;
+  std::vector<std::unique_ptr<EtcdStore>> stores_;
+};
+
+}  // namespace halograph
