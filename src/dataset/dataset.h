@@ -68,6 +68,11 @@ class Dataset {
   // Reads only `shards`, which are in ascending order.
   virtual ShardData read_shards(std::span<const ShardId> shards, ThreadPool& pool) const = 0;
 
+  // Like read_shards, but may leave input_node_ids, features and targets empty.
+  virtual ShardData read_shard_edges(std::span<const ShardId> shards, ThreadPool& pool) const {
+    return read_shards(shards, pool);
+  }
+
   // Returns the contents of an auxiliary file of the dataset, such as the shard graph.
   virtual std::string read_auxiliary_file(const std::string& name) const = 0;
 

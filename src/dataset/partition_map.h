@@ -27,12 +27,15 @@ PartitionMap rebalance_partition_map(const Dataset& dataset, const PartitionMap&
 struct PartitionSize {
   uint64_t node_count = 0;
   uint64_t edge_count = 0;
+  // estimate_partition_sizes takes these two from a sample of the nodes, which is complete for a small graph.
   uint64_t cut_edge_count = 0;
-  // An estimate from the shard graph.
   uint64_t halo_row_count = 0;
   // The work of a step, in the unit that the maps balance.
   double load = 0;
 };
+
+// The value of PartitionSize::load for the other members.
+double compute_partition_load(const PartitionSize& size);
 
 std::vector<PartitionSize> estimate_partition_sizes(const Dataset& dataset, const PartitionMap& map);
 

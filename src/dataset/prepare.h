@@ -21,10 +21,14 @@ struct PrepareOptions {
   std::filesystem::path output_directory;
   // If absent, it is inferred from the labels, and ambiguous labels are an error.
   std::optional<Task> task;
+  // If not 0, the dataset has exactly this many outputs, as a model trained elsewhere needs. Requires `task`.
+  uint32_t output_count = 0;
   // The user's own partition: a .npy file, or a text file with one integer per line, in input order.
   std::filesystem::path assignment_file;
   // Adds the reverse of every edge whose reverse is missing.
   bool is_undirected = false;
+  // Off because GCN's normalization turns a negative weight into NaN. Other models accept one.
+  bool allows_negative_weights = false;
   // Seeds the partitioner and, where the input has no split files, the split.
   uint64_t seed = 0;
   uint64_t memory_limit_bytes = uint64_t{4} << 30;

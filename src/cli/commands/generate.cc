@@ -1,0 +1,43 @@
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/common_flags.h"
+#include "cli/prepare_flags.h"
+#include "dataset/format.h"
+#include "dataset/road_sensor.h"
+
+namespace halograph {
+namespace {
+
+void run_generate(RoadSensorOptions options) {
+  uint64_t edge_count = 0;
+  {
+    ProgressBar bar;
+    options.report_progress = make_progress_callback(bar, "generating");
+    edge_count = generate_road_sensor_graph(options);
+  }
+  fmt::print("Wrote {} nodes, {} directed edges and {} features to {}\n", options.node_count, edge_count,
+             options.feature_count, options.output_directory.native());
+}
+
+void add_generate_command(CLI::App& app) {
+  auto options = std::make_shared<RoadSensorOptions>();
+  CLI::App* command = app.add_subcommand("generate", "Write a synthetic graph in the NumPy layout");
+  command->add_option("graph", "The kind of graph")->required()->check(CLI::IsMember({"road-sensor"}));
+  command->add_option("--nodes", options->node_count, "Number of nodes")
+      ->required()
+      ->check(make_range_validator(1, kMaxNodeCount));
+  command->add_option("--features", options->feature_count, "Features per node")
+      ->capture_default_str()
+      ->check(make_range_validator(2, kMaxFeatureCount));
+  command->add_option("--seed", options->seed, "Random seed")->capture_default_str();
+  command->add_option("--output", options->output_directory, "Directory to write")
+      ->required()
+      ->type_name("DIR");
+  command->callback([options] { run_generate(*options); });
+}
+
+const CommandRegistration kRegistration(10, add_generate_command);
+
+}  // namespace
+}  // namespace halograph

@@ -1,0 +1,229 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "cli/commands.h"
+#include "cli/common_flags.h"
+#include "cli/job_flags.h"
+#include "cli/progress_bar.h"
+#include "dataset/format.h"
+#include "dataset/partition_statistics.h"
+#include "training/resource_estimate.h"
+
+namespace halograph {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The text output lists at most this many partitions, the most loaded ones.
+constexpr size_t kMaxPrintedPartitionCount = 16;
+
+struct PlanOptions {
+  std::string dataset_location;
+  int worker_count = 0;
+  double network_mbit_per_second = 10000;
+  bool prints_json = false;
+  std::filesystem::path assignment_directory;
+  JobFlags job_flags;
+
+  // Without a dataset. The default shares are those of the road-sensor graph.
+  DatasetInfo info{.feature_count = 32, .output_count = 16};
+  double cut_edge_share = 0.09;
+  double halo_rows_per_node = 0.35;
+};
+
+struct PlannedGraph {
+  DatasetInfo info;
+  std::vector<PartitionSize> partitions;
+  // Unknown without a dataset.
+  std::optional<uint64_t> boundary_node_count;
+};
+
+PlannedGraph measure_dataset(const PlanOptions& options) {
+  const std::unique_ptr<Dataset> dataset = open_dataset(options.dataset_location);
+  const PartitionMap map = compute_partition_map(*dataset, options.worker_count);
+  ThreadPool pool(get_core_count());
+  if (!options.assignment_directory.empty()) {
+    write_assignment_files(*dataset, map, options.assignment_directory, pool);
+  }
+  PartitionStatistics statistics = measure_partitions(*dataset, map, pool);
+  return {dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count};
+}
+
+PlannedGraph divide_sizes(const PlanOptions& options) {
+  if (options.info.node_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
+  }
+  PartitionSize size{(options.info.node_count + options.worker_count - 1) / options.worker_count,
+                     options.info.edge_count / options.worker_count};
+  if (options.worker_count > 1) {
+    size.cut_edge_count = static_cast<uint64_t>(options.cut_edge_share * size.edge_count);
+    size.halo_row_count = static_cast<uint64_t>(options.halo_rows_per_node * size.node_count);
+  }
+  size.load = compute_partition_load(size);
+  return {options.info, std::vector(options.worker_count, size)};
+}
+
+Json describe_partition(const PlanOptions& options, const ModelSpec& spec, PartitionId partition,
+                        const PartitionSize& size) {
+  const ResourceEstimate estimate = estimate_resources(spec, size, options.worker_count);
+  const double seconds_per_byte = 8e-6 / options.network_mbit_per_second;
+  // Boundary rows travel during the computation; the all-reduce follows it.
+  const double step_seconds =
+      std::max(estimate.compute_seconds_per_step, seconds_per_byte * estimate.boundary_bytes_per_step) +
+      seconds_per_byte * estimate.all_reduce_bytes_per_step;
+  return {{"partition", partition},
+          {"node_count", size.node_count},
+          {"edge_count", size.edge_count},
+          {"cut_edge_count", size.cut_edge_count},
+          {"halo_row_count", size.halo_row_count},
+          {"load", size.load},
+          {"memory_bytes", estimate.memory_bytes},
+          {"checkpoint_bytes", estimate.checkpoint_bytes},
+          {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
+          {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
+          {"compute_seconds_per_step", estimate.compute_seconds_per_step},
+          {"step_seconds", step_seconds}};
+}
+
+double sum_column(const Json& partitions, const char* key) {
+  double sum = 0;
+  for (const Json& partition : partitions) {
+    sum += partition[key].get<double>();
+  }
+  return sum;
+}
+
+Json find_column_maximum(const Json& partitions, const char* key) {
+  const auto is_less = [&](const Json& left, const Json& right) { return left[key] < right[key]; };
+  return (*std::max_element(partitions.begin(), partitions.end(), is_less))[key];
+}
+
+Json compute_plan(const PlanOptions& options) {
+  const JobConfig config = resolve_job_config(options.job_flags.read_config(), has_native_bf16(), 1);
+  const PlannedGraph graph =
+      options.dataset_location.empty() ? divide_sizes(options) : measure_dataset(options);
+  const DatasetInfo& info = graph.info;
+  const ModelSpec spec{config, info.feature_count, info.output_count, info.task, info.has_edge_weights};
+  validate_model_spec(spec);
+  Json partitions = Json::array();
+  for (const PartitionSize& size : graph.partitions) {
+    partitions.push_back(describe_partition(options, spec, partitions.size(), size));
+  }
+  const double node_count = info.node_count;
+  Json plan = {
+      {"workers", options.worker_count},
+      {"threads", config.threads},
+      {"precision", config.precision},
+      {"network_mbit_per_second", options.network_mbit_per_second},
+      {"node_count", info.node_count},
+      {"edge_count", info.edge_count},
+      {"boundary_node_share",
+       graph.boundary_node_count ? Json(*graph.boundary_node_count / node_count) : Json()},
+      {"cut_edge_share", sum_column(partitions, "cut_edge_count") / std::max<double>(info.edge_count, 1)},
+      {"halo_rows_per_node", sum_column(partitions, "halo_row_count") / node_count},
+      {"load_imbalance", find_column_maximum(partitions, "load").get<double>() * options.worker_count /
+                             sum_column(partitions, "load")}};
+  for (const char* key : {"memory_bytes", "checkpoint_bytes", "boundary_bytes_per_step",
+                          "all_reduce_bytes_per_step", "compute_seconds_per_step", "step_seconds"}) {
+    plan[key] = find_column_maximum(partitions, key);
+  }
+  plan["partitions"] = std::move(partitions);
+  return plan;
+}
+
+void print_partitions(Json partitions) {
+  constexpr const char* kRowFormat = "{:>9} {:>12} {:>14} {:>12} {:>11} {:>18}\n";
+  if (partitions.size() > kMaxPrintedPartitionCount) {
+    fmt::print("\nThe {} most loaded partitions (--json lists all):", kMaxPrintedPartitionCount);
+    std::stable_sort(partitions.begin(), partitions.end(),
+                     [](const Json& left, const Json& right) { return left["load"] > right["load"]; });
+    partitions.erase(partitions.begin() + kMaxPrintedPartitionCount, partitions.end());
+  }
+  fmt::print("\n");
+  fmt::print(kRowFormat, "partition", "nodes", "edges", "halo rows", "memory", "boundary per step");
+  for (const Json& row : partitions) {
+    fmt::print(kRowFormat, row["partition"].dump(), row["node_count"].dump(), row["edge_count"].dump(),
+               row["halo_row_count"].dump(), format_byte_count(row["memory_bytes"]),
+               format_byte_count(row["boundary_bytes_per_step"]));
+  }
+}
+
+void print_plan(const Json& plan) {
+  const bool is_measured = !plan["boundary_node_share"].is_null();
+  fmt::print("{} nodes and {} edges on {} workers{}\n", plan["node_count"].dump(), plan["edge_count"].dump(),
+             plan["workers"].dump(), is_measured ? "" : ", with assumed shares");
+  for (const char* key : {"boundary_node_share", "cut_edge_share", "halo_rows_per_node", "load_imbalance"}) {
+    if (!plan[key].is_null()) {
+      fmt::print("  {:<27}{:.4f}\n", key, plan[key].get<double>());
+    }
+  }
+  fmt::print("\nEstimates for the most demanding worker (threads={}, precision={}, {} Mbit/s)\n",
+             plan["threads"].dump(), plan["precision"].get<std::string>(),
+             plan["network_mbit_per_second"].get<double>());
+  for (const char* key :
+       {"memory_bytes", "checkpoint_bytes", "boundary_bytes_per_step", "all_reduce_bytes_per_step"}) {
+    fmt::print("  {:<27}{}\n", key, format_byte_count(plan[key]));
+  }
+  for (const char* key : {"compute_seconds_per_step", "step_seconds"}) {
+    fmt::print("  {:<27}{:.3g}\n", key, plan[key].get<double>());
+  }
+  if (is_measured) {
+    print_partitions(plan["partitions"]);
+  }
+}
+
+void add_size_flags(CLI::App& command, CLI::Option* dataset_option, PlanOptions& options) {
+  const auto add_size_flag = [&](const char* name, auto& value, const char* description, double minimum,
+                                 double maximum) {
+    return command.add_option(name, value, description)
+        ->check(make_range_validator(minimum, maximum))
+        ->excludes(dataset_option)
+        ->group("Sizes, instead of a dataset");
+  };
+  CLI::Option* nodes = add_size_flag("--nodes", options.info.node_count, "Number of nodes", 1, kMaxNodeCount);
+  nodes->needs(add_size_flag("--edges", options.info.edge_count, "Number of directed edges", 0, 1e14));
+  add_size_flag("--features", options.info.feature_count, "Features per node", 1, kMaxFeatureCount)
+      ->capture_default_str();
+  add_size_flag("--classes", options.info.output_count, "Classes", 1, kMaxOutputCount)->capture_default_str();
+  add_size_flag("--cut-edge-share", options.cut_edge_share, "Share of the edges between partitions", 0, 1)
+      ->capture_default_str();
+  add_size_flag("--halo-rows-per-node", options.halo_rows_per_node, "Copies on other partitions per node", 0,
+                kMaxWorkerCount)
+      ->capture_default_str();
+}
+
+void add_plan_command(CLI::App& app) {
+  auto options = std::make_shared<PlanOptions>();
+  CLI::App* command =
+      app.add_subcommand("plan", "Report a job's cut, balance, memory, traffic and step time");
+  CLI::Option* dataset_option =
+      command->add_option("dataset", options->dataset_location, "Prepared dataset: a directory or a URL");
+  add_workers_flag(*command, options->worker_count)->required();
+  command->add_option("--network-mbit", options->network_mbit_per_second, "Each worker's bandwidth in Mbit/s")
+      ->capture_default_str()
+      ->check(make_range_validator(0.001, 1e9));
+  command->add_flag("--json", options->prints_json, "Print JSON, with every partition");
+  command
+      ->add_option("--output-assignment", options->assignment_directory,
+                   "Write each node's partition to DIR/partition.npy, and the nodes' order to DIR/order.npy")
+      ->type_name("DIR")
+      ->needs(dataset_option);
+  add_size_flags(*command, dataset_option, *options);
+  options->job_flags.add_to_command(*command);
+  command->callback([options] {
+    const Json plan = compute_plan(*options);
+    if (options->prints_json) {
+      fmt::print("{}\n", plan.dump(2));
+    } else {
+      print_plan(plan);
+    }
+  });
+}
+
+const CommandRegistration kRegistration(30, add_plan_command);
+
+}  // namespace
+}  // namespace halograph

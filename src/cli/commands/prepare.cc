@@ -1,0 +1,42 @@
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/common_flags.h"
+#include "cli/prepare_flags.h"
+
+namespace halograph {
+namespace {
+
+constexpr int kMaxThreadCount = 4096;
+
+void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& info) {
+  fmt::print("Prepared {}\n", options.output_directory.native());
+  fmt::print("  graph     {} nodes, {} directed edges{}, {} features, {} shards\n", info.node_count,
+             info.edge_count, info.has_edge_weights ? " with weights" : "", info.feature_count,
+             info.shard_offsets.size() - 1);
+  fmt::print("  task      {}, {} outputs\n", get_task_name(info.task), info.output_count);
+  fmt::print("  splits    {} train, {} validation, {} test\n", info.train_count, info.validation_count,
+             info.test_count);
+  fmt::print("  checksum  {}\n", info.checksum);
+}
+
+void add_prepare_command(CLI::App& app) {
+  auto options = std::make_shared<PrepareOptions>();
+  CLI::App* command = app.add_subcommand("prepare", "Import a graph and split it into shards");
+  command->add_option("input", options->input_directory, "The graph's files")->required()->type_name("PATH");
+  command->add_option("--output", options->output_directory, "Dataset directory to write")
+      ->required()
+      ->type_name("DIR");
+  command
+      ->add_option("--seed", options->seed, "Seed of the partitioner, and of the split if the input has none")
+      ->capture_default_str();
+  command->add_option("--threads", options->thread_count, "Threads to use (default: all cores)")
+      ->check(make_range_validator(1, kMaxThreadCount));
+  add_prepare_flags(*command, *options);
+  command->callback([options] { print_dataset_summary(*options, run_prepare(*options)); });
+}
+
+const CommandRegistration kRegistration(20, add_prepare_command);
+
+}  // namespace
+}  // namespace halograph

@@ -1,0 +1,58 @@
+#include "cli/prepare_flags.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/interruption.h"
+#include "common/error.h"
+
+namespace halograph {
+
+void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
+  const std::string group = "Input";
+  command
+      .add_option_function<std::string>(
+          "--task", [&options](const std::string& name) { options.task = parse_task(name); },
+          "multiclass, multilabel or regression (default: inferred from the labels)")
+      ->group(group);
+  command.add_flag("--undirected", options.is_undirected, "Add the reverse of every edge that has none")
+      ->group(group);
+  command
+      .add_option("--assignment", options.assignment_file,
+                  "Your own partition: each node's part, in a .npy file or one per line of a text file")
+      ->type_name("FILE")
+      ->group(group);
+  command
+      .add_flag("--allow-negative-weights", options.allows_negative_weights,
+                "Accept negative edge weights, which rules out --model gcn")
+      ->group(group);
+  command
+      .add_option("--memory-limit", options.memory_limit_bytes,
+                  "Most memory to use for preparing the dataset (default: 4GiB)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE")
+      ->group(group);
+}
+
+DatasetInfo run_prepare(PrepareOptions options) {
+  PrepareResult result;
+  {
+    ProgressBar bar;
+    options.report_progress = make_progress_callback(bar, "preparing");
+    result = prepare_dataset(options);
+  }
+  for (const std::string& note : result.notes) {
+    fmt::print(stderr, "{}\n", note);
+  }
+  return result.info;
+}
+
+ProgressCallback make_progress_callback(ProgressBar& bar, std::string label) {
+  constexpr uint64_t kTotalCount = 1000;
+  defer_interruptions();
+  return [&bar, label = std::move(label)](std::string_view phase, double completed_share) {
+    throw_if_interrupted();
+    bar.show_progress(label, static_cast<uint64_t>(completed_share * kTotalCount), kTotalCount, phase);
+  };
+}
+
+}  // namespace halograph

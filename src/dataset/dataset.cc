@@ -1,0 +1,269 @@
+#include "dataset/dataset.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "dataset/byte_source.h"
+#include "dataset/format.h"
+
+namespace halograph {
+namespace {
+
+// Where the blocks of edges.bin or nodes.bin are.
+struct BlockFile {
+  std::string name;
+  std::vector<uint64_t> offsets = {0};  // [shard_count + 1]
+  std::vector<uint64_t> hashes;
+
+  void add_block(uint64_t word_count, uint64_t hash) {
+    offsets.push_back(offsets.back() + word_count * sizeof(uint32_t));
+    hashes.push_back(hash);
+  }
+};
+
+// Where one shard's nodes and edges go in a ShardData.
+struct ShardPosition {
+  uint64_t first_node = 0;
+  uint64_t first_edge = 0;
+};
+
+template <typename T>
+std::span<T> read_array(ByteReader& reader, T* output, uint64_t count) {
+  reader.read_bytes(count * sizeof(T)).copy(reinterpret_cast<char*>(output), count * sizeof(T));
+  return {output, count};
+}
+
+// Has no early exit and a fixed inner trip count, so that the compiler vectorizes it.
+bool are_all_below(std::span<const uint32_t> values, uint32_t limit) {
+  constexpr size_t kGroupSize = 64;
+  uint32_t invalid_flags = 0;
+  for (; values.size() >= kGroupSize; values = values.subspan(kGroupSize)) {
+    for (size_t index = 0; index < kGroupSize; ++index) {
+      invalid_flags |= values[index] >= limit ? 1 : 0;
+    }
+  }
+  return invalid_flags == 0 && std::ranges::all_of(values, [&](uint32_t value) { return value < limit; });
+}
+
+class ShardedDataset final : public Dataset {
+ public:
+  ShardedDataset(std::string location, const DatasetOptions& options)
+      : location_(std::move(location)), source_(open_byte_source(location_, options)) {
+    manifest_ = parse_dataset_manifest(read_manifest_text(), location_);
+    DatasetInfo& info = manifest_.info;
+    if (!options.expected_checksum.empty() && options.expected_checksum != info.checksum) {
+      throw_error(ErrorCode::kConflict, "dataset {} has changed: checksum={}, expected {}", location_,
+                  info.checksum, options.expected_checksum);
+    }
+    table_ = read_shard_table(*this);
+    info.shard_offsets = {0};
+    for (const ShardEntry& entry : table_) {
+      info.shard_offsets.push_back(info.shard_offsets.back() + entry.node_count);
+      edge_file_.add_block(entry.node_count + entry.edge_count * (info.has_edge_weights ? 2 : 1),
+                           entry.edge_block_hash);
+      node_file_.add_block(entry.node_count * get_node_word_count(info), entry.node_block_hash);
+    }
+  }
+
+  const DatasetInfo& get_info() const override { return manifest_.info; }
+
+  ShardData read_shard_edges(std::span<const ShardId> shards, ThreadPool& pool) const override {
+    const std::vector<ShardPosition> positions = compute_positions(shards);
+    ShardData data;
+    data.shards.assign(shards.begin(), shards.end());
+    data.edge_offsets.resize(positions.back().first_node + 1);
+    data.edge_offsets[0] = 0;
+    data.edge_sources.resize(positions.back().first_edge);
+    data.edge_weights.resize(get_info().has_edge_weights ? data.edge_sources.size() : 0);
+    read_blocks(edge_file_, shards, pool, [&](size_t index, ByteReader& block) {
+      return decode_edges(block, table_[shards[index]], positions[index], data);
+    });
+    return data;
+  }
+
+  ShardData read_shards(std::span<const ShardId> shards, ThreadPool& pool) const override {
+    const DatasetInfo& info = get_info();
+    ShardData data = read_shard_edges(shards, pool);
+    const std::vector<ShardPosition> positions = compute_positions(shards);
+    const uint64_t node_count = positions.back().first_node;
+    data.input_node_ids.resize(node_count);
+    data.features.resize(node_count * info.feature_count);
+    data.targets.splits.resize(node_count);
+    data.targets.classes.resize(info.task == Task::kMulticlass ? node_count : 0);
+    data.targets.values.resize(info.task == Task::kMulticlass ? 0 : node_count * info.output_count);
+    read_blocks(node_file_, shards, pool, [&](size_t index, ByteReader& block) {
+      return decode_nodes(block, table_[shards[index]].node_count, positions[index].first_node, data);
+    });
+    return data;
+  }
+
+  std::string read_auxiliary_file(const std::string& name) const override {
+    Bytes bytes;
+    for (size_t block_index = 0; block_index < get_auxiliary_file(name).block_hashes.size(); ++block_index) {
+      bytes += read_auxiliary_block(name, block_index);
+    }
+    return bytes;
+  }
+
+  std::string read_auxiliary_block(const std::string& name, uint64_t block_index) const override {
+    const AuxiliaryFile& file = get_auxiliary_file(name);
+    if (block_index >= file.block_hashes.size()) {
+      return {};
+    }
+    const uint64_t offset = block_index * kAuxiliaryBlockBytes;
+    Bytes bytes(std::min(kAuxiliaryBlockBytes, file.byte_count - offset), '\0');
+    source_->read_range({name, offset, bytes, get_info().checksum,
+                         [&] { verify_block(name, offset, bytes, file.block_hashes[block_index]); }});
+    return bytes;
+  }
+
+ private:
+  Bytes read_manifest_text() const {
+    try {
+      return source_->read_small_file(kManifestFileName, kMaxManifestBytes);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) {
+        throw;
+      }
+      throw_error(ErrorCode::kNotFound,
+                  "{} is not a dataset: it has no {}; create one with `halograph prepare`", location_,
+                  kManifestFileName);
+    }
+  }
+
+  const AuxiliaryFile& get_auxiliary_file(const std::string& name) const {
+    const auto file = manifest_.auxiliary_files.find(name);
+    if (file == manifest_.auxiliary_files.end()) {
+      throw_error(ErrorCode::kNotFound, "dataset {} has no file {}", location_, name);
+    }
+    return file->second;
+  }
+
+  void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {
+    if (compute_hash(bytes) != hash) {
+      throw_error(
+          ErrorCode::kCorruption,
+          "{}/{} fails its checksum in the {} bytes at offset {}: the dataset is damaged or has changed "
+          "since it was opened",
+          location_, file_name, bytes.size(), offset);
+    }
+  }
+
+  // One entry per shard, then the totals.
+  std::vector<ShardPosition> compute_positions(std::span<const ShardId> shards) const {
+    std::vector<ShardPosition> positions(1);
+    for (size_t index = 0; index < shards.size(); ++index) {
+      check_invariant(shards[index] < table_.size() && (index == 0 || shards[index - 1] < shards[index]),
+                      "shards exist and are in ascending order");
+      const ShardEntry& entry = table_[shards[index]];
+      positions.push_back(
+          {positions.back().first_node + entry.node_count, positions.back().first_edge + entry.edge_count});
+    }
+    return positions;
+  }
+
+  // Splits `shards` into runs of adjacent shards that are read together. Returns the runs' bounds.
+  std::vector<size_t> find_runs(const BlockFile& file, std::span<const ShardId> shards) const {
+    std::vector<size_t> bounds;
+    for (size_t index = 0; index < shards.size(); ++index) {
+      if (index == 0 || shards[index] != shards[index - 1] + 1 ||
+          file.offsets[shards[index] + 1] - file.offsets[shards[bounds.back()]] >
+              source_->get_preferred_range_bytes()) {
+        bounds.push_back(index);
+      }
+    }
+    bounds.push_back(shards.size());
+    return bounds;
+  }
+
+  // Calls decode_block(index in shards, reader), which returns whether the block's values are valid.
+  template <typename DecodeBlock>
+  void read_blocks(const BlockFile& file, std::span<const ShardId> shards, ThreadPool& pool,
+                   const DecodeBlock& decode_block) const {
+    const std::vector<size_t> bounds = find_runs(file, shards);
+    std::vector<LargeVector<char>> buffers(pool.get_thread_count());
+    pool.run_tasks(bounds.size() - 1, [&](size_t run, int thread_index) {
+      const ShardId first_shard = shards[bounds[run]];
+      const ShardId end_shard = shards[bounds[run + 1] - 1] + 1;
+      const uint64_t offset = file.offsets[first_shard];
+      LargeVector<char>& buffer = buffers[thread_index];
+      buffer.resize(file.offsets[end_shard] - offset);
+      const auto get_block = [&](ShardId shard) {
+        return ByteView(&buffer[file.offsets[shard] - offset], file.offsets[shard + 1] - file.offsets[shard]);
+      };
+      source_->read_range({file.name, offset, buffer, get_info().checksum, [&] {
+                             for (ShardId shard = first_shard; shard < end_shard; ++shard) {
+                               verify_block(file.name, file.offsets[shard], get_block(shard),
+                                            file.hashes[shard]);
+                             }
+                           }});
+      for (size_t index = bounds[run]; index < bounds[run + 1]; ++index) {
+        ByteReader block(get_block(shards[index]), file.name);
+        if (!decode_block(index, block)) {
+          throw_error(ErrorCode::kCorruption, "{}/{}: shard {} has a value out of range", location_,
+                      file.name, shards[index]);
+        }
+      }
+    });
+  }
+
+  bool decode_edges(ByteReader& block, const ShardEntry& entry, ShardPosition position,
+                    ShardData& data) const {
+    EdgeIndex edge_offset = position.first_edge;
+    for (uint64_t node = 0; node < entry.node_count; ++node) {
+      edge_offset += block.read_value<uint32_t>();
+      data.edge_offsets[position.first_node + node + 1] = edge_offset;
+    }
+    const auto sources = read_array(block, data.edge_sources.data() + position.first_edge, entry.edge_count);
+    if (get_info().has_edge_weights) {
+      read_array(block, data.edge_weights.data() + position.first_edge, entry.edge_count);
+    }
+    return edge_offset == position.first_edge + entry.edge_count &&
+           are_all_below(sources, get_info().node_count);
+  }
+
+  bool decode_nodes(ByteReader& block, uint64_t node_count, uint64_t first_node, ShardData& data) const {
+    const DatasetInfo& info = get_info();
+    NodeTargets& targets = data.targets;
+    bool is_valid = true;
+    for (uint64_t node = first_node; node < first_node + node_count; ++node) {
+      data.input_node_ids[node] = block.read_value<InputNodeId>();
+      const auto split = block.read_value<uint32_t>();
+      targets.splits[node] = static_cast<Split>(split);
+      is_valid &= data.input_node_ids[node] < info.node_count && split <= static_cast<uint32_t>(Split::kTest);
+      if (info.task == Task::kMulticlass) {
+        const int32_t node_class = targets.classes[node] = block.read_value<int32_t>();
+        is_valid &= node_class < static_cast<int32_t>(info.output_count) && (node_class >= 0 || split == 0);
+      } else {
+        read_array(block, &targets.values[node * info.output_count], info.output_count);
+      }
+      read_array(block, &data.features[node * info.feature_count], info.feature_count);
+    }
+    return is_valid;
+  }
+
+  std::string location_;
+  std::unique_ptr<ByteSource> source_;
+  DatasetManifest manifest_;
+  std::vector<ShardEntry> table_;
+  BlockFile edge_file_{kEdgesFileName};
+  BlockFile node_file_{kNodesFileName};
+};
+
+}  // namespace
+
+std::unique_ptr<Dataset> open_dataset(const std::string& location, const DatasetOptions& options) {
+  return std::make_unique<ShardedDataset>(location, options);
+}
+
+std::vector<ShardId> get_partition_shards(const PartitionMap& map, PartitionId partition) {
+  std::vector<ShardId> shards;
+  for (ShardId shard = 0; shard < map.shard_partitions.size(); ++shard) {
+    if (map.shard_partitions[shard] == partition) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+}  // namespace halograph

@@ -1,0 +1,108 @@
+#include "dataset/format.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/checksum.h"
+
+namespace halograph {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuxiliaryFile, byte_count, block_hashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_count, output_count,
+                                   train_count, validation_count, test_count, has_edge_weights,
+                                   has_negative_edge_weights, is_symmetric, has_node_ids, label_names)
+
+namespace {
+
+constexpr uint64_t kMaxEdgeCount = uint64_t{1} << 48;
+constexpr int kMaxManifestDepth = 8;
+
+[[noreturn]] void throw_invalid_manifest(const std::string& location, std::string_view cause) {
+  throw_error(ErrorCode::kCorruption, "{}/{} is damaged: {}; copy or prepare the dataset again", location,
+              kManifestFileName, cause);
+}
+
+bool has_valid_counts(const DatasetManifest& manifest) {
+  const DatasetInfo& info = manifest.info;
+  for (const auto& [name, file] : manifest.auxiliary_files) {
+    const uint64_t block_count =
+        file.byte_count / kAuxiliaryBlockBytes + (file.byte_count % kAuxiliaryBlockBytes > 0 ? 1 : 0);
+    if (file.block_hashes.size() != block_count) {
+      return false;
+    }
+  }
+  return info.node_count >= 1 && info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount &&
+         info.feature_count >= 1 && info.feature_count <= kMaxFeatureCount && info.output_count >= 1 &&
+         info.output_count <= kMaxOutputCount &&
+         (info.label_names.empty() || info.label_names.size() == info.output_count);
+}
+
+DatasetManifest convert_manifest(nlohmann::json object, const std::string& location) {
+  if (const auto version = object.at("format_version").get<int64_t>(); version != kDatasetFormatVersion) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "dataset {} has format_version={}, and this program reads version {}; run prepare again",
+                location, version, kDatasetFormatVersion);
+  }
+  DatasetManifest manifest{object.get<DatasetInfo>()};
+  object.at("auxiliary_files").get_to(manifest.auxiliary_files);
+  object.at("checksum").get_to(manifest.info.checksum);
+  object.erase("checksum");
+  if (compute_checksum(object.dump()) != manifest.info.checksum) {
+    throw_invalid_manifest(location, "its checksum does not match its contents");
+  }
+  manifest.info.task = parse_task(object.at("task").get<std::string>());
+  if (!has_valid_counts(manifest)) {
+    throw_invalid_manifest(location, "a count is out of range");
+  }
+  return manifest;
+}
+
+}  // namespace
+
+Bytes format_dataset_manifest(const DatasetManifest& manifest) {
+  nlohmann::json object = manifest.info;
+  object["format_version"] = kDatasetFormatVersion;
+  object["task"] = get_task_name(manifest.info.task);
+  object["auxiliary_files"] = manifest.auxiliary_files;
+  // Label names that are not UTF-8 get replacement characters, before the checksum covers them.
+  object = nlohmann::json::parse(object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  object["checksum"] = compute_checksum(object.dump());
+  return object.dump(1) + '\n';
+}
+
+DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location) {
+  const auto check_depth = [&](int depth, auto /*event*/, const auto& /*value*/) {
+    if (depth > kMaxManifestDepth) {
+      throw_invalid_manifest(location, "it is nested too deeply");
+    }
+    return true;
+  };
+  try {
+    return convert_manifest(nlohmann::json::parse(text, check_depth), location);
+  } catch (const nlohmann::json::exception& error) {
+    throw_invalid_manifest(location, error.what());
+  }
+}
+
+std::vector<ShardEntry> read_shard_table(const Dataset& dataset) {
+  const DatasetInfo& info = dataset.get_info();
+  const Bytes bytes = dataset.read_auxiliary_file(kShardTableFileName);
+  ByteReader reader(bytes, kShardTableFileName);
+  auto table = reader.read_sized_vector<ShardEntry>();
+  reader.expect_end();
+  uint64_t node_count = 0;
+  uint64_t edge_count = 0;
+  bool is_valid = true;
+  for (const ShardEntry& entry : table) {
+    is_valid = is_valid && entry.node_count >= 1 && entry.node_count <= info.node_count - node_count &&
+               entry.edge_count <= info.edge_count - edge_count;
+    node_count += entry.node_count;
+    edge_count += entry.edge_count;
+  }
+  if (!is_valid || node_count != info.node_count || edge_count != info.edge_count) {
+    throw_error(ErrorCode::kCorruption, "{} does not add up to node_count={} and edge_count={}",
+                kShardTableFileName, info.node_count, info.edge_count);
+  }
+  return table;
+}
+
+}  // namespace halograph

@@ -1,0 +1,208 @@
+#include "dataset/input/label_input.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include "dataset/format.h"
+#include "dataset/input/text_lines.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint64_t kValuesPerRead = 1 << 16;
+// Below this many outputs, integer labels are classes even if most classes are absent.
+constexpr size_t kSmallClassCount = 64;
+
+// What the labels look like, NaN aside.
+struct LabelStatistics {
+  bool has_fraction = false;
+  bool is_one_hot = true;
+  double minimum = 0;
+  double maximum = 0;
+  std::vector<bool> has_class = std::vector<bool>(kMaxOutputCount);
+
+  void add_row(std::span<const double> values) {
+    double sum = 0;
+    for (const double value : values) {
+      sum += value;
+      if (!std::isnan(value)) {
+        has_fraction = has_fraction || std::trunc(value) != value;
+        minimum = std::min(minimum, value);
+        maximum = std::max(maximum, value);
+      }
+      if (value >= 0 && value < kMaxOutputCount) {
+        has_class[static_cast<size_t>(value)] = true;
+      }
+    }
+    is_one_hot = is_one_hot && (std::isnan(sum) || sum == 1);
+  }
+};
+
+// Why integer labels of one column may not be classes; empty if they are.
+std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_float_dtype) {
+  const double class_count = std::ranges::count(statistics.has_class, true);
+  const bool is_sparse = statistics.maximum >= std::max<double>(2 * class_count, kSmallClassCount);
+  const bool is_class_range = statistics.minimum >= -1 && statistics.maximum < std::max(class_count, 2.0);
+  if (is_sparse || statistics.maximum >= kMaxOutputCount || (has_float_dtype && !is_class_range)) {
+    return fmt::format(
+        "whole numbers up to {} can be classes or values; pass --task multiclass or --task "
+        "regression",
+        statistics.maximum);
+  }
+  return {};
+}
+
+}  // namespace
+
+LabelInput::LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
+                       uint32_t output_count)
+    : task_(task.value_or(Task::kMulticlass)),
+      output_count_(std::max(output_count, 1U)),
+      is_labeled_(node_count) {
+  if (!std::filesystem::exists(directory / "labels.npy")) {
+    return;
+  }
+  labels_.emplace(directory / "labels.npy");
+  if (labels_->get_row_count() != node_count || labels_->get_column_count() < 1 ||
+      labels_->get_column_count() > kMaxOutputCount) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} has shape {}, expected {} rows, as in features.npy, and 1 to {} columns",
+                labels_->get_path().native(), format_npy_shape(labels_->get_header().shape), node_count,
+                kMaxOutputCount);
+  }
+  const std::filesystem::path names_path = directory / "label_names.txt";
+  if (std::filesystem::exists(names_path)) {
+    scan_text_lines(names_path, [&](uint64_t line_number, std::string_view line) {
+      if (line_number > kMaxOutputCount) {
+        throw_error(ErrorCode::kInvalidArgument, "{} has more than {} lines", names_path.native(),
+                    kMaxOutputCount);
+      }
+      label_names_.emplace_back(line);
+    });
+  }
+  task_ = task ? *task : infer_task();
+  count_outputs(output_count_);
+  if (output_count > 0 && output_count != output_count_) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} outputs, expected {}", labels_->get_path().native(),
+                output_count_, output_count);
+  }
+  if (!label_names_.empty() && label_names_.size() != output_count_) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} lines, but the {} labels have {} outputs",
+                names_path.native(), label_names_.size(), get_task_name(task_), output_count_);
+  }
+}
+
+template <typename VisitRow>
+void LabelInput::scan_rows(uint64_t begin, uint64_t end, const VisitRow& visit_row) const {
+  const uint64_t column_count = labels_->get_column_count();
+  std::vector<double> values;
+  while (begin < end) {
+    values.resize(std::min(kValuesPerRead / column_count, end - begin) * column_count);
+    labels_->read_rows(begin, std::span(values));
+    for (size_t offset = 0; offset < values.size(); offset += column_count) {
+      visit_row(begin++, std::span<const double>(&values[offset], column_count));
+    }
+  }
+}
+
+Task LabelInput::infer_task() const {
+  LabelStatistics statistics;
+  scan_rows(0, is_labeled_.size(),
+            [&](uint64_t, std::span<const double> values) { statistics.add_row(values); });
+  if (statistics.has_fraction) {
+    return Task::kRegression;
+  }
+  const bool has_one_column = labels_->get_column_count() == 1;
+  std::string ambiguity;
+  if (has_one_column) {
+    if (label_names_.size() <= 1) {
+      ambiguity = find_class_ambiguity(statistics, labels_->get_header().type.kind == NpyKind::kFloat);
+    }
+  } else if (statistics.minimum < 0 || statistics.maximum > 1) {
+    ambiguity = "columns of whole numbers other than 0 and 1 need --task regression or --task multilabel";
+  } else if (statistics.is_one_hot) {
+    ambiguity = "every row has exactly one 1; pass --task multiclass or --task multilabel";
+  }
+  if (!ambiguity.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: the task is ambiguous: {}", labels_->get_path().native(),
+                ambiguity);
+  }
+  return has_one_column ? Task::kMulticlass : Task::kMultilabel;
+}
+
+int32_t LabelInput::convert_to_class(uint64_t row, std::span<const double> values) const {
+  if (values.size() > 1) {
+    const size_t one_count = std::ranges::count(values, 1);
+    const size_t zero_count = std::ranges::count(values, 0);
+    if (one_count == 1 && zero_count == values.size() - 1) {
+      return std::ranges::find(values, 1) - values.begin();
+    }
+    if (std::ranges::any_of(values, [](double value) { return value > 0; })) {
+      throw_error(ErrorCode::kInvalidArgument, "{}: row {} is not one-hot, as --task multiclass requires",
+                  labels_->get_path().native(), row);
+    }
+    return -1;
+  }
+  const double value = values[0];
+  if (!std::isnan(value) && (std::trunc(value) != value || std::isinf(value) || value >= kMaxOutputCount)) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: row {}: class {} is not a whole number below {}",
+                labels_->get_path().native(), row, value, kMaxOutputCount);
+  }
+  return value >= 0 ? static_cast<int32_t>(value) : -1;
+}
+
+float LabelInput::convert_to_target(uint64_t row, double value) const {
+  const bool is_multilabel = task_ == Task::kMultilabel;
+  if (std::isnan(value) || (is_multilabel && value < 0)) {
+    return std::numeric_limits<float>::quiet_NaN();
+  }
+  if (is_multilabel ? value != 0 && value != 1 : std::abs(value) > std::numeric_limits<float>::max()) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: row {}: label {} is not {}", labels_->get_path().native(),
+                row, value, is_multilabel ? "0 or 1, as --task multilabel requires" : "a finite float32");
+  }
+  return static_cast<float>(value);
+}
+
+void LabelInput::count_outputs(uint32_t min_class_count) {
+  output_count_ = labels_->get_column_count();
+  if (task_ == Task::kMulticlass && output_count_ == 1) {
+    // A single name is the name of the column, not of a class.
+    if (label_names_.size() == 1) {
+      label_names_.clear();
+    }
+    output_count_ = std::max<size_t>(label_names_.size(), min_class_count);
+  }
+  scan_rows(0, is_labeled_.size(), [&](uint64_t row, std::span<const double> values) {
+    if (task_ == Task::kMulticlass) {
+      const int32_t node_class = convert_to_class(row, values);
+      output_count_ = std::max<uint32_t>(output_count_, node_class + 1);
+      is_labeled_[row] = node_class >= 0;
+    } else {
+      const auto is_missing = [&](double value) { return std::isnan(convert_to_target(row, value)); };
+      is_labeled_[row] = std::ranges::count_if(values, is_missing) == 0;
+    }
+  });
+}
+
+std::vector<uint32_t> LabelInput::read_target_words(uint64_t first_row, uint64_t row_count) const {
+  std::vector<uint32_t> words;
+  if (!labels_) {
+    // All bits set is both a negative class and a NaN.
+    words.assign(row_count * (task_ == Task::kMulticlass ? 1 : output_count_), UINT32_MAX);
+    return words;
+  }
+  scan_rows(first_row, first_row + row_count, [&](uint64_t row, std::span<const double> values) {
+    if (task_ == Task::kMulticlass) {
+      words.push_back(convert_to_class(row, values));
+      return;
+    }
+    for (const double value : values) {
+      words.push_back(std::bit_cast<uint32_t>(convert_to_target(row, value)));
+    }
+  });
+  return words;
+}
+
+}  // namespace halograph

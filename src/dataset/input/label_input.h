@@ -1,0 +1,52 @@
+// The labels of the NumPy layout.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/task.h"
+#include "dataset/npy.h"
+
+namespace halograph {
+
+// Reads labels.npy and label_names.txt. Without labels.npy, every node is unlabeled.
+class LabelInput {
+ public:
+  // Scans the labels, and infers the task unless `task` gives it. Throws kInvalidArgument for labels that
+  // are ambiguous or do not fit the task, or `output_count` if that is not 0.
+  LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
+             uint32_t output_count);
+
+  bool has_labels() const { return labels_.has_value(); }
+  Task get_task() const { return task_; }
+  uint32_t get_output_count() const { return output_count_; }
+  const std::vector<std::string>& get_label_names() const { return label_names_; }
+  // Whether the node has a value for every output.
+  bool is_labeled(uint32_t node) const { return is_labeled_[node]; }
+
+  // The targets of `row_count` nodes as nodes.bin stores them. Thread-safe.
+  std::vector<uint32_t> read_target_words(uint64_t first_row, uint64_t row_count) const;
+
+ private:
+  // Calls visit_row(row, values) for the rows in [begin, end).
+  template <typename VisitRow>
+  void scan_rows(uint64_t begin, uint64_t end, const VisitRow& visit_row) const;
+  Task infer_task() const;
+  // Returns -1 for an unlabeled node.
+  int32_t convert_to_class(uint64_t row, std::span<const double> values) const;
+  // Returns NaN for a missing value.
+  float convert_to_target(uint64_t row, double value) const;
+  void count_outputs(uint32_t min_class_count);
+
+  std::optional<NpyReader> labels_;
+  std::vector<std::string> label_names_;
+  Task task_;
+  uint32_t output_count_;
+  std::vector<bool> is_labeled_;
+};
+
+}  // namespace halograph

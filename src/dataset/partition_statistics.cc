@@ -1,0 +1,89 @@
+#include "dataset/partition_statistics.h"
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+
+#include "dataset/npy.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint64_t kNodesPerRead = 1 << 14;
+
+// Calls visit_batch(batch) for consecutive parts of `shards` of about kNodesPerRead nodes.
+template <typename VisitBatch>
+void split_into_batches(const DatasetInfo& info, std::span<const ShardId> shards,
+                        const VisitBatch& visit_batch) {
+  while (!shards.empty()) {
+    size_t shard_count = 0;
+    for (uint64_t node_count = 0; shard_count < shards.size() && node_count < kNodesPerRead; ++shard_count) {
+      node_count += info.shard_offsets[shards[shard_count] + 1] - info.shard_offsets[shards[shard_count]];
+    }
+    visit_batch(shards.first(shard_count));
+    shards = shards.subspan(shard_count);
+  }
+}
+
+// By GlobalNodeId.
+LargeVector<PartitionId> get_node_partitions(const DatasetInfo& info, const PartitionMap& map) {
+  LargeVector<PartitionId> partitions;
+  partitions.reserve(info.node_count);
+  for (ShardId shard = 0; shard < map.shard_partitions.size(); ++shard) {
+    partitions.resize(info.shard_offsets[shard + 1], map.shard_partitions[shard]);
+  }
+  return partitions;
+}
+
+}  // namespace
+
+PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool) {
+  const DatasetInfo& info = dataset.get_info();
+  const LargeVector<PartitionId> node_partitions = get_node_partitions(info, map);
+  LargeVector<uint8_t> is_boundary_node(info.node_count, 0);
+  PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count)};
+  pool.run_tasks(map.partition_count, [&](PartitionId partition, int) {
+    PartitionSize size;
+    std::vector<bool> is_halo_row(info.node_count);
+    ThreadPool own_thread(1);
+    split_into_batches(info, get_partition_shards(map, partition), [&](std::span<const ShardId> shards) {
+      const ShardData data = dataset.read_shard_edges(shards, own_thread);
+      size.node_count += data.edge_offsets.size() - 1;
+      size.edge_count += data.edge_sources.size();
+      for (const GlobalNodeId source : data.edge_sources) {
+        if (node_partitions[source] != partition) {
+          ++size.cut_edge_count;
+          size.halo_row_count += is_halo_row[source] ? 0 : 1;
+          is_halo_row[source] = true;
+          std::atomic_ref(is_boundary_node[source]).store(1, std::memory_order_relaxed);
+        }
+      }
+    });
+    size.load = compute_partition_load(size);
+    statistics.partitions[partition] = size;
+  });
+  statistics.boundary_node_count = std::ranges::count(is_boundary_node, 1);
+  return statistics;
+}
+
+void write_assignment_files(const Dataset& dataset, const PartitionMap& map,
+                            const std::filesystem::path& output_directory, ThreadPool& pool) {
+  const DatasetInfo& info = dataset.get_info();
+  std::vector<ShardId> all_shards(map.shard_partitions.size());
+  std::iota(all_shards.begin(), all_shards.end(), 0);
+  std::vector<int32_t> order;
+  split_into_batches(info, all_shards, [&](std::span<const ShardId> shards) {
+    const ShardData data = dataset.read_shards(shards, pool);
+    order.insert(order.end(), data.input_node_ids.begin(), data.input_node_ids.end());
+  });
+  const LargeVector<PartitionId> node_partitions = get_node_partitions(info, map);
+  std::vector<int32_t> input_partitions(info.node_count);
+  for (GlobalNodeId node = 0; node < info.node_count; ++node) {
+    input_partitions[order[node]] = node_partitions[node];
+  }
+  std::filesystem::create_directories(output_directory);
+  write_npy_file(output_directory / "partition.npy", input_partitions);
+  write_npy_file(output_directory / "order.npy", order);
+}
+
+}  // namespace halograph

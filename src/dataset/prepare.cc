@@ -1,0 +1,208 @@
+#include "dataset/prepare.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "dataset/input/node_sets.h"
+#include "dataset/input/text_lines.h"
+#include "dataset/shard_writer.h"
+#include "dataset/staging_directory.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The memory outside the buffers: the program, the arrays with an entry per node of any level, and the shard
+// graph with METIS's copies of it or with the halo sample.
+constexpr uint64_t kProgramBytes = uint64_t{32} << 20;
+constexpr uint64_t kBytesPerNode = 40;
+constexpr uint64_t kBytesPerShardGraphEdge = 100;
+
+uint64_t compute_reserved_bytes(const EdgeInput& edges) {
+  return kProgramBytes + kBytesPerNode * edges.get_node_count() +
+         kBytesPerShardGraphEdge * std::min(2 * edges.get_edge_count(), kMaxShardGraphEdgeCount);
+}
+
+NpyReader open_features(const fs::path& directory) {
+  for (const char* file_name : {"edge_index.npy", "features.npy"}) {
+    if (!fs::exists(directory / file_name)) {
+      throw_error(ErrorCode::kNotFound, "input {} has no {}, which the NumPy layout requires",
+                  directory.native(), file_name);
+    }
+  }
+  NpyReader features(directory / "features.npy");
+  if (features.get_row_count() < 1 || features.get_row_count() > kMaxNodeCount ||
+      features.get_column_count() < 1 || features.get_column_count() > kMaxFeatureCount) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected 1 to {} rows and 1 to {} columns",
+                features.get_path().native(), format_npy_shape(features.get_header().shape), kMaxNodeCount,
+                kMaxFeatureCount);
+  }
+  return features;
+}
+
+// Writes an auxiliary file in blocks and enters it in a manifest.
+class AuxiliaryFileWriter {
+ public:
+  AuxiliaryFileWriter(const fs::path& directory, const std::string& name, DatasetManifest& manifest)
+      : file_(directory / name, O_WRONLY | O_CREAT | O_EXCL), entry_(manifest.auxiliary_files[name]) {}
+
+  void append_bytes(ByteView bytes) {
+    while (block_.size() + bytes.size() >= kAuxiliaryBlockBytes) {
+      const size_t byte_count = kAuxiliaryBlockBytes - block_.size();
+      block_ += bytes.substr(0, byte_count);
+      bytes.remove_prefix(byte_count);
+      write_block();
+    }
+    block_ += bytes;
+  }
+
+  void finish_file(ByteView last_bytes = {}) {
+    append_bytes(last_bytes);
+    if (!block_.empty()) {
+      write_block();
+    }
+  }
+
+ private:
+  void write_block() {
+    file_.write_at(entry_.byte_count, block_);
+    entry_.byte_count += block_.size();
+    entry_.block_hashes.push_back(compute_hash(block_));
+    block_.clear();
+  }
+
+  File file_;
+  AuxiliaryFile& entry_;
+  Bytes block_;
+};
+
+void copy_node_ids(const fs::path& input_directory, const fs::path& directory, DatasetManifest& manifest) {
+  const fs::path input_path = input_directory / kNodeIdsFileName;
+  manifest.info.has_node_ids = fs::exists(input_path);
+  if (!manifest.info.has_node_ids) {
+    return;
+  }
+  AuxiliaryFileWriter writer(directory, kNodeIdsFileName, manifest);
+  uint64_t line_count = 0;
+  scan_text_lines(input_path, [&](uint64_t line_number, std::string_view line) {
+    writer.append_bytes(line);
+    writer.append_bytes("\n");
+    line_count = line_number;
+  });
+  writer.finish_file();
+  if (line_count != manifest.info.node_count) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} lines, expected one for each of the {} nodes",
+                input_path.native(), line_count, manifest.info.node_count);
+  }
+}
+
+DatasetInfo describe_nodes(const NodeInput& nodes) {
+  DatasetInfo info;
+  info.node_count = nodes.features.get_row_count();
+  info.feature_count = nodes.features.get_column_count();
+  info.task = nodes.labels.get_task();
+  info.output_count = nodes.labels.get_output_count();
+  info.label_names = nodes.labels.get_label_names();
+  info.train_count = std::ranges::count(nodes.splits, Split::kTrain);
+  info.validation_count = std::ranges::count(nodes.splits, Split::kValidation);
+  info.test_count = std::ranges::count(nodes.splits, Split::kTest);
+  return info;
+}
+
+// Writes the shards, the shard table and the shard graph, and completes `manifest` with the facts of the
+// edges.
+void write_shards(const PrepareOptions& options, const NodeInput& nodes, const EdgeInput& edges,
+                  const fs::path& directory, DatasetManifest& manifest, Workspace& workspace) {
+  DatasetInfo& info = manifest.info;
+  ProgressMeter& progress = workspace.get_progress();
+  LargeVector<uint32_t> assignment;
+  if (!options.assignment_file.empty()) {
+    assignment = read_assignment(options.assignment_file, info.node_count);
+  }
+  progress.begin_phase("counting edges", 0.05, edges.get_edge_count());
+  EdgeSummary summary = summarize_edges(edges, workspace);
+  info.has_edge_weights = edges.has_weights();
+  info.has_negative_edge_weights = summary.has_negative_weights;
+  const bool adds_reverse_edges = options.is_undirected && !summary.is_symmetric;
+
+  progress.begin_phase("sorting edges", 0.18, (summary.is_symmetric ? 2 : 3) * edges.get_edge_count());
+  Sharding sharding =
+      compute_sharding(StreamedGraph::read_input(edges, std::move(summary), adds_reverse_edges, workspace),
+                       std::move(assignment), options.seed, workspace);
+  std::vector<ShardEntry> shard_table(sharding.max_edge_counts.size());
+  progress.begin_phase("writing nodes", 0.78, 2 * info.node_count);
+  write_node_blocks(directory, nodes, info, sharding, shard_table, workspace);
+  progress.begin_phase("writing edges", 0.93, (adds_reverse_edges ? 3 : 2) * edges.get_edge_count());
+  WrittenEdges written =
+      write_edge_blocks(directory, edges, adds_reverse_edges, sharding, shard_table, workspace);
+
+  info.is_symmetric = written.is_symmetric;
+  for (const ShardEntry& entry : shard_table) {
+    info.edge_count += entry.edge_count;
+  }
+  Bytes table_bytes;
+  ByteWriter(table_bytes).write_sized(shard_table);
+  AuxiliaryFileWriter(directory, kShardTableFileName, manifest).finish_file(table_bytes);
+  sharding.shard_graph.halo_sample = std::move(written.halo_sample);
+  AuxiliaryFileWriter(directory, kShardGraphFileName, manifest)
+      .finish_file(serialize_shard_graph(sharding.shard_graph));
+}
+
+void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, PrepareResult& result) {
+  if (options.is_undirected) {
+    result.notes.push_back(
+        fmt::format("--undirected added {} reverse edges.", result.info.edge_count - input_edge_count));
+  }
+  if (result.info.is_symmetric) {
+    result.notes.emplace_back("The graph is symmetric: every edge has its reverse.");
+  } else if (options.is_undirected) {
+    result.notes.emplace_back(
+        "The graph is not symmetric: some edges and their reverses have different weights.");
+  } else {
+    result.notes.emplace_back(
+        "The graph is not symmetric, and values flow only from source to destination. If its edges have no "
+        "direction, pass --undirected.");
+  }
+}
+
+}  // namespace
+
+PrepareResult prepare_dataset(const PrepareOptions& options) {
+  StagingDirectory staging(options.output_directory,
+                           {kManifestFileName, kEdgesFileName, kNodesFileName, kShardTableFileName,
+                            kShardGraphFileName, kNodeIdsFileName});
+  const fs::path& input_directory = options.input_directory;
+  const NpyReader features = open_features(input_directory);
+  const auto node_count = static_cast<uint32_t>(features.get_row_count());
+  const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
+  Workspace workspace(staging.get_scratch_path(),
+                      options.thread_count > 0 ? options.thread_count : get_core_count(),
+                      options.memory_limit_bytes, compute_reserved_bytes(edges), options.report_progress);
+
+  PrepareResult result;
+  workspace.get_progress().begin_phase("reading labels", 0.01, 1);
+  const LabelInput labels(input_directory, node_count, options.task, options.output_count);
+  const LargeVector<Split> splits =
+      read_splits(input_directory, node_count, labels, options.seed, result.notes);
+  const NodeInput nodes{features, labels, splits};
+  DatasetManifest manifest{describe_nodes(nodes)};
+  copy_node_ids(input_directory, staging.get_path(), manifest);
+  write_shards(options, nodes, edges, staging.get_path(), manifest, workspace);
+
+  workspace.get_progress().begin_phase("syncing to disk", 1, 1);
+  write_file_atomically(staging.get_path() / kManifestFileName, format_dataset_manifest(manifest));
+  result.info = open_dataset(staging.get_path())->get_info();
+  staging.publish_files();
+  add_edge_notes(options, edges.get_edge_count(), result);
+  return result;
+}
+
+bool is_prepared_dataset(const std::string& location) {
+  return location.starts_with("http://") || location.starts_with("https://") ||
+         fs::is_regular_file(fs::path(location) / kManifestFileName);
+}
+
+}  // namespace halograph

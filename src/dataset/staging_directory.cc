@@ -1,0 +1,81 @@
+#include "dataset/staging_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+namespace halograph {
+
+namespace fs = std::filesystem;
+
+StagingDirectory::StagingDirectory(const fs::path& output_directory, std::vector<std::string> file_names)
+    : output_directory_(fs::weakly_canonical(fs::absolute(output_directory))),
+      file_names_(std::move(file_names)) {
+  if (!output_directory_.has_filename()) {
+    output_directory_ = output_directory_.parent_path();
+  }
+  check_output_is_replaceable();
+  partial_directory_ =
+      output_directory_.parent_path() / fmt::format(".{}.partial", output_directory_.filename().native());
+  fs::create_directories(partial_directory_);
+  lock_file_.emplace(partial_directory_ / "lock", O_RDWR | O_CREAT);
+  if (::flock(lock_file_->get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw_error(ErrorCode::kConflict, "another process is writing {}", output_directory_.native());
+  }
+  if (fs::exists(partial_directory_ / "previous") && !fs::exists(output_directory_)) {
+    fs::rename(partial_directory_ / "previous", output_directory_);
+  }
+  for (const fs::path& directory : {get_path(), get_scratch_path(), partial_directory_ / "previous"}) {
+    fs::remove_all(directory);
+  }
+  fs::create_directory(get_path());
+  fs::create_directory(get_scratch_path());
+}
+
+StagingDirectory::~StagingDirectory() {
+  std::error_code ignored_error;
+  // Restores the earlier result if publish_files failed between its two renames.
+  fs::rename(partial_directory_ / "previous", output_directory_, ignored_error);
+  fs::remove_all(partial_directory_, ignored_error);
+}
+
+void StagingDirectory::check_output_is_replaceable() const {
+  if (!fs::exists(output_directory_)) {
+    return;
+  }
+  if (!fs::is_directory(output_directory_)) {
+    throw_error(ErrorCode::kConflict, "output {} exists and is not a directory", output_directory_.native());
+  }
+  const bool is_earlier_result = fs::exists(output_directory_ / file_names_[0]);
+  for (const fs::directory_entry& entry : fs::directory_iterator(output_directory_)) {
+    const std::string name = entry.path().filename();
+    if (!is_earlier_result || std::ranges::count(file_names_, name) == 0) {
+      throw_error(
+          ErrorCode::kConflict,
+          "output directory {} contains {}, which this command did not write; choose another --output",
+          output_directory_.native(), name);
+    }
+  }
+}
+
+void StagingDirectory::publish_files() {
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_path())) {
+    File(entry.path(), O_RDONLY).sync_to_disk();
+  }
+  sync_directory(get_path());
+  check_output_is_replaceable();
+  if (!fs::exists(output_directory_)) {
+    fs::rename(get_path(), output_directory_);
+  } else if (::renameat2(AT_FDCWD, get_path().c_str(), AT_FDCWD, output_directory_.c_str(),
+                         RENAME_EXCHANGE) != 0) {
+    // NFS has no atomic exchange.
+    fs::rename(output_directory_, partial_directory_ / "previous");
+    fs::rename(get_path(), output_directory_);
+  }
+  sync_directory(output_directory_.parent_path());
+}
+
+}  // namespace halograph
