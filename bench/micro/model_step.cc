@@ -1,0 +1,157 @@
+// Times the model's training step on one partition, without codec, predictor or network.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "bench/micro/synthetic_partition.h"
+#include "common/runtime.h"
+#include "model/model.h"
+#include "model/optimizer.h"
+
+namespace halograph {
+namespace {
+
+double get_seconds() { return convert_to_seconds(get_system_runtime().get_time().time_since_epoch()); }
+
+// Supplies constant halo rows, and records the time at which each pass ends.
+class IdleBoundary final : public Boundary, public StaticExchange {
+ public:
+  IdleBoundary(RowRange halo_rows, uint32_t phase_count, RowForm form)
+      : halo_rows_(halo_rows), phase_count_(phase_count), form_(form) {}
+
+  void start_step(Step step) {
+    phase_ = step % phase_count_;
+    last_seconds_ = get_seconds();
+  }
+
+  void finish_pass(const std::string& name) {
+    const double seconds = get_seconds();
+    if (!pass_seconds_.contains(name)) {
+      pass_names_.push_back(name);
+    }
+    pass_seconds_[name].push_back(seconds - std::exchange(last_seconds_, seconds));
+  }
+
+  const std::vector<std::string>& get_pass_names() const { return pass_names_; }
+  const std::vector<double>& get_pass_seconds(const std::string& name) const { return pass_seconds_.at(name); }
+
+  RowForm get_row_form() const override { return form_; }
+  void write_embeddings(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void send_embeddings(int /*point*/) override {}
+  void wait_for_embeddings(int point) override { finish_pass(fmt::format("forward_{}", point)); }
+  void read_halo_embeddings(int /*point*/, const RowTile& tile, int /*thread_index*/) override {
+    std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0.0F);
+  }
+  RowRange get_required_gradient_rows(int /*point*/) const override {
+    const auto get_begin = [&](uint64_t phase) {
+      return static_cast<LocalRowId>(halo_rows_.begin + halo_rows_.get_row_count() * phase / phase_count_);
+    };
+    return {get_begin(phase_), get_begin(phase_ + 1)};
+  }
+  void write_halo_gradients(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void send_gradients(int point) override { finish_pass(fmt::format("before_send_{}", point)); }
+  void wait_for_gradients(int point) override { finish_pass(fmt::format("before_wait_{}", point)); }
+  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+
+  void fetch_halo_rows(std::span<const std::byte> /*owned_rows*/, std::span<std::byte> halo_rows,
+                       size_t /*row_bytes*/) override {
+    std::ranges::fill(halo_rows, std::byte{0});
+  }
+  void sum_over_partitions(std::span<double> /*values*/) override {}
+
+ private:
+  RowRange halo_rows_;
+  uint32_t phase_count_;
+  RowForm form_;
+  uint32_t phase_ = 0;
+  double last_seconds_ = 0;
+  std::vector<std::string> pass_names_;
+  std::map<std::string, std::vector<double>> pass_seconds_;
+};
+
+double get_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+struct BenchmarkOptions {
+  SyntheticOptions graph;
+  JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "bf16", .threads = 1};
+  bool is_fresh = false;
+};
+
+void run_benchmark(const BenchmarkOptions& options) {
+  const JobConfig& config = options.config;
+  const ModelSpec spec{config, options.graph.feature_count, options.graph.class_count};
+  ThreadPool pool(static_cast<int>(config.threads));
+  LocalGraph graph = make_synthetic_partition(options.graph);
+  const double to_ns_per_node = 1e9 / graph.owned_count;
+  fmt::print("instruction_set={} owned_count={} halo_count={} edge_count={}\n", get_instruction_set_name(),
+             graph.owned_count, graph.halo_count, graph.edge_sources.size());
+  IdleBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count},
+                        options.is_fresh ? 1 : kSyntheticPhaseCount,
+                        options.is_fresh ? RowForm::kTransformed : RowForm::kHidden);
+
+  const double setup_start = get_seconds();
+  const std::unique_ptr<Model> model = make_model(spec, std::move(graph), boundary, pool);
+  const double setup_seconds = get_seconds() - setup_start;
+
+  std::vector<float> weights = make_initial_weights(spec);
+  std::vector<float> gradient(weights.size());
+  OptimizerState state{0, gradient, gradient};
+  std::vector<double> step_seconds;
+  double loss = 0;
+  for (Step step = 0; step < config.steps; ++step) {
+    const double start = get_seconds();
+    boundary.start_step(step);
+    loss = model->compute_gradient(weights, step, boundary, gradient);
+    apply_update(config, gradient, state, weights);
+    boundary.finish_pass("rest");
+    step_seconds.push_back(get_seconds() - start);
+  }
+  for (const std::string& name : boundary.get_pass_names()) {
+    fmt::print("{}={:.1f} ", name, std::ranges::min(boundary.get_pass_seconds(name)) * to_ns_per_node);
+  }
+  std::vector<double> evaluation_seconds;
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    const double start = get_seconds();
+    model->evaluate_nodes(weights, boundary, nullptr);
+    evaluation_seconds.push_back(get_seconds() - start);
+  }
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  fmt::print("\nloss={:.4f} peak_rss_mib={} ns per node: setup={:.0f} evaluation={:.1f} step_min={:.1f} step={:.1f}\n",
+             loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node,
+             get_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
+             get_median(step_seconds) * to_ns_per_node);
+}
+
+}  // namespace
+}  // namespace halograph
+
+int main(int argument_count, char** arguments) {
+  halograph::BenchmarkOptions options;
+  CLI::App app("Times the model's step on one partition. Times are nanoseconds per owned node; passes show minima.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--graph", options.graph.shape)->check(CLI::IsMember({"road-sensor", "power-law"}));
+  app.add_option("--nodes", options.graph.node_count)->check(CLI::Range(64, 100'000'000));
+  app.add_option("--features", options.graph.feature_count);
+  app.add_option("--classes", options.graph.class_count);
+  app.add_option("--training-share", options.graph.training_share);
+  app.add_option("--halo", options.graph.has_halo, "Whether long edges lead to other partitions");
+  app.add_option("--model", options.config.model);
+  app.add_option("--layers", options.config.layers)->check(CLI::PositiveNumber);
+  app.add_option("--hidden", options.config.hidden)->check(CLI::PositiveNumber);
+  app.add_option("--heads", options.config.heads)->check(CLI::PositiveNumber);
+  app.add_option("--dropout", options.config.dropout);
+  app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
+  app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "bf16"}));
+  app.add_option("--threads", options.config.threads);
+  app.add_flag("--fresh", options.is_fresh, "Exchange transformed rows and every halo gradient in each step");
+  CLI11_PARSE(app, argument_count, arguments);
+  halograph::run_benchmark(options);
+}
