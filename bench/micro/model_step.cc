@@ -37,7 +37,9 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   }
 
   const std::vector<std::string>& get_pass_names() const { return pass_names_; }
-  const std::vector<double>& get_pass_seconds(const std::string& name) const { return pass_seconds_.at(name); }
+  const std::vector<double>& get_pass_seconds(const std::string& name) const {
+    return pass_seconds_.at(name);
+  }
 
   RowForm get_row_form() const override { return form_; }
   void write_embeddings(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
@@ -124,10 +126,12 @@ void run_benchmark(const BenchmarkOptions& options) {
   }
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  fmt::print("\nloss={:.4f} peak_rss_mib={} ns per node: setup={:.0f} evaluation={:.1f} step_min={:.1f} step={:.1f}\n",
-             loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node,
-             get_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
-             get_median(step_seconds) * to_ns_per_node);
+  fmt::print(
+      "\nloss={:.4f} peak_rss_mib={} ns per node: setup={:.0f} evaluation={:.1f} step_min={:.1f} "
+      "step={:.1f}\n",
+      loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node,
+      get_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
+      get_median(step_seconds) * to_ns_per_node);
 }
 
 }  // namespace
@@ -135,7 +139,8 @@ void run_benchmark(const BenchmarkOptions& options) {
 
 int main(int argument_count, char** arguments) {
   halograph::BenchmarkOptions options;
-  CLI::App app("Times the model's step on one partition. Times are nanoseconds per owned node; passes show minima.");
+  CLI::App app(
+      "Times the model's step on one partition. Times are nanoseconds per owned node; passes show minima.");
   app.option_defaults()->always_capture_default();
   app.add_option("--graph", options.graph.shape)->check(CLI::IsMember({"road-sensor", "power-law"}));
   app.add_option("--nodes", options.graph.node_count)->check(CLI::Range(64, 100'000'000));

@@ -54,7 +54,8 @@ class SyntheticEdges {
     }
     graph.edge_offsets.pop_back();
     for (LocalRowId row = 0; row < node_count_; ++row) {
-      std::sort(graph.edge_sources.data() + graph.edge_offsets[row], graph.edge_sources.data() + graph.edge_offsets[row + 1]);
+      std::sort(graph.edge_sources.data() + graph.edge_offsets[row],
+                graph.edge_sources.data() + graph.edge_offsets[row + 1]);
     }
   }
 
@@ -74,7 +75,8 @@ class SyntheticEdges {
   // Every node of a group reads every node of another group, which is usually in another partition.
   void add_far_group(uint32_t first_node, uint32_t group_size) {
     const bool is_remote = has_halo_ && draw_index(64) != 0;
-    const uint32_t first_source = is_remote ? node_count_ + halo_count_ : draw_index(node_count_ - group_size);
+    const uint32_t first_source =
+        is_remote ? node_count_ + halo_count_ : draw_index(node_count_ - group_size);
     halo_count_ += is_remote ? group_size : 0;
     for (uint32_t pair = 0; pair < group_size * group_size; ++pair) {
       edges_.push_back({first_source + pair % group_size, (first_node + pair / group_size) % node_count_});

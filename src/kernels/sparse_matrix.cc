@@ -14,6 +14,11 @@ constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
 constexpr uint32_t kMaxTileRowCount = 256;
 // The fixed cost of a slice, in units of one entry.
 constexpr EdgeIndex kSliceCost = 32;
+// A source row is assumed to stay in the cache for this many tiles.
+constexpr uint32_t kCachedTileCount = 8;
+// Tiles with more uncached rows per kSlotCount entries prefetch every entry, this many bytes of rows ahead.
+constexpr uint32_t kMaxListedPrefetchRate = 3;
+constexpr size_t kPrefetchDistanceBytes = 8192;
 
 // Calls add_slice(slice) for slices that cover each of `rows` once.
 template <typename AddSlice>
@@ -125,6 +130,30 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
   columns_.resize(tile_offsets_.back().entry);
   weights_.resize(matrix.weights.empty() ? 0 : columns_.size());
   pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) { fill_tile(matrix, tile_index); });
+  find_uncached_columns(matrix);
+}
+
+void SparseMatrix::find_uncached_columns(const CsrMatrix& matrix) {
+  // The last tile that read each column, plus kCachedTileCount. A wrapped value only costs a prefetch.
+  LargeVector<uint16_t> expiry_tiles(column_count_, 0);
+  std::vector<uint32_t> columns;
+  for (size_t tile_index = 0; tile_index + 1 < tile_offsets_.size(); ++tile_index) {
+    const RowRange rows = get_tile_rows(rows_, tile_row_count_, tile_index);
+    const EdgeIndex end = matrix.offsets[rows.end];
+    const EdgeIndex entry_count = end - matrix.offsets[rows.begin];
+    columns.resize(std::max(columns.size(), entry_count));
+    size_t count = 0;
+    for (EdgeIndex entry = matrix.offsets[rows.begin]; entry < end; ++entry) {
+      const uint32_t column = matrix.columns[entry];
+      columns[count] = column;
+      count += static_cast<uint16_t>(expiry_tiles[column] - tile_index - 1) >= kCachedTileCount ? 1 : 0;
+      expiry_tiles[column] = tile_index + kCachedTileCount;
+    }
+    if (count * kSlotCount <= entry_count * kMaxListedPrefetchRate) {
+      uncached_columns_.insert(uncached_columns_.end(), columns.data(), columns.data() + count);
+    }
+    tile_offsets_[tile_index + 1].uncached_column = uncached_columns_.size();
+  }
 }
 
 void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
@@ -140,10 +169,23 @@ void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
   });
 }
 
-SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index) const {
+SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index, size_t source_row_bytes) const {
   const TileOffsets& begin = tile_offsets_[tile_index];
-  return {std::span(slices_).subspan(begin.slice, tile_offsets_[tile_index + 1].slice - begin.slice),
-          columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
+  const TileOffsets& end = tile_offsets_[tile_index + 1];
+  const TileOffsets& next_end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];
+  TileEntries tile{std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
+                   columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
+  if (begin.uncached_column == end.uncached_column) {
+    const size_t distance = std::max<size_t>(kPrefetchDistanceBytes / source_row_bytes, 64);
+    tile.prefetch_rows = std::span(columns_).subspan(std::min(begin.entry + distance, columns_.size()));
+    tile.prefetch_rate = kSlotCount;
+  } else {
+    tile.prefetch_rows = std::span(uncached_columns_)
+                             .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column);
+    tile.prefetch_rate = std::min<size_t>(
+        kSlotCount, divide_rounding_up(tile.prefetch_rows.size() * kSlotCount, end.entry - begin.entry));
+  }
+  return tile;
 }
 
 }  // namespace halograph

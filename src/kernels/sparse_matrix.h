@@ -46,6 +46,9 @@ class SparseMatrix {
     std::span<const Slice> slices;
     const uint32_t* columns;
     const float* weights;  // null if every weight is 1
+    // For every kSlotCount entries, the kernel prefetches the next `prefetch_rate` of these source rows.
+    std::span<const uint32_t> prefetch_rows;
+    uint32_t prefetch_rate;
   };
 
   SparseMatrix() = default;
@@ -63,9 +66,11 @@ class SparseMatrix {
   struct TileOffsets {
     size_t slice = 0;
     EdgeIndex entry = 0;
+    size_t uncached_column = 0;
   };
 
-  TileEntries get_tile_entries(size_t tile_index) const;
+  TileEntries get_tile_entries(size_t tile_index, size_t source_row_bytes) const;
+  void find_uncached_columns(const CsrMatrix& matrix);
   void fill_tile(const CsrMatrix& matrix, size_t tile_index);
 
   RowRange rows_;
@@ -75,6 +80,8 @@ class SparseMatrix {
   LargeVector<Slice> slices_;
   LargeVector<uint32_t> columns_;
   LargeVector<float> weights_;
+  // For each tile, the columns that the preceding tiles did not read, or none if it has too little locality.
+  LargeVector<uint32_t> uncached_columns_;
 };
 
 }  // namespace halograph

@@ -75,8 +75,12 @@ struct TileProduct {
   }
 
   template <uint32_t kVectorCount>
-  HWY_INLINE void multiply_slice(const Slice& slice, const uint32_t* entries, const float* weights,
+  HWY_INLINE void multiply_slice(const Slice& slice, const SparseMatrix::TileEntries& tile,
                                  uint32_t column) const {
+    const uint32_t* entries = tile.columns;
+    const float* weights = tile.weights;
+    const uint32_t* prefetch_row = tile.prefetch_rows.data();
+    const uint32_t* prefetch_end = prefetch_row + tile.prefetch_rows.size();
     using Sums = ColumnSums<Source, kVectorCount>;
     const auto* first_row =
         reinterpret_cast<const char*>(source.get_row<typename Source::Element>(0) + column);
@@ -86,6 +90,17 @@ struct TileProduct {
     for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
       Sums sums[kActiveSlotCount];
       for (size_t entry = first_slot; entry < entry_count; entry += kSlotCount) {
+        __builtin_prefetch(entries + entry + 1024);
+        if (prefetch_row < prefetch_end) {
+          const uint32_t* end = std::min(prefetch_row + tile.prefetch_rate, prefetch_end);
+          do {
+            const char* address = first_row + *prefetch_row * stride_bytes;
+            __builtin_prefetch(address);
+            if constexpr (kVectorCount * kLaneCount * sizeof(typename Source::Element) > 64) {
+              __builtin_prefetch(address + 64);
+            }
+          } while (++prefetch_row < end);
+        }
         HALOGRAPH_UNROLL
         for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
           const char* address = first_row + entries[entry + slot] * stride_bytes;
@@ -116,13 +131,15 @@ HWY_NOINLINE void multiply_slices(Product product, SparseMatrix::TileEntries til
   for (const Slice& slice : tile.slices) {
     uint32_t column = 0;
     for (; column + 2 * kLaneCount <= column_count; column += 2 * kLaneCount) {
-      product.template multiply_slice<2>(slice, tile.columns, tile.weights, column);
+      product.template multiply_slice<2>(slice, tile, column);
     }
     if (kLaneCount == kColumnAlignment && column < column_count) {
-      product.template multiply_slice<1>(slice, tile.columns, tile.weights, column);
+      product.template multiply_slice<1>(slice, tile, column);
     }
     const size_t entry_count = size_t{slice.length} * kSlotCount;
     tile.columns += entry_count;
+    tile.prefetch_rows = tile.prefetch_rows.subspan(
+        std::min<size_t>(size_t{slice.length} * tile.prefetch_rate, tile.prefetch_rows.size()));
     tile.weights += tile.weights != nullptr ? entry_count : 0;
   }
 }
@@ -160,7 +177,8 @@ void SparseMatrix::multiply_tile(RowRange tile_rows, const Matrix& source, const
                       source_rows.row_count == column_count_ &&
                       source_rows.column_count == output.column_count,
                   "the operands of multiply_tile match a tile of the sparse matrix");
-  HALOGRAPH_DISPATCH(multiply_entries)(get_tile_entries(tile_index), source_rows, row_scales, output);
+  HALOGRAPH_DISPATCH(multiply_entries)(get_tile_entries(tile_index, source_rows.get_stride_bytes()),
+                                       source_rows, row_scales, output);
 }
 
 }  // namespace halograph
