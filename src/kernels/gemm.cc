@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "kernels/prefetch.h"
 #include "kernels/rows.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -39,6 +40,7 @@ struct Accumulators {
   // Word k of row i of the left operand is left[i * row_step + k * depth_step].
   HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
                               size_t depth) {
+    get_prefetch_queue().prefetch_lines<16>();
     const uint32_t* panel_end = panel + depth * kPanelWidth;
     do {
       WordVector right[kVectorCount];

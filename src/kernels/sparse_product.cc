@@ -1,5 +1,6 @@
 // SparseMatrix::multiply_tile, the neighbor aggregation kernel.
 #include "common/error.h"
+#include "kernels/prefetch.h"
 #include "kernels/sparse_matrix.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -86,6 +87,7 @@ struct TileProduct {
         reinterpret_cast<const char*>(source.get_row<typename Source::Element>(0) + column);
     const size_t stride_bytes = source.stride * sizeof(typename Source::Element);
     const size_t entry_count = size_t{slice.length} * kSlotCount;
+    get_prefetch_queue().prefetch_lines<8>();
     Sums total;
     for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
       Sums sums[kActiveSlotCount];

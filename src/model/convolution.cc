@@ -71,12 +71,14 @@ class InputConvolution final : public Convolution {
   bool is_input_precomputed() const override { return true; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
+    prefetch_inputs(tile);
     transform_rows(select_rows(tile, aggregate_), select_rows(tile, input_), output);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
     const MatrixView converted_gradient = tile.convert_rows(gradient, type_);
+    prefetch_inputs(tile);
     const MatrixView aggregate = select_rows(tile, aggregate_);
     const MatrixView own_rows = select_rows(tile, input_);
     add_weight_gradients(tile, converted_gradient, aggregate, own_rows);
@@ -85,6 +87,15 @@ class InputConvolution final : public Convolution {
   void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
 
  private:
+  void prefetch_inputs(const Tile& tile) const {
+    if (!aggregation_.has_training_rows()) {
+      tile.prefetch_next_rows(aggregate_);
+      if (self_weight_ != nullptr) {
+        tile.prefetch_next_rows(input_);
+      }
+    }
+  }
+
   MatrixView select_rows(Tile& tile, const Matrix& rows) const {
     return aggregation_.select_own_rows(tile, rows, tile.allocate_rows(type_, input_width_));
   }

@@ -240,6 +240,7 @@ class TiledModel final : public Model {
   void compute_owned_tile(const Connection& connection, Tile tile) const {
     const RowRange rows = tile.get_rows();
     MatrixView values = tile.allocate_rows(kFloat32, hidden_width_);
+    tile.prefetch_next_rows(connection.activations);
     connection.producer.compute_output(tile, values);
     apply_relu_and_dropout(values, connection.dropout, &input_node_ids_[rows.begin],
                            connection.activations.get_rows(rows));
@@ -290,8 +291,10 @@ class TiledModel final : public Model {
       // The other halo rows still contribute to the consumer's weight gradients.
       for (const RowRange rows :
            {RowRange{halo_rows_.begin, required_tiles.begin}, RowRange{required_tiles.end, halo_rows_.end}}) {
-        scheduler_.run_tiles(rows,
-                             [&](const Tile& tile) { connection.consumer.propagate_gradient(tile, {}); });
+        scheduler_.run_tiles(rows, [&](const Tile& tile) {
+          tile.prefetch_next_rows(connection.activations);
+          connection.consumer.propagate_gradient(tile, {});
+        });
       }
     }
     const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(connection, tile); };
@@ -328,6 +331,7 @@ class TiledModel final : public Model {
     const bool has_remote_readers = rows.begin < interior_begin_;
     const MatrixView activations = connection.activations.get_rows(rows);
     const MatrixView gradient = tile.allocate_rows(kFloat32, hidden_width_);
+    tile.prefetch_next_rows(connection.activations);
     Layer::SourceGradients gradients{.input = gradient};
     if (has_remote_readers && connection.message_width > 0) {
       gradients.remote_messages = tile.allocate_rows(kFloat32, connection.message_width);

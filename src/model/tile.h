@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "kernels/gemm.h"
 #include "kernels/matrix.h"
+#include "kernels/prefetch.h"
 #include "kernels/rows.h"
 
 namespace halograph {
@@ -26,10 +27,17 @@ class Tile {
   uint32_t get_chunk_index() const { return chunk_index_; }
   int get_thread_index() const { return thread_index_; }
 
+  // Queues the rows of `matrix` that the following tile will use.
+  void prefetch_next_rows(const Matrix& matrix) const {
+    const LocalRowId end = std::min<size_t>(size_t{rows_.end} + get_row_count(), matrix.get_view().row_count);
+    if (rows_.end < end) {
+      get_prefetch_queue().add_rows(matrix.get_rows({rows_.end, end}));
+    }
+  }
+
   // Uninitialized and aligned to a cache line.
   template <typename Value>
   std::span<Value> allocate_values(size_t count) {
-    constexpr size_t kCacheLineBytes = 64;
     const size_t byte_count = divide_rounding_up(count * sizeof(Value), kCacheLineBytes) * kCacheLineBytes;
     check_invariant(byte_count <= scratch_.size(), "a tile's allocations fit in its scratch memory");
     auto* values = reinterpret_cast<Value*>(scratch_.data());

@@ -1,0 +1,59 @@
+// Overlaps memory traffic with arithmetic. A caller names the rows that it will need next, and the matrix
+// product kernels prefetch a few cache lines of them in each iteration. This never affects a result.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "kernels/matrix.h"
+
+namespace halograph {
+
+constexpr size_t kCacheLineBytes = 64;
+
+class PrefetchQueue {
+ public:
+  // Drops the oldest rows if the queue is full. The rows may be freed while they are queued.
+  void add_rows(const MatrixView& rows) {
+    const auto* begin = static_cast<const std::byte*>(rows.data);
+    ranges_[end_index_++ % kCapacity] = {begin, begin + rows.row_count * rows.get_stride_bytes()};
+    begin_index_ += end_index_ - begin_index_ > kCapacity ? 1 : 0;
+  }
+
+  void clear_rows() { begin_index_ = end_index_; }
+
+  template <size_t kLineCount>
+  void prefetch_lines() {
+    if (begin_index_ == end_index_) {
+      return;
+    }
+    Range& range = ranges_[begin_index_ % kCapacity];
+    const std::byte* begin = range.begin;
+#pragma GCC unroll 32
+    for (size_t line = 0; line < kLineCount; ++line) {
+      __builtin_prefetch(begin + line * kCacheLineBytes, 0, 2);
+    }
+    range.begin = begin + kLineCount * kCacheLineBytes;
+    begin_index_ += range.begin >= range.end ? 1 : 0;
+  }
+
+ private:
+  static constexpr size_t kCapacity = 8;
+
+  struct Range {
+    const std::byte* begin = nullptr;
+    const std::byte* end = nullptr;
+  };
+
+  std::array<Range, kCapacity> ranges_ = {};
+  size_t begin_index_ = 0;
+  size_t end_index_ = 0;
+};
+
+// The calling thread's queue.
+inline PrefetchQueue& get_prefetch_queue() {
+  static constinit thread_local PrefetchQueue queue;
+  return queue;
+}
+
+}  // namespace halograph
