@@ -27,6 +27,8 @@ foreach(module common kernels dataset model net collective exchange training che
   add_subdirectory(src/${module})
 endforeach()
 
+include(cmake/packaging.cmake)
+
 if(HALOGRAPH_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

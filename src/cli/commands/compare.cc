@@ -1,0 +1,172 @@
+// compare: runs a job and its exact synchronous counterpart on the same graph and seeds.
+#include "cli/client/job_progress.h"
+#include "cli/client/submission.h"
+#include "cli/cluster/cluster_directory.h"
+#include "cli/commands.h"
+#include "cli/common_flags.h"
+#include "cli/export/job_report.h"
+#include "cli/interruption.h"
+#include "cli/job_environment.h"
+#include "cli/job_flags.h"
+#include "cli/json_files.h"
+#include "cli/progress_bar.h"
+#include "cli/table.h"
+#include "model/metrics.h"
+#include "training/trainer.h"
+
+namespace halograph {
+namespace {
+
+struct CompareFlags {
+  GraphInput input;
+  JobFlags job;
+  int worker_count = 0;
+  int seed_count = 1;
+  std::filesystem::path output_directory;
+  bool prints_json = false;
+  ClientOptions client;
+};
+
+JobConfig make_synchronous_config(JobConfig config) {
+  config.staleness = 0;
+  config.precision = "fp32";
+  config.wire_bits = 32;
+  return config;
+}
+
+std::filesystem::path get_run_directory(const CompareFlags& flags, std::string_view variant, int64_t seed) {
+  return flags.output_directory / fmt::format("{}-seed-{}", variant, seed);
+}
+
+// Returns one row of the report.
+nlohmann::json run_variant(JobEnvironment& environment, const CompareFlags& flags, std::string_view variant,
+                           const JobConfig& config) {
+  ApiClient& client = environment.get_client();
+  const std::string job_id =
+      submit_job(client, {.dataset_location = environment.get_dataset_location(),
+                          .worker_count = flags.worker_count,
+                          .name = fmt::format("compare: {}, seed {}", variant, config.seed),
+                          .config = config});
+  fmt::print(stderr, "Seed {}, {}: job {}\n", config.seed, variant, job_id);
+  wait_for_job(client, job_id);
+  const nlohmann::json summary =
+      flags.output_directory.empty()
+          ? make_summary(download_saved_job(client, job_id))
+          : export_job(client, job_id, {.output_directory = get_run_directory(flags, variant, config.seed)});
+  client.send_json("DELETE", get_job_path(job_id));
+  const std::string metric = summary.at("selection_metric");
+  return {{"variant", variant},
+          {"seed", config.seed},
+          {metric, summary.at(metric)},
+          {"steps", summary.at("steps")},
+          {"fresh_step_count", summary.at("fresh_step_count")},
+          {"job_seconds", summary.at("job_seconds")},
+          {"boundary_bytes", summary.at("bytes_sent").at("boundary")},
+          {"total_bytes", summary.at("bytes_sent").at("total")}};
+}
+
+double compute_mean(const nlohmann::json& runs, std::string_view variant, const std::string& key) {
+  double sum = 0;
+  int run_count = 0;
+  for (const nlohmann::json& run : runs) {
+    if (run.at("variant") == variant) {
+      // An undefined metric, such as the ROC-AUC of a single class, is null.
+      sum += run.at(key).is_number() ? run.at(key).get<double>() : std::nan("");
+      ++run_count;
+    }
+  }
+  return sum / run_count;
+}
+
+nlohmann::json make_report(const nlohmann::json& runs, const SelectionMetric& metric) {
+  const auto compute_ratio = [&](const std::string& key) {
+    return compute_mean(runs, "synchronous", key) / compute_mean(runs, "job", key);
+  };
+  const double job_value = compute_mean(runs, "job", metric.key);
+  const double synchronous_value = compute_mean(runs, "synchronous", metric.key);
+  return {{"metric", metric.key},
+          {"job", job_value},
+          {"synchronous", synchronous_value},
+          {"gap", metric.is_higher_better ? synchronous_value - job_value : job_value - synchronous_value},
+          {"speedup", compute_ratio("job_seconds")},
+          {"boundary_bytes_reduction", compute_ratio("boundary_bytes")},
+          {"total_bytes_reduction", compute_ratio("total_bytes")},
+          {"runs", runs}};
+}
+
+void print_report(nlohmann::json report, const SelectionMetric& metric) {
+  for (nlohmann::json& run : report.at("runs")) {
+    for (const char* key : {"boundary_bytes", "total_bytes"}) {
+      run[key] = format_byte_count(run.at(key));
+    }
+  }
+  print_table(report.at("runs"), {"variant", "seed", metric.key, "steps", "fresh_step_count", "job_seconds",
+                                  "boundary_bytes", "total_bytes"});
+  const double gap = report.at("gap");
+  // The metrics for which higher is better are shares from 0 to 1.
+  const std::string amount = metric.is_higher_better ? fmt::format("{:.2f} points", 100 * std::abs(gap))
+                                                     : fmt::format("{:.4g}", std::abs(gap));
+  fmt::print("\nThe job's {} is {} {} than that of synchronous training.\n", metric.key, amount,
+             gap > 0 ? "worse" : "better");
+  fmt::print("Synchronous training takes {:.2f}x the time and sends {:.1f}x the bytes.\n",
+             report.at("speedup").get<double>(), report.at("total_bytes_reduction").get<double>());
+}
+
+void run_compare_command(const CompareFlags& flags) {
+  JobConfig config = flags.job.read_config();
+  const bool keeps_runs = !flags.output_directory.empty();
+  if (keeps_runs) {
+    for (int index = 0; index < flags.seed_count; ++index) {
+      check_path_is_unused(get_run_directory(flags, "job", config.seed + index));
+      check_path_is_unused(get_run_directory(flags, "synchronous", config.seed + index));
+    }
+    std::filesystem::create_directories(flags.output_directory);
+  }
+  defer_interruptions();
+  JobEnvironment environment(flags.input, flags.input.get_prepare_options(), flags.client, flags.worker_count,
+                             keeps_runs ? flags.output_directory : std::filesystem::temp_directory_path());
+  const DatasetInfo dataset = open_dataset(environment.get_dataset_location())->get_info();
+  if (dataset.validation_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the graph has no validation nodes, so there is nothing to compare");
+  }
+  nlohmann::json runs = nlohmann::json::array();
+  for (int index = 0; index < flags.seed_count; ++index, ++config.seed) {
+    runs.push_back(run_variant(environment, flags, "job", config));
+    runs.push_back(run_variant(environment, flags, "synchronous", make_synchronous_config(config)));
+  }
+  const SelectionMetric metric = get_selection_metric(make_model_spec(config, dataset));
+  const nlohmann::json report = make_report(runs, metric);
+  if (keeps_runs) {
+    write_json_file(flags.output_directory / "comparison.json", report);
+  }
+  if (flags.prints_json) {
+    fmt::print("{}", format_json(report));
+  } else {
+    print_report(report, metric);
+  }
+}
+
+void add_compare_command(CLI::App& app) {
+  const auto flags = std::make_shared<CompareFlags>();
+  CLI::App* command =
+      app.add_subcommand("compare", "Measure a job's accuracy, time and bytes against synchronous training")
+          ->callback([flags] { run_compare_command(*flags); });
+  add_workers_flag(*command, flags->worker_count)->required();
+  command
+      ->add_option("--seeds", flags->seed_count,
+                   "Average over this many seeds, from --seed on; small graphs need about 10")
+      ->capture_default_str()
+      ->check(make_range_validator(1, 1000));
+  command->add_option("--output", flags->output_directory, "Keep the results of every run in this directory")
+      ->type_name("DIR");
+  command->add_flag("--json", flags->prints_json, "Print JSON");
+  flags->job.add_to_command(*command);
+  flags->input.add_to_command(*command);
+  add_optional_cluster_flags(*command, flags->client);
+}
+
+const CommandRegistration kRegistration(44, add_compare_command);
+
+}  // namespace
+}  // namespace halograph

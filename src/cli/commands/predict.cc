@@ -1,0 +1,120 @@
+// predict: runs a saved model over a graph.
+#include "cli/commands.h"
+#include "cli/common_flags.h"
+#include "cli/export/inference.h"
+#include "cli/export/job_report.h"
+#include "cli/export/node_results.h"
+#include "cli/export/staged_results.h"
+#include "cli/interruption.h"
+#include "cli/job_environment.h"
+#include "cli/json_files.h"
+#include "cli/submission_flags.h"
+#include "common/checksum.h"
+#include "training/trainer.h"
+
+namespace halograph {
+namespace {
+
+struct PredictFlags {
+  std::filesystem::path run_directory;
+  GraphInput input;
+  std::filesystem::path output_directory;
+  int worker_count = 1;
+  ResultSelection selection;
+  bool overwrites = false;
+  ClientOptions client;
+};
+
+// Returns the settings with which the model computes on `graph` what it computed on `training`.
+JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, const DatasetInfo& graph) {
+  if (graph.feature_count != training.feature_count || graph.task != training.task ||
+      graph.output_count != training.output_count) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model has {} features and {} {} outputs, but the dataset has {} features and {} {} "
+                "outputs; where only the outputs differ, pass the graph's input files instead of a dataset",
+                training.feature_count, training.output_count, get_task_name(training.task),
+                graph.feature_count, graph.output_count, get_task_name(graph.task));
+  }
+  config.edge_weights = config.edge_weights && training.has_edge_weights;
+  if (config.edge_weights && !graph.has_edge_weights) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model was trained with edge weights, but the graph has none");
+  }
+  return config;
+}
+
+void check_output_directory(const PredictFlags& flags) {
+  if (std::filesystem::exists(flags.output_directory / kModelFileName)) {
+    throw_error(ErrorCode::kConflict, "{} holds the results of a training job; choose another --output",
+                flags.output_directory.native());
+  }
+  if (!flags.overwrites) {
+    check_no_other_results(flags.output_directory);
+  }
+}
+
+void run_predict_command(const PredictFlags& flags) {
+  const nlohmann::json training_summary = read_json_file(flags.run_directory / kSummaryFileName);
+  if (!training_summary.contains("config") || !training_summary.contains("dataset_info")) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is not the output of train or export",
+                flags.run_directory.native());
+  }
+  const JobConfig config = parse_job_config(training_summary.at("config"));
+  const DatasetInfo training = parse_dataset_info(training_summary.at("dataset_info"));
+  const std::vector<float> weights = read_weights_file(
+      make_model_spec(config, training),
+      flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName));
+  check_output_directory(flags);
+
+  defer_interruptions();
+  const StagedResults staging(flags.output_directory);
+  PrepareOptions prepare_options = flags.input.get_prepare_options();
+  prepare_options.task = prepare_options.task.value_or(training.task);
+  prepare_options.output_count = training.output_count;
+  JobEnvironment environment(flags.input, prepare_options, flags.client, flags.worker_count,
+                             staging.get_path().parent_path());
+  const std::string& location = environment.get_dataset_location();
+  const DatasetInfo graph = open_dataset(location)->get_info();
+  const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
+  const SavedJob job = run_inference(
+      environment.get_client(), {location, flags.worker_count, "predict", spec, weights, flags.selection},
+      staging.get_path());
+  write_named_results(job, training.label_names, staging.get_path());
+
+  nlohmann::json summary = {{"weights_digest", encode_hex(compute_weights_digest(weights))},
+                            {"dataset_checksum", graph.checksum},
+                            {"node_count", graph.node_count},
+                            {"selection_metric", training_summary.at("selection_metric")}};
+  if (graph.label_names.empty() || graph.label_names == training.label_names) {
+    summary.update(get_saved_metrics(job.state));
+  } else {
+    fmt::print(stderr,
+               "warning: no metrics are reported, because the graph's label names are not the model's\n");
+  }
+  write_json_file(staging.get_path() / kSummaryFileName, summary);
+  staging.publish_files(kNodeFileNames);
+  fmt::print("Wrote the predictions of {} nodes to {}: {}\n", graph.node_count,
+             flags.output_directory.native(), describe_metrics(summary));
+}
+
+void add_predict_command(CLI::App& app) {
+  const auto flags = std::make_shared<PredictFlags>();
+  CLI::App* command = app.add_subcommand("predict", "Run a trained model over a graph, which needs no labels")
+                          ->callback([flags] { run_predict_command(*flags); });
+  command->add_option("RUN_DIR", flags->run_directory, "The output of train or export")
+      ->type_name("")
+      ->required();
+  command->add_option("--output", flags->output_directory, "The directory for the predictions")
+      ->type_name("DIR")
+      ->required();
+  add_workers_flag(*command, flags->worker_count)->capture_default_str();
+  add_result_flags(*command, flags->selection);
+  command->add_flag("--overwrite", flags->overwrites, "Replace earlier predictions in the directory");
+  flags->input.add_to_command(*command);
+  add_optional_cluster_flags(*command, flags->client);
+}
+
+const CommandRegistration kRegistration(42, add_predict_command);
+
+}  // namespace
+}  // namespace halograph

@@ -1,0 +1,27 @@
+// One exact forward pass of given weights, run as a job of no steps.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/export/run_directory.h"
+#include "cli/export/saved_job.h"
+
+namespace halograph {
+
+struct InferenceRequest {
+  std::string dataset_location;
+  int worker_count = 1;
+  std::string job_name;
+  // Of the training job, with the dataset's has_edge_weights.
+  ModelSpec spec;
+  std::vector<float> weights;
+  ResultSelection selection;
+};
+
+// Downloads the .npy files of the nodes into `directory`, then deletes the job and returns it.
+SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
+                       const std::filesystem::path& directory);
+
+}  // namespace halograph

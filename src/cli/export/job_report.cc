@@ -1,0 +1,99 @@
+#include "cli/export/job_report.h"
+
+#include <algorithm>
+
+#include "cli/export/text_writer.h"
+#include "common/build_info.h"
+#include "common/checksum.h"
+#include "model/metrics.h"
+
+namespace halograph {
+namespace {
+
+nlohmann::json format_metrics(const google::protobuf::Map<std::string, double>& metrics) {
+  return Metrics(metrics.begin(), metrics.end());
+}
+
+nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
+  nlohmann::ordered_json line = {{"step", record.step()},
+                                 {"generation", record.generation()},
+                                 {"loss", record.loss()},
+                                 {"max_staleness", record.max_staleness()},
+                                 {"exchange_mode", record.is_fresh() ? "fresh" : "stale"},
+                                 {"weights_digest", encode_hex(record.weights_digest())}};
+  if (!record.is_fresh()) {
+    line["cache_error_before_correction"] = record.cache_error_before_correction();
+    line["cache_error_after_correction"] = record.cache_error_after_correction();
+  }
+  if (!record.guard_decision().empty()) {
+    line["guard_decision"] = record.guard_decision();
+  }
+  line.update(format_metrics(record.metrics()));
+  return line;
+}
+
+}  // namespace
+
+nlohmann::json get_saved_metrics(const proto::ModelState& state) {
+  if (!state.final_metrics().empty() || state.history().empty()) {
+    return format_metrics(state.final_metrics());
+  }
+  return format_metrics(state.history().rbegin()->metrics());
+}
+
+nlohmann::json make_summary(const SavedJob& job) {
+  const proto::ModelState& state = job.state;
+  int64_t max_staleness = 0;
+  for (const proto::StepRecord& record : state.history()) {
+    max_staleness = std::max(max_staleness, record.max_staleness());
+  }
+  nlohmann::json summary = {{"build_commit", get_build_commit()}};
+  summary.update(job.description.at("summary"));
+  summary.update({
+      {"job_id", job.job_id},
+      {"name", job.description.at("name")},
+      {"is_finished", job.manifest.is_final()},
+      {"workers", job.manifest.partition_map().partition_count()},
+      {"steps", state.step()},
+      {"optimizer_step_count", state.optimizer_step_count()},
+      {"stopped_early", state.stopped_early()},
+      {"discarded_step_count", state.discarded_step_count()},
+      {"fresh_step_count", std::ranges::count_if(state.history(), &proto::StepRecord::is_fresh)},
+      {"max_staleness", max_staleness},
+      {"exported_model", "final"},
+      {"weights_digest", encode_hex(compute_weights_digest(decode_weights(job.spec, state.weights())))},
+      {"validation_accuracy", nullptr},
+      {"test_accuracy", nullptr},
+      {"selection_metric", get_selection_metric(job.spec).key},
+      {"best_step", state.best_weights().empty() ? nullptr : nlohmann::json(state.best_step())},
+      {"best_metrics", format_metrics(state.best_metrics())},
+      {"config", format_job_config(job.spec.config)},
+      {"dataset", job.dataset_location},
+      {"dataset_checksum", job.dataset.checksum},
+      {"dataset_info", job.description.at("dataset_info")},
+  });
+  summary.update(get_saved_metrics(state));
+  return summary;
+}
+
+void write_history(const proto::ModelState& state, const std::filesystem::path& path) {
+  TextWriter writer(path);
+  for (const proto::StepRecord& record : state.history()) {
+    writer.write_line(format_step_record(record).dump());
+  }
+  writer.finish_file();
+}
+
+std::string describe_metrics(const nlohmann::json& summary) {
+  const std::string selection_metric = summary.at("selection_metric");
+  const std::string metric = selection_metric.substr(selection_metric.find('_'));
+  std::vector<std::string> parts;
+  for (const std::string& key : {"validation" + metric, "test" + metric}) {
+    if (summary.value(key, nlohmann::json()).is_number()) {
+      parts.push_back(fmt::format("{} {:.4f}", key, summary.at(key).get<double>()));
+    }
+  }
+  return parts.empty() ? "no validation or test metrics" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+}  // namespace halograph

@@ -1,0 +1,34 @@
+// The files of a RUN_DIR that have one row per node, in the order of the input.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/export/saved_job.h"
+
+namespace halograph {
+
+constexpr const char* kPredictionsFileName = "predictions.npy";
+constexpr const char* kScoresFileName = "scores.npy";
+constexpr const char* kEmbeddingsFileName = "embeddings.npy";
+constexpr const char* kPredictionTableFileName = "predictions.csv";
+constexpr const char* kNodeIdsFileName = "node_ids.txt";
+constexpr const char* kLabelNamesFileName = "label_names.txt";
+constexpr std::array<std::string_view, 6> kNodeFileNames = {kPredictionsFileName, kScoresFileName,
+                                                            kEmbeddingsFileName,  kPredictionTableFileName,
+                                                            kNodeIdsFileName,     kLabelNamesFileName};
+
+// Writes predictions.npy and, where the finished `job` saved them, scores.npy and embeddings.npy.
+void download_node_results(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory);
+
+// From predictions.npy, writes the user's own names, if there are any: node_ids.txt, label_names.txt, and
+// predictions.csv with both. Warns instead if the node IDs are in a dataset that this host cannot read.
+void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
+                         const std::filesystem::path& directory);
+
+// Quotes `text` where CSV requires it. Text that a spreadsheet would run as a formula gets an apostrophe.
+std::string format_csv_field(std::string_view text);
+
+}  // namespace halograph

@@ -1,0 +1,162 @@
+#include "cli/export/run_directory.h"
+
+#include "checkpoint/checkpoint_directory.h"
+#include "checkpoint/piece_writer.h"
+#include "cli/client/piece_transfer.h"
+#include "cli/export/inference.h"
+#include "cli/export/job_report.h"
+#include "cli/export/node_results.h"
+#include "cli/export/staged_results.h"
+#include "cli/json_files.h"
+#include "model/export.h"
+
+namespace halograph {
+namespace {
+
+// A running job may replace its checkpoint during the download, and a replica may be damaged.
+constexpr int kMaxAttemptCount = 3;
+
+nlohmann::json read_existing_summary(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kSummaryFileName;
+  const nlohmann::json summary = std::filesystem::exists(path) ? read_json_file(path) : nlohmann::json();
+  return summary.is_object() ? summary : nlohmann::json::object();
+}
+
+void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory) {
+  FileSystem& file_system = get_system_file_system();
+  file_system.create_directory(directory);
+  const std::vector<proto::Piece> pieces = get_restorable_pieces(job.manifest);
+  transfer_pieces(pieces, "exporting", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
+    PieceDownload download(client, job.job_id, piece, report_bytes);
+    PieceWriter writer(file_system, directory, piece);
+    while (download.get_remaining_size() > 0) {
+      writer.append_bytes(download.read_bytes(std::min(kTransferChunkBytes, download.get_remaining_size())));
+    }
+    writer.commit_file();
+  });
+  proto::Manifest manifest = job.manifest;
+  manifest.mutable_pieces()->Assign(pieces.begin(), pieces.end());
+  manifest.set_is_final(false);  // It has no results pieces.
+  write_checkpoint_manifest(file_system, directory, manifest);
+}
+
+std::vector<float> select_weights(const SavedJob& job, const ResultSelection& selection) {
+  if (selection.model == "best" && job.state.best_weights().empty()) {
+    throw_error(ErrorCode::kConflict, "job {} has no best model: no step up to {} was validated", job.job_id,
+                job.state.step());
+  }
+  return decode_weights(job.spec, selection.model == "best" ? job.state.best_weights() : job.state.weights());
+}
+
+// Writes the files with one row per node, and returns the metrics of `weights` if it had to compute them.
+nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vector<float>& weights,
+                                const ExportOptions& options, const std::filesystem::path& directory) {
+  const ResultSelection& selection = options.selection;
+  if (!job.manifest.is_final() && !selection.has_scores && !selection.has_embeddings) {
+    return nlohmann::json::object();
+  }
+  nlohmann::json metrics = nlohmann::json::object();
+  if (job.manifest.is_final() && view_bytes(weights) == job.state.weights() &&
+      (job.spec.config.output_scores || !selection.has_scores) &&
+      (job.spec.config.output_embeddings || !selection.has_embeddings)) {
+    download_node_results(client, job, directory);
+  } else {
+    const InferenceRequest request{job.dataset_location,
+                                   static_cast<int>(job.manifest.partition_map().partition_count()),
+                                   fmt::format("export of job {}", job.job_id),
+                                   job.spec,
+                                   weights,
+                                   selection};
+    const SavedJob inference_job = run_inference(client, request, directory);
+    if (inference_job.dataset.checksum != job.dataset.checksum) {
+      throw_error(ErrorCode::kConflict, "dataset {} has checksum {}, but job {} was trained on {}",
+                  job.dataset_location, inference_job.dataset.checksum, job.job_id, job.dataset.checksum);
+    }
+    metrics = get_saved_metrics(inference_job.state);
+  }
+  if (!options.dataset_location.empty()) {
+    job.dataset_location = options.dataset_location;
+  }
+  write_named_results(job, job.dataset.label_names, directory);
+  return metrics;
+}
+
+// The top-level metrics and the digest always describe model.safetensors.
+void describe_best_model(const SavedJob& job, std::span<const float> weights, nlohmann::json& summary) {
+  summary["final_metrics"] = get_saved_metrics(job.state);
+  for (const auto& item : summary["final_metrics"].items()) {
+    summary[item.key()] = nullptr;
+  }
+  summary.update(nlohmann::json(summary.at("best_metrics")));
+  summary["exported_model"] = "best";
+  summary["weights_digest"] = encode_hex(compute_weights_digest(weights));
+}
+
+nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const ExportOptions& options) {
+  const std::vector<float> weights = select_weights(job, options.selection);
+  const StagedResults staging(options.output_directory);
+  const std::filesystem::path& directory = staging.get_path();
+  if (options.has_checkpoint) {
+    download_checkpoint(client, job, directory / kExportedCheckpointName);
+  }
+  write_file_atomically(directory / kModelFileName, encode_safetensors(job.spec, weights));
+  if (!job.state.best_weights().empty()) {
+    write_file_atomically(directory / kBestModelFileName,
+                          encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights())));
+  }
+  write_json_file(directory / "model.json", describe_model(job.spec));
+  write_history(job.state, directory / "history.jsonl");
+
+  nlohmann::json summary = make_summary(job);
+  if (options.selection.model == "best") {
+    describe_best_model(job, weights, summary);
+  }
+  summary.update(write_node_files(client, job, weights, options, directory));
+  write_json_file(directory / kSummaryFileName, summary);
+
+  // Files of an earlier export stay only if they belong to the same weights.
+  const nlohmann::json previous = read_existing_summary(options.output_directory);
+  std::vector<std::string_view> outdated_names;
+  if (previous.value("job_id", "") != job.job_id ||
+      previous.value("weights_digest", "") != summary["weights_digest"]) {
+    outdated_names.assign(kNodeFileNames.begin(), kNodeFileNames.end());
+    outdated_names.emplace_back(kBestModelFileName);
+  }
+  staging.publish_files(outdated_names);
+  return summary;
+}
+
+}  // namespace
+
+void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id) {
+  if (!job_id.empty() && read_existing_summary(directory).value("job_id", "") == job_id) {
+    return;
+  }
+  std::vector<std::string_view> names = {kSummaryFileName, kModelFileName, kExportedCheckpointName};
+  names.insert(names.end(), kNodeFileNames.begin(), kNodeFileNames.end());
+  for (const std::string_view name : names) {
+    if (std::filesystem::exists(directory / name)) {
+      throw_error(ErrorCode::kConflict,
+                  "{} exists and is not a result of this job; choose another --output, or pass --overwrite",
+                  (directory / name).native());
+    }
+  }
+}
+
+nlohmann::json export_job(ApiClient& client, const std::string& job_id, const ExportOptions& options) {
+  if (!options.overwrites) {
+    check_no_other_results(options.output_directory, job_id);
+  }
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return write_run_directory(client, download_saved_job(client, job_id), options);
+    } catch (const Error& error) {
+      const ErrorCode code = error.get_code();
+      if (attempt == kMaxAttemptCount || (code != ErrorCode::kNotFound && code != ErrorCode::kCorruption)) {
+        throw;
+      }
+    }
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,56 @@
+#include "cli/export/saved_job.h"
+
+#include "checkpoint/manifest.h"
+#include "cli/client/piece_transfer.h"
+#include "training/model_state.h"
+#include "training/trainer.h"
+
+namespace halograph {
+
+DatasetInfo parse_dataset_info(const nlohmann::json& object) {
+  DatasetInfo info;
+  object.at("checksum").get_to(info.checksum);
+  object.at("node_count").get_to(info.node_count);
+  object.at("feature_count").get_to(info.feature_count);
+  object.at("output_count").get_to(info.output_count);
+  object.at("has_edge_weights").get_to(info.has_edge_weights);
+  object.at("has_node_ids").get_to(info.has_node_ids);
+  object.at("label_names").get_to(info.label_names);
+  info.task = parse_task(object.at("task").get<std::string>());
+  return info;
+}
+
+SavedJob download_saved_job(ApiClient& client, const std::string& job_id) {
+  const nlohmann::json progress = client.get_json(get_job_path(job_id, "/progress"));
+  if (progress.at("saved_step").is_null()) {
+    throw_error(
+        ErrorCode::kConflict,
+        "job {} is {} and has no saved checkpoint; `halograph checkpoint {}` saves one of a running job",
+        job_id, progress.at("state").get<std::string>(), job_id);
+  }
+  SavedJob job{.job_id = job_id};
+  job.manifest = parse_manifest(client.send_request({.url = get_job_path(job_id, "/manifest")}),
+                                fmt::format("the manifest of job {}", job_id));
+  // Fetched after the manifest, so that it covers at least the manifest's steps.
+  job.description = client.get_json(get_job_path(job_id));
+  job.dataset_location = job.description.at("dataset");
+  job.dataset = parse_dataset_info(job.description.at("dataset_info"));
+  job.spec = make_model_spec(parse_job_config(job.description.at("config")), job.dataset);
+
+  const proto::Piece& piece = *find_piece(job.manifest, kModelPieceName);
+  Bytes file = PieceDownload(client, job_id, piece).read_bytes(piece.byte_count());
+  job.state = parse_model_state(job.spec, decode_piece(piece, std::move(file)));
+  return job;
+}
+
+std::vector<float> decode_weights(const ModelSpec& spec, ByteView bytes) {
+  std::vector<float> weights(get_weight_count(spec));
+  if (bytes.size() != weights.size() * sizeof(float)) {
+    throw_error(ErrorCode::kCorruption, "the saved weights have {} bytes, expected {}", bytes.size(),
+                weights.size() * sizeof(float));
+  }
+  bytes.copy(reinterpret_cast<char*>(weights.data()), bytes.size());
+  return weights;
+}
+
+}  // namespace halograph

@@ -1,0 +1,44 @@
+#include "cli/graph_input.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/cluster/cluster_directory.h"
+#include "cli/exit_status.h"
+#include "cli/prepare_flags.h"
+#include "common/error.h"
+
+namespace halograph {
+
+void GraphInput::add_to_command(CLI::App& command) {
+  command.add_option("INPUT_OR_DATASET", location_, "Any input of prepare, or a dataset that it wrote")
+      ->type_name("")
+      ->required();
+  const auto earlier_option_count = std::ssize(command.get_options());
+  add_prepare_flags(command, prepare_options_);
+  prepare_flags_ = command.get_options();
+  prepare_flags_.erase(prepare_flags_.begin(), prepare_flags_.begin() + earlier_option_count);
+  for (CLI::Option* flag : prepare_flags_) {
+    flag->group("Preparing an INPUT");
+  }
+}
+
+bool GraphInput::is_prepared() const { return is_prepared_dataset(location_); }
+
+std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
+                                     PrepareOptions options) const {
+  if (!is_prepared()) {
+    options.input_directory = location_;
+    options.output_directory = scratch_directory;
+    run_prepare(options);
+    return resolve_location(scratch_directory);
+  }
+  for (const CLI::Option* flag : prepare_flags_) {
+    if (flag->count() > 0) {
+      throw CommandExit(kExitUsage, fmt::format("{} has no effect, because {} is already a prepared dataset",
+                                                flag->get_name(), location_));
+    }
+  }
+  return resolve_location(location_);
+}
+
+}  // namespace halograph

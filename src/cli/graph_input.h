@@ -1,0 +1,40 @@
+// The graph argument of train, predict and compare: a prepared dataset, or any input of prepare.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "dataset/prepare.h"
+
+namespace CLI {
+class App;
+class Option;
+}  // namespace CLI
+
+namespace halograph {
+
+// Like JobFlags, it must not move once it has been added to a command.
+class GraphInput {
+ public:
+  // Adds the positional argument and the flags of prepare.
+  void add_to_command(CLI::App& command);
+
+  bool is_prepared() const;
+  const PrepareOptions& get_prepare_options() const { return prepare_options_; }
+
+  // Returns the absolute location of a dataset: the argument if it is one, and otherwise `scratch_directory`
+  // after preparing the argument into it with `options`.
+  std::string make_dataset(const std::filesystem::path& scratch_directory, PrepareOptions options) const;
+
+  std::string make_dataset(const std::filesystem::path& scratch_directory) const {
+    return make_dataset(scratch_directory, prepare_options_);
+  }
+
+ private:
+  std::string location_;
+  PrepareOptions prepare_options_;
+  std::vector<CLI::Option*> prepare_flags_;
+};
+
+}  // namespace halograph

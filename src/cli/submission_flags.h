@@ -1,0 +1,35 @@
+// The flags that describe a new job, for submit and train.
+#pragma once
+
+#include <string>
+
+#include "cli/client/submission.h"
+#include "cli/job_flags.h"
+#include "model/model_spec.h"
+
+namespace halograph {
+
+// Like JobFlags, it must not move once it has been added to a command.
+class SubmissionFlags {
+ public:
+  void add_to_command(CLI::App& command);
+
+  // Everything that does not depend on the dataset. With --resume-from, the settings and the worker count
+  // default to those of the checkpoint.
+  Submission read_submission() const;
+
+  // Completes the result of read_submission.
+  void attach_dataset(Submission& submission, const std::string& dataset_location) const;
+
+ private:
+  JobFlags job_flags_;
+  int worker_count_ = 0;
+  std::string name_;
+  std::string initial_weights_path_;
+  std::string resume_directory_;
+};
+
+// Reads a safetensors file. Throws kInvalidArgument, naming it, unless it has exactly the tensors of `spec`.
+std::vector<float> read_weights_file(const ModelSpec& spec, const std::filesystem::path& path);
+
+}  // namespace halograph
