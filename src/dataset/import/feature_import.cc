@@ -1,0 +1,105 @@
+#include "dataset/import/feature_import.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/error.h"
+#include "dataset/import/fields.h"
+#include "dataset/import/node_matrix_file.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kMaxSparseFeatureCount = uint32_t{1} << 20;
+
+struct SparseEntry {
+  uint32_t index = 0;
+  float value = 0;
+};
+
+uint32_t parse_feature_index(const Row& row, size_t column) {
+  const std::optional<double> index = parse_number(row.fields[column]);
+  if (!index || *index != std::trunc(*index) || *index < 0 || *index >= kMaxSparseFeatureCount) {
+    row.throw_field_error(column, fmt::format("is not a feature index; expected an integer from 0 to {}",
+                                              kMaxSparseFeatureCount - 1));
+  }
+  return static_cast<uint32_t>(*index);
+}
+
+uint32_t count_sparse_features(const NodeTable& table, ImportContext& context) {
+  uint32_t feature_count = 0;
+  table.table.read_rows<uint32_t>(
+      context,
+      [&](const Row& row, uint32_t& count) {
+        count = std::max(count, parse_feature_index(row, *table.feature_index_column) + 1);
+      },
+      [&](uint32_t count) { feature_count = std::max(feature_count, count); });
+  return feature_count;
+}
+
+// Merges consecutive entries of one node into its row.
+void merge_entries(const Table& table, const NodeMatrixFile& file, std::span<const NodeRow> rows,
+                   std::span<const SparseEntry> entries) {
+  const auto [first, last] = std::ranges::minmax(entries, {}, &SparseEntry::index);
+  std::vector<float> values(last.index - first.index + 1);
+  file.read_values(rows[0].node, first.index, values);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    float& value = values[entries[index].index - first.index];
+    if (value != 0 && value != entries[index].value) {
+      table.throw_line_error(rows[index].line_number,
+                             fmt::format("feature {} of this node is {}, but an earlier row gave {}",
+                                         entries[index].index, entries[index].value, value));
+    }
+    value = entries[index].value;
+  }
+  file.write_values(rows[0].node, first.index, values);
+}
+
+void import_sparse_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
+  const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
+                            count_sparse_features(table, context));
+  read_node_rows<SparseEntry>(
+      table, nodes, /*allows_duplicates=*/true, context,
+      [&](const Row& row, std::vector<SparseEntry>& entries) {
+        entries.push_back({parse_feature_index(row, *table.feature_index_column),
+                           table.feature_columns.empty() ? 1 : row.parse_finite_value(table.feature_columns[0])});
+      },
+      [&](std::span<const NodeRow> rows, std::span<const SparseEntry> entries) {
+        for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
+          while (end < rows.size() && rows[end].node == rows[begin].node) {
+            ++end;
+          }
+          merge_entries(table.table, file, rows.subspan(begin, end - begin), entries.subspan(begin, end - begin));
+        }
+      });
+}
+
+void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
+  const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
+                            table.feature_columns.size());
+  uint64_t row_count = 0;
+  read_node_rows<float>(
+      table, nodes, /*allows_duplicates=*/false, context,
+      [&](const Row& row, std::vector<float>& values) {
+        for (const size_t column : table.feature_columns) {
+          values.push_back(row.parse_finite_value(column));
+        }
+      },
+      [&](std::span<const NodeRow> rows, std::span<const float> values) {
+        file.write_rows(rows, values);
+        row_count += rows.size();
+      });
+  check_invariant(row_count == nodes.dictionary.get_node_count(), "a dense feature table defines the nodes");
+}
+
+}  // namespace
+
+void import_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
+  if (table.feature_index_column) {
+    import_sparse_features(table, nodes, context);
+  } else {
+    import_dense_features(table, nodes, context);
+  }
+}
+
+}  // namespace halograph

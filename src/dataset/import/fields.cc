@@ -1,0 +1,131 @@
+#include "dataset/import/fields.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/locale/utf.hpp>
+#include <cctype>
+#include <charconv>
+
+namespace halograph {
+
+bool FieldSplitter::is_padding(char character) const {
+  return character == ' ' || (character == '\t' && delimiter_ != '\t');
+}
+
+bool FieldSplitter::is_delimiter(char character) const {
+  return character == delimiter_ || (character == '\t' && delimiter_ == kWhitespaceDelimiter);
+}
+
+bool FieldSplitter::read_quoted_field(std::string_view line, size_t& position) {
+  const size_t begin = unquoted_text_.size();
+  for (++position; position < line.size(); ++position) {
+    if (line[position] == '"' && (++position == line.size() || line[position] != '"')) {
+      fields_.push_back(trim_spaces(std::string_view(unquoted_text_).substr(begin)));
+      return true;
+    }
+    unquoted_text_.push_back(line[position]);
+  }
+  return false;
+}
+
+bool FieldSplitter::split_line(std::string_view line) {
+  fields_.clear();
+  unquoted_text_.clear();
+  // The fields point into this buffer, so it must not be reallocated.
+  if (unquoted_text_.capacity() < line.size()) {
+    unquoted_text_.reserve(line.size());
+  }
+  for (size_t position = 0;; ++position) {
+    while (position < line.size() && is_padding(line[position])) {
+      ++position;
+    }
+    if (position == line.size() && delimiter_ == kWhitespaceDelimiter) {
+      return true;
+    }
+    const bool is_quoted = position < line.size() && line[position] == '"';
+    if (is_quoted && !read_quoted_field(line, position)) {
+      return false;
+    }
+    const size_t begin = position;
+    while (position < line.size() && !is_delimiter(line[position])) {
+      ++position;
+    }
+    size_t end = position;
+    while (end > begin && is_padding(line[end - 1])) {
+      --end;
+    }
+    if (!is_quoted) {
+      fields_.emplace_back(line.data() + begin, end - begin);
+    } else if (end > begin) {
+      return false;
+    }
+    if (position == line.size()) {
+      return true;
+    }
+  }
+}
+
+std::string_view trim_spaces(std::string_view text) {
+  const size_t begin = text.find_first_not_of(" \t");
+  return begin == std::string_view::npos ? "" : text.substr(begin, text.find_last_not_of(" \t") + 1 - begin);
+}
+
+std::optional<double> parse_number(std::string_view text) {
+  if (text.starts_with('+') && !text.starts_with("+-")) {
+    text.remove_prefix(1);
+  }
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+std::optional<bool> parse_boolean(std::string_view text) {
+  const std::string word = text.size() <= 5 ? convert_to_lower_case(text) : "";
+  return word == "true" || word == "false" ? std::optional(word == "true") : std::nullopt;
+}
+
+std::optional<double> parse_number_or_boolean(std::string_view text) {
+  if (const std::optional<double> number = parse_number(text)) {
+    return number;
+  }
+  return parse_boolean(text);
+}
+
+bool is_missing_value(std::string_view text) {
+  constexpr std::array<std::string_view, 9> kSpellings = {"",     "na",   "n/a",  "#n/a", "<na>",
+                                                          "nan", "null", "none", "?"};
+  return text.size() <= 4 && std::ranges::find(kSpellings, convert_to_lower_case(text)) != kSpellings.end();
+}
+
+std::string convert_to_lower_case(std::string_view text) {
+  std::string result(text);
+  for (char& character : result) {
+    character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+  }
+  return result;
+}
+
+std::string normalize_name(std::string_view name) {
+  std::string result = convert_to_lower_case(name);
+  std::erase_if(result, [](unsigned char character) { return character < 0x80 && !std::isalnum(character); });
+  return result;
+}
+
+bool is_valid_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const char* position = text.begin(); position != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string quote_text(std::string_view text) {
+  constexpr size_t kMaxQuotedBytes = 60;
+  return fmt::format("{:?}{}", text.substr(0, kMaxQuotedBytes), text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+}  // namespace halograph

@@ -1,0 +1,62 @@
+// The fields of one line of a delimited text file, and their values.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace halograph {
+
+// As a delimiter, it stands for any run of spaces and tabs.
+constexpr char kWhitespaceDelimiter = ' ';
+
+// Splits lines as RFC 4180 does, except that spaces around a field are dropped and that a quoted field cannot
+// contain a line end.
+class FieldSplitter {
+ public:
+  explicit FieldSplitter(char delimiter) : delimiter_(delimiter) {}
+
+  // Returns false if a quote is not closed, or is followed by more text in its field.
+  bool split_line(std::string_view line);
+
+  // Valid until the next call of split_line, and while its `line` is.
+  const std::vector<std::string_view>& get_fields() const { return fields_; }
+
+ private:
+  bool is_padding(char character) const;
+  bool is_delimiter(char character) const;
+  // Appends the field whose opening quote is at `position`, which advances past the closing quote.
+  bool read_quoted_field(std::string_view line, size_t& position);
+
+  char delimiter_;
+  std::vector<std::string_view> fields_;
+  std::string unquoted_text_;
+};
+
+std::string_view trim_spaces(std::string_view text);
+
+// Parses a decimal number, "nan" or "inf", in any locale.
+std::optional<double> parse_number(std::string_view text);
+
+// Parses "true" or "false" in any letter case.
+std::optional<bool> parse_boolean(std::string_view text);
+
+// Parses a number, or a boolean as 0 or 1.
+std::optional<double> parse_number_or_boolean(std::string_view text);
+
+// Whether `text` is empty or a usual spelling of a missing value, such as "NA", "nan" or "null".
+bool is_missing_value(std::string_view text);
+
+std::string convert_to_lower_case(std::string_view text);
+
+// Lower case without spaces and ASCII punctuation, so that "Node ID" and "node_id" are equal.
+std::string normalize_name(std::string_view name);
+
+bool is_valid_utf8(std::string_view text);
+
+// `text` in quotes for a message, shortened, with control characters and invalid UTF-8 escaped.
+std::string quote_text(std::string_view text);
+
+}  // namespace halograph

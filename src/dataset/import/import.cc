@@ -1,0 +1,77 @@
+#include "dataset/import/import.h"
+
+#include "common/error.h"
+#include "dataset/import/fields.h"
+#include "dataset/import/formats.h"
+
+namespace halograph {
+namespace {
+
+enum class InputFormat { kNumpyLayout, kNpz, kOgb, kDgl, kTables };
+
+InputFormat detect_directory_format(const std::filesystem::path& directory) {
+  const auto has_file = [&](const char* name) { return std::filesystem::exists(directory / name); };
+  if (has_file("edge_index.npy")) {
+    return InputFormat::kNumpyLayout;
+  }
+  if (has_file("raw/num-node-list.csv.gz") || has_file("raw/num-node-list.csv") || has_file("raw/edge.csv.gz") ||
+      has_file("raw/data.npz")) {
+    return InputFormat::kOgb;
+  }
+  return has_file("metadata.json") ? InputFormat::kDgl : InputFormat::kTables;
+}
+
+InputFormat detect_file_format(const std::filesystem::path& path) {
+  const std::string extension = convert_to_lower_case(path.extension().native());
+  if (extension == ".parquet" || extension == ".pt" || extension == ".pth") {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: convert Parquet files and PyTorch Geometric objects with the halograph Python package",
+                path.native());
+  }
+  if (extension == ".npy") {
+    throw_error(ErrorCode::kInvalidArgument, "{} is one array; pass the directory that has edge_index.npy",
+                path.native());
+  }
+  return extension == ".npz" ? InputFormat::kNpz : extension == ".json" ? InputFormat::kDgl : InputFormat::kTables;
+}
+
+}  // namespace
+
+std::filesystem::path import_input(const std::filesystem::path& input, const ImportOptions& options,
+                                   ImportContext& context) {
+  if (!std::filesystem::exists(input)) {
+    throw_error(ErrorCode::kNotFound, "the input {} does not exist", input.native());
+  }
+  const bool is_directory = std::filesystem::is_directory(input);
+  const InputFormat format = !options.tables.edges_file.empty() ? InputFormat::kTables
+                             : is_directory                     ? detect_directory_format(input)
+                                                                : detect_file_format(input);
+  if (format != InputFormat::kTables && options.tables != TableOptions()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is in a NumPy, OGB or DGL format, to which the flags of text tables do not apply",
+                input.native());
+  }
+  if (format != InputFormat::kOgb && !options.ogb_split_name.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is not an OGB dataset, so --ogb-split does not apply",
+                input.native());
+  }
+  switch (format) {
+    case InputFormat::kNumpyLayout:
+      return input;
+    case InputFormat::kNpz:
+      import_npz_file(input, context);
+      break;
+    case InputFormat::kOgb:
+      import_ogb_directory(input, options.ogb_split_name, context);
+      break;
+    case InputFormat::kDgl:
+      import_dgl_chunks(is_directory ? input / "metadata.json" : input, context);
+      break;
+    case InputFormat::kTables:
+      import_tables(input, options.tables, context);
+      break;
+  }
+  return context.output_directory;
+}
+
+}  // namespace halograph

@@ -1,0 +1,83 @@
+// Converts the user's files into the NumPy layout, which prepare_dataset reads.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/parallel.h"
+#include "dataset/progress.h"
+
+namespace halograph {
+
+// Settings for delimited text files; docs/importing.md describes the defaults of empty members.
+// A column is a header name, a position from 1, a negative position from the end, or "none".
+struct TableOptions {
+  std::filesystem::path edges_file;
+  std::filesystem::path nodes_file;
+  std::filesystem::path features_file;
+  std::filesystem::path labels_file;
+  std::filesystem::path splits_file;
+  std::filesystem::path train_ids_file;
+  std::filesystem::path validation_ids_file;
+  std::filesystem::path test_ids_file;
+
+  std::string source_column;
+  std::string destination_column;
+  std::string weight_column;
+  std::string id_column;
+  std::string feature_id_column;
+  std::string split_column;
+  // These also accept ranges such as "2-9" and patterns such as "x_*".
+  std::vector<std::string> feature_columns;
+  std::vector<std::string> label_columns;
+
+  // "dense" or "sparse".
+  std::string feature_format;
+  // "comma", "tab", "semicolon", "pipe" or "space".
+  std::string delimiter;
+  // Roles ("edges", "nodes", "features", "labels", "splits") whose files have, or do not have, a header.
+  std::vector<std::string> roles_with_header;
+  std::vector<std::string> roles_without_header;
+  // The label that means unlabeled, besides an empty field.
+  std::string missing_label;
+  bool has_comments = true;
+  bool has_text_ids = false;
+  bool has_text_labels = false;
+  bool skips_unknown_edges = false;
+
+  bool operator==(const TableOptions&) const = default;
+};
+
+struct ImportOptions {
+  TableOptions tables;
+  // The directory below split/ of an OGB dataset that has several.
+  std::string ogb_split_name;
+};
+
+// What every importer works with.
+struct ImportContext {
+  // An empty directory that receives the NumPy layout.
+  std::filesystem::path output_directory;
+  ThreadPool& pool;
+  // Bounds the dictionary of node IDs.
+  uint64_t memory_limit_bytes = UINT64_MAX;
+  // Receives each pass over a file as a phase, and the completed share of that pass. May be empty.
+  ProgressCallback report_progress;
+  // Receives facts that the user should read, such as the columns in use. One sentence each.
+  std::vector<std::string> notes;
+
+  void report_file_progress(const std::filesystem::path& path, double completed_share) const {
+    if (report_progress) {
+      report_progress("reading " + path.filename().native(), completed_share);
+    }
+  }
+};
+
+// Returns a directory with the NumPy layout: `input` itself if it is one, else context.output_directory.
+// Throws kInvalidArgument, naming the user's file, the line and the cause.
+std::filesystem::path import_input(const std::filesystem::path& input, const ImportOptions& options,
+                                   ImportContext& context);
+
+}  // namespace halograph

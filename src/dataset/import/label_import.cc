@@ -1,0 +1,184 @@
+#include "dataset/import/label_import.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "common/error.h"
+#include "dataset/import/fields.h"
+#include "dataset/import/node_matrix_file.h"
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxClassCount = 100'000;
+constexpr float kUnlabeled = std::numeric_limits<float>::quiet_NaN();
+
+// The kinds of values in a label column.
+struct LabelSurvey {
+  // Each text label with the first line that has it.
+  std::map<std::string, uint64_t, std::less<>> name_lines;
+  bool has_minus_one = false;
+  bool has_one = false;
+  bool has_other_number = false;
+
+  bool has_numbers() const { return has_minus_one || has_one || has_other_number; }
+};
+
+bool is_unlabeled(std::string_view text, const TableOptions& options) {
+  return text.empty() || text == options.missing_label;
+}
+
+std::string_view get_label_name(std::string_view text, const TableOptions& options) {
+  const std::optional<bool> boolean = options.has_text_labels ? std::nullopt : parse_boolean(text);
+  return boolean ? (*boolean ? "True" : "False") : text;
+}
+
+LabelSurvey survey_labels(const Table& table, size_t column, const TableOptions& options,
+                          ImportContext& context) {
+  const auto parse_row = [&](const Row& row, LabelSurvey& survey) {
+    const std::string_view name = get_label_name(row.fields[column], options);
+    if (is_unlabeled(row.fields[column], options)) {
+      return;
+    }
+    const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(name);
+    if (number && !std::isnan(*number)) {
+      (*number == -1 ? survey.has_minus_one : *number == 1 ? survey.has_one : survey.has_other_number) = true;
+    } else if (!survey.name_lines.contains(name)) {
+      survey.name_lines.emplace(name, row.line_number);
+    }
+  };
+  LabelSurvey total;
+  table.read_rows<LabelSurvey>(context, parse_row, [&](LabelSurvey& survey) {
+    total.name_lines.merge(survey.name_lines);
+    total.has_minus_one |= survey.has_minus_one;
+    total.has_one |= survey.has_one;
+    total.has_other_number |= survey.has_other_number;
+    if (total.name_lines.size() > kMaxClassCount) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{}: column {} has more than {} distinct text labels, such as {}; check --label-columns",
+                  table.get_path().native(), table.describe_column(column), kMaxClassCount,
+                  quote_text(total.name_lines.begin()->first));
+    }
+  });
+  return total;
+}
+
+// Throws for a text label that is more likely a malformed number, a missing value or a misspelled class.
+void check_label_names(const Table& table, const LabelSurvey& survey) {
+  std::map<std::string, std::string_view> names_by_lower_case;
+  for (const auto& [name, line_number] : survey.name_lines) {
+    const auto [entry, is_new] = names_by_lower_case.emplace(convert_to_lower_case(name), name);
+    std::string cause;
+    if (survey.has_numbers()) {
+      cause = is_missing_value(name) ? "" : "is not a number, but other labels are";
+    } else if (is_missing_value(name)) {
+      cause = "may be a class or a missing value";
+    } else if (name.find_first_not_of("0123456789,.- %$") == std::string::npos) {
+      cause = "is not a number of the form -1234.5";
+    } else if (!is_new) {
+      cause = "differs from " + quote_text(entry->second) + " only in letter case";
+    }
+    if (!cause.empty()) {
+      table.throw_line_error(
+          line_number, fmt::format("the label {} {}; correct it, pass it as --missing-label, or pass "
+                                   "--text-labels to make every distinct value a class",
+                                   quote_text(name), cause));
+    }
+  }
+}
+
+// The sorted class names of a label column; empty for numbers.
+std::vector<std::string> find_class_names(const Table& table, size_t column, const TableOptions& options,
+                                          ImportContext& context) {
+  const LabelSurvey survey = survey_labels(table, column, options, context);
+  if (survey.has_minus_one && survey.has_one && !survey.has_other_number) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: the labels are -1 and 1, but a negative class means unlabeled; pass --text-labels for two "
+                "classes, or --missing-label=-1",
+                table.get_path().native());
+  }
+  if (!survey.has_numbers() && survey.name_lines.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: the label column {} has no values", table.get_path().native(),
+                table.describe_column(column));
+  }
+  if (!options.has_text_labels) {
+    check_label_names(table, survey);
+  }
+  std::vector<std::string> names;
+  if (!survey.has_numbers()) {
+    for (const auto& [name, line_number] : survey.name_lines) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+void write_label_names(const Table& table, std::span<const std::string> names, const ImportContext& context) {
+  std::string text;
+  for (const std::string& name : names) {
+    if (!is_valid_utf8(name)) {
+      throw_error(ErrorCode::kInvalidArgument, "{}: the label {} is not valid UTF-8; save the file as UTF-8",
+                  table.get_path().native(), quote_text(name));
+    }
+    text.append(name).push_back('\n');
+  }
+  if (!names.empty()) {
+    write_file_atomically(context.output_directory / "label_names.txt", text);
+  }
+}
+
+std::vector<std::string> list_column_names(const Table& table, std::span<const size_t> columns) {
+  std::vector<std::string> names;
+  if (table.has_header()) {
+    for (const size_t column : columns) {
+      names.push_back(table.get_layout().column_names[column]);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
+                                ImportContext& context) {
+  const std::vector<size_t>& columns = table.label_columns;
+  std::vector<std::string> class_names;
+  if (columns.size() == 1) {
+    class_names = find_class_names(table.table, columns[0], options, context);
+  }
+  write_label_names(table.table, columns.size() == 1 ? class_names : list_column_names(table.table, columns),
+                    context);
+  const auto parse_label = [&](const Row& row, size_t column) {
+    if (is_unlabeled(row.fields[column], options)) {
+      return kUnlabeled;
+    }
+    if (class_names.empty()) {
+      return row.parse_optional_value(column);
+    }
+    const std::string_view name = get_label_name(row.fields[column], options);
+    return static_cast<float>(std::lower_bound(class_names.begin(), class_names.end(), name) - class_names.begin());
+  };
+
+  std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
+  const NodeMatrixFile file(context.output_directory / "labels.npy", is_labeled.size(), columns.size());
+  file.fill_values(kUnlabeled);
+  read_node_rows<float>(
+      table, nodes, /*allows_duplicates=*/false, context,
+      [&](const Row& row, std::vector<float>& values) {
+        for (const size_t column : columns) {
+          values.push_back(parse_label(row, column));
+        }
+      },
+      [&](std::span<const NodeRow> rows, std::span<const float> values) {
+        file.write_rows(rows, values);
+        for (size_t index = 0; index < rows.size(); ++index) {
+          is_labeled[rows[index].node] = std::ranges::any_of(values.subspan(index * columns.size(), columns.size()),
+                                                             [](float value) { return !std::isnan(value); });
+        }
+      });
+  return is_labeled;
+}
+
+}  // namespace halograph

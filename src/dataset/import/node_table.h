@@ -1,0 +1,99 @@
+// Text tables whose rows describe nodes.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/task.h"
+#include "dataset/import/node_dictionary.h"
+#include "dataset/import/table.h"
+
+namespace halograph {
+
+enum class NodeTableRole { kNodes, kFeatures, kLabels, kSplits };
+
+struct NodeTable {
+  Table table;
+  // Absent if row i describes the node with ID i.
+  std::optional<size_t> id_column;
+  // Dense features, or the value of a sparse table; without it, every listed sparse feature is 1.
+  std::vector<size_t> feature_columns;
+  // Present in a sparse table, which has one row per node and feature.
+  std::optional<size_t> feature_index_column;
+  std::vector<size_t> label_columns;
+  // A column of split names, or boolean columns.
+  std::optional<size_t> split_column;
+  std::vector<std::pair<size_t, Split>> mask_columns;
+
+  bool has_features() const { return feature_index_column || !feature_columns.empty(); }
+  bool has_splits() const { return split_column || !mask_columns.empty(); }
+};
+
+// Opens the file of `role` in `options` and selects its columns. A table of nodes supplies the features,
+// labels and splits that no other file does.
+NodeTable open_node_table(NodeTableRole role, const TableOptions& options, ImportContext& context);
+
+// Opens a file with one node ID per line.
+NodeTable open_id_list(const std::filesystem::path& path, TableFormat format);
+
+// The nodes of a graph.
+struct NodeSet {
+  NodeDictionary dictionary;
+  // Says in messages what defines the nodes.
+  std::string source;
+};
+
+struct NodeRow {
+  InputNodeId node = 0;
+  uint64_t line_number = 0;
+};
+
+// Finds the node of each row, for read_node_rows.
+class NodeRowResolver {
+ public:
+  NodeRowResolver(const NodeTable& table, const NodeSet& nodes, bool allows_duplicates);
+
+  // Thread-safe. Throws kInvalidArgument for an unknown ID.
+  NodeRow resolve_row(const Row& row) const;
+
+  // Takes the rows in file order and numbers those without an ID column. Throws for a duplicate node.
+  void accept_rows(std::span<NodeRow> rows);
+
+  // Throws if a table without an ID column has fewer rows than the graph has nodes.
+  void check_row_count() const;
+
+ private:
+  const NodeTable& table_;
+  const NodeSet& nodes_;
+  std::vector<bool> is_seen_;
+  uint64_t row_count_ = 0;
+};
+
+// As Table::read_rows, with parse_row(row, std::vector<Value>& values) and
+// consume_rows(std::span<const NodeRow> rows, std::span<const Value> values).
+template <typename Value, typename Parse, typename Consume>
+void read_node_rows(const NodeTable& table, const NodeSet& nodes, bool allows_duplicates,
+                    ImportContext& context, const Parse& parse_row, const Consume& consume_rows) {
+  struct Batch {
+    std::vector<NodeRow> rows;
+    std::vector<Value> values;
+  };
+  NodeRowResolver resolver(table, nodes, allows_duplicates);
+  table.table.read_rows<Batch>(
+      context,
+      [&](const Row& row, Batch& batch) {
+        batch.rows.push_back(resolver.resolve_row(row));
+        parse_row(row, batch.values);
+      },
+      [&](Batch& batch) {
+        resolver.accept_rows(batch.rows);
+        consume_rows(batch.rows, batch.values);
+      });
+  resolver.check_row_count();
+}
+
+}  // namespace halograph

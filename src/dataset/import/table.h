@@ -1,0 +1,92 @@
+// A delimited text file, parsed in parallel and in bounded memory.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dataset/import/import.h"
+#include "dataset/import/table_layout.h"
+
+namespace halograph {
+
+class Table;
+
+// A data line with at least as many fields as the table has columns.
+struct Row {
+  const Table& table;
+  uint64_t line_number = 0;
+  std::span<const std::string_view> fields;
+
+  // Throws kInvalidArgument with the file, the line, the column and its value, followed by `cause`.
+  [[noreturn]] void throw_field_error(size_t column, std::string_view cause) const;
+
+  // Throws unless the field is a boolean or a number that is finite as a float.
+  float parse_finite_value(size_t column) const;
+
+  // As parse_finite_value, but a missing value is NaN.
+  float parse_optional_value(size_t column) const;
+};
+
+class Table {
+ public:
+  // Reads the first lines to find the layout.
+  Table(std::filesystem::path path, TableFormat format);
+
+  const std::filesystem::path& get_path() const { return path_; }
+  const TableLayout& get_layout() const { return layout_; }
+  size_t get_column_count() const { return layout_.column_count; }
+  bool has_header() const { return !layout_.column_names.empty(); }
+
+  // The column's quoted name, or its position from 1.
+  std::string describe_column(size_t column) const;
+
+  // Throws kInvalidArgument with the file and the line, followed by `cause`.
+  [[noreturn]] void throw_line_error(uint64_t line_number, std::string_view cause) const;
+
+  // Throws kInvalidArgument if the first row may be a header as well as data.
+  void require_unambiguous_header() const;
+
+  // Calls parse_row(row, batch) for the rows of several blocks concurrently, each block with a new Batch,
+  // then consume_batch(batch) for those blocks in file order, and so on to the end of the file. The two
+  // callbacks never run at the same time. Of several bad rows, the first is reported.
+  template <typename Batch, typename Parse, typename Consume>
+  void read_rows(ImportContext& context, const Parse& parse_row, const Consume& consume_batch) const {
+    // The alignment keeps threads from writing to the same cache line.
+    struct alignas(128) Slot {
+      Batch batch;
+    };
+    std::vector<Slot> slots(kBlocksPerRound);
+    read_blocks(
+        context, [&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
+        [&](size_t slot) {
+          consume_batch(slots[slot].batch);
+          slots[slot].batch = Batch();
+        });
+  }
+
+ private:
+  static constexpr size_t kBlocksPerRound = 32;
+
+  using RowCallback = std::function<void(const Row&, size_t slot)>;
+
+  void read_blocks(ImportContext& context, const RowCallback& parse_row,
+                   const std::function<void(size_t slot)>& consume_slot) const;
+  void parse_block(std::string_view block, uint64_t line_number, size_t slot,
+                   const RowCallback& parse_row) const;
+  bool is_comment(std::string_view line, uint64_t line_number) const;
+  void check_field_count(std::span<const std::string_view> fields, uint64_t line_number) const;
+
+  std::filesystem::path path_;
+  TableFormat format_;
+  TableLayout layout_;
+};
+
+// The format that the user's options give to the file with `role`.
+TableFormat make_table_format(const std::string& role, const TableOptions& options);
+
+}  // namespace halograph
