@@ -116,9 +116,9 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     batch.endpoints.push_back(*destination);
     if (edges.weight_column) {
       batch.weights.push_back(row.parse_finite_value(*edges.weight_column));
-      if (batch.weights.back() < 0) {
+      if (batch.weights.back() < 0 && !context_.allows_negative_weights) {
         row.throw_field_error(*edges.weight_column,
-                              "is a negative edge weight; correct it, or pass --weight-column none");
+                              "is a negative edge weight; correct it, or pass --allow-negative-weights");
       }
     }
   };

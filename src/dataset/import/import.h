@@ -63,6 +63,7 @@ struct ImportContext {
   ThreadPool& pool;
   // Bounds the dictionary of node IDs.
   uint64_t memory_limit_bytes = UINT64_MAX;
+  bool allows_negative_weights = false;
   // Receives each pass over a file as a phase, and the completed share of that pass. May be empty.
   ProgressCallback report_progress;
   // Receives facts that the user should read, such as the columns in use. One sentence each.

@@ -174,7 +174,7 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
       [&](std::span<const NodeRow> rows, std::span<const float> values) {
         file.write_rows(rows, values);
         for (size_t index = 0; index < rows.size(); ++index) {
-          is_labeled[rows[index].node] = std::ranges::any_of(values.subspan(index * columns.size(), columns.size()),
+          is_labeled[rows[index].node] = std::ranges::all_of(values.subspan(index * columns.size(), columns.size()),
                                                              [](float value) { return !std::isnan(value); });
         }
       });

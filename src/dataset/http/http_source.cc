@@ -1,0 +1,216 @@
+#include "dataset/http/http_source.h"
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <cstdlib>
+#include <future>
+#include <optional>
+#include <vector>
+
+#include "common/http_client.h"
+#include "dataset/http/range_cache.h"
+
+namespace halograph {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+// A failed request loses at most one part.
+constexpr uint64_t kPartBytes = uint64_t{2} << 20;
+constexpr uint64_t kConnectionsPerRange = 4;
+constexpr int kMaxConnectionCount = 8;
+constexpr size_t kMaxErrorPageBytes = size_t{64} << 10;
+constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 2s;
+
+HttpClientOptions make_client_options() {
+  const char* ca_file = std::getenv("SSL_CERT_FILE");
+  return {.ca_file = ca_file != nullptr ? ca_file : "", .use_environment_proxy = true};
+}
+
+ErrorCode get_status_error_code(int status) {
+  if (status == 408 || status == 429 || status >= 500) {
+    return ErrorCode::kUnavailable;
+  }
+  if (status == 401 || status == 403) {
+    return ErrorCode::kPermissionDenied;
+  }
+  return status == 404 || status == 410 ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument;
+}
+
+[[noreturn]] void throw_range_ignored(const std::string& url) {
+  throw_error(ErrorCode::kInvalidArgument,
+              "GET {}: the server ignores the Range header; serve the dataset with a server that supports range "
+              "requests, such as nginx",
+              url);
+}
+
+// A lock that kMaxConnectionCount threads can hold. std::counting_semaphore can lose wake-ups in GCC 12.
+class ConnectionLimit {
+ public:
+  void lock() {
+    std::unique_lock guard(mutex_);
+    released_.wait(guard, [this] { return holder_count_ < kMaxConnectionCount; });
+    ++holder_count_;
+  }
+
+  void unlock() {
+    const std::lock_guard guard(mutex_);
+    --holder_count_;
+    released_.notify_one();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable released_;
+  int holder_count_ = 0;
+};
+
+class HttpSource final : public ByteSource {
+ public:
+  HttpSource(const std::string& base_url, const HttpSourceOptions& options)
+      : base_url_(base_url.ends_with('/') ? base_url : base_url + '/'),
+        retry_timeout_(options.retry_timeout),
+        client_(make_client_options()) {
+    if (!options.cache_directory.empty()) {
+      cache_.emplace(options.cache_directory, options.max_cache_bytes);
+    }
+  }
+
+  Bytes read_small_file(const std::string& file_name, uint64_t max_byte_count) const override {
+    HttpRequest request = make_request(file_name, max_byte_count);
+    // A proxy must not answer with the manifest of an earlier dataset.
+    request.headers["Cache-Control"] = "no-cache";
+    std::optional<HttpResponse> response = send_with_retries(request);
+    if (!response || response->body.size() > max_byte_count) {
+      throw_error(ErrorCode::kCorruption, "{} is longer than {} bytes", request.url, max_byte_count);
+    }
+    return std::move(response->body);
+  }
+
+  void read_range(const RangeRequest& request) const override {
+    if (cache_ && cache_->load_range(request)) {
+      return;
+    }
+    download_range(request);
+    request.verify_output();
+    if (cache_) {
+      cache_->store_range(request);
+    }
+  }
+
+  uint64_t get_preferred_range_bytes() const override { return kPartBytes * kConnectionsPerRange; }
+
+ private:
+  HttpRequest make_request(const std::string& file_name, uint64_t byte_count) const {
+    return {.url = base_url_ + encode_url_component(file_name),
+            .headers = {{"Accept-Encoding", "identity"}},
+            .timeout = kRequestTimeout,
+            .max_response_bytes = std::max(byte_count, kMaxErrorPageBytes)};
+  }
+
+  // Throws unless the status is 200, or 206 or 416 for a range.
+  HttpResponse send_once(const HttpRequest& request) const {
+    const std::lock_guard connection(connection_limit_);
+    HttpResponse response = client_.send_request(request);
+    const int status = response.status;
+    if (status != 200 && !(request.range && (status == 206 || status == 416))) {
+      throw_error(get_status_error_code(status), "GET {}: HTTP status {}{}", request.url, status,
+                  status / 100 == 3 ? "; a redirect to another origin is not followed, so use the final URL" : "");
+    }
+    return response;
+  }
+
+  // Returns nothing if the body exceeds request.max_response_bytes.
+  std::optional<HttpResponse> send_with_retries(const HttpRequest& request) const {
+    Runtime& runtime = get_system_runtime();
+    Instant deadline = kNoDeadline;
+    for (Duration delay = kFirstRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+      try {
+        return send_once(request);
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::kResourceExhausted) {
+          return std::nullopt;
+        }
+        if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kTimeout) {
+          throw;
+        }
+        deadline = std::min(deadline, runtime.get_time() + retry_timeout_);
+        if (runtime.get_time() >= deadline) {
+          throw_error(ErrorCode::kUnavailable, "{} (retried for {:g} s)", error.what(),
+                      convert_to_seconds(retry_timeout_));
+        }
+      }
+      // The jitter keeps all workers from returning to a restarted server at once.
+      runtime.sleep_for(delay / 2 + Duration(runtime.generate_random_number() % (delay.count() / 2)));
+    }
+  }
+
+  void download_part(const std::string& file_name, uint64_t offset, std::span<char> output) const {
+    HttpRequest request = make_request(file_name, output.size());
+    request.range = {offset, output.size()};
+    std::optional<HttpResponse> response = send_with_retries(request);
+    if (!response || response->status == 200) {
+      throw_range_ignored(request.url);
+    }
+    const std::string& content_range = response->headers["content-range"];
+    if (response->status == 416 || response->body.size() != output.size() ||
+        !content_range.starts_with(fmt::format("bytes {}-{}/", offset, offset + output.size() - 1))) {
+      throw_error(ErrorCode::kCorruption,
+                  "GET {}: expected {} bytes at offset {}, received status {} with Content-Range {:?}: the "
+                  "dataset is truncated or has changed since it was opened",
+                  request.url, output.size(), offset, response->status, content_range);
+    }
+    response->body.copy(output.data(), output.size());
+  }
+
+  void download_range(const RangeRequest& request) const {
+    const uint64_t part_count = (request.output.size() + kPartBytes - 1) / kPartBytes;
+    std::atomic<uint64_t> next_part = 0;
+    const auto download_parts = [&] {
+      try {
+        for (uint64_t part = next_part++; part < part_count; part = next_part++) {
+          const std::span<char> rest = request.output.subspan(part * kPartBytes);
+          download_part(request.file_name, request.offset + part * kPartBytes,
+                        rest.first(std::min(rest.size(), kPartBytes)));
+        }
+      } catch (...) {
+        next_part = part_count;
+        throw;
+      }
+    };
+    // These threads wait for the network, so their number does not follow the caller's core count.
+    // The destructor of each future joins its thread.
+    std::vector<std::future<void>> downloads;
+    while (downloads.size() + 1 < std::min(part_count, kConnectionsPerRange)) {
+      downloads.push_back(std::async(std::launch::async, download_parts));
+    }
+    download_parts();
+    for (std::future<void>& download : downloads) {
+      download.get();
+    }
+  }
+
+  const std::string base_url_;
+  const Duration retry_timeout_;
+  mutable HttpClient client_;
+  mutable ConnectionLimit connection_limit_;
+  mutable std::optional<RangeCache> cache_;
+};
+
+}  // namespace
+
+std::unique_ptr<ByteSource> open_http_source(const std::string& base_url, const HttpSourceOptions& options) {
+  // Every user of a cluster sees a job's URL, so the message does not repeat it.
+  const std::string authority = base_url.substr(0, base_url.find('/', std::string_view("https://").size()));
+  if (base_url.find_first_of("?#") != std::string::npos || authority.find('@') != std::string::npos) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "a dataset URL names a directory and cannot have a user name, password, query or fragment");
+  }
+  return std::make_unique<HttpSource>(base_url, options);
+}
+
+}  // namespace halograph
