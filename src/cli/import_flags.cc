@@ -33,8 +33,10 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
   add_column("--source-column", options.source_column, "The edge's source");
   add_column("--destination-column", options.destination_column, "The edge's destination");
   add_column("--weight-column", options.weight_column, "The edge's weight");
-  add_column("--id-column", options.id_column, "Node IDs of --nodes, --labels and --splits; none: row i is node i");
-  add_column("--feature-id-column", options.feature_id_column, "Node IDs of --features; none: row i is node i");
+  add_column("--id-column", options.id_column,
+             "Node IDs of --nodes, --labels and --splits; none: row i is node i");
+  add_column("--feature-id-column", options.feature_id_column,
+             "Node IDs of --features; none: row i is node i");
   add_column("--split-column", options.split_column, "Split names");
   add_list_option(command, "--feature-columns", options.feature_columns, "Features, such as age,x_*,5-9")
       ->type_name("COLUMNS")

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/import_flags.h"
 #include "cli/interruption.h"
 #include "common/error.h"
 
@@ -31,6 +32,7 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
       ->type_name("SIZE")
       ->group(group);
+  add_import_flags(command, options.import_options);
 }
 
 DatasetInfo run_prepare(PrepareOptions options) {

@@ -12,7 +12,7 @@ class App;
 
 namespace halograph {
 
-// Adds --task, --undirected, --assignment, --allow-negative-weights and --memory-limit.
+// Adds --task, --undirected, --assignment, --allow-negative-weights, --memory-limit and the import flags.
 // `options` must outlive the parsing of the command line.
 void add_prepare_flags(CLI::App& command, PrepareOptions& options);
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "common/files.h"
+#include "dataset/http/http_source.h"
 
 namespace halograph {
 namespace {
@@ -37,7 +38,14 @@ class DirectorySource final : public ByteSource {
 
 }  // namespace
 
-std::unique_ptr<ByteSource> open_byte_source(const std::string& location, const DatasetOptions& /*options*/) {
+bool is_http_url(std::string_view location) {
+  return location.starts_with("http://") || location.starts_with("https://");
+}
+
+std::unique_ptr<ByteSource> open_byte_source(const std::string& location, const DatasetOptions& options) {
+  if (is_http_url(location)) {
+    return open_http_source(location, {.cache_directory = options.cache_directory});
+  }
   return std::make_unique<DirectorySource>(location);
 }
 

@@ -38,6 +38,8 @@ class ByteSource {
   virtual uint64_t get_preferred_range_bytes() const = 0;
 };
 
+bool is_http_url(std::string_view location);
+
 // `location` is a directory or an http:// or https:// URL.
 std::unique_ptr<ByteSource> open_byte_source(const std::string& location, const DatasetOptions& options);
 

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "common/checksum.h"
+#include "dataset/byte_source.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
 #include "dataset/shard_writer.h"
@@ -168,19 +170,29 @@ void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, Pr
   }
 }
 
-}  // namespace
+int get_thread_count(const PrepareOptions& options) {
+  return options.thread_count > 0 ? options.thread_count : get_core_count();
+}
 
-PrepareResult prepare_dataset(const PrepareOptions& options) {
-  StagingDirectory staging(options.output_directory,
-                           {kManifestFileName, kEdgesFileName, kNodesFileName, kShardTableFileName,
-                            kShardGraphFileName, kNodeIdsFileName});
-  const fs::path& input_directory = options.input_directory;
+// Returns the directory of the input's NumPy layout: the input itself, or `import_directory`.
+fs::path convert_input(const PrepareOptions& options, const fs::path& import_directory,
+                       std::vector<std::string>& notes) {
+  fs::create_directory(import_directory);
+  ThreadPool pool(get_thread_count(options));
+  ImportContext context{import_directory, pool, options.memory_limit_bytes, options.allows_negative_weights,
+                        options.report_progress};
+  fs::path directory = import_input(options.input_directory, options.import_options, context);
+  notes = std::move(context.notes);
+  return directory;
+}
+
+PrepareResult prepare_numpy_layout(const PrepareOptions& options, const fs::path& input_directory,
+                                   StagingDirectory& staging) {
   const NpyReader features = open_features(input_directory);
   const auto node_count = static_cast<uint32_t>(features.get_row_count());
   const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
-  Workspace workspace(staging.get_scratch_path(),
-                      options.thread_count > 0 ? options.thread_count : get_core_count(),
-                      options.memory_limit_bytes, compute_reserved_bytes(edges), options.report_progress);
+  Workspace workspace(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
+                      compute_reserved_bytes(edges), options.report_progress);
 
   PrepareResult result;
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
@@ -200,9 +212,32 @@ PrepareResult prepare_dataset(const PrepareOptions& options) {
   return result;
 }
 
+}  // namespace
+
+PrepareResult prepare_dataset(const PrepareOptions& options) {
+  StagingDirectory staging(options.output_directory,
+                           {kManifestFileName, kEdgesFileName, kNodesFileName, kShardTableFileName,
+                            kShardGraphFileName, kNodeIdsFileName});
+  const fs::path import_directory = staging.get_scratch_path() / "import";
+  std::vector<std::string> import_notes;
+  const fs::path input_directory = convert_input(options, import_directory, import_notes);
+  try {
+    PrepareResult result = prepare_numpy_layout(options, input_directory, staging);
+    result.notes.insert(result.notes.begin(), import_notes.begin(), import_notes.end());
+    return result;
+  } catch (const Error& error) {
+    if (input_directory != import_directory || error.get_code() != ErrorCode::kInvalidArgument) {
+      throw;
+    }
+    // The user never sees the imported files, so the message names the input instead of their directory.
+    throw Error(error.get_code(),
+                boost::replace_all_copy(std::string(error.what()), (import_directory / "").native(),
+                                        options.input_directory.native() + ", imported as "));
+  }
+}
+
 bool is_prepared_dataset(const std::string& location) {
-  return location.starts_with("http://") || location.starts_with("https://") ||
-         fs::is_regular_file(fs::path(location) / kManifestFileName);
+  return is_http_url(location) || fs::is_regular_file(fs::path(location) / kManifestFileName);
 }
 
 }  // namespace halograph

@@ -1,4 +1,4 @@
-// Turns a graph in the NumPy layout into a dataset of shards.
+// Turns the user's graph into a dataset of shards.
 #pragma once
 
 #include <cstdint>
@@ -9,14 +9,15 @@
 
 #include "common/task.h"
 #include "dataset/dataset.h"
+#include "dataset/import/import.h"
 #include "dataset/progress.h"
 
 namespace halograph {
 
 struct PrepareOptions {
-  // The NumPy layout of docs/datasets.md. Two optional text files have one entry per LF-terminated line:
-  // node_ids.txt has the user's ID of each input row, and label_names.txt the name of each output.
+  // A file or directory in any format of docs/importing.md, such as the NumPy layout of docs/datasets.md.
   std::filesystem::path input_directory;
+  ImportOptions import_options;
   // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.
   std::filesystem::path output_directory;
   // If absent, it is inferred from the labels, and ambiguous labels are an error.

@@ -42,10 +42,11 @@ ErrorCode get_status_error_code(int status) {
 }
 
 [[noreturn]] void throw_range_ignored(const std::string& url) {
-  throw_error(ErrorCode::kInvalidArgument,
-              "GET {}: the server ignores the Range header; serve the dataset with a server that supports range "
-              "requests, such as nginx",
-              url);
+  throw_error(
+      ErrorCode::kInvalidArgument,
+      "GET {}: the server ignores the Range header; serve the dataset with a server that supports range "
+      "requests, such as nginx",
+      url);
 }
 
 // A lock that kMaxConnectionCount threads can hold. std::counting_semaphore can lose wake-ups in GCC 12.
@@ -118,8 +119,9 @@ class HttpSource final : public ByteSource {
     HttpResponse response = client_.send_request(request);
     const int status = response.status;
     if (status != 200 && !(request.range && (status == 206 || status == 416))) {
-      throw_error(get_status_error_code(status), "GET {}: HTTP status {}{}", request.url, status,
-                  status / 100 == 3 ? "; a redirect to another origin is not followed, so use the final URL" : "");
+      throw_error(
+          get_status_error_code(status), "GET {}: HTTP status {}{}", request.url, status,
+          status / 100 == 3 ? "; a redirect to another origin is not followed, so use the final URL" : "");
     }
     return response;
   }

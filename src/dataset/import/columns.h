@@ -49,6 +49,7 @@ bool is_text_column(const Table& table, size_t column);
 std::string describe_columns(const Table& table, std::span<const size_t> columns);
 
 // Throws kInvalidArgument, listing the table's columns and asking for `flag`.
-[[noreturn]] void throw_missing_column(const Table& table, std::string_view description, std::string_view flag);
+[[noreturn]] void throw_missing_column(const Table& table, std::string_view description,
+                                       std::string_view flag);
 
 }  // namespace halograph

@@ -67,8 +67,8 @@ class DglImporter {
     // Iteration over a number visits that number.
     for (const json& count : metadata_.at(key).at(0)) {
       if (!count.is_number_unsigned()) {
-        throw_error(ErrorCode::kInvalidArgument, "{}: {} must hold non-negative integers", metadata_path_.native(),
-                    key);
+        throw_error(ErrorCode::kInvalidArgument, "{}: {} must hold non-negative integers",
+                    metadata_path_.native(), key);
       }
       total += count.get<uint64_t>();
     }
@@ -78,10 +78,11 @@ class DglImporter {
   ChunkList read_chunk_list(const json& entry) const {
     const auto format = entry.at("format").at("name").get<std::string>();
     if (format != "csv" && format != "numpy") {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{}: the chunk format \"{}\" is not supported, only csv and numpy; convert Parquet with the "
-                  "halograph Python package",
-                  metadata_path_.native(), format);
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{}: the chunk format \"{}\" is not supported, only csv and numpy; convert Parquet with the "
+          "halograph Python package",
+          metadata_path_.native(), format);
     }
     ChunkList chunks{.is_text = format == "csv"};
     if (const std::string delimiter = entry.at("format").value("delimiter", ""); delimiter.size() == 1) {
@@ -98,10 +99,12 @@ class DglImporter {
 
   void import_edges(const ChunkList& chunks, uint64_t node_count, uint64_t edge_count) const {
     const NodeDictionary nodes = NodeDictionary::make_range(node_count);
-    EdgeWriter writer(nodes, fmt::format("the range [0, {}) that {} states", node_count, metadata_path_.native()),
+    EdgeWriter writer(nodes,
+                      fmt::format("the range [0, {}) that {} states", node_count, metadata_path_.native()),
                       context_);
     for (const std::filesystem::path& path : chunks.paths) {
-      chunks.is_text ? writer.append_table(open_edge_pairs(path, chunks.delimiter)) : writer.append_array(path);
+      chunks.is_text ? writer.append_table(open_edge_pairs(path, chunks.delimiter))
+                     : writer.append_array(path);
     }
     check_row_count(chunks.paths.back(), writer.get_edge_count(), edge_count, metadata_path_);
     writer.finish_files();
@@ -121,11 +124,12 @@ class DglImporter {
         continue;
       }
       if (std::filesystem::exists(context_.output_directory / role->output_name)) {
-        throw_error(ErrorCode::kInvalidArgument, "{}: {} has several of [{}]; keep one", metadata_path_.native(),
-                    key, fmt::join(role->usual_names, ", "));
+        throw_error(ErrorCode::kInvalidArgument, "{}: {} has several of [{}]; keep one",
+                    metadata_path_.native(), key, fmt::join(role->usual_names, ", "));
       }
       const ChunkList chunks = read_chunk_list(entry);
-      MatrixWriter writer(role->output_name, /*allows_missing_values=*/role->output_name == "labels.npy", context_);
+      MatrixWriter writer(role->output_name, /*allows_missing_values=*/role->output_name == "labels.npy",
+                          context_);
       for (const std::filesystem::path& path : chunks.paths) {
         chunks.is_text ? writer.append_table(path, chunks.delimiter) : writer.append_array(path);
       }

@@ -14,8 +14,9 @@ constexpr auto kSourceNames = std::to_array<std::string_view>(
     {"source", "src", "from", "sourceid", "srcid", "fromid", "fromnodeid", "sourcenode", "fromnode", "id1",
      "node1", "nodeid1", "numericid1", "start", "startid", "origin", "u"});
 constexpr auto kDestinationNames = std::to_array<std::string_view>(
-    {"destination", "target", "dst", "dest", "tgt", "to", "destinationid", "targetid", "dstid", "destid",
-     "toid", "tonodeid", "targetnode", "tonode", "id2", "node2", "nodeid2", "numericid2", "end", "endid", "v"});
+    {"destination", "target", "dst",     "dest",       "tgt",      "to",         "destinationid",
+     "targetid",    "dstid",  "destid",  "toid",       "tonodeid", "targetnode", "tonode",
+     "id2",         "node2",  "nodeid2", "numericid2", "end",      "endid",      "v"});
 constexpr auto kWeightNames =
     std::to_array<std::string_view>({"weight", "weights", "edgeweight", "w", "value", "cost", "distance"});
 

@@ -29,7 +29,8 @@ EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char>
 // Writes edge_index.npy, and edge_weight.npy for tables with weights.
 class EdgeWriter {
  public:
-  // `dictionary` and `context` must outlive the writer. `node_source` says in messages what defines the nodes.
+  // `dictionary` and `context` must outlive the writer. `node_source` says in messages what defines the
+  // nodes.
   EdgeWriter(const NodeDictionary& dictionary, std::string node_source, ImportContext& context);
 
   // Throws kInvalidArgument for a negative weight and, unless `skips_unknown_edges`, for an unknown ID.

@@ -61,15 +61,17 @@ void import_sparse_features(const NodeTable& table, const NodeSet& nodes, Import
   read_node_rows<SparseEntry>(
       table, nodes, /*allows_duplicates=*/true, context,
       [&](const Row& row, std::vector<SparseEntry>& entries) {
-        entries.push_back({parse_feature_index(row, *table.feature_index_column),
-                           table.feature_columns.empty() ? 1 : row.parse_finite_value(table.feature_columns[0])});
+        entries.push_back(
+            {parse_feature_index(row, *table.feature_index_column),
+             table.feature_columns.empty() ? 1 : row.parse_finite_value(table.feature_columns[0])});
       },
       [&](std::span<const NodeRow> rows, std::span<const SparseEntry> entries) {
         for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
           while (end < rows.size() && rows[end].node == rows[begin].node) {
             ++end;
           }
-          merge_entries(table.table, file, rows.subspan(begin, end - begin), entries.subspan(begin, end - begin));
+          merge_entries(table.table, file, rows.subspan(begin, end - begin),
+                        entries.subspan(begin, end - begin));
         }
       });
 }

@@ -94,7 +94,7 @@ std::optional<double> parse_number_or_boolean(std::string_view text) {
 }
 
 bool is_missing_value(std::string_view text) {
-  constexpr std::array<std::string_view, 9> kSpellings = {"",     "na",   "n/a",  "#n/a", "<na>",
+  constexpr std::array<std::string_view, 9> kSpellings = {"",    "na",   "n/a",  "#n/a", "<na>",
                                                           "nan", "null", "none", "?"};
   return text.size() <= 4 && std::ranges::find(kSpellings, convert_to_lower_case(text)) != kSpellings.end();
 }

@@ -14,8 +14,8 @@ InputFormat detect_directory_format(const std::filesystem::path& directory) {
   if (has_file("edge_index.npy")) {
     return InputFormat::kNumpyLayout;
   }
-  if (has_file("raw/num-node-list.csv.gz") || has_file("raw/num-node-list.csv") || has_file("raw/edge.csv.gz") ||
-      has_file("raw/data.npz")) {
+  if (has_file("raw/num-node-list.csv.gz") || has_file("raw/num-node-list.csv") ||
+      has_file("raw/edge.csv.gz") || has_file("raw/data.npz")) {
     return InputFormat::kOgb;
   }
   return has_file("metadata.json") ? InputFormat::kDgl : InputFormat::kTables;
@@ -32,10 +32,18 @@ InputFormat detect_file_format(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{} is one array; pass the directory that has edge_index.npy",
                 path.native());
   }
-  return extension == ".npz" ? InputFormat::kNpz : extension == ".json" ? InputFormat::kDgl : InputFormat::kTables;
+  return extension == ".npz"    ? InputFormat::kNpz
+         : extension == ".json" ? InputFormat::kDgl
+                                : InputFormat::kTables;
 }
 
 }  // namespace
+
+void ImportContext::report_file_progress(const std::filesystem::path& path, double completed_share) const {
+  if (report_progress) {
+    report_progress(fmt::format("reading {} ({:.0f}%)", path.filename().native(), completed_share * 100), 0);
+  }
+}
 
 std::filesystem::path import_input(const std::filesystem::path& input, const ImportOptions& options,
                                    ImportContext& context) {

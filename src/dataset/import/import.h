@@ -64,16 +64,12 @@ struct ImportContext {
   // Bounds the dictionary of node IDs.
   uint64_t memory_limit_bytes = UINT64_MAX;
   bool allows_negative_weights = false;
-  // Receives each pass over a file as a phase, and the completed share of that pass. May be empty.
+  // Receives the file and the position in it as the phase, and a completed share of 0. May be empty.
   ProgressCallback report_progress;
   // Receives facts that the user should read, such as the columns in use. One sentence each.
   std::vector<std::string> notes;
 
-  void report_file_progress(const std::filesystem::path& path, double completed_share) const {
-    if (report_progress) {
-      report_progress("reading " + path.filename().native(), completed_share);
-    }
-  }
+  void report_file_progress(const std::filesystem::path& path, double completed_share) const;
 };
 
 // Returns a directory with the NumPy layout: `input` itself if it is one, else context.output_directory.

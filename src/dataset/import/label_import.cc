@@ -81,10 +81,10 @@ void check_label_names(const Table& table, const LabelSurvey& survey) {
       cause = "differs from " + quote_text(entry->second) + " only in letter case";
     }
     if (!cause.empty()) {
-      table.throw_line_error(
-          line_number, fmt::format("the label {} {}; correct it, pass it as --missing-label, or pass "
-                                   "--text-labels to make every distinct value a class",
-                                   quote_text(name), cause));
+      table.throw_line_error(line_number,
+                             fmt::format("the label {} {}; correct it, pass it as --missing-label, or pass "
+                                         "--text-labels to make every distinct value a class",
+                                         quote_text(name), cause));
     }
   }
 }
@@ -94,14 +94,15 @@ std::vector<std::string> find_class_names(const Table& table, size_t column, con
                                           ImportContext& context) {
   const LabelSurvey survey = survey_labels(table, column, options, context);
   if (survey.has_minus_one && survey.has_one && !survey.has_other_number) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: the labels are -1 and 1, but a negative class means unlabeled; pass --text-labels for two "
-                "classes, or --missing-label=-1",
-                table.get_path().native());
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{}: the labels are -1 and 1, but a negative class means unlabeled; pass --text-labels for two "
+        "classes, or --missing-label=-1",
+        table.get_path().native());
   }
   if (!survey.has_numbers() && survey.name_lines.empty()) {
-    throw_error(ErrorCode::kInvalidArgument, "{}: the label column {} has no values", table.get_path().native(),
-                table.describe_column(column));
+    throw_error(ErrorCode::kInvalidArgument, "{}: the label column {} has no values",
+                table.get_path().native(), table.describe_column(column));
   }
   if (!options.has_text_labels) {
     check_label_names(table, survey);
@@ -158,7 +159,8 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
       return row.parse_optional_value(column);
     }
     const std::string_view name = get_label_name(row.fields[column], options);
-    return static_cast<float>(std::lower_bound(class_names.begin(), class_names.end(), name) - class_names.begin());
+    return static_cast<float>(std::lower_bound(class_names.begin(), class_names.end(), name) -
+                              class_names.begin());
   };
 
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
@@ -174,8 +176,9 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
       [&](std::span<const NodeRow> rows, std::span<const float> values) {
         file.write_rows(rows, values);
         for (size_t index = 0; index < rows.size(); ++index) {
-          is_labeled[rows[index].node] = std::ranges::all_of(values.subspan(index * columns.size(), columns.size()),
-                                                             [](float value) { return !std::isnan(value); });
+          is_labeled[rows[index].node] =
+              std::ranges::all_of(values.subspan(index * columns.size(), columns.size()),
+                                  [](float value) { return !std::isnan(value); });
         }
       });
   return is_labeled;

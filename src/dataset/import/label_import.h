@@ -8,7 +8,8 @@
 namespace halograph {
 
 // Writes labels.npy, with NaN for unlabeled nodes. Text labels are numbered in alphabetical order. Writes
-// label_names.txt for text labels and for several named columns. Returns whether each node has all its labels.
+// label_names.txt for text labels and for several named columns. Returns whether each node has all its
+// labels.
 std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
                                 ImportContext& context);
 

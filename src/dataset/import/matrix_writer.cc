@@ -14,8 +14,8 @@ MatrixWriter::MatrixWriter(std::string_view file_name, bool allows_missing_value
 
 void MatrixWriter::start_chunk(const std::filesystem::path& path, uint64_t column_count) {
   if (column_count != 0 && column_count_ != 0 && column_count != column_count_) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has {} columns, but the earlier chunks have {}", path.native(),
-                column_count, column_count_);
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} columns, but the earlier chunks have {}",
+                path.native(), column_count, column_count_);
   }
   column_count_ = std::max(column_count_, column_count);
   last_path_ = path;
@@ -44,8 +44,9 @@ void MatrixWriter::append_array(const std::filesystem::path& path) {
   for (uint64_t first_row = 0; first_row < row_count; first_row += values.size() / column_count_) {
     values.resize(std::min(kValuesPerRead / column_count_ + 1, row_count - first_row) * column_count_);
     array.read_rows(first_row, std::span(values));
-    const auto invalid = std::ranges::find_if(
-        values, [&](float value) { return std::isinf(value) || (std::isnan(value) && !allows_missing_values_); });
+    const auto invalid = std::ranges::find_if(values, [&](float value) {
+      return std::isinf(value) || (std::isnan(value) && !allows_missing_values_);
+    });
     if (invalid != values.end()) {
       const uint64_t index = invalid - values.begin();
       throw_error(ErrorCode::kInvalidArgument, "{}, row {}: column {} is {}; expected a finite number",

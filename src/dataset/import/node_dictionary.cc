@@ -30,7 +30,8 @@ std::optional<int64_t> parse_canonical_integer(std::string_view text) {
   int64_t integer = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
   const bool has_leading_zero = (text.size() > 1 && text[0] == '0') || text.starts_with("-0");
-  return error == std::errc() && end == text.end() && !has_leading_zero ? std::optional(integer) : std::nullopt;
+  return error == std::errc() && end == text.end() && !has_leading_zero ? std::optional(integer)
+                                                                        : std::nullopt;
 }
 
 // Parses an integer that pandas, NumPy, R or a spreadsheet wrote as a float.
@@ -44,8 +45,9 @@ std::optional<int64_t> parse_integral_float(const Row& row, size_t column) {
     return std::nullopt;
   }
   // Spreadsheets show 12 or more digits as 1.23457E+11, and save what they show.
-  const double digit_count = static_cast<double>(std::ranges::count_if(
-      text.substr(0, exponent_position), [](unsigned char character) { return std::isdigit(character) != 0; }));
+  const double digit_count = static_cast<double>(
+      std::ranges::count_if(text.substr(0, exponent_position),
+                            [](unsigned char character) { return std::isdigit(character) != 0; }));
   const double magnitude = std::abs(*value);
   if (magnitude >= 0x1p53 || (magnitude >= 1e11 && magnitude >= std::pow(10, digit_count))) {
     row.throw_field_error(column, "is an ID that has lost digits as a float; export IDs as integers or text");
@@ -146,8 +148,9 @@ std::optional<InputNodeId> NodeDictionary::find_node(const NodeKey& key) const {
   }
   const auto end = integers_.begin() + bucket_offsets_[bucket + 1];
   const auto position = std::lower_bound(integers_.begin() + bucket_offsets_[bucket], end, key.integer);
-  return position != end && *position == key.integer ? std::optional<InputNodeId>(position - integers_.begin())
-                                                     : std::nullopt;
+  return position != end && *position == key.integer
+             ? std::optional<InputNodeId>(position - integers_.begin())
+             : std::nullopt;
 }
 
 std::string NodeDictionary::format_id(InputNodeId node) const {

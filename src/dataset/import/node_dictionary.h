@@ -26,7 +26,8 @@ struct NodeKey {
 // follow in the order of insertion. Const methods are thread-safe.
 class NodeDictionary {
  public:
-  // An empty dictionary, to fill with add_key and then finish_insertion. `has_text_ids` reads every ID as text.
+  // An empty dictionary, to fill with add_key and then finish_insertion. `has_text_ids` reads every ID as
+  // text.
   explicit NodeDictionary(bool has_text_ids) : has_text_ids_(has_text_ids) {}
 
   // A finished dictionary of the IDs from 0 to node_count - 1.

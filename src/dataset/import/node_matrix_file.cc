@@ -44,7 +44,8 @@ void NodeMatrixFile::write_rows(std::span<const NodeRow> rows, std::span<const f
 }
 
 void NodeMatrixFile::read_values(uint64_t node, uint64_t first_column, std::span<float> values) const {
-  file_.read_at(get_offset(node, first_column), {reinterpret_cast<char*>(values.data()), values.size_bytes()});
+  file_.read_at(get_offset(node, first_column),
+                {reinterpret_cast<char*>(values.data()), values.size_bytes()});
 }
 
 void NodeMatrixFile::write_values(uint64_t node, uint64_t first_column, std::span<const float> values) const {

@@ -29,9 +29,8 @@ std::optional<size_t> select_id_column(const Table& table, const ColumnRole& rol
   if (column || role.selector == kNoColumn) {
     return column;
   }
-  if (table.get_column_count() > 0 &&
-      (!table.has_header() || is_index_column(table, 0) ||
-       normalize_name(table.get_layout().column_names[0]).ends_with("id"))) {
+  if (table.get_column_count() > 0 && (!table.has_header() || is_index_column(table, 0) ||
+                                       normalize_name(table.get_layout().column_names[0]).ends_with("id"))) {
     return 0;
   }
   throw_missing_column(table, "has node IDs", fmt::format("{} (or pass none if row i is node i)", role.flag));
@@ -40,7 +39,8 @@ std::optional<size_t> select_id_column(const Table& table, const ColumnRole& rol
 std::vector<size_t> list_unused_columns(const NodeTable& nodes) {
   std::vector<size_t> used_columns = nodes.label_columns;
   used_columns.insert(used_columns.end(), nodes.feature_columns.begin(), nodes.feature_columns.end());
-  for (const std::optional<size_t> column : {nodes.id_column, nodes.split_column, nodes.feature_index_column}) {
+  for (const std::optional<size_t> column :
+       {nodes.id_column, nodes.split_column, nodes.feature_index_column}) {
     if (column) {
       used_columns.push_back(*column);
     }
@@ -54,7 +54,9 @@ std::vector<size_t> list_unused_columns(const NodeTable& nodes) {
 void select_split_columns(NodeTable& nodes, const std::string& selector, bool is_required) {
   nodes.split_column = find_column(nodes.table, {"--split-column", selector, kSplitNames});
   const std::array<std::pair<std::span<const std::string_view>, Split>, 3> masks = {
-      {{kTrainMaskNames, Split::kTrain}, {kValidationMaskNames, Split::kValidation}, {kTestMaskNames, Split::kTest}}};
+      {{kTrainMaskNames, Split::kTrain},
+       {kValidationMaskNames, Split::kValidation},
+       {kTestMaskNames, Split::kTest}}};
   for (const auto& [names, split] : masks) {
     if (const std::optional<size_t> column = find_column(nodes.table, {"--split-column", "", names})) {
       nodes.mask_columns.emplace_back(*column, split);
@@ -76,7 +78,8 @@ void select_label_columns(NodeTable& nodes, std::span<const std::string> selecto
     return;
   }
   // Beside "x", "y" is a coordinate.
-  const bool has_coordinates = ColumnRole{"", "", kCoordinateNames}.is_named_in(table.get_layout().column_names);
+  const bool has_coordinates =
+      ColumnRole{"", "", kCoordinateNames}.is_named_in(table.get_layout().column_names);
   const std::span names = std::span(kLabelNames).first(kLabelNames.size() - (has_coordinates ? 1 : 0));
   if (const std::optional<size_t> column = find_column(table, {"--label-columns", "", names})) {
     nodes.label_columns = {*column};
@@ -123,7 +126,8 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, bool 
   }
   for (const size_t column : nodes.label_columns) {
     if (std::ranges::count(nodes.feature_columns, column) > 0) {
-      throw_error(ErrorCode::kInvalidArgument, "{}: column {} is a label and a feature; narrow --feature-columns",
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{}: column {} is a label and a feature; narrow --feature-columns",
                   table.get_path().native(), table.describe_column(column));
     }
   }
@@ -154,15 +158,17 @@ std::string describe_node_table(const NodeTable& nodes) {
 }  // namespace
 
 NodeTable open_node_table(NodeTableRole role, const TableOptions& options, ImportContext& context) {
-  const std::array<std::pair<std::string, std::filesystem::path>, 4> files = {{{"nodes", options.nodes_file},
-                                                                               {"features", options.features_file},
-                                                                               {"labels", options.labels_file},
-                                                                               {"splits", options.splits_file}}};
+  const std::array<std::pair<std::string, std::filesystem::path>, 4> files = {
+      {{"nodes", options.nodes_file},
+       {"features", options.features_file},
+       {"labels", options.labels_file},
+       {"splits", options.splits_file}}};
   const auto& [role_name, path] = files[static_cast<size_t>(role)];
   // The flags of a kind of column apply to its own file, else to the table of nodes, else to any table.
   const auto is_supplier = [&](NodeTableRole own_role) {
     const bool has_own_file = !files[static_cast<size_t>(own_role)].second.empty();
-    return role == own_role || (!has_own_file && (role == NodeTableRole::kNodes || options.nodes_file.empty()));
+    return role == own_role ||
+           (!has_own_file && (role == NodeTableRole::kNodes || options.nodes_file.empty()));
   };
   const ColumnRole id_role = role == NodeTableRole::kFeatures
                                  ? ColumnRole{"--feature-id-column", options.feature_id_column, kIdNames}
@@ -176,12 +182,13 @@ NodeTable open_node_table(NodeTableRole role, const TableOptions& options, Impor
   nodes.id_column = select_id_column(nodes.table, id_role);
 
   // Columns with the usual names of splits and labels are selected in every table, so none becomes a feature.
-  const bool supplies_splits =
-      is_supplier(NodeTableRole::kSplits) && (role != NodeTableRole::kFeatures || options.labels_file.empty());
+  const bool supplies_splits = is_supplier(NodeTableRole::kSplits) &&
+                               (role != NodeTableRole::kFeatures || options.labels_file.empty());
   select_split_columns(nodes, supplies_splits ? options.split_column : "", role == NodeTableRole::kSplits);
   if (role != NodeTableRole::kSplits) {
     const bool supplies_labels = is_supplier(NodeTableRole::kLabels);
-    select_label_columns(nodes, supplies_labels ? std::span(options.label_columns) : std::span<const std::string>(),
+    select_label_columns(nodes,
+                         supplies_labels ? std::span(options.label_columns) : std::span<const std::string>(),
                          role == NodeTableRole::kLabels);
   }
   if (role == NodeTableRole::kFeatures || (role == NodeTableRole::kNodes && options.features_file.empty())) {
@@ -206,8 +213,8 @@ NodeTable open_id_list(const std::filesystem::path& path, TableFormat format) {
   list.id_column = find_column(list.table, id_role);
   const std::vector<size_t> columns = list_other_columns(list.table, {});
   if (!list.id_column && columns.size() > 1) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has {} columns, expected one node ID per line", path.native(),
-                columns.size());
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} columns, expected one node ID per line",
+                path.native(), columns.size());
   }
   list.id_column = list.id_column.value_or(columns.empty() ? 0 : columns[0]);
   return list;
@@ -233,8 +240,8 @@ void NodeRowResolver::accept_rows(std::span<NodeRow> rows) {
     if (!table_.id_column) {
       const std::optional<InputNodeId> node = nodes_.dictionary.find_node({static_cast<int64_t>(row_count_)});
       if (!node) {
-        table_.table.throw_line_error(
-            row.line_number, fmt::format("the row is node {}, which is not in {}", row_count_, nodes_.source));
+        table_.table.throw_line_error(row.line_number, fmt::format("the row is node {}, which is not in {}",
+                                                                   row_count_, nodes_.source));
       }
       row.node = *node;
     }
@@ -261,7 +268,8 @@ void NodeRowResolver::check_row_count() const {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} has {} rows without node IDs, expected one for each of the {} nodes in {}; blank lines "
                 "are not rows",
-                table_.table.get_path().native(), row_count_, nodes_.dictionary.get_node_count(), nodes_.source);
+                table_.table.get_path().native(), row_count_, nodes_.dictionary.get_node_count(),
+                nodes_.source);
   }
 }
 

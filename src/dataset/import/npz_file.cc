@@ -41,8 +41,9 @@ void NpzFile::extract_member(const std::string& name, const std::string& output_
   }
   const uint64_t available_bytes = std::filesystem::space(context.output_directory).available;
   if (status.size > available_bytes) {
-    throw_error(ErrorCode::kResourceExhausted, "{} in {} has {} MiB, but the disk of {} has {} MiB available", name,
-                path_.native(), status.size >> 20, context.output_directory.native(), available_bytes >> 20);
+    throw_error(ErrorCode::kResourceExhausted, "{} in {} has {} MiB, but the disk of {} has {} MiB available",
+                name, path_.native(), status.size >> 20, context.output_directory.native(),
+                available_bytes >> 20);
   }
   const auto throw_member_error = [&](std::string_view cause) {
     throw_error(ErrorCode::kInvalidArgument, "{} in {} cannot be extracted: {}", name, path_.native(), cause);

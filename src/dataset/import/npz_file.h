@@ -21,7 +21,8 @@ class NpzFile {
   std::vector<std::string> list_members() const;
 
   // Streams a member to `output_name` in context.output_directory, verifying its CRC.
-  void extract_member(const std::string& name, const std::string& output_name, const ImportContext& context) const;
+  void extract_member(const std::string& name, const std::string& output_name,
+                      const ImportContext& context) const;
 
  private:
   std::filesystem::path path_;

@@ -44,7 +44,8 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
   const std::filesystem::path node_count_path = get_table_path(raw_directory, "num-node-list");
   const uint64_t node_count = read_count(node_count_path);
   NodeSet nodes = make_node_set(node_count, node_count_path);
-  const auto import_matrix = [&](const std::filesystem::path& path, std::string_view output_name, bool is_labels) {
+  const auto import_matrix = [&](const std::filesystem::path& path, std::string_view output_name,
+                                 bool is_labels) {
     MatrixWriter writer(output_name, /*allows_missing_values=*/is_labels, context);
     writer.append_table(path);
     writer.finish_file(node_count, node_count_path);
@@ -59,13 +60,16 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
   check_row_count(edges_path, edges.get_edge_count(), edge_count, edge_count_path);
   edges.finish_files();
 
-  if (const std::filesystem::path path = get_table_path(raw_directory, "node-feat"); std::filesystem::exists(path)) {
+  if (const std::filesystem::path path = get_table_path(raw_directory, "node-feat");
+      std::filesystem::exists(path)) {
     import_matrix(path, "features.npy", /*is_labels=*/false);
   } else {
     write_degree_features(node_count, context);
   }
-  if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat"); std::filesystem::exists(path)) {
-    context.notes.push_back(fmt::format("{} is unused, because the models take no edge features.", path.native()));
+  if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat");
+      std::filesystem::exists(path)) {
+    context.notes.push_back(
+        fmt::format("{} is unused, because the models take no edge features.", path.native()));
   }
   return nodes;
 }
@@ -83,8 +87,9 @@ NodeSet import_binary_arrays(const std::filesystem::path& raw_directory, ImportC
   const uint64_t node_count = node_counts.read_all_rows<int64_t>()[0];
   data.extract_member("edge_index.npy", "edge_index.npy", context);
   data.extract_member("node_feat.npy", "features.npy", context);
-  check_row_count(data_path / "node_feat.npy", NpyReader(context.output_directory / "features.npy").get_row_count(),
-                  node_count, "num_nodes_list.npy");
+  check_row_count(data_path / "node_feat.npy",
+                  NpyReader(context.output_directory / "features.npy").get_row_count(), node_count,
+                  "num_nodes_list.npy");
   return make_node_set(node_count, data_path);
 }
 
@@ -99,8 +104,8 @@ std::filesystem::path select_split_directory(const std::filesystem::path& parent
     }
   }
   if (name.empty() ? names.size() > 1 : !names.contains(name)) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has the splits [{}]; select one with --ogb-split", parent.native(),
-                fmt::join(names, ", "));
+    throw_error(ErrorCode::kInvalidArgument, "{} has the splits [{}]; select one with --ogb-split",
+                parent.native(), fmt::join(names, ", "));
   }
   return names.empty() ? "" : parent / (name.empty() ? *names.begin() : name);
 }
@@ -116,14 +121,16 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
   if (!split_directory.empty()) {
     // The IDs are the rows of labels.npy, so prepare_dataset names an unlabeled node as the user does.
     SplitImporter splits(nodes, std::vector<bool>(nodes.dictionary.get_node_count(), true), context);
-    for (const auto& [name, split] : {std::pair("train", Split::kTrain), std::pair("valid", Split::kValidation),
-                                      std::pair("test", Split::kTest)}) {
+    for (const auto& [name, split] :
+         {std::pair("train", Split::kTrain), std::pair("valid", Split::kValidation),
+          std::pair("test", Split::kTest)}) {
       splits.read_id_list(open_id_list(get_table_path(split_directory, name), {.has_header = false}), split);
     }
     splits.write_index_files();
   }
   context.notes.emplace_back(
-      "OGB's files list an undirected edge once and do not say whether a graph is directed; ogbn-products and "
+      "OGB's files list an undirected edge once and do not say whether a graph is directed; ogbn-products "
+      "and "
       "ogbn-proteins need --undirected.");
 }
 

@@ -55,8 +55,8 @@ void SplitImporter::read_splits(const NodeTable& table, const Parse& parse_split
     if (is_overlap || !is_labeled_[row.node]) {
       table.table.throw_line_error(
           row.line_number,
-          fmt::format("node ID {} is in the {} split but {}", quote_text(nodes_.dictionary.format_id(row.node)),
-                      get_split_name(split),
+          fmt::format("node ID {} is in the {} split but {}",
+                      quote_text(nodes_.dictionary.format_id(row.node)), get_split_name(split),
                       is_overlap ? fmt::format("also in the {} split; splits must not overlap",
                                                get_split_name(splits_[row.node]))
                                  : "has no label"));

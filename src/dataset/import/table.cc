@@ -31,8 +31,8 @@ std::exception_ptr capture_exception(const Body& body) {
 }  // namespace
 
 void Row::throw_field_error(size_t column, std::string_view cause) const {
-  table.throw_line_error(
-      line_number, fmt::format("{} in column {} {}", quote_text(fields[column]), table.describe_column(column), cause));
+  table.throw_line_error(line_number, fmt::format("{} in column {} {}", quote_text(fields[column]),
+                                                  table.describe_column(column), cause));
 }
 
 float Row::parse_finite_value(size_t column) const {
@@ -97,10 +97,11 @@ bool Table::is_comment(std::string_view line, uint64_t line_number) const {
 
 void Table::check_field_count(std::span<const std::string_view> fields, uint64_t line_number) const {
   if (fields.size() < layout_.column_count || !are_all_empty(fields.subspan(layout_.column_count))) {
-    throw_line_error(line_number, fmt::format("the row that starts with {} is too {}: field count {}, expected {}",
-                                              quote_text(fields[0]),
-                                              fields.size() < layout_.column_count ? "short" : "long",
-                                              fields.size(), layout_.column_count));
+    throw_line_error(
+        line_number,
+        fmt::format("the row that starts with {} is too {}: field count {}, expected {}",
+                    quote_text(fields[0]), fields.size() < layout_.column_count ? "short" : "long",
+                    fields.size(), layout_.column_count));
   }
 }
 

@@ -71,7 +71,8 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
     }
   }
   if (!unused_names.empty()) {
-    context.notes.push_back(fmt::format("{}: unused files: {}.", directory.native(), fmt::join(unused_names, ", ")));
+    context.notes.push_back(
+        fmt::format("{}: unused files: {}.", directory.native(), fmt::join(unused_names, ", ")));
   }
 }
 

@@ -9,6 +9,7 @@ namespace halograph {
 
 // Sets each empty file of `options` for which `directory` has a file with a usual name. Throws
 // kInvalidArgument if it has several.
-void discover_table_files(const std::filesystem::path& directory, TableOptions& options, ImportContext& context);
+void discover_table_files(const std::filesystem::path& directory, TableOptions& options,
+                          ImportContext& context);
 
 }  // namespace halograph

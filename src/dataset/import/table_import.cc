@@ -67,13 +67,14 @@ NodeSet collect_nodes(const InputTables& tables, const TableOptions& options, Im
     const uint64_t row_count = collector.add_ids(labels, get_id_columns(*tables.labels));
     const uint64_t new_node_count = collector.get_node_count() - old_node_count;
     if (new_node_count * 2 > row_count) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{}: {} of its {} node IDs are not in {}; check --id-column, or list every node with --nodes",
-                  labels.get_path().native(), new_node_count, row_count, source);
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{}: {} of its {} node IDs are not in {}; check --id-column, or list every node with --nodes",
+          labels.get_path().native(), new_node_count, row_count, source);
     }
     if (new_node_count > 0) {
-      context.notes.push_back(
-          fmt::format("{} adds {} nodes that are not in {}.", labels.get_path().native(), new_node_count, source));
+      context.notes.push_back(fmt::format("{} adds {} nodes that are not in {}.", labels.get_path().native(),
+                                          new_node_count, source));
     }
     source += " or " + labels.get_path().native();
   }
@@ -86,9 +87,9 @@ void import_splits(const InputTables& tables, const NodeSet& nodes, std::vector<
   if (const NodeTable* table = tables.find_table(std::mem_fn(&NodeTable::has_splits))) {
     importer.read_split_table(*table);
   }
-  for (const auto& [path, split] :
-       {std::pair(options.train_ids_file, Split::kTrain), std::pair(options.validation_ids_file, Split::kValidation),
-        std::pair(options.test_ids_file, Split::kTest)}) {
+  for (const auto& [path, split] : {std::pair(options.train_ids_file, Split::kTrain),
+                                    std::pair(options.validation_ids_file, Split::kValidation),
+                                    std::pair(options.test_ids_file, Split::kTest)}) {
     if (!path.empty()) {
       importer.read_id_list(open_id_list(path, make_table_format("splits", options)), split);
     }
@@ -132,15 +133,18 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
         *tables.nodes, nodes, /*allows_duplicates=*/false, context, [](const Row&, std::vector<char>&) {},
         [](std::span<const NodeRow>, std::span<const char>) {});
   }
-  const NodeTable* labels = tables.find_table([](const NodeTable& table) { return !table.label_columns.empty(); });
-  import_splits(tables, nodes,
-                labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>(node_count),
-                options, context);
+  const NodeTable* labels =
+      tables.find_table([](const NodeTable& table) { return !table.label_columns.empty(); });
+  import_splits(
+      tables, nodes,
+      labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>(node_count),
+      options, context);
 
   EdgeWriter edges(nodes.dictionary, nodes.source + "; add the node, or pass --skip-unknown-edges", context);
   edges.append_table(tables.edges, options.skips_unknown_edges);
   if (edges.get_edge_count() == 0) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has no edge between known nodes", options.edges_file.native());
+    throw_error(ErrorCode::kInvalidArgument, "{} has no edge between known nodes",
+                options.edges_file.native());
   }
   edges.finish_files();
   if (features == nullptr) {

@@ -30,7 +30,9 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments) {
   std::string block;
   uint64_t line_number = 0;
   size_t byte_count = 0;
-  const auto is_full = [&] { return sample.lines.size() >= kMaxSampleLines || byte_count >= kMaxSampleBytes; };
+  const auto is_full = [&] {
+    return sample.lines.size() >= kMaxSampleLines || byte_count >= kMaxSampleBytes;
+  };
   const auto add_line = [&](std::string_view line) {
     if (++line_number == 1 && line.starts_with("%%MatrixMarket")) {
       throw_error(ErrorCode::kInvalidArgument,
@@ -38,7 +40,8 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments) {
                   "the size line",
                   path.native());
     }
-    if (is_full() || (line_number == 1 && is_excel_directive(line)) || line.find_first_not_of(" \t,;|\"") == std::string_view::npos) {
+    if (is_full() || (line_number == 1 && is_excel_directive(line)) ||
+        line.find_first_not_of(" \t,;|\"") == std::string_view::npos) {
       return;
     }
     if (!has_comments || !has_comment_prefix(line)) {
@@ -93,10 +96,11 @@ char detect_delimiter(const std::filesystem::path& path, const Sample& sample, b
                 path.native(), sample.line_numbers[0], best_delimiter, tied_delimiter);
   }
   // Rows of numbers that mix tabs and spaces.
-  const bool has_mixed_whitespace = best_delimiter == '\t' && std::ranges::any_of(sample.lines, [](auto& line) {
-    const Fields fields = split_fields(line, kWhitespaceDelimiter);
-    return line.find('\t') == std::string::npos && fields.size() > 1 && parse_number(fields[0]);
-  });
+  const bool has_mixed_whitespace =
+      best_delimiter == '\t' && std::ranges::any_of(sample.lines, [](auto& line) {
+        const Fields fields = split_fields(line, kWhitespaceDelimiter);
+        return line.find('\t') == std::string::npos && fields.size() > 1 && parse_number(fields[0]);
+      });
   return has_mixed_whitespace ? kWhitespaceDelimiter : best_delimiter;
 }
 
