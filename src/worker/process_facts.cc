@@ -48,10 +48,12 @@ proto::WorkerInfo describe_host() {
   return info;
 }
 
+// getrusage would include the size of the parent process at the time of the fork.
 uint64_t get_process_peak_memory_bytes() {
-  rusage usage{};
-  ::getrusage(RUSAGE_THREAD, &usage);
-  return static_cast<uint64_t>(usage.ru_maxrss) << 10;
+  constexpr std::string_view kLabel = "VmHWM:";
+  const Bytes status = read_file("/proc/self/status");
+  const size_t position = status.find(kLabel);
+  return position == Bytes::npos ? 0 : std::stoull(status.substr(position + kLabel.size())) << 10;
 }
 
 void release_process_memory() {

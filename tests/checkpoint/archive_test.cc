@@ -1,0 +1,107 @@
+#include <thread>
+
+#include "checkpoint/archive_writer.h"
+#include "checkpoint/checkpoint_directory.h"
+#include "common/files.h"
+#include "tests/checkpoint/piece_factory.h"
+#include "tests/support/error_matchers.h"
+#include "tests/support/memory_file_system.h"
+
+namespace halograph {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint32_t kPartitionCount = 3;
+
+void archive_partition(FileSystem& file_system, const std::filesystem::path& directory, PartitionId partition,
+                       Step step, const std::string& job_id = kJobId) {
+  proto::Manifest manifest;
+  manifest.set_job_id(job_id);
+  manifest.set_generation(1);
+  manifest.mutable_partition_map()->set_partition_count(kPartitionCount);
+  ArchiveWriter writer(file_system, directory, manifest, partition, /*keep_count=*/2);
+  if (partition == 0) {
+    writer.write_piece(make_piece(kModelPieceName, step));
+  }
+  writer.write_piece(make_piece(get_cache_piece_name(partition), step));
+  writer.publish_if_complete(step, /*is_final=*/false);
+}
+
+class ArchiveTest : public testing::Test {
+ protected:
+  void archive_checkpoint(Step step, const std::string& job_id = kJobId) {
+    for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+      archive_partition(file_system_, "archive", partition, step, job_id);
+    }
+  }
+
+  Step find_step(const std::filesystem::path& path) {
+    return find_stored_checkpoint(file_system_, path).manifest.step();
+  }
+
+  MemoryFileSystem file_system_;
+};
+
+TEST_F(ArchiveTest, ACheckpointIsAbsentUntilEveryPartitionHasWritten) {
+  archive_partition(file_system_, "archive", 2, 10);
+  archive_partition(file_system_, "archive", 0, 10);
+  EXPECT_THAT([&] { find_step("archive"); }, throws_error(ErrorCode::kNotFound, "holds no checkpoint"));
+  archive_partition(file_system_, "archive", 1, 10);
+  file_system_.lose_power();
+
+  const StoredCheckpoint checkpoint = find_stored_checkpoint(file_system_, "archive");
+  ASSERT_EQ(checkpoint.manifest.pieces_size(), 1 + kPartitionCount);
+  for (const proto::Piece& piece : checkpoint.manifest.pieces()) {
+    EXPECT_EQ(read_piece_payload(file_system_, checkpoint.directory, piece), make_piece("any", 10).payload);
+  }
+}
+
+TEST_F(ArchiveTest, KeepsTheLatestCheckpointsAndNoAbandonedOne) {
+  archive_checkpoint(9);
+  archive_partition(file_system_, "archive", 0, 50);
+  archive_checkpoint(100);
+  archive_checkpoint(1000);
+  EXPECT_THAT(file_system_.list_directory("archive/job-1"),
+              ElementsAre("step-0000000100-generation-000001", "step-0000001000-generation-000001"));
+  EXPECT_EQ(find_step("archive/job-1"), 1000);
+  EXPECT_EQ(find_step("archive/job-1/step-0000000100-generation-000001"), 100);
+}
+
+TEST_F(ArchiveTest, AsksWhichJobIsMeant) {
+  archive_checkpoint(10, "job-1");
+  archive_checkpoint(20, "job-2");
+  EXPECT_THAT([&] { find_step("archive"); }, throws_error(ErrorCode::kInvalidArgument, "job-1, job-2"));
+}
+
+TEST_F(ArchiveTest, FindsAnExportedCheckpointAndNamesAMissingPiece) {
+  const std::filesystem::path directory = std::filesystem::path("run") / kExportedCheckpointName;
+  create_durable_directory(file_system_, directory);
+  write_checkpoint_manifest(file_system_, directory, make_manifest(10));
+  EXPECT_THAT([&] { find_step("run"); }, throws_error(ErrorCode::kCorruption, "is missing"));
+  const EncodedPiece model = make_piece(kModelPieceName, 10);
+  PieceWriter(file_system_, directory, model.piece).write_encoded_piece(model);
+  EXPECT_EQ(find_step("run"), 10);
+}
+
+TEST(SystemArchiveTest, PartitionsThatFinishTogetherPublishOneCheckpoint) {
+  const TemporaryDirectory directory;
+  FileSystem& file_system = get_system_file_system();
+  for (Step step = 1; step <= 30; ++step) {
+    {
+      std::vector<std::jthread> threads;
+      threads.reserve(kPartitionCount);
+      for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+        threads.emplace_back([&, partition] {
+          EXPECT_NO_THROW(archive_partition(file_system, directory.get_path(), partition, step));
+        });
+      }
+    }
+    const StoredCheckpoint checkpoint = find_stored_checkpoint(file_system, directory.get_path());
+    EXPECT_EQ(checkpoint.manifest.step(), step);
+    EXPECT_EQ(file_system.list_directory(checkpoint.directory).size(), 2 + kPartitionCount);
+  }
+}
+
+}  // namespace
+}  // namespace halograph

@@ -1,0 +1,81 @@
+// A PeerMesh whose row frames to one peer a test can hold back.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "net/peer_mesh.h"
+
+namespace halograph {
+
+// Thread-safe. Holds the row frames from one partition to another; reductions and other pairs are unaffected.
+class FrameGate {
+ public:
+  void close_gate(PartitionId sender, PartitionId receiver) {
+    const std::lock_guard lock(mutex_);
+    closed_pair_ = {sender, receiver};
+  }
+
+  void open_gate() {
+    const std::lock_guard lock(mutex_);
+    closed_pair_.reset();
+    for (const auto& send_frame : std::exchange(held_frames_, {})) {
+      send_frame();
+    }
+  }
+
+  size_t get_held_frame_count() {
+    const std::lock_guard lock(mutex_);
+    return held_frames_.size();
+  }
+
+  void pass_frame(PartitionId sender, PartitionId receiver, std::function<void()> send_frame) {
+    const std::lock_guard lock(mutex_);
+    if (closed_pair_ == std::pair(sender, receiver)) {
+      held_frames_.push_back(std::move(send_frame));
+    } else {
+      send_frame();
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<std::pair<PartitionId, PartitionId>> closed_pair_;
+  std::vector<std::function<void()>> held_frames_;
+};
+
+class DelayingMesh final : public PeerMesh {
+ public:
+  DelayingMesh(std::unique_ptr<PeerMesh> mesh, FrameGate& gate) : mesh_(std::move(mesh)), gate_(gate) {}
+
+  void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
+    auto send_frame = [=, mesh = mesh_.get(), message = std::move(message)] {
+      mesh->send_message(peer, lane, tag, message, traffic);
+    };
+    if (lane == Lane::kRows && traffic == TrafficClass::kBoundary) {
+      gate_.pass_frame(get_partition(), peer, std::move(send_frame));
+    } else {
+      send_frame();
+    }
+  }
+
+  Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag) override {
+    return mesh_->receive_message(peer, lane, tag);
+  }
+  PartitionId get_partition() const override { return mesh_->get_partition(); }
+  uint32_t get_partition_count() const override { return mesh_->get_partition_count(); }
+  void abort_transport() override { mesh_->abort_transport(); }
+  TrafficCounts get_sent_byte_counts() const override { return mesh_->get_sent_byte_counts(); }
+  MeshStatistics get_statistics() const override { return mesh_->get_statistics(); }
+  std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
+    return mesh_->get_unreachable_peers(timeout);
+  }
+
+ private:
+  std::unique_ptr<PeerMesh> mesh_;
+  FrameGate& gate_;
+};
+
+}  // namespace halograph

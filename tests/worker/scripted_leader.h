@@ -1,0 +1,79 @@
+// A coordinator that sends the directives that a test gives it, and records heartbeats.
+#pragma once
+
+#include <map>
+
+#include "control.pb.h"
+#include "net/network.h"
+
+namespace halograph {
+
+// Thread-safe. It answers every heartbeat with that worker's directive, unless it is silent.
+class ScriptedLeader final : public ConnectionHandler {
+ public:
+  // With term 0, the coordinator is a follower.
+  void set_term(uint64_t term) {
+    const std::lock_guard lock(mutex_);
+    term_ = term;
+  }
+
+  void set_silent(bool is_silent) {
+    const std::lock_guard lock(mutex_);
+    is_silent_ = is_silent;
+  }
+
+  void update_directive(const std::string& worker, const std::function<void(proto::Directive&)>& update) {
+    const std::lock_guard lock(mutex_);
+    update(workers_[worker].directive);
+    send_directive(workers_[worker]);
+  }
+
+  // The latest one, with the latest inventory.
+  proto::Heartbeat get_heartbeat(const std::string& worker) {
+    const std::lock_guard lock(mutex_);
+    return workers_[worker].heartbeat;
+  }
+
+  void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
+    const std::lock_guard lock(mutex_);
+    proto::Heartbeat heartbeat;
+    check_invariant(heartbeat.ParseFromString(message), "a heartbeat is well-formed");
+    WorkerRecord& record = workers_[heartbeat.worker().name()];
+    if (!heartbeat.has_inventory()) {
+      *heartbeat.mutable_stored_jobs() = record.heartbeat.stored_jobs();
+    }
+    record.heartbeat = std::move(heartbeat);
+    record.connection = connection;
+    send_directive(record);
+  }
+
+  void handle_close(const std::shared_ptr<Connection>& connection, CloseReason /*reason*/) override {
+    const std::lock_guard lock(mutex_);
+    for (auto& [name, record] : workers_) {
+      record.connection = record.connection == connection ? nullptr : record.connection;
+    }
+  }
+
+ private:
+  struct WorkerRecord {
+    std::shared_ptr<Connection> connection;
+    proto::Heartbeat heartbeat;
+    proto::Directive directive;
+  };
+
+  void send_directive(const WorkerRecord& record) const {
+    if (record.connection && !is_silent_) {
+      proto::Directive directive = record.directive;
+      directive.set_leader_term(term_);
+      directive.set_is_follower(term_ == 0);
+      record.connection->send_message(directive.SerializeAsString());
+    }
+  }
+
+  std::mutex mutex_;
+  uint64_t term_ = 0;
+  bool is_silent_ = false;
+  std::map<std::string, WorkerRecord> workers_;
+};
+
+}  // namespace halograph
