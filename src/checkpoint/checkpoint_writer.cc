@@ -13,7 +13,8 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kConfirmationInterval = 2s;
 
 bool is_same_member(const proto::Member& left, const proto::Member& right) {
-  return left.worker() == right.worker() && left.address() == right.address();
+  return left.worker() == right.worker() && left.machine() == right.machine() &&
+         left.address() == right.address();
 }
 
 void add_replica(proto::Piece& piece, const proto::Member& member) {

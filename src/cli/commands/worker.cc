@@ -1,0 +1,117 @@
+// The `worker` command.
+#include "worker/worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "common/cluster_config.h"
+#include "common/directory_lock.h"
+#include "net/address.h"
+#include "net/tcp_network.h"
+#include "worker/process_facts.h"
+
+namespace halograph {
+namespace {
+
+struct WorkerArguments {
+  std::filesystem::path cluster_file;
+  std::filesystem::path directory;
+  std::string name;
+  std::string machine;
+  std::string listen_address;
+  double shutdown_timeout_seconds = convert_to_seconds(WorkerOptions{}.shutdown_timeout);
+};
+
+// Blocks them in this thread and in every thread that it starts afterwards, so that sigwait receives them.
+sigset_t block_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
+  const auto find_routed_host = [&] { return find_local_address(cluster.coordinators.front().host); };
+  TcpNetworkOptions options{cluster.credentials_directory, arguments.listen_address};
+  if (options.listen_address.empty()) {
+    options.listen_address = format_address({find_routed_host(), 0});
+  } else if (const std::string host = parse_address(options.listen_address).host;
+             host == "0.0.0.0" || host == "::") {
+    options.advertised_host = find_routed_host();
+  }
+  return options;
+}
+
+WorkerOptions make_worker_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
+  WorkerOptions options{describe_host(), std::filesystem::absolute(arguments.directory)};
+  options.info.set_name(arguments.name.empty() ? get_host_name() : arguments.name);
+  options.info.set_machine(arguments.machine.empty() ? get_host_name() : arguments.machine);
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    options.coordinator_addresses.push_back(format_address({coordinator.host, coordinator.control_port}));
+  }
+  options.failure_timeout = convert_to_duration(cluster.failure_timeout_seconds);
+  options.shutdown_timeout = convert_to_duration(arguments.shutdown_timeout_seconds);
+  return options;
+}
+
+void run_worker(const WorkerArguments& arguments) {
+  const sigset_t signals = block_termination_signals();
+  // A file size limit then fails a write, as a full disk does, instead of ending the process.
+  std::signal(SIGXFSZ, SIG_IGN);
+  raise_descriptor_limit();
+  const ClusterConfig cluster = read_cluster_config(arguments.cluster_file);
+  if (cluster.coordinators.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} lists no coordinators; pass the cluster.json that `halograph cluster init` wrote",
+                arguments.cluster_file.native());
+  }
+  const DirectoryLock directory_lock(arguments.directory);
+  const std::unique_ptr<Network> network = make_tcp_network(make_network_options(arguments, cluster));
+  WorkerEnvironment environment =
+      make_worker_environment(get_system_runtime(), *network, get_system_file_system());
+  environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
+  environment.release_memory = release_process_memory;
+  const WorkerOptions options = make_worker_options(arguments, cluster);
+  spdlog::info("worker {} of machine {} listens at {}", options.info.name(), options.info.machine(),
+               network->get_address());
+  Worker worker(options, std::move(environment));
+
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  spdlog::info("received signal {}; shutting down", signal_number);
+  worker.request_shutdown();
+  worker.wait_for_shutdown(kNoDeadline);
+  spdlog::info("exiting");
+  // Joining the threads would wait for a computation or a disk without a bound. Nothing is buffered, and the
+  // store tolerates an exit at any point.
+  std::_Exit(EXIT_SUCCESS);
+}
+
+void add_worker_command(CLI::App& app) {
+  auto arguments = std::make_shared<WorkerArguments>();
+  CLI::App* command = app.add_subcommand("worker", "Run a worker of a cluster until SIGTERM.");
+  command->add_option("--cluster", arguments->cluster_file, "The cluster's cluster.json")
+      ->envname("HALOGRAPH_CLUSTER")
+      ->required();
+  command->add_option("--directory", arguments->directory, "This worker's state, on a local disk")
+      ->required();
+  command->add_option("--name", arguments->name, "Unique in the cluster (default: the host name)");
+  command->add_option("--machine", arguments->machine, "The failure domain (default: the host name)");
+  command->add_option("--listen", arguments->listen_address,
+                      "HOST:PORT (default: a free port of the interface that reaches the first coordinator)");
+  command
+      ->add_option("--shutdown-timeout", arguments->shutdown_timeout_seconds,
+                   "Seconds that the checkpoint after SIGTERM may take")
+      ->check(CLI::Range(0.0, 86400.0))
+      ->capture_default_str();
+  command->callback([arguments] { run_worker(*arguments); });
+}
+
+const CommandRegistration kRegistration(82, add_worker_command);
+
+}  // namespace
+}  // namespace halograph
