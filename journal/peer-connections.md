@@ -1,0 +1,27 @@
+# Connections between workers
+
+## Problem
+
+A pause or a network cut shorter than the failure timeout must cost no rollback, and a replaced worker that wakes
+up must be fenced. The same code has to run in the deterministic simulation.
+
+## Decisions
+
+- **Two layers.** `Network` only moves authenticated messages until a connection breaks. `PeerMesh` adds sequence
+  numbers, resending and fencing on top, using only `Network` and `Runtime`. The simulation replaces the lower
+  layer, so it exercises the real reconnection code.
+- **The ends do not agree on one connection.** The first design let the newest connection replace the others. On
+  paper, two ends that connect at the same time then close each other's choice and can repeat that for ever. Now a
+  link accepts frames on any of its connections and drops numbers that it has seen, and a sender resends all
+  unacknowledged chunks whenever it switches.
+- **A silent connection is replaced after 3 s.** TCP retransmits after about 0.2, 0.6, 1.4, 3, 6.2 and 12.6 s, so a
+  cut of 7 s would outlast the 10 s failure timeout on the old connection.
+- **Only needed links are probed**, those with a waiting reader or unacknowledged chunks. The network thread
+  answers, so a peer that computes for minutes is not reported. Time during which the observer itself was paused is
+  not counted.
+- **Slow links are found by round-trip time.** Waiting time does not separate the slow worker from those that wait
+  for it. Each frame carries the time that its sender held the last chunk, which gives a round trip without
+  synchronized clocks. A slow link raises the median over all peers on one worker only.
+- **One handshake on and off loopback.** Both ends prove the cluster secret with HMAC; off loopback this runs inside
+  mutual TLS 1.3. Certificates never expire, because a clock jump must not stop a cluster; to replace credentials,
+  initialize a new cluster.
