@@ -43,38 +43,46 @@ HWY_INLINE WordVector mix_words(WordVector words) {
 }
 
 template <typename Format, bool kHasRelu, bool kHasDropout>
-void activate_typed_rows(MatrixView values, Dropout dropout, const InputNodeId* nodes, MatrixView output) {
+HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const InputNodeId* nodes,
+                                      MatrixView output) {
   const FloatVector zero = hn::Zero(kFloats);
   const FloatVector scale = hn::Set(kFloats, dropout.get_scale());
   const WordVector threshold = hn::Set(kWords, get_threshold(dropout));
-  const WordVector lane_keys = hn::Mul(hn::Iota(kWords, 0), hn::Set(kWords, kColumnMultiplier));
+  const WordVector lane_keys = hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier));
   // The upper halves of `random_bits` decide.
-  const auto activate_vector = [&](float* input, WordVector random_bits, typename Format::Element* address) {
-    const FloatVector original = hn::LoadU(kFloats, input);
-    const auto is_inactive = hn::Le(original, zero);  // False for NaN, which therefore propagates.
-    FloatVector result = original;
+  const auto activate_vector = [&](float* input, WordVector random_bits) HALOGRAPH_INLINE {
+    FloatVector result = hn::LoadU(kFloats, input);
+    const auto is_inactive = hn::Le(result, zero);  // False for NaN, which therefore propagates.
     if constexpr (kHasRelu) {
-      hn::StoreU(hn::IfThenZeroElse(is_inactive, original), kFloats, input);
+      hn::StoreU(hn::IfThenZeroElse(is_inactive, result), kFloats, input);
     }
+    result = hn::MulAdd(result, scale, zero);  // Also turns -0 into +0.
     if constexpr (kHasDropout) {
       result = hn::IfThenElse(hn::RebindMask(kFloats, hn::Lt(random_bits, threshold)), hn::SignBit(kFloats),
-                              hn::MulAdd(original, scale, zero));
-    } else if constexpr (!kHasRelu) {
-      result = hn::Add(original, zero);  // Turns -0 into +0.
+                              result);
     }
-    Format::store_values(kHasRelu ? hn::IfThenZeroElse(is_inactive, result) : result, address);
+    return kHasRelu ? hn::IfThenZeroElse(is_inactive, result) : result;
   };
   for (uint32_t row = 0; row < values.row_count; ++row) {
     float* input = values.get_row(row);
     auto* address = output.get_row<typename Format::Element>(row);
-    const uint32_t node_key = kHasDropout ? hash_node(dropout, nodes[row]) : 0;
-    for (uint32_t block = 0; block < values.column_count; block += kHashBlockWidth) {
-      for (uint32_t column = block; column < block + kColumnAlignment; column += kLaneCount) {
-        const WordVector bits =
-            mix_words(hn::Add(lane_keys, hn::Set(kWords, node_key + column * kColumnMultiplier)));
-        activate_vector(input + column, hn::ShiftLeft<16>(bits), address + column);
-        if (block + kColumnAlignment < values.column_count) {
-          activate_vector(input + column + kColumnAlignment, bits, address + column + kColumnAlignment);
+    const WordVector row_keys =
+        hn::Add(lane_keys, hn::Set(kWords, kHasDropout ? hash_node(dropout, nodes[row]) : 0));
+    for (size_t block = 0; block < values.column_count; block += kHashBlockWidth) {
+      HALOGRAPH_UNROLL
+      for (size_t offset = 0; offset < kColumnAlignment; offset += kLaneCount) {
+        const size_t column = block + offset;
+        const WordVector bits = mix_words(hn::Add(row_keys, hn::Set(kWords, column * kColumnMultiplier)));
+        const FloatVector first = activate_vector(input + column, hn::ShiftLeft<16>(bits));
+        if (block + kColumnAlignment == values.column_count) {
+          Format::store_values(first, address + column);
+        } else if constexpr (kLaneCount == kColumnAlignment) {
+          store_vectors<Format, 2>({{first, activate_vector(input + column + kColumnAlignment, bits)}},
+                                   address + column);
+        } else {
+          Format::store_values(first, address + column);
+          Format::store_values(activate_vector(input + column + kColumnAlignment, bits),
+                               address + column + kColumnAlignment);
         }
       }
     }
@@ -95,18 +103,22 @@ void activate_rows(const MatrixView& values, const Dropout& dropout, const Input
 
 // Zeroes the gradient where the output's bits under `mask` equal `pattern`, and scales the rest.
 template <typename Format>
-void mask_typed_gradient(MatrixView output, uint32_t mask, uint32_t pattern, float scale,
-                         MatrixView gradient) {
+HWY_NOINLINE void mask_typed_gradient(MatrixView output, uint32_t mask, uint32_t pattern, float scale,
+                                      MatrixView gradient) {
   for (uint32_t row = 0; row < gradient.row_count; ++row) {
     const auto* activations = output.get_row<typename Format::Element>(row);
     float* values = gradient.get_row(row);
-    for (uint32_t column = 0; column < gradient.column_count; column += kLaneCount) {
-      const WordVector bits =
-          hn::And(get_bits(Format::load_values(activations + column)), hn::Set(kWords, mask));
-      const auto is_zero = hn::RebindMask(kFloats, hn::Eq(bits, hn::Set(kWords, pattern)));
-      const FloatVector scaled = hn::Mul(hn::LoadU(kFloats, values + column), hn::Set(kFloats, scale));
-      hn::StoreU(hn::IfThenZeroElse(is_zero, scaled), kFloats, values + column);
-    }
+    visit_column_groups(gradient.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      const Vectors<kCount> outputs = load_vectors<Format, kCount>(activations + column);
+      HALOGRAPH_UNROLL
+      for (uint32_t part = 0; part < kCount; ++part) {
+        float* address = values + column + part * kLaneCount;
+        const WordVector bits = hn::And(get_bits(outputs.parts[part]), hn::Set(kWords, mask));
+        const auto is_zero = hn::RebindMask(kFloats, hn::Eq(bits, hn::Set(kWords, pattern)));
+        const FloatVector scaled = hn::Mul(hn::LoadU(kFloats, address), hn::Set(kFloats, scale));
+        hn::StoreU(hn::IfThenZeroElse(is_zero, scaled), kFloats, address);
+      }
+    });
   }
 }
 

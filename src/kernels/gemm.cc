@@ -130,25 +130,32 @@ template <typename Product>
 void compute_product(ElementType type, const Product& product) {
   constexpr uint32_t kRowCount = kHas32Registers ? 8 : 6;
   visit_format(type, [&]<typename Format>(Format) {
-    uint32_t column = 0;
-    for (; column + 2 * kLaneCount <= product.output.column_count; column += 2 * kLaneCount) {
-      compute_column_blocks<Format, kRowCount, 2>(product, 0, column);
-    }
-    if constexpr (kLaneCount == kColumnAlignment) {
-      if (column < product.output.column_count) {
-        compute_column_blocks<Format, kRowCount, 1>(product, 0, column);
-      }
-    }
+    visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
+      compute_column_blocks<Format, kRowCount, kVectorCount>(product, 0, column);
+    });
   });
 }
 
-// Writes kLaneCount words from each of two rows of bf16 values. `second` may be null.
+// Writes kCount * kLaneCount words, each with one bf16 value of `first` and one of `second`.
+template <uint32_t kCount>
 HWY_INLINE void store_row_pair(const uint16_t* first, const uint16_t* second, uint32_t* words) {
-  WordVector pairs = hn::PromoteTo(kWords, hn::LoadU(Bfloat16Format::kHalfWords, first));
-  if (second != nullptr) {
-    pairs = hn::Or(pairs, get_bits(Bfloat16Format::load_values(second)));
+  HALOGRAPH_UNROLL
+  for (uint32_t column = 0; column < kCount * kLaneCount; column += kLaneCount) {
+#if HWY_TARGET == HWY_AVX3
+    if constexpr (kCount == 2) {
+      const WordVector lower_indices = hn::Add(get_lane_indices(), hn::Set(kWords, column));
+      const WordVector upper_indices = hn::Add(lower_indices, hn::Set(kWords, 2 * kLaneCount));
+      const WordVector indices = hn::Or(lower_indices, hn::ShiftLeft<16>(upper_indices));
+      _mm512_storeu_si512(words + column, _mm512_permutex2var_epi16(load_words(first).raw, indices.raw,
+                                                                    load_words(second).raw));
+      continue;
+    }
+#endif
+    const WordVector lower_halves =
+        hn::PromoteTo(kWords, hn::LoadU(Bfloat16Format::kHalfWords, first + column));
+    hn::StoreU(hn::Or(lower_halves, get_bits(Bfloat16Format::load_values(second + column))), kWords,
+               words + column);
   }
-  hn::StoreU(pairs, kWords, words);
 }
 
 }  // namespace
@@ -169,12 +176,14 @@ void multiply_transposed(const PackedMatrix& left, const PackedMatrix& right, co
 
 // `rows` has at most kPanelWidth columns of bf16 values.
 void interleave_row_pairs(MatrixView rows, uint32_t* panel) {
+  static constexpr std::array<uint16_t, kPanelWidth> kZeroRow = {};
   for (uint32_t row = 0; row < rows.row_count; row += 2, panel += kPanelWidth) {
     const uint16_t* first = rows.get_row<uint16_t>(row);
-    const bool has_second = row + 1 < rows.row_count;
-    for (uint32_t column = 0; column < rows.column_count; column += kLaneCount) {
-      store_row_pair(first + column, has_second ? first + rows.stride + column : nullptr, panel + column);
-    }
+    const uint16_t* second = row + 1 < rows.row_count ? first + rows.stride : kZeroRow.data();
+    visit_column_groups(std::min(rows.column_count, kPanelWidth),
+                        [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+                          store_row_pair<kCount>(first + column, second + column, panel + column);
+                        });
   }
 }
 

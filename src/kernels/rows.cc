@@ -13,7 +13,7 @@ namespace halograph::HWY_NAMESPACE {
 namespace {
 
 template <typename Source, typename Destination, bool kAccumulate>
-void copy_typed_rows(MatrixView source, MatrixView destination, CopyOptions options) {
+HWY_NOINLINE void copy_typed_rows(MatrixView source, MatrixView destination, CopyOptions options) {
   const uint32_t row_count = options.destination_rows != nullptr ? source.row_count : destination.row_count;
   for (uint32_t row = 0; row < row_count; ++row) {
     const auto* input =
@@ -21,13 +21,17 @@ void copy_typed_rows(MatrixView source, MatrixView destination, CopyOptions opti
     auto* output = destination.get_row<typename Destination::Element>(
         options.destination_rows ? options.destination_rows[row] - options.first_destination_row : row);
     const FloatVector scale = hn::Set(kFloats, options.row_scales ? options.row_scales[row] : 1.0F);
-    for (uint32_t column = 0; column < source.column_count; column += kLaneCount) {
-      FloatVector values = hn::Mul(Source::load_values(input + column), scale);
-      if constexpr (kAccumulate) {
-        values = hn::Add(values, Destination::load_values(output + column));
+    visit_column_groups(source.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      Vectors<kCount> values = load_vectors<Source, kCount>(input + column);
+      const Vectors<kCount> previous =
+          kAccumulate ? load_vectors<Destination, kCount>(output + column) : values;
+      HALOGRAPH_UNROLL
+      for (uint32_t part = 0; part < kCount; ++part) {
+        const FloatVector scaled = hn::Mul(values.parts[part], scale);
+        values.parts[part] = kAccumulate ? hn::Add(scaled, previous.parts[part]) : scaled;
       }
-      Destination::store_values(values, output + column);
-    }
+      store_vectors<Destination>(values, output + column);
+    });
   }
 }
 

@@ -9,12 +9,15 @@
 #include <hwy/highway.h>
 
 #include <cstring>
+#include <type_traits>
 
 #include "kernels/instruction_set.h"
 #include "kernels/matrix.h"
 
 // The version of `function` for get_instruction_set(), which applies the limit at its first call.
 #define HALOGRAPH_DISPATCH(function) (get_instruction_set(), HWY_DYNAMIC_DISPATCH(function))
+// For a lambda that handles vectors.
+#define HALOGRAPH_INLINE __attribute__((always_inline))
 // Arrays of vectors stay in registers only if every loop over them is unrolled.
 #define HALOGRAPH_UNROLL _Pragma("GCC unroll 16")
 
@@ -33,6 +36,13 @@ constexpr bool kHas32Registers = HWY_TARGET == HWY_AVX3;
 HWY_INLINE WordVector get_bits(FloatVector values) { return hn::BitCast(kWords, values); }
 HWY_INLINE FloatVector get_floats(WordVector bits) { return hn::BitCast(kFloats, bits); }
 
+// Unlike hn::Iota, this is a constant.
+HWY_INLINE WordVector get_lane_indices() {
+  static constexpr uint32_t kIndices[kColumnAlignment] = {0, 1, 2,  3,  4,  5,  6,  7,
+                                                          8, 9, 10, 11, 12, 13, 14, 15};
+  return hn::LoadU(kWords, kIndices);
+}
+
 // A word is 32 bits: one fp32 value or two bf16 values.
 HWY_INLINE WordVector load_words(const void* address) {
   return hn::LoadU(kWords, static_cast<const uint32_t*>(address));
@@ -48,6 +58,27 @@ HWY_INLINE WordVector broadcast_word(const void* address) {
 HWY_INLINE FloatVector get_even_values(WordVector pairs) { return get_floats(hn::ShiftLeft<16>(pairs)); }
 HWY_INLINE FloatVector get_odd_values(WordVector pairs) {
   return get_floats(hn::And(pairs, hn::Set(kWords, 0xffff0000U)));
+}
+
+// kCount * kLaneCount consecutive columns.
+template <uint32_t kCount>
+struct Vectors {
+  FloatVector parts[kCount];
+};
+
+// Calls body.operator()<kCount>(column) for groups of kCount vectors that cover the columns. Pairs are used
+// where they fit, because one register of bf16 values fills two of fp32 values.
+template <typename Body>
+HWY_INLINE void visit_column_groups(size_t column_count, const Body& body) {
+  size_t column = 0;
+  for (; column + 2 * kLaneCount <= column_count; column += 2 * kLaneCount) {
+    body.template operator()<2>(column);
+  }
+  if constexpr (kLaneCount == kColumnAlignment) {
+    if (column < column_count) {
+      body.template operator()<1>(column);
+    }
+  }
 }
 
 // A format loads and stores kLaneCount elements as fp32, and adds the dot products of words to sums.
@@ -91,7 +122,7 @@ struct Bfloat16Format {
 };
 
 #if HWY_TARGET == HWY_AVX3
-// Highway 1.0 has no AVX-512 BF16 target. Inline assembly lets its AVX-512 target use the two instructions.
+// Highway 1.0 has no AVX-512 BF16 target. Inline assembly lets its AVX-512 target use the instructions.
 struct NativeBfloat16Format : Bfloat16Format {
   static HWY_INLINE void store_values(FloatVector values, uint16_t* address) {
     hn::Vec<decltype(kHalfWords)> rounded;
@@ -103,8 +134,53 @@ struct NativeBfloat16Format : Bfloat16Format {
     asm("vdpbf16ps %2, %1, %0" : "+v"(sums.raw) : "v"(left.raw), "v"(right.raw));
     return sums;
   }
+
+  static HWY_INLINE Vectors<2> load_pair(const uint16_t* address) {
+    constexpr __mmask32 kUpperHalves = 0xaaaaaaaa;
+    const __m512i values = load_words(address).raw;
+    const auto widen_values = [&](uint32_t first_index) HALOGRAPH_INLINE {
+      const WordVector indices = hn::ShiftLeft<16>(hn::Add(get_lane_indices(), hn::Set(kWords, first_index)));
+      return get_floats({_mm512_maskz_permutexvar_epi16(kUpperHalves, indices.raw, values)});
+    };
+    return {{widen_values(0), widen_values(kLaneCount)}};
+  }
+
+  static HWY_INLINE void store_pair(const Vectors<2>& values, uint16_t* address) {
+    __m512i rounded;
+    asm("vcvtne2ps2bf16 %1, %2, %0" : "=v"(rounded) : "v"(values.parts[0].raw), "v"(values.parts[1].raw));
+    _mm512_storeu_si512(address, rounded);
+  }
 };
+
+template <typename Format>
+constexpr bool kIsNativeBfloat16 = std::is_same_v<Format, NativeBfloat16Format>;
+#else
+template <typename Format>
+constexpr bool kIsNativeBfloat16 = false;
 #endif
+
+template <typename Format, uint32_t kCount>
+HWY_INLINE Vectors<kCount> load_vectors(const typename Format::Element* address) {
+  if constexpr (kCount == 1) {
+    return {{Format::load_values(address)}};
+  } else if constexpr (kIsNativeBfloat16<Format>) {
+    return Format::load_pair(address);
+  } else {
+    return {{Format::load_values(address), Format::load_values(address + kLaneCount)}};
+  }
+}
+
+template <typename Format, uint32_t kCount>
+HWY_INLINE void store_vectors(const Vectors<kCount>& values, typename Format::Element* address) {
+  if constexpr (kCount == 2 && kIsNativeBfloat16<Format>) {
+    Format::store_pair(values, address);
+  } else {
+    HALOGRAPH_UNROLL
+    for (uint32_t part = 0; part < kCount; ++part) {
+      Format::store_values(values.parts[part], address + part * kLaneCount);
+    }
+  }
+}
 
 // Calls body(format) with the format of `type`.
 template <typename Body>
