@@ -16,9 +16,9 @@ constexpr uint32_t kMaxTileRowCount = 256;
 constexpr EdgeIndex kSliceCost = 32;
 // A source row is assumed to stay in the cache for this many tiles.
 constexpr uint32_t kCachedTileCount = 8;
-// Tiles with more uncached rows per kSlotCount entries prefetch every entry, this many bytes of rows ahead.
+// Tiles with more uncached rows per kSlotCount entries prefetch every entry, this many entries ahead.
 constexpr uint32_t kMaxListedPrefetchRate = 3;
-constexpr size_t kPrefetchDistanceBytes = 8192;
+constexpr size_t kPrefetchDistance = 128;
 
 // Calls add_slice(slice) for slices that cover each of `rows` once.
 template <typename AddSlice>
@@ -154,6 +154,7 @@ void SparseMatrix::find_uncached_columns(const CsrMatrix& matrix) {
     }
     tile_offsets_[tile_index + 1].uncached_column = uncached_columns_.size();
   }
+  uncached_columns_.resize(uncached_columns_.size() + kSlotCount, 0);
 }
 
 void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
@@ -169,15 +170,17 @@ void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
   });
 }
 
-SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index, size_t source_row_bytes) const {
+SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index) const {
   const TileOffsets& begin = tile_offsets_[tile_index];
   const TileOffsets& end = tile_offsets_[tile_index + 1];
   const TileOffsets& next_end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];
   TileEntries tile{std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
                    columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
   if (begin.uncached_column == end.uncached_column) {
-    const size_t distance = std::max<size_t>(kPrefetchDistanceBytes / source_row_bytes, 64);
-    tile.prefetch_rows = std::span(columns_).subspan(std::min(begin.entry + distance, columns_.size()));
+    const size_t distance = kPrefetchDistance;
+    const size_t first_entry = std::min(begin.entry + distance, columns_.size());
+    tile.prefetch_rows = std::span(columns_).subspan(
+        first_entry, std::min(end.entry - begin.entry, columns_.size() - first_entry));
     tile.prefetch_rate = kSlotCount;
   } else {
     tile.prefetch_rows = std::span(uncached_columns_)

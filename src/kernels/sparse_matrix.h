@@ -69,7 +69,7 @@ class SparseMatrix {
     size_t uncached_column = 0;
   };
 
-  TileEntries get_tile_entries(size_t tile_index, size_t source_row_bytes) const;
+  TileEntries get_tile_entries(size_t tile_index) const;
   void find_uncached_columns(const CsrMatrix& matrix);
   void fill_tile(const CsrMatrix& matrix, size_t tile_index);
 

@@ -18,131 +18,125 @@ using Slice = SparseMatrix::Slice;
 constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
 // The number of slots whose sums fit in the registers.
 constexpr uint32_t kActiveSlotCount = kHas32Registers ? 8 : 4;
+constexpr size_t kEntryPrefetchDistance = 1024;
 
-// The sums of kVectorCount * kLaneCount consecutive columns of source rows.
-template <typename Format, uint32_t kVectorCount>
+// Sums kCount * kLaneCount consecutive columns of source rows.
+template <typename Format, uint32_t kCount>
 struct ColumnSums {
   using Element = typename Format::Element;
   // Whether one load covers both vectors, which then hold the even and the odd columns.
-  static constexpr bool kIsInterleaved = sizeof(Element) == 2 && kVectorCount == 2;
+  static constexpr bool kIsInterleaved = sizeof(Element) == 2 && kCount == 2;
 
-  FloatVector first;
-  FloatVector second;
-
-  // An implicit constructor would not be compiled for the target's instruction set.
-  HWY_INLINE ColumnSums() : first(hn::Zero(kFloats)), second(hn::Zero(kFloats)) {}
-
-  template <bool kIsWeighted>
-  HWY_INLINE void add_row(const Element* address, const float* weight) {
-    const auto add_values = [&](FloatVector values, FloatVector sum) {
-      return kIsWeighted ? hn::MulAdd(values, hn::Set(kFloats, *weight), sum) : hn::Add(values, sum);
-    };
+  static HWY_INLINE Vectors<kCount> load_row(const char* address) {
     if constexpr (kIsInterleaved) {
       const WordVector pairs = load_words(address);
-      first = add_values(get_even_values(pairs), first);
-      second = add_values(get_odd_values(pairs), second);
+      return {{get_even_values(pairs), get_odd_values(pairs)}};
     } else {
-      first = add_values(Format::load_values(address), first);
-      if constexpr (kVectorCount == 2) {
-        second = add_values(Format::load_values(address + kLaneCount), second);
+      return load_vectors<Format, kCount>(reinterpret_cast<const Element*>(address));
+    }
+  }
+
+  template <bool kIsWeighted>
+  static HWY_INLINE void add_row(const char* address, const float* weight, Vectors<kCount>& sums) {
+    if constexpr (kIsInterleaved && kIsNativeBfloat16<Format> && !kIsWeighted) {
+      constexpr uint32_t kOne = 0x3f80;  // in bf16
+      const WordVector pairs = load_words(address);
+      sums.parts[0] = Format::add_products(pairs, hn::Set(kWords, kOne), sums.parts[0]);
+      sums.parts[1] = Format::add_products(pairs, hn::Set(kWords, kOne << 16), sums.parts[1]);
+    } else {
+      const Vectors<kCount> values = load_row(address);
+      HALOGRAPH_UNROLL
+      for (uint32_t part = 0; part < kCount; ++part) {
+        sums.parts[part] = kIsWeighted
+                               ? hn::MulAdd(values.parts[part], hn::Set(kFloats, *weight), sums.parts[part])
+                               : hn::Add(values.parts[part], sums.parts[part]);
       }
     }
   }
 
   template <typename Output>
-  HWY_INLINE void store_sums(float scale, typename Output::Element* address) const {
-    FloatVector lower = hn::Mul(first, hn::Set(kFloats, scale));
-    FloatVector upper = hn::Mul(second, hn::Set(kFloats, scale));
+  static HWY_INLINE void store_row(Vectors<kCount> sums, float scale, typename Output::Element* address) {
+    HALOGRAPH_UNROLL
+    for (uint32_t part = 0; part < kCount; ++part) {
+      sums.parts[part] = hn::Mul(sums.parts[part], hn::Set(kFloats, scale));
+    }
     if constexpr (kIsInterleaved) {
-      interleave_lanes(lower, upper);
+      interleave_lanes(sums.parts[0], sums.parts[1]);
     }
-    Output::store_values(lower, address);
-    if constexpr (kVectorCount == 2) {
-      Output::store_values(upper, address + kLaneCount);
-    }
+    store_vectors<Output>(sums, address);
   }
 };
 
-template <typename Source, typename Output, bool kIsWeighted>
-struct TileProduct {
-  MatrixView source;
-  const float* row_scales;
-  MatrixView output;
-
-  template <typename Sums>
-  HWY_INLINE void store_row(const Sums& sums, uint32_t row, uint32_t column) const {
-    sums.template store_sums<Output>(row_scales != nullptr ? row_scales[row] : 1.0F,
-                                     output.get_row<typename Output::Element>(row) + column);
+template <uint32_t kCount, size_t kArraySize>
+HWY_INLINE void set_to_zero(Vectors<kCount> (&sums)[kArraySize]) {
+  HALOGRAPH_UNROLL
+  for (uint32_t index = 0; index < kArraySize * kCount; ++index) {
+    sums[index / kCount].parts[index % kCount] = hn::Zero(kFloats);
   }
+}
 
-  template <uint32_t kVectorCount>
-  HWY_INLINE void multiply_slice(const Slice& slice, const SparseMatrix::TileEntries& tile,
-                                 uint32_t column) const {
-    const uint32_t* entries = tile.columns;
-    const float* weights = tile.weights;
-    const uint32_t* prefetch_row = tile.prefetch_rows.data();
-    const uint32_t* prefetch_end = prefetch_row + tile.prefetch_rows.size();
-    using Sums = ColumnSums<Source, kVectorCount>;
-    const auto* first_row =
-        reinterpret_cast<const char*>(source.get_row<typename Source::Element>(0) + column);
-    const size_t stride_bytes = source.stride * sizeof(typename Source::Element);
-    const size_t entry_count = size_t{slice.length} * kSlotCount;
-    get_prefetch_queue().prefetch_lines<8>();
-    Sums total;
-    for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
-      Sums sums[kActiveSlotCount];
-      for (size_t entry = first_slot; entry < entry_count; entry += kSlotCount) {
-        __builtin_prefetch(entries + entry + 1024);
-        if (prefetch_row < prefetch_end) {
-          const uint32_t* end = std::min(prefetch_row + tile.prefetch_rate, prefetch_end);
-          do {
-            const char* address = first_row + *prefetch_row * stride_bytes;
-            __builtin_prefetch(address);
-            if constexpr (kVectorCount * kLaneCount * sizeof(typename Source::Element) > 64) {
-              __builtin_prefetch(address + 64);
-            }
-          } while (++prefetch_row < end);
+// Computes kCount * kLaneCount columns of one tile, from `column` on.
+template <typename Source, typename Output, bool kIsWeighted, uint32_t kCount>
+HWY_NOINLINE void multiply_columns(const SparseMatrix::TileEntries& tile, MatrixView source,
+                                   const float* row_scales, MatrixView output, size_t column) {
+  using Sums = ColumnSums<Source, kCount>;
+  constexpr size_t kRowBytes = kCount * kLaneCount * sizeof(typename Source::Element);
+  const auto* first_row = reinterpret_cast<const char*>(source.get_row<typename Source::Element>(0) + column);
+  const size_t stride_bytes = source.stride * sizeof(typename Source::Element);
+  const uint32_t* entries = tile.columns;
+  const float* weights = tile.weights;
+  const uint32_t* prefetch_rows = tile.prefetch_rows.data();
+  const uint32_t* prefetch_end = prefetch_rows + tile.prefetch_rows.size();
+  const uint32_t prefetch_rate = tile.prefetch_rate;
+  const auto prefetch_next_rows = [&]() HALOGRAPH_INLINE {
+    if (prefetch_rows < prefetch_end) {
+      for (size_t index = 0; index < prefetch_rate; ++index) {
+        const char* address = first_row + prefetch_rows[index] * stride_bytes;
+        HALOGRAPH_UNROLL
+        for (size_t offset = 0; offset < kRowBytes; offset += kCacheLineBytes) {
+          __builtin_prefetch(address + offset);
         }
+      }
+      prefetch_rows += prefetch_rate;
+    }
+  };
+  const auto store_row = [&](const Vectors<kCount>& sums, size_t row) HALOGRAPH_INLINE {
+    Sums::template store_row<Output>(sums, row_scales != nullptr ? row_scales[row] : 1.0F,
+                                     output.get_row<typename Output::Element>(row) + column);
+  };
+  for (const Slice& slice : tile.slices) {
+    get_prefetch_queue().prefetch_lines<8>();
+    const size_t entry_count = size_t{slice.length} * kSlotCount;
+    Vectors<kCount> total[1];
+    set_to_zero(total);
+    for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
+      Vectors<kCount> sums[kActiveSlotCount];
+      set_to_zero(sums);
+      for (size_t entry = first_slot; entry < entry_count; entry += kSlotCount) {
+        __builtin_prefetch(entries + entry + kEntryPrefetchDistance);
+        prefetch_next_rows();
         HALOGRAPH_UNROLL
         for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-          const char* address = first_row + entries[entry + slot] * stride_bytes;
-          sums[slot].template add_row<kIsWeighted>(reinterpret_cast<const typename Source::Element*>(address),
-                                                   kIsWeighted ? weights + entry + slot : nullptr);
+          Sums::template add_row<kIsWeighted>(first_row + entries[entry + slot] * stride_bytes,
+                                              kIsWeighted ? weights + entry + slot : nullptr, sums[slot]);
         }
       }
       if (slice.is_single_row) [[unlikely]] {
         HALOGRAPH_UNROLL
-        for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-          total.first = hn::Add(total.first, sums[slot].first);
-          total.second = hn::Add(total.second, sums[slot].second);
+        for (uint32_t index = 0; index < kActiveSlotCount * kCount; ++index) {
+          FloatVector& part = total[0].parts[index % kCount];
+          part = hn::Add(part, sums[index / kCount].parts[index % kCount]);
         }
-        store_row(total, slice.rows[0], column);
+        store_row(total[0], slice.rows[0]);
       } else {
         HALOGRAPH_UNROLL
         for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-          store_row(sums[slot], slice.rows[first_slot + slot], column);
+          store_row(sums[slot], slice.rows[first_slot + slot]);
         }
       }
     }
-  }
-};
-
-template <typename Product>
-HWY_NOINLINE void multiply_slices(Product product, SparseMatrix::TileEntries tile) {
-  const uint32_t column_count = product.output.column_count;
-  for (const Slice& slice : tile.slices) {
-    uint32_t column = 0;
-    for (; column + 2 * kLaneCount <= column_count; column += 2 * kLaneCount) {
-      product.template multiply_slice<2>(slice, tile, column);
-    }
-    if (kLaneCount == kColumnAlignment && column < column_count) {
-      product.template multiply_slice<1>(slice, tile, column);
-    }
-    const size_t entry_count = size_t{slice.length} * kSlotCount;
-    tile.columns += entry_count;
-    tile.prefetch_rows = tile.prefetch_rows.subspan(
-        std::min<size_t>(size_t{slice.length} * tile.prefetch_rate, tile.prefetch_rows.size()));
-    tile.weights += tile.weights != nullptr ? entry_count : 0;
+    entries += entry_count;
+    weights += kIsWeighted ? entry_count : 0;
   }
 }
 
@@ -152,11 +146,13 @@ void multiply_entries(const SparseMatrix::TileEntries& tile, const MatrixView& s
                       const float* row_scales, const MatrixView& output) {
   visit_format(source.type, [&]<typename Source>(Source) {
     visit_format(output.type, [&]<typename Output>(Output) {
-      if (tile.weights != nullptr) {
-        multiply_slices(TileProduct<Source, Output, true>{source, row_scales, output}, tile);
-      } else {
-        multiply_slices(TileProduct<Source, Output, false>{source, row_scales, output}, tile);
-      }
+      visit_column_groups(output.column_count, [&]<uint32_t kCount>(size_t column) {
+        if (tile.weights != nullptr) {
+          multiply_columns<Source, Output, true, kCount>(tile, source, row_scales, output, column);
+        } else {
+          multiply_columns<Source, Output, false, kCount>(tile, source, row_scales, output, column);
+        }
+      });
     });
   });
 }
@@ -179,8 +175,7 @@ void SparseMatrix::multiply_tile(RowRange tile_rows, const Matrix& source, const
                       source_rows.row_count == column_count_ &&
                       source_rows.column_count == output.column_count,
                   "the operands of multiply_tile match a tile of the sparse matrix");
-  HALOGRAPH_DISPATCH(multiply_entries)(get_tile_entries(tile_index, source_rows.get_stride_bytes()),
-                                       source_rows, row_scales, output);
+  HALOGRAPH_DISPATCH(multiply_entries)(get_tile_entries(tile_index), source_rows, row_scales, output);
 }
 
 }  // namespace halograph
