@@ -67,7 +67,7 @@ def start_cluster(binary: Path, topology: Topology, directory: Path, dataset_roo
     init_flags = [
         "--directory",
         directory,
-        "--coordinators",
+        "--coordinator",
         topology.switch.address,
         "--dataset-root",
         dataset_root,
