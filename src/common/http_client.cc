@@ -188,7 +188,7 @@ class HttpClient::Session {
     ResponseBody body{.max_byte_count = request.max_response_bytes};
     set_option(CURLOPT_WRITEFUNCTION, append_to_body);
     set_option(CURLOPT_WRITEDATA, &body);
-    check_result(run_transfer(), request);
+    check_result(run_transfer(request), request);
 
     long status = 0;
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &status);
@@ -202,11 +202,11 @@ class HttpClient::Session {
     return response;
   }
 
-  CURLcode run_transfer() {
+  CURLcode run_transfer(const HttpRequest& request) {
     error_text_[0] = '\0';
     curl_multi_add_handle(multi_.get(), easy_.get());
     CURLcode result = CURLE_ABORTED_BY_CALLBACK;
-    while (!client_.is_aborted_) {
+    while (!client_.is_aborted_ && !request.is_cancelled()) {
       int count = 0;
       curl_multi_perform(multi_.get(), &count);
       if (const CURLMsg* message = curl_multi_info_read(multi_.get(), &count)) {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -47,6 +48,8 @@ struct HttpRequest {
   // For the whole request, with connecting and redirects.
   Duration timeout = std::chrono::seconds(30);
   size_t max_response_bytes = size_t{64} << 20;
+  // Polled during the transfer. Once it returns true, the request throws kAborted.
+  std::function<bool()> is_cancelled = [] { return false; };
 };
 
 struct HttpResponse {

@@ -1,4 +1,4 @@
-// One coordinator: a follower that redirects workers, or the leader that runs the cluster.
+// One coordinator: it waits as a follower, and runs the cluster whenever it is elected leader.
 #pragma once
 
 #include <functional>
@@ -15,10 +15,12 @@
 namespace halograph {
 
 struct CoordinatorOptions {
-  // Of this, the coordinator reads the coordinators' names, hosts and control ports, dataset_roots,
-  // failure_timeout_seconds and is_simulated.
+  // Of this, the coordinator reads the number of coordinators, dataset_roots, failure_timeout_seconds and
+  // is_simulated.
   ClusterConfig cluster;
   std::string administrator_token;
+  // A secret that all coordinators share. Users' tokens are signed with it.
+  std::string token_signing_key;
 };
 
 // Everything that a coordinator takes from outside. The references must outlive it.
@@ -42,6 +44,9 @@ class Coordinator {
   // Blocks until the response is ready and never throws. A coordinator that is not the leader answers 503;
   // the caller forwards the request to the leader instead.
   virtual ApiResponse handle_request(const ApiRequest& request) = 0;
+
+  // Resigns for good. Requests in progress, and all later ones, get 503.
+  virtual void stop_leading() = 0;
 };
 
 std::unique_ptr<Coordinator> start_coordinator(CoordinatorOptions options,

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/interruption.h"
 #include "common/cluster_config.h"
 #include "common/directory_lock.h"
 #include "net/address.h"
@@ -23,16 +24,6 @@ struct WorkerArguments {
   std::string listen_address;
   double shutdown_timeout_seconds = convert_to_seconds(WorkerOptions{}.shutdown_timeout);
 };
-
-// Blocks them in this thread and in every thread that it starts afterwards, so that sigwait receives them.
-sigset_t block_termination_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
 
 TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
   const auto find_routed_host = [&] { return find_local_address(cluster.coordinators.front().host); };

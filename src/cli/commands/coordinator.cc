@@ -1,0 +1,114 @@
+// The `coordinator` command.
+#include "coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/interruption.h"
+#include "common/directory_lock.h"
+#include "coordinator/etcd/member_process.h"
+#include "coordinator/http/api_gateway.h"
+#include "net/address.h"
+#include "net/credentials.h"
+#include "net/tcp_network.h"
+#include "worker/process_facts.h"
+
+namespace halograph {
+namespace {
+
+// Workers that get SIGTERM together with the coordinator report it within this time.
+constexpr Duration kShutdownReportDelay = std::chrono::milliseconds(500);
+constexpr Duration kShutdownTimeout = std::chrono::seconds(25);
+constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(100);
+
+struct CoordinatorArguments {
+  std::filesystem::path cluster_file;
+  std::string name;
+  std::filesystem::path directory;
+  std::string machine;
+  std::vector<std::string> etcd_urls;
+};
+
+CoordinatorOptions read_coordinator_options(const std::filesystem::path& cluster_file) {
+  CoordinatorOptions options{read_cluster_config(cluster_file)};
+  const std::filesystem::path& credentials = options.cluster.credentials_directory;
+  options.administrator_token = read_file(credentials / "admin-token");
+  options.administrator_token.erase(options.administrator_token.find_last_not_of(" \r\n") + 1);
+  options.token_signing_key = read_file(get_credential_paths(credentials).secret);
+  return options;
+}
+
+double get_wall_time() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// When a whole allocation ends, workers save a last checkpoint, whose commit needs the leader and its quorum.
+void wait_for_shutdown_checkpoints(ApiGateway& gateway) {
+  Runtime& runtime = get_system_runtime();
+  const Instant start_time = runtime.get_time();
+  while (runtime.get_time() < start_time + kShutdownTimeout) {
+    const HttpResponse response =
+        gateway.handle_request({.method = "GET", .target = "/v1/health", .path_segments = {"v1", "health"}});
+    if (response.status != 200) {
+      return;
+    }
+    const nlohmann::json health = nlohmann::json::parse(response.body);
+    const bool may_become_pending = health.at("has_unfinished_jobs") && health.at("worker_count") > 0 &&
+                                    runtime.get_time() < start_time + kShutdownReportDelay;
+    if (!may_become_pending && !health.at("is_shutdown_checkpoint_pending")) {
+      return;
+    }
+    runtime.sleep_for(kShutdownPollInterval);
+  }
+}
+
+void run_coordinator(const CoordinatorArguments& arguments) {
+  const sigset_t signals = block_termination_signals();
+  raise_descriptor_limit();
+  const CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
+  const CoordinatorConfig& self = get_coordinator_config(options.cluster, arguments.name);
+  const DirectoryLock directory_lock(arguments.directory);
+  const std::unique_ptr<EtcdStore> store =
+      start_etcd_store({options.cluster, arguments.name,
+                        std::filesystem::absolute(arguments.directory) / "etcd", arguments.etcd_urls});
+  const std::unique_ptr<Network> network =
+      make_tcp_network({options.cluster.credentials_directory,
+                        format_address({get_listen_host(self.host), self.control_port}), self.host});
+  const std::unique_ptr<Coordinator> coordinator =
+      start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset, get_wall_time});
+  ApiGateway gateway(options, arguments.name, *coordinator, *store);
+  spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name,
+               arguments.machine.empty() ? get_host_name() : arguments.machine,
+               format_address({self.host, self.http_port}));
+
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  spdlog::info("received signal {}; shutting down", signal_number);
+  wait_for_shutdown_checkpoints(gateway);
+  coordinator->stop_leading();
+}
+
+void add_coordinator_command(CLI::App& app) {
+  auto arguments = std::make_shared<CoordinatorArguments>();
+  CLI::App* command = app.add_subcommand("coordinator", "Run a coordinator of a cluster until SIGTERM.");
+  command->add_option("--cluster", arguments->cluster_file, "The cluster's cluster.json")
+      ->envname("HALOGRAPH_CLUSTER")
+      ->required();
+  command->add_option("--name", arguments->name, "One of the coordinators in cluster.json")->required();
+  command->add_option("--directory", arguments->directory, "This coordinator's state, on a local disk")
+      ->required();
+  command->add_option("--machine", arguments->machine,
+                      "The machine's name in the log (default: the host name)");
+  command
+      ->add_option("--etcd", arguments->etcd_urls,
+                   "Client URLs of an existing etcd cluster, with commas (default: supervise a member)")
+      ->delimiter(',');
+  command->callback([arguments] { run_coordinator(*arguments); });
+}
+
+const CommandRegistration kRegistration(81, add_coordinator_command);
+
+}  // namespace
+}  // namespace halograph

@@ -1,0 +1,172 @@
+#include "coordinator/api/api_call.h"
+
+#include <algorithm>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "common/checksum.h"
+#include "coordinator/api/tokens.h"
+#include "coordinator/leader/rollback_recovery.h"
+
+namespace halograph {
+namespace {
+
+constexpr int kMaxJsonDepth = 8;
+constexpr size_t kMaxQuotedBytes = 100;
+
+void throw_if_guard_is_active(const ClusterState& state) {
+  if (state.guard.is_active) {
+    throw_error(
+        ErrorCode::kUnavailable,
+        "the leader is checking its metadata against the workers and waits for machines [{}]; start all "
+        "but one of them, or remove one that is gone for good with DELETE /v1/machines/NAME",
+        fmt::join(list_missing_machines(state), ", "));
+  }
+}
+
+}  // namespace
+
+ApiCall::ApiCall(const CoordinatorOptions& options, const CoordinatorEnvironment& environment, Leader& leader,
+                 const ApiRequest& request, Access access, std::vector<std::string> path_parameters)
+    : options_(options),
+      environment_(environment),
+      leader_(leader),
+      request_(request),
+      access_(access),
+      path_parameters_(std::move(path_parameters)) {}
+
+void ApiCall::access_state(const Leader::StateFunction& function, const Leader::StatePredicate& is_ready,
+                           Instant deadline) {
+  leader_.call_with_state(
+      [&](ClusterState& state) {
+        authorize_caller(state);
+        throw_if_guard_is_active(state);
+        function(state);
+      },
+      is_ready, deadline);
+}
+
+void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
+  leader_.call_with_state([&](ClusterState& state) {
+    authorize_caller(state);
+    function(state);
+  });
+}
+
+void ApiCall::authorize_caller(const ClusterState& state) {
+  if (access_ == Access::kPublic) {
+    return;
+  }
+  if (!request_.token.empty() && is_equal_secret(request_.token, options_.administrator_token)) {
+    caller_.set_name(std::string(kAdministratorName));
+    caller_.set_is_administrator(true);
+    return;
+  }
+  const Bytes token_hash = compute_sha256(request_.token);
+  const auto user = std::ranges::find_if(
+      state.users, [&](const auto& item) { return is_equal_secret(item.second.token_hash(), token_hash); });
+  if (user == state.users.end()) {
+    throw AuthenticationError("the token is revoked; ask an administrator for a new one");
+  }
+  caller_ = user->second;
+  if (access_ == Access::kAdministrator && !caller_.is_administrator()) {
+    throw_error(ErrorCode::kPermissionDenied, "user {} is not an administrator", caller_.name());
+  }
+}
+
+template <typename Number>
+std::optional<Number> ApiCall::get_query_number(const std::string& name, Number minimum,
+                                                Number maximum) const {
+  const auto entry = request_.query.find(name);
+  if (entry == request_.query.end()) {
+    return std::nullopt;
+  }
+  const std::string& text = entry->second;
+  Number value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size() || !(value >= minimum && value <= maximum)) {
+    throw_error(ErrorCode::kInvalidArgument, "query parameter {} is '{}', expected a number from {} to {}",
+                name, abbreviate_text(text, kMaxQuotedBytes), minimum, maximum);
+  }
+  return value;
+}
+
+template std::optional<int64_t> ApiCall::get_query_number(const std::string&, int64_t, int64_t) const;
+template std::optional<double> ApiCall::get_query_number(const std::string&, double, double) const;
+
+nlohmann::json ApiCall::parse_json_body(const std::vector<std::string_view>& allowed_keys) const {
+  nlohmann::json body = nlohmann::json::object();
+  try {
+    if (!request_.body.empty()) {
+      body = nlohmann::json::parse(request_.body, [](int depth, auto /*event*/, auto& /*value*/) {
+        if (depth > kMaxJsonDepth) {
+          throw_error(ErrorCode::kInvalidArgument, "the body is nested deeper than {} levels", kMaxJsonDepth);
+        }
+        return true;
+      });
+    }
+  } catch (const nlohmann::json::exception& error) {
+    throw_error(ErrorCode::kInvalidArgument, "the body is not valid JSON: {}", error.what());
+  }
+  if (!body.is_object()) {
+    throw_error(ErrorCode::kInvalidArgument, "the body has type {}, expected an object", body.type_name());
+  }
+  for (const auto& item : body.items()) {
+    if (std::ranges::count(allowed_keys, item.key()) == 0) {
+      throw_error(ErrorCode::kInvalidArgument, "the body has the key '{}', expected only [{}]",
+                  abbreviate_text(item.key(), kMaxQuotedBytes), fmt::join(allowed_keys, ", "));
+    }
+  }
+  return body;
+}
+
+Job& ApiCall::get_job(ClusterState& state) const {
+  const auto entry = state.jobs.find(get_path_parameter(0));
+  if (entry == state.jobs.end() || entry->second.record.state() == proto::JobRecord::UPLOADING) {
+    throw_error(ErrorCode::kNotFound, "job '{}' does not exist; `halograph list` shows the jobs",
+                abbreviate_text(get_path_parameter(0), kMaxQuotedBytes));
+  }
+  return entry->second;
+}
+
+Job& ApiCall::get_owned_job(ClusterState& state) const {
+  Job& job = get_job(state);
+  if (!caller_.is_administrator() && job.record.owner() != caller_.name()) {
+    throw_error(ErrorCode::kPermissionDenied,
+                "job {} belongs to {}; only they or an administrator can change it", job.record.job_id(),
+                job.record.owner());
+  }
+  return job;
+}
+
+ApiResponse make_json_response(const nlohmann::json& body, int status) {
+  return {.status = status, .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+std::optional<std::string> get_json_string(const nlohmann::json& object, const char* key,
+                                           size_t max_byte_count) {
+  if (!object.contains(key) || object[key].is_null()) {
+    return std::nullopt;
+  }
+  const auto* text = object[key].get_ptr<const std::string*>();
+  if (text == nullptr || text->size() > max_byte_count || text->find('\0') != std::string::npos) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected a string of at most {} bytes without NUL",
+                key, abbreviate_text(object[key].dump(), kMaxQuotedBytes), max_byte_count);
+  }
+  return *text;
+}
+
+std::optional<int64_t> get_json_integer(const nlohmann::json& object, const char* key, int64_t minimum,
+                                        int64_t maximum) {
+  if (!object.contains(key) || object[key].is_null()) {
+    return std::nullopt;
+  }
+  const nlohmann::json& value = object[key];
+  if (!value.is_number_integer() || value.get<double>() < minimum || value.get<double>() > maximum) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected an integer from {} to {}", key,
+                abbreviate_text(value.dump(), kMaxQuotedBytes), minimum, maximum);
+  }
+  return value.get<int64_t>();
+}
+
+}  // namespace halograph

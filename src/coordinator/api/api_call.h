@@ -1,0 +1,79 @@
+// What the handler of one API request works with.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/error.h"
+#include "coordinator/leader/leader.h"
+
+namespace halograph {
+
+enum class Access : uint8_t { kPublic, kUser, kAdministrator };
+
+// The token is missing, unknown or revoked. Its status is 401.
+class AuthenticationError : public Error {
+ public:
+  explicit AuthenticationError(const std::string& message) : Error(ErrorCode::kPermissionDenied, message) {}
+};
+
+// A handler runs on the request's thread. It does slow work there, and reaches the state through
+// access_state.
+class ApiCall {
+ public:
+  ApiCall(const CoordinatorOptions& options, const CoordinatorEnvironment& environment, Leader& leader,
+          const ApiRequest& request, Access access, std::vector<std::string> path_parameters);
+
+  const CoordinatorOptions& get_options() const { return options_; }
+  const CoordinatorEnvironment& get_environment() const { return environment_; }
+  const ApiRequest& get_request() const { return request_; }
+  const std::string& get_path_parameter(size_t index) const { return path_parameters_.at(index); }
+
+  // Valid from the first access_state on.
+  const proto::UserRecord& get_caller() const { return caller_; }
+
+  // As Leader::call_with_state, after checking the caller's access. Throws kUnavailable, with the machines
+  // that the leader waits for, during the rollback guard.
+  void access_state(const Leader::StateFunction& function, const Leader::StatePredicate& is_ready = nullptr,
+                    Instant deadline = {});
+
+  // Like access_state, but also during the rollback guard.
+  void access_unverified_state(const Leader::StateFunction& function);
+
+  // Throws kInvalidArgument unless the query parameter is absent or a number in [minimum, maximum].
+  template <typename Number>
+  std::optional<Number> get_query_number(const std::string& name, Number minimum, Number maximum) const;
+
+  // The body as a JSON object; an empty body is an empty object. Throws kInvalidArgument for other keys than
+  // `allowed_keys`.
+  nlohmann::json parse_json_body(const std::vector<std::string_view>& allowed_keys) const;
+
+  // The job that the first path parameter names. Throws kNotFound.
+  Job& get_job(ClusterState& state) const;
+
+  // Like get_job, but throws kPermissionDenied unless the caller owns the job or is an administrator.
+  Job& get_owned_job(ClusterState& state) const;
+
+ private:
+  void authorize_caller(const ClusterState& state);
+
+  const CoordinatorOptions& options_;
+  const CoordinatorEnvironment& environment_;
+  Leader& leader_;
+  const ApiRequest& request_;
+  Access access_;
+  std::vector<std::string> path_parameters_;
+  proto::UserRecord caller_;
+};
+
+ApiResponse make_json_response(const nlohmann::json& body, int status = 200);
+
+// Both return nothing for an absent or null key, and throw kInvalidArgument for any other unexpected value.
+std::optional<std::string> get_json_string(const nlohmann::json& object, const char* key,
+                                           size_t max_byte_count);
+std::optional<int64_t> get_json_integer(const nlohmann::json& object, const char* key, int64_t minimum,
+                                        int64_t maximum);
+
+}  // namespace halograph

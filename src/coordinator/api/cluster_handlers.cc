@@ -1,0 +1,214 @@
+// Workers, machines and users.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/checksum.h"
+#include "coordinator/api/cluster_views.h"
+#include "coordinator/api/handlers.h"
+#include "coordinator/api/tokens.h"
+#include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_registry.h"
+
+namespace halograph {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxUserNameBytes = 64;
+constexpr size_t kMaxUserCount = 10'000;
+
+std::vector<const Worker*> list_machine_workers(const ClusterState& state, const std::string& machine) {
+  std::vector<const Worker*> workers;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.info.machine() == machine) {
+      workers.push_back(&worker);
+    }
+  }
+  return workers;
+}
+
+void require_known_machine(const ClusterState& state, const std::string& machine) {
+  if (list_machine_workers(state, machine).empty() && !is_machine_draining(state, machine) &&
+      !state.guard.unlisted_machines.contains(machine)) {
+    throw_error(ErrorCode::kNotFound, "no worker is on machine '{}'; `halograph workers` lists the machines",
+                machine);
+  }
+}
+
+void set_machine_draining(ClusterState& state, const std::string& machine, bool is_draining) {
+  require_known_machine(state, machine);
+  if (is_machine_draining(state, machine) == is_draining) {
+    return;
+  }
+  auto& machines = *state.record.mutable_draining_machines();
+  if (is_draining) {
+    *machines.Add() = machine;
+  } else {
+    machines.erase(std::ranges::find(machines, machine));
+  }
+  state.pending.is_cluster_record_changed = true;
+  for (auto& [job_id, job] : state.jobs) {
+    job.next_move_time = std::min(job.next_move_time, state.now);
+    job.drain_error.clear();
+    state.pending.outdated_job_ids.insert(job_id);
+  }
+  mark_membership_changed(state);
+}
+
+// Why `job` still needs the draining `machine`, or empty.
+std::string find_job_drain_obstacle(const ClusterState& state, const Job& job, const std::string& machine) {
+  const auto is_on_machine = [&](const std::string& name) {
+    const Worker* worker = find_worker(state, name);
+    return worker != nullptr && worker->info.machine() == machine;
+  };
+  for (PartitionId partition = 0;
+       job.record.is_generation_running() && partition < job.generation.partitions.size(); ++partition) {
+    if (is_on_machine(get_member_name(job, partition))) {
+      return job.drain_error.empty() ? "is moving off it" : "cannot move: " + job.drain_error;
+    }
+    if (is_on_machine(job.generation.partitions[partition].replica_target)) {
+      return "has no other machine for its replicas";
+    }
+  }
+  const bool has_files = std::ranges::any_of(state.replicas.get_job_holders(job.record.job_id()),
+                                             [&](const auto& holder) { return holder.second == machine; });
+  return has_files && !is_job_replicated(state, job)
+             ? "does not have its checkpoint on two other machines yet"
+             : "";
+}
+
+std::string find_drain_obstacle(const ClusterState& state, const std::string& machine) {
+  for (const auto& [job_id, job] : state.jobs) {
+    if (const std::string obstacle = find_job_drain_obstacle(state, job, machine); !obstacle.empty()) {
+      return fmt::format("job {} {}", job_id, obstacle);
+    }
+  }
+  return "";
+}
+
+std::string get_valid_user_name(const json& body) {
+  std::string name = get_json_string(body, "name", kMaxUserNameBytes).value_or("");
+  const auto is_allowed = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::string_view("._-@").find(letter) != std::string_view::npos;
+  };
+  if (name.empty() || name.starts_with('.') || !std::ranges::all_of(name, is_allowed) ||
+      name == kAdministratorName) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "name is '{}', expected letters, digits and . _ - @, without a leading dot, and not '{}'",
+                name, kAdministratorName);
+  }
+  return name;
+}
+
+}  // namespace
+
+ApiResponse handle_get_health(ApiCall& call) {
+  json health;
+  call.access_state([&](ClusterState& state) {
+    health = {{"worker_count", std::ranges::count_if(state.workers,
+                                                     [](const auto& item) {
+                                                       return item.second.status == WorkerStatus::kLive;
+                                                     })},
+              {"has_unfinished_jobs", !state.unfinished_job_ids.empty()},
+              {"is_shutdown_checkpoint_pending", state.is_shutdown_checkpoint_pending},
+              {"leader_term", state.record.leader_term()}};
+  });
+  const std::optional<Leadership> leadership = call.get_environment().store.get_leadership();
+  health["leader"] = leadership ? leadership->leader_name : "";
+  return make_json_response(health);
+}
+
+ApiResponse handle_list_workers(ApiCall& call) {
+  json workers = json::array();
+  call.access_state([&](ClusterState& state) {
+    for (const auto& [name, worker] : state.workers) {
+      workers.push_back({{"name", name},
+                         {"machine", worker.info.machine()},
+                         {"address", worker.info.address()},
+                         {"state", get_worker_state_name(state, worker)},
+                         {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
+                         {"partition", worker.partition ? json(*worker.partition) : json()},
+                         {"core_count", worker.info.core_count()},
+                         {"memory_bytes", worker.info.memory_bytes()},
+                         {"instruction_set", worker.info.instruction_set()},
+                         {"build_commit", worker.info.build_commit()}});
+    }
+  });
+  return make_json_response(
+      {{"workers", std::move(workers)}, {"is_simulated", call.get_options().cluster.is_simulated}});
+}
+
+ApiResponse handle_drain_machine(ApiCall& call) {
+  const std::string& machine = call.get_path_parameter(0);
+  std::string obstacle;
+  call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, true); });
+  call.access_state([&](ClusterState& state) { obstacle = find_drain_obstacle(state, machine); });
+  return make_json_response({{"machine", machine}, {"is_drained", obstacle.empty()}, {"reason", obstacle}});
+}
+
+ApiResponse handle_undrain_machine(ApiCall& call) {
+  const std::string& machine = call.get_path_parameter(0);
+  call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, false); });
+  return make_json_response({{"machine", machine}, {"is_drained", false}, {"reason", ""}});
+}
+
+ApiResponse handle_remove_machine(ApiCall& call) {
+  const std::string& machine = call.get_path_parameter(0);
+  call.access_unverified_state([&](ClusterState& state) {
+    const std::vector<const Worker*> workers = list_machine_workers(state, machine);
+    if (std::ranges::count(workers, WorkerStatus::kLive, &Worker::status) > 0) {
+      throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
+    }
+    set_machine_draining(state, machine, false);
+    state.guard.unlisted_machines.erase(machine);
+    for (const Worker* worker : workers) {
+      forget_worker(state, std::string(worker->info.name()));
+    }
+  });
+  return make_json_response({{"machine", machine}, {"is_removed", true}});
+}
+
+ApiResponse handle_list_users(ApiCall& call) {
+  json users = json::array();
+  call.access_state([&](ClusterState& state) {
+    for (const auto& [name, user] : state.users) {
+      users.push_back({{"name", name}, {"is_administrator", user.is_administrator()}});
+    }
+  });
+  return make_json_response({{"users", std::move(users)}});
+}
+
+ApiResponse handle_create_user(ApiCall& call) {
+  const json body = call.parse_json_body({"name", "is_administrator"});
+  const json is_administrator = body.value("is_administrator", json(false));
+  if (!is_administrator.is_boolean()) {
+    throw_error(ErrorCode::kInvalidArgument, "is_administrator is {}, expected true or false",
+                is_administrator.dump());
+  }
+  const std::string token = generate_user_token(call.get_options());
+  proto::UserRecord user;
+  user.set_name(get_valid_user_name(body));
+  user.set_token_hash(compute_sha256(token));
+  user.set_is_administrator(is_administrator.get<bool>());
+  call.access_state([&](ClusterState& state) {
+    if (state.users.size() >= kMaxUserCount) {
+      throw_error(ErrorCode::kResourceExhausted, "the cluster has {} users; delete some", state.users.size());
+    }
+    put_user(state, user);
+  });
+  return make_json_response({{"name", user.name()}, {"token", token}});
+}
+
+ApiResponse handle_delete_user(ApiCall& call) {
+  const std::string& name = call.get_path_parameter(0);
+  call.access_state([&](ClusterState& state) {
+    if (!state.users.contains(name)) {
+      throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
+    }
+    delete_user(state, name);
+  });
+  return make_json_response({{"name", name}, {"is_deleted", true}});
+}
+
+}  // namespace halograph

@@ -1,0 +1,24 @@
+// Names for the state of a worker.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+constexpr std::array<std::string_view, 6> kWorkerStateNames = {"idle",          "busy",       "draining",
+                                                               "shutting_down", "connecting", "lost"};
+
+inline std::string_view get_worker_state_name(const ClusterState& state, const Worker& worker) {
+  if (worker.status != WorkerStatus::kLive) {
+    return worker.status == WorkerStatus::kLost ? "lost" : "connecting";
+  }
+  if (!is_worker_usable(state, worker)) {
+    return worker.is_shutting_down ? "shutting_down" : "draining";
+  }
+  return worker.job_id.empty() ? "idle" : "busy";
+}
+
+}  // namespace halograph

@@ -1,0 +1,177 @@
+#include "coordinator/api/job_admission.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+#include "common/http_client.h"
+#include "coordinator/api/routes.h"
+#include "coordinator/leader/worker_pool.h"
+#include "training/trainer.h"
+
+namespace halograph {
+namespace {
+
+// They bound the leader's memory and the size of the store.
+constexpr size_t kMaxJobCount = 10'000;
+constexpr size_t kMaxUnfinishedJobsPerUser = 1000;
+
+// The settings that do not affect the steps already taken or the meaning of the saved state.
+constexpr std::array<std::string_view, 10> kChangeableSettings = {"steps",
+                                                                  "checkpoint_interval",
+                                                                  "keep_checkpoints",
+                                                                  "archive_directory",
+                                                                  "trace_rows",
+                                                                  "rebalance",
+                                                                  "output_scores",
+                                                                  "output_embeddings",
+                                                                  "threads",
+                                                                  "early_stopping_evaluations"};
+
+bool is_url(std::string_view location) {
+  return location.starts_with("http://") || location.starts_with("https://");
+}
+
+// A server may resolve dot segments after decoding, so a URL must have none in either form.
+void validate_url(std::string_view key, const std::string& url) {
+  const std::string decoded = decode_url_component(url);
+  const auto is_dot_segment = [](std::string_view segment) {
+    return segment.starts_with("..") || segment == ".";
+  };
+  if (decoded.find_first_of("\\?#") != std::string::npos ||
+      std::ranges::any_of(split_path(decoded), is_dot_segment)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is '{}', expected a URL without dot segments, '\\', '?' or '#'", key, url);
+  }
+}
+
+// Without a trailing slash, so the root directory becomes the empty string.
+std::string normalize_location(const std::string& location) {
+  std::error_code error;
+  std::string result =
+      is_url(location) ? location : std::filesystem::weakly_canonical(location, error).native();
+  if (error) {
+    throw_error(ErrorCode::kInvalidArgument, "cannot resolve '{}': {}", location, error.message());
+  }
+  result.erase(result.find_last_not_of('/') + 1);
+  return result;
+}
+
+}  // namespace
+
+std::string resolve_allowed_location(std::string_view key, const std::string& location,
+                                     std::span<const std::string> roots) {
+  if (is_url(location)) {
+    validate_url(key, location);
+  } else if (!location.starts_with('/')) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is '{}', expected an absolute path or an HTTP(S) URL", key,
+                location);
+  }
+  std::string resolved = normalize_location(location);
+  if (std::ranges::none_of(roots, [&](const std::string& root) {
+        return (resolved + "/").starts_with(normalize_location(root) + "/");
+      })) {
+    throw_error(ErrorCode::kPermissionDenied,
+                "{} '{}' is not below the cluster's dataset_roots [{}] once links are resolved", key,
+                location, fmt::join(roots, ", "));
+  }
+  try {
+    static_cast<void>(nlohmann::json(resolved).dump());
+  } catch (const nlohmann::json::type_error&) {
+    throw_error(ErrorCode::kInvalidArgument, "{} '{}' resolves to a path that is not UTF-8", key, location);
+  }
+  return resolved.empty() ? "/" : resolved;
+}
+
+void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& dataset) {
+  validate_model_spec(make_model_spec(config, dataset));
+  if (config.steps > 0 && dataset.train_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the dataset has no training nodes; prepare it with labels, or use `halograph predict`");
+  }
+  if (config.model == "gcn" && config.edge_weights && dataset.has_negative_edge_weights) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the dataset has negative edge weights, which gcn cannot normalize; set --edge-weights off");
+  }
+}
+
+JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& saved) {
+  JobConfig config = requested;
+  config.precision = config.precision == "auto" ? saved.precision : config.precision;
+  config.wire_bits = config.wire_bits == 0 ? saved.wire_bits : config.wire_bits;
+  config.threads = config.threads == 0 ? saved.threads : config.threads;
+  const nlohmann::json new_values = format_job_config(config);
+  const nlohmann::json saved_values = format_job_config(saved);
+  std::vector<std::string> differences;
+  for (const auto& [key, value] : new_values.items()) {
+    if (value != saved_values.at(key) && std::ranges::count(kChangeableSettings, key) == 0) {
+      differences.push_back(fmt::format("{} is {}, not {}", key, saved_values.at(key).dump(), value.dump()));
+    }
+  }
+  if (!differences.empty()) {
+    throw_error(ErrorCode::kConflict,
+                "in the checkpoint {}; keep these settings, or start a new job with --initial-weights",
+                fmt::join(differences, "; "));
+  }
+  return config;
+}
+
+JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config) {
+  const bool supports_bf16 =
+      std::ranges::all_of(state.workers, [](const auto& item) { return item.second.info.has_native_bf16(); });
+  return resolve_job_config(config, supports_bf16, /*cores_per_worker=*/1);
+}
+
+void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout) {
+  const ClusterCapacity capacity(state);
+  const size_t partition_count = layout.partition_map().partition_count();
+  const size_t fitting_count = capacity.count_fitting_workers(layout.worker_memory_bytes());
+  // A cluster that lacks workers may gain them, so the job then waits unless no present host fits even one.
+  const bool is_refused = capacity.get_worker_count() >= partition_count
+                              ? fitting_count < partition_count
+                              : capacity.get_worker_count() > 0 && fitting_count == 0;
+  if (is_refused) {
+    throw_error(
+        ErrorCode::kResourceExhausted,
+        "the job needs {} of memory on each of {} workers, but only {} of the cluster's {} workers can "
+        "have that at once, and the largest host has {}; use more machines or a smaller model",
+        format_memory_size(layout.worker_memory_bytes()), partition_count, fitting_count,
+        capacity.get_worker_count(), format_memory_size(capacity.get_largest_host_memory_bytes()));
+  }
+}
+
+Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime) {
+  const size_t unfinished_count = std::ranges::count_if(state.jobs, [&](const auto& item) {
+    const Job& job = item.second;
+    return job.record.owner() == owner &&
+           (is_job_unfinished(job) || job.record.state() == proto::JobRecord::UPLOADING);
+  });
+  if (state.jobs.size() >= kMaxJobCount || unfinished_count >= kMaxUnfinishedJobsPerUser) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "the cluster has {} jobs (limit {}) and user {} has {} unfinished ones (limit {}); delete or "
+                "cancel some",
+                state.jobs.size(), kMaxJobCount, owner, unfinished_count, kMaxUnfinishedJobsPerUser);
+  }
+  std::string job_id;
+  do {
+    // The prefix keeps tools from reading the ID as a number.
+    job_id = fmt::format("job-{:012x}", runtime.generate_random_number() >> 16);
+  } while (state.jobs.contains(job_id) || state.tombstones.contains(job_id));
+  Job& job = state.jobs[job_id];
+  job.record.set_job_id(job_id);
+  job.record.set_owner(owner);
+  return job;
+}
+
+Job& get_upload(ClusterState& state, const std::string& upload_id, const std::string& owner) {
+  const auto entry = state.jobs.find(upload_id);
+  if (entry == state.jobs.end() || entry->second.record.state() != proto::JobRecord::UPLOADING ||
+      entry->second.record.owner() != owner) {
+    throw_error(ErrorCode::kNotFound, "upload '{}' does not exist, has expired or was used by a job",
+                upload_id);
+  }
+  return entry->second;
+}
+
+}  // namespace halograph

@@ -1,0 +1,36 @@
+// The checks that a job passes before it is queued.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "coordinator/leader/cluster_state.h"
+#include "dataset/dataset.h"
+
+namespace halograph {
+
+// Returns `location` with symbolic links and dot segments resolved. Throws kPermissionDenied, naming `key`,
+// unless the result is one of `roots` or below one. It reads the file system.
+std::string resolve_allowed_location(std::string_view key, const std::string& location,
+                                     std::span<const std::string> roots);
+
+// Throws kInvalidArgument if the model cannot train on the dataset.
+void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& dataset);
+
+// Returns `requested` with its automatic settings taken from `saved`, the settings of a checkpoint. Throws
+// kConflict, naming them, if settings differ that a job cannot change while it continues.
+JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& saved);
+
+// `config` with the precision that this cluster's workers would give it, for estimates.
+JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config);
+
+// Throws kResourceExhausted, with the figures, if the cluster's memory could never hold `layout`.
+void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout);
+
+// Adds a job without a state. Throws kResourceExhausted if the cluster or `owner` has too many.
+Job& create_job(ClusterState& state, const std::string& owner, Runtime& runtime);
+
+// The upload of `owner` with that ID. Throws kNotFound.
+Job& get_upload(ClusterState& state, const std::string& upload_id, const std::string& owner);
+
+}  // namespace halograph

@@ -1,0 +1,122 @@
+// Reading, cancelling and deleting jobs.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "coordinator/api/handlers.h"
+#include "coordinator/api/job_views.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/state_persistence.h"
+
+namespace halograph {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kMaxWaitSeconds = 20;
+
+}  // namespace
+
+ApiResponse handle_list_jobs(ApiCall& call) {
+  json jobs = json::array();
+  call.access_state([&](ClusterState& state) {
+    std::vector<Job*> listed_jobs;
+    for (auto& [job_id, job] : state.jobs) {
+      if (job.record.state() != proto::JobRecord::UPLOADING) {
+        listed_jobs.push_back(&job);
+      }
+    }
+    std::ranges::sort(listed_jobs, {},
+                      [](const Job* job) { return job->record.submission_sequence_number(); });
+    for (Job* job : listed_jobs) {
+      jobs.push_back(report_job_progress(state, *job));
+    }
+  });
+  return make_json_response({{"jobs", std::move(jobs)}});
+}
+
+ApiResponse handle_get_job(ApiCall& call) {
+  json description;
+  call.access_state([&](ClusterState& state) {
+    Job& job = call.get_job(state);
+    description = report_job_progress(state, job);
+    description.update({{"dataset", job.record.dataset_location()},
+                        {"dataset_info", json::parse(job.record.dataset_info_json())},
+                        {"config", format_job_config(job.config)},
+                        {"summary", format_job_summary(state, job)}});
+  });
+  return make_json_response(description);
+}
+
+ApiResponse handle_get_progress(ApiCall& call) {
+  const double wait_seconds = call.get_query_number("wait_seconds", 0.0, kMaxWaitSeconds).value_or(0);
+  json progress;
+  call.access_state(
+      [&](ClusterState& state) {
+        Job& job = call.get_job(state);
+        progress = report_job_progress(state, job);
+        progress["partitions"] = format_partitions(state, job);
+      },
+      [&](const ClusterState& state) {
+        return !state.unfinished_job_ids.contains(call.get_path_parameter(0));
+      },
+      call.get_environment().runtime.get_time() + convert_to_duration(wait_seconds));
+  return make_json_response(progress);
+}
+
+ApiResponse handle_get_logs(ApiCall& call) {
+  const uint64_t from_index = call.get_query_number<int64_t>("from_index", 0, INT64_MAX).value_or(0);
+  json events = json::array();
+  call.access_state([&](ClusterState& state) {
+    for (const proto::JobEvent& event : call.get_job(state).record.events()) {
+      if (event.index() >= from_index) {
+        events.push_back({{"index", event.index()}, {"time", event.time()}, {"message", event.message()}});
+      }
+    }
+  });
+  return make_json_response({{"events", std::move(events)}});
+}
+
+ApiResponse handle_cancel_job(ApiCall& call) {
+  call.access_state([&](ClusterState& state) {
+    Job& job = call.get_owned_job(state);
+    if (is_job_unfinished(job)) {
+      finish_job(state, job, proto::JobRecord::CANCELLED, "cancelled by " + call.get_caller().name());
+    } else if (job.record.state() != proto::JobRecord::CANCELLED) {
+      throw_error(ErrorCode::kConflict, "job {} has already {}", job.record.job_id(),
+                  get_job_state_name(job));
+    }
+  });
+  return make_json_response({{"job_id", call.get_path_parameter(0)}, {"state", "cancelled"}});
+}
+
+ApiResponse handle_delete_job(ApiCall& call) {
+  const std::string& job_id = call.get_path_parameter(0);
+  call.access_state([&](ClusterState& state) {
+    if (state.tombstones.contains(job_id)) {
+      return;  // A repeated request.
+    }
+    if (const Job& job = call.get_owned_job(state); is_job_unfinished(job)) {
+      throw_error(ErrorCode::kConflict, "job {} is {}; cancel it before deleting it", job_id,
+                  get_job_state_name(job));
+    }
+    delete_job(state, job_id);
+  });
+  return make_json_response({{"job_id", job_id}, {"is_deleted", true}});
+}
+
+ApiResponse handle_request_checkpoint(ApiCall& call) {
+  Step step = 0;
+  call.access_state([&](ClusterState& state) {
+    Job& job = call.get_owned_job(state);
+    if (!job.record.is_generation_running()) {
+      throw_error(ErrorCode::kConflict, "job {} is {}, so it takes no checkpoint", job.record.job_id(),
+                  get_job_state_name(job));
+    }
+    // A move pauses the job at the requested step, so it could never reach a later one.
+    const bool is_pausing = job.generation.move && job.generation.move->phase == Move::Phase::kSaving;
+    step = is_pausing ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
+  });
+  return make_json_response({{"requested_step", step}});
+}
+
+}  // namespace halograph

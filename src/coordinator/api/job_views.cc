@@ -1,0 +1,201 @@
+#include "coordinator/api/job_views.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+#include "coordinator/leader/job_statistics.h"
+#include "coordinator/leader/rollback_recovery.h"
+#include "net/transport.h"
+
+namespace halograph {
+namespace {
+
+using nlohmann::json;
+
+template <typename Value>
+json make_nullable(bool is_present, const Value& value) {
+  return is_present ? json(value) : json();
+}
+
+json format_number_map(const google::protobuf::Map<std::string, double>& numbers) {
+  return std::map<std::string, double>(numbers.begin(), numbers.end());
+}
+
+std::string get_job_reason(const Job& job) {
+  if (!is_job_unfinished(job)) {
+    return job.record.reason();
+  }
+  if (!job.stall_reason.empty()) {
+    return job.stall_reason;
+  }
+  if (job.record.state() == proto::JobRecord::QUEUED) {
+    return job.queue_reason;
+  }
+  if (job.generation.move) {
+    return "moving: " + job.generation.move->cause;
+  }
+  return job.generation.outage ? job.generation.outage->cause : "";
+}
+
+// The lowest of some partitions' steps may exceed what the others report to the next leader.
+void store_partial_step(ClusterState& state, Job& job, Step step) {
+  const bool is_partial = job.generation.is_inherited &&
+                          std::ranges::any_of(job.generation.partitions,
+                                              [](const PartitionStatus& status) { return !status.report; });
+  if (is_partial && step > job.record.minimum_step()) {
+    job.record.set_minimum_step(step);
+    state.pending.changed_job_ids.insert(job.record.job_id());
+  }
+}
+
+json format_sent_bytes(const proto::RunStatistics& statistics) {
+  constexpr std::array<const char*, kTrafficClassCount> kNames = {"boundary", "all_reduce", "evaluation",
+                                                                  "checkpoint", "setup"};
+  json object;
+  uint64_t total = 0;
+  for (size_t index = 0; index < kNames.size(); ++index) {
+    object[kNames[index]] = statistics.sent_byte_counts(static_cast<int>(index));
+    total += statistics.sent_byte_counts(static_cast<int>(index));
+  }
+  object["total"] = total;
+  return object;
+}
+
+json format_bytes_per_step(uint64_t byte_count, uint64_t step_count) {
+  return step_count > 0 ? json(byte_count / step_count) : json();
+}
+
+}  // namespace
+
+std::string_view get_job_state_name(const Job& job) {
+  switch (job.record.state()) {
+    case proto::JobRecord::SUCCEEDED:
+      return "succeeded";
+    case proto::JobRecord::FAILED:
+      return "failed";
+    case proto::JobRecord::CANCELLED:
+      return "cancelled";
+    default:
+      break;
+  }
+  if (!job.stall_reason.empty()) {
+    return "stalled";
+  }
+  if (has_final_manifest(job) || (is_generation_training(job) && !job.generation.outage)) {
+    return "running";
+  }
+  if (job.record.state() == proto::JobRecord::QUEUED) {
+    return "queued";
+  }
+  return job.record.generation() == job.record.first_generation() && !job.generation.outage ? "starting"
+                                                                                            : "recovering";
+}
+
+bool is_progress_confirmed(const ClusterState& state, const Job& job) {
+  return compute_job_step(job) && !is_saved_step_uncertain(state, job);
+}
+
+void require_confirmed_progress(const ClusterState& state, const Job& job) {
+  if (!is_progress_confirmed(state, job)) {
+    throw_error(
+        ErrorCode::kUnavailable, "the new leader cannot confirm the progress of job {} until {}",
+        job.record.job_id(),
+        compute_job_step(job) ? "workers on two machines hold its manifest" : "one of its workers reports");
+  }
+}
+
+json report_job_progress(ClusterState& state, Job& job) {
+  require_confirmed_progress(state, job);
+  const Step step = *compute_job_step(job);
+  store_partial_step(state, job, step);
+  const proto::JobRecord& record = job.record;
+  const proto::StepSummary& summary = record.summary();
+  const json metrics = format_number_map(summary.metrics());
+  const bool has_loss = summary.loss() != 0;
+  const bool is_fresh = has_loss ? summary.is_fresh() : job.config.staleness == 0;
+  return {{"job_id", record.job_id()},
+          {"name", record.name()},
+          {"owner", record.owner()},
+          {"submission_time", record.submission_time()},
+          {"state", get_job_state_name(job)},
+          {"reason", get_job_reason(job)},
+          {"generation", record.generation()},
+          {"step", step},
+          {"total_steps", job.config.steps},
+          {"saved_step", make_nullable(get_saved_step(job) >= 0, get_saved_step(job))},
+          {"staleness_bound", job.config.staleness},
+          {"exchange_mode", is_fresh ? "fresh" : "stale"},
+          {"guard_decision", summary.guard_decision()},
+          {"loss", make_nullable(has_loss, summary.loss())},
+          {"validation_accuracy", metrics.value("validation_accuracy", json())},
+          {"metrics", metrics},
+          {"cache_error_before_correction", summary.cache_error_before_correction()},
+          {"cache_error_after_correction", summary.cache_error_after_correction()},
+          {"workers", record.layout().partition_map().partition_count()},
+          {"requested_workers", record.requested_worker_count()},
+          {"recovery_count", record.totals().recovery_count()},
+          {"rebalance_count", record.totals().rebalance_count()}};
+}
+
+json format_partitions(const ClusterState& state, const Job& job) {
+  json partitions = json::array();
+  if (job.record.state() == proto::JobRecord::QUEUED) {
+    return partitions;
+  }
+  const Step job_step = compute_job_step(job).value_or(0);
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    const PartitionStatus& status = job.generation.partitions[partition];
+    const proto::RunReport& report = status.report ? *status.report : proto::RunReport::default_instance();
+    const proto::Member& member = job.record.members(static_cast<int>(partition)).member();
+    const StragglerCause cause = job.generation.straggler_detector.get_cause(partition);
+    const Instant report_time = status.report ? status.report_time : job.generation.start_time;
+    partitions.push_back(
+        {{"partition", partition},
+         {"worker", member.worker()},
+         {"machine", member.machine()},
+         {"step", std::max(report.step(), job_step)},
+         {"max_staleness", report.max_staleness()},
+         {"busy_seconds", report.busy_seconds()},
+         {"wait_seconds", report.wait_seconds()},
+         {"round_trip_seconds", report.round_trip_seconds()},
+         {"straggler", cause != StragglerCause::kNone},
+         {"straggler_cause", make_nullable(cause != StragglerCause::kNone,
+                                           cause == StragglerCause::kCompute ? "compute" : "network")},
+         {"work_share", job.record.layout().relative_speeds(static_cast<int>(partition))},
+         {"report_age_seconds", convert_to_seconds(state.now - report_time)}});
+  }
+  return partitions;
+}
+
+json format_job_summary(const ClusterState& state, const Job& job) {
+  const proto::JobTotals& totals = job.record.totals();
+  const proto::RunStatistics statistics = compute_job_statistics(job);
+  const double running_seconds = is_job_unfinished(job) ? convert_to_seconds(state.now - job.queue_time) : 0;
+  return {{"job_seconds", totals.job_seconds() + running_seconds},
+          {"step_seconds_median", statistics.step_seconds_median()},
+          {"step_seconds_p99", statistics.step_seconds_p99()},
+          {"recovery_count", totals.recovery_count()},
+          {"rebalance_count", totals.rebalance_count()},
+          {"cache_rebuild_count", totals.cache_rebuild_count()},
+          {"digest_comparable", !totals.has_numerical_change()},
+          {"peak_worker_memory_bytes", statistics.peak_memory_bytes()},
+          {"estimated_worker_memory_bytes", job.record.layout().worker_memory_bytes()},
+          {"bytes_sent", format_sent_bytes(statistics)},
+          {"boundary_bytes_per_stale_step",
+           format_bytes_per_step(statistics.stale_step_boundary_bytes(), statistics.stale_step_count())},
+          {"boundary_bytes_per_fresh_step",
+           format_bytes_per_step(statistics.fresh_step_boundary_bytes(), statistics.fresh_step_count())},
+          {"phase_seconds", format_number_map(statistics.phase_seconds())}};
+}
+
+json format_dataset_info(const DatasetInfo& info) {
+  return {{"checksum", info.checksum},         {"node_count", info.node_count},
+          {"edge_count", info.edge_count},     {"feature_count", info.feature_count},
+          {"output_count", info.output_count}, {"task", get_task_name(info.task)},
+          {"train_count", info.train_count},   {"validation_count", info.validation_count},
+          {"test_count", info.test_count},     {"has_edge_weights", info.has_edge_weights},
+          {"has_node_ids", info.has_node_ids}, {"label_names", info.label_names}};
+}
+
+}  // namespace halograph

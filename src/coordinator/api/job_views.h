@@ -1,0 +1,32 @@
+// The JSON forms of a job.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string_view>
+
+#include "coordinator/leader/cluster_state.h"
+#include "dataset/dataset.h"
+
+namespace halograph {
+
+// One of the states of docs/api.md.
+std::string_view get_job_state_name(const Job& job);
+
+// Whether this leader knows that the job's step and saved step are at least what any leader reported.
+bool is_progress_confirmed(const ClusterState& state, const Job& job);
+
+// Throws kUnavailable unless is_progress_confirmed.
+void require_confirmed_progress(const ClusterState& state, const Job& job);
+
+// The progress without the partitions. It may raise the job's stored minimum step, so that no later leader
+// reports less. Throws like require_confirmed_progress.
+nlohmann::json report_job_progress(ClusterState& state, Job& job);
+
+nlohmann::json format_partitions(const ClusterState& state, const Job& job);
+
+// The fields of summary.json that the model state does not give.
+nlohmann::json format_job_summary(const ClusterState& state, const Job& job);
+
+nlohmann::json format_dataset_info(const DatasetInfo& info);
+
+}  // namespace halograph

@@ -1,0 +1,275 @@
+// Submitting and resuming jobs. The dataset is read on the request's thread, between two visits to the state.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "checkpoint/piece_file.h"
+#include "common/checksum.h"
+#include "coordinator/api/handlers.h"
+#include "coordinator/api/job_admission.h"
+#include "coordinator/api/job_views.h"
+#include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/layout_planner.h"
+#include "training/trainer.h"
+
+namespace halograph {
+namespace {
+
+using nlohmann::json;
+
+constexpr int64_t kMaxWorkerCount = 1000;
+constexpr size_t kMaxNameBytes = 1000;
+constexpr size_t kMaxLocationBytes = 4096;
+constexpr size_t kMaxIdempotencyKeyBytes = 256;
+// The job's record holds both.
+constexpr size_t kMaxConfigBytes = size_t{64} << 10;
+constexpr size_t kMaxDatasetInfoBytes = size_t{128} << 10;
+
+struct Submission {
+  std::string dataset_location;
+  uint32_t worker_count = 0;
+  std::string name;
+  JobConfig config;
+  std::string upload_id;
+  std::string request_checksum;
+
+  // From the state.
+  JobConfig predicted_config;
+  proto::JobRecord upload;
+
+  // From the dataset.
+  std::string dataset_checksum;
+  std::string dataset_info_json;
+  proto::Layout layout;
+};
+
+Submission parse_submission(const ApiCall& call) {
+  const json body = call.parse_json_body({"dataset", "workers", "name", "config", "initial_state_upload"});
+  const std::optional<std::string> dataset = get_json_string(body, "dataset", kMaxLocationBytes);
+  const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
+  const json config = body.value("config", json::object());
+  if (!dataset || !worker_count) {
+    throw_error(ErrorCode::kInvalidArgument, "a submission needs the keys dataset and workers");
+  }
+  if (call.get_request().idempotency_key.size() > kMaxIdempotencyKeyBytes ||
+      config.dump().size() > kMaxConfigBytes) {
+    throw_error(ErrorCode::kInvalidArgument, "Idempotency-Key may have {} bytes at most, and config {}",
+                kMaxIdempotencyKeyBytes, kMaxConfigBytes);
+  }
+  return {.dataset_location = *dataset,
+          .worker_count = static_cast<uint32_t>(*worker_count),
+          .name = get_json_string(body, "name", kMaxNameBytes).value_or(""),
+          .config = parse_job_config(config),
+          .upload_id = get_json_string(body, "initial_state_upload", kMaxNameBytes).value_or(""),
+          .request_checksum = compute_checksum(body.dump())};
+}
+
+// The ID of the job that an earlier request with the caller's idempotency key made, or empty.
+std::string find_repeated_submission(const ClusterState& state, const ApiCall& call,
+                                     const Submission& submission) {
+  const std::string& key = call.get_request().idempotency_key;
+  const auto entry = std::ranges::find_if(state.jobs, [&](const auto& item) {
+    const proto::JobRecord& record = item.second.record;
+    return !key.empty() && record.idempotency_key() == key && record.owner() == call.get_caller().name();
+  });
+  if (entry == state.jobs.end()) {
+    return "";
+  }
+  if (entry->second.record.request_checksum() != submission.request_checksum) {
+    throw_error(ErrorCode::kConflict, "job {} was submitted with the same Idempotency-Key and another body",
+                entry->first);
+  }
+  return entry->first;
+}
+
+// A dataset that cannot be read is the request's fault, whatever the cause, so clients must not retry.
+template <typename Function>
+void read_dataset(const ApiCall& call, const std::string& location, const std::string& expected_checksum,
+                  const Function& use_dataset) {
+  try {
+    use_dataset(*call.get_environment().open_dataset(location, {.expected_checksum = expected_checksum}));
+  } catch (const Error& error) {
+    const ErrorCode code = error.get_code();
+    throw Error(
+        code == ErrorCode::kConflict || code == ErrorCode::kInternal ? code : ErrorCode::kInvalidArgument,
+        error.what());
+  }
+}
+
+void require_steps_from(Step saved_step, const JobConfig& config) {
+  if (config.steps < saved_step) {
+    throw_error(ErrorCode::kConflict, "steps is {}, but the checkpoint is already at step {}", config.steps,
+                saved_step);
+  }
+}
+
+bool is_checkpoint_upload(const Submission& submission) {
+  return submission.upload.upload_manifest().generation() > 0;
+}
+
+void plan_submission(const Dataset& dataset, Submission& submission) {
+  const DatasetInfo& info = dataset.get_info();
+  validate_job_for_dataset(submission.config, info);
+  const proto::Manifest& manifest = submission.upload.upload_manifest();
+  if (!submission.upload_id.empty() && !is_checkpoint_upload(submission)) {
+    const uint64_t byte_count = get_weight_count(make_model_spec(submission.config, info)) * sizeof(float);
+    if (submission.upload.upload_weight_bytes() != byte_count) {
+      throw_error(ErrorCode::kInvalidArgument, "the uploaded weights have {} bytes, but the model needs {}",
+                  submission.upload.upload_weight_bytes(), byte_count);
+    }
+  }
+  submission.dataset_checksum = info.checksum;
+  json description = format_dataset_info(info);
+  submission.dataset_info_json = description.dump(-1, ' ', false, json::error_handler_t::replace);
+  if (submission.dataset_info_json.size() > kMaxDatasetInfoBytes) {
+    throw_error(ErrorCode::kInvalidArgument, "the dataset's label names have more than {} bytes; number them",
+                kMaxDatasetInfoBytes);
+  }
+  const bool keeps_map =
+      manifest.partition_map().partition_count() == submission.worker_count &&
+      std::cmp_equal(manifest.partition_map().shard_partitions_size() + 1, info.shard_offsets.size());
+  submission.layout = make_layout(dataset, submission.predicted_config,
+                                  keeps_map ? decode_partition_map(manifest.partition_map())
+                                            : compute_partition_map(dataset, submission.worker_count));
+}
+
+bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upload) {
+  return std::ranges::all_of(upload.upload_manifest().pieces(), [&](const proto::Piece& piece) {
+    return spans_two_machines(state.replicas.get_piece_holders(upload.job_id(), piece));
+  });
+}
+
+std::string accept_submission(ClusterState& state, const ApiCall& call, const Submission& submission,
+                              Instant request_time) {
+  require_memory_for_layout(state, submission.layout);
+  const std::string& owner = call.get_caller().name();
+  if (!is_upload_replicated(state, submission.upload)) {
+    throw_error(ErrorCode::kConflict, "not every piece of upload {} is on two live machines; upload it again",
+                submission.upload_id);
+  }
+  Job& job = submission.upload_id.empty() ? create_job(state, owner, call.get_environment().runtime)
+                                          : get_upload(state, submission.upload_id, owner);
+  proto::JobRecord& record = job.record;
+  record.set_name(submission.name);
+  record.set_idempotency_key(call.get_request().idempotency_key);
+  record.set_request_checksum(submission.request_checksum);
+  record.set_submission_time(state.wall_time);
+  record.set_dataset_location(submission.dataset_location);
+  record.set_dataset_checksum(submission.dataset_checksum);
+  record.set_dataset_info_json(submission.dataset_info_json);
+  record.set_requested_worker_count(submission.worker_count);
+  *record.mutable_layout() = submission.layout;
+  set_job_config(job, submission.config);
+  enqueue_job(state, job, request_time);
+  add_job_event(state, job, fmt::format("submitted by {} for {} workers", owner, submission.worker_count));
+  if (record.has_upload_manifest()) {
+    proto::Manifest manifest = record.upload_manifest();
+    manifest.set_dataset_checksum(submission.dataset_checksum);
+    record.clear_upload_manifest();
+    commit_manifest(state, job, std::move(manifest));
+  }
+  return record.job_id();
+}
+
+void require_resumable(const Job& job, const JobConfig& config) {
+  if (is_job_unfinished(job)) {
+    throw_error(ErrorCode::kConflict, "job {} is {}; only a job that has ended can be resumed",
+                job.record.job_id(), get_job_state_name(job));
+  }
+  if (job.record.state() == proto::JobRecord::SUCCEEDED && config.steps <= job.config.steps) {
+    throw_error(ErrorCode::kConflict, "job {} has finished its {} steps; resume it with more --steps",
+                job.record.job_id(), job.config.steps);
+  }
+  require_steps_from(get_committed_step(job), config);
+}
+
+}  // namespace
+
+ApiResponse handle_submit_job(ApiCall& call) {
+  Runtime& runtime = call.get_environment().runtime;
+  const Instant request_time = runtime.get_time();
+  Submission submission = parse_submission(call);
+  std::string job_id;
+  call.access_state([&](ClusterState& state) {
+    job_id = find_repeated_submission(state, call, submission);
+    if (job_id.empty() && !submission.upload_id.empty()) {
+      submission.upload = get_upload(state, submission.upload_id, call.get_caller().name()).record;
+    }
+    if (const proto::Manifest& manifest = submission.upload.upload_manifest();
+        is_checkpoint_upload(submission)) {
+      submission.config =
+          merge_checkpoint_config(submission.config, parse_job_config(json::parse(manifest.config_json())));
+      require_steps_from(manifest.step(), submission.config);
+    }
+    submission.predicted_config = predict_resolved_config(state, submission.config);
+  });
+  if (!job_id.empty()) {
+    return make_json_response({{"job_id", job_id}});
+  }
+  const std::vector<std::string>& roots = call.get_options().cluster.dataset_roots;
+  submission.dataset_location = resolve_allowed_location("dataset", submission.dataset_location, roots);
+  if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
+    directory = resolve_allowed_location("archive_directory", directory, roots);
+    if (!directory.starts_with('/')) {
+      throw_error(ErrorCode::kInvalidArgument, "archive_directory is '{}', expected a path", directory);
+    }
+  }
+  read_dataset(call, submission.dataset_location, submission.upload.upload_manifest().dataset_checksum(),
+               [&](const Dataset& dataset) { plan_submission(dataset, submission); });
+  // The inventories that show an upload's last piece may still be on their way.
+  call.access_state(
+      [&](ClusterState& state) {
+        job_id = find_repeated_submission(state, call, submission);
+        job_id = job_id.empty() ? accept_submission(state, call, submission, request_time) : job_id;
+      },
+      [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
+      runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
+  return make_json_response({{"job_id", job_id}});
+}
+
+ApiResponse handle_resume_job(ApiCall& call) {
+  const Instant request_time = call.get_environment().runtime.get_time();
+  const json body = call.parse_json_body({"steps", "workers"});
+  const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
+  proto::JobRecord record;
+  JobConfig config;
+  JobConfig predicted_config;
+  call.access_state([&](ClusterState& state) {
+    const Job& job = call.get_owned_job(state);
+    json settings = format_job_config(job.config);
+    settings["steps"] = get_json_integer(body, "steps", 0, INT32_MAX).value_or(job.config.steps);
+    config = parse_job_config(settings);
+    require_resumable(job, config);
+    record = job.record;
+    predicted_config = predict_resolved_config(state, config);
+  });
+  const auto partition_count = static_cast<uint32_t>(worker_count.value_or(record.requested_worker_count()));
+  proto::Layout layout = record.layout();
+  read_dataset(call, record.dataset_location(), record.dataset_checksum(), [&](const Dataset& dataset) {
+    validate_job_for_dataset(config, dataset.get_info());
+    // The job gets other workers, so a map that was balanced for slow ones is of no use.
+    if (layout.partition_map().partition_count() != partition_count ||
+        std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; })) {
+      layout = make_layout(dataset, predicted_config, compute_partition_map(dataset, partition_count));
+    }
+  });
+  call.access_state([&](ClusterState& state) {
+    Job& job = call.get_owned_job(state);
+    require_resumable(job, config);
+    require_memory_for_layout(state, layout);
+    if (job.record.generation() != record.generation()) {
+      throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
+    }
+    set_job_config(job, config);
+    job.record.set_requested_worker_count(partition_count);
+    *job.record.mutable_layout() = layout;
+    enqueue_job(state, job, request_time);
+    add_job_event(state, job,
+                  fmt::format("resumed by {} for {} steps on {} workers", call.get_caller().name(),
+                              config.steps, partition_count));
+    revise_manifest(state, job);
+  });
+  return make_json_response({{"job_id", record.job_id()}});
+}
+
+}  // namespace halograph

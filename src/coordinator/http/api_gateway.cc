@@ -1,0 +1,143 @@
+#include "coordinator/http/api_gateway.h"
+
+#include <strings.h>
+
+#include <algorithm>
+
+#include "coordinator/api/handlers.h"
+#include "coordinator/api/tokens.h"
+#include "coordinator/etcd/member_process.h"
+#include "net/address.h"
+#include "net/credentials.h"
+
+namespace halograph {
+namespace {
+
+// Keeps a request from circling while coordinators disagree about the leader.
+const std::string kForwardedHeader = "halograph-forwarded";
+
+constexpr size_t kMaxAnonymousBodyBytes = size_t{64} << 10;
+constexpr size_t kMaxJsonBodyBytes = size_t{1} << 20;
+constexpr size_t kMaxModelUploadBytes = size_t{1} << 30;
+// Long polls occupy a thread each.
+constexpr size_t kHandlerThreadCount = 192;
+constexpr Duration kForwardTimeout = std::chrono::minutes(5);
+
+std::string get_header(const HttpServerRequest& request, const std::string& name) {
+  const auto header = request.headers.find(name);
+  return header == request.headers.end() ? "" : header->second;
+}
+
+std::string get_bearer_token(const HttpServerRequest& request) {
+  constexpr std::string_view kScheme = "bearer ";
+  const std::string value = get_header(request, "authorization");
+  return strncasecmp(value.c_str(), kScheme.data(), kScheme.size()) == 0 ? value.substr(kScheme.size()) : "";
+}
+
+ApiRequest make_api_request(const HttpServerRequest& request) {
+  return {.method = request.method,
+          .path = fmt::format("/{}", fmt::join(request.path_segments, "/")),
+          .query = request.query,
+          .token = get_bearer_token(request),
+          .idempotency_key = get_header(request, "idempotency-key"),
+          .body = request.body};
+}
+
+HttpResponse make_http_response(int status, const std::string& content_type, Bytes body) {
+  HttpResponse response{
+      status, {{"content-type", content_type}, {"cache-control", "no-store"}}, std::move(body)};
+  if (status == 401) {
+    response.headers["www-authenticate"] = "Bearer";
+  }
+  return response;
+}
+
+HttpClientOptions make_client_options(const ClusterConfig& cluster) {
+  return {.ca_file = get_credential_paths(cluster.credentials_directory).authority_certificate,
+          .server_name = kNodeCertificateName,
+          .connect_timeout = std::chrono::seconds(2)};
+}
+
+}  // namespace
+
+ApiGateway::ApiGateway(const CoordinatorOptions& options, const std::string& name, Coordinator& coordinator,
+                       EtcdStore& store)
+    : options_(options),
+      coordinator_(coordinator),
+      store_(store),
+      client_(make_client_options(options.cluster)) {
+  const CoordinatorConfig& self = get_coordinator_config(options.cluster, name);
+  HttpServerOptions server_options{
+      .host = get_listen_host(self.host),
+      .port = self.http_port,
+      .get_body_limit = [this](const HttpServerRequest& request) { return get_body_limit(request); },
+      .handler_thread_count = kHandlerThreadCount};
+  if (!is_loopback_host(self.host)) {
+    const CredentialPaths credentials = get_credential_paths(options.cluster.credentials_directory);
+    server_options.certificate_file = credentials.node_certificate;
+    server_options.key_file = credentials.node_key;
+  }
+  server_ = start_http_server(std::move(server_options),
+                              [this](const HttpServerRequest& request) { return handle_request(request); });
+}
+
+ApiGateway::~ApiGateway() { client_.abort_requests(); }
+
+HttpResponse ApiGateway::handle_request(const HttpServerRequest& request) {
+  const std::optional<Leadership> leadership = store_.get_leadership();
+  ApiResponse response = coordinator_.handle_request(make_api_request(request));
+  if (response.status != 503 || (leadership && leadership->is_self)) {
+    return make_http_response(response.status, response.content_type, std::move(response.body));
+  }
+  if (!leadership || request.headers.contains(kForwardedHeader)) {
+    return make_error_response(503, "no leader is elected: " + store_.get_unavailability_reason());
+  }
+  return forward_request(request, *leadership);
+}
+
+size_t ApiGateway::get_body_limit(const HttpServerRequest& request) const {
+  if (!is_issued_token(options_, get_bearer_token(request))) {
+    return kMaxAnonymousBodyBytes;
+  }
+  if (request.path_segments.size() < 2 || request.path_segments[1] != "uploads") {
+    return kMaxJsonBodyBytes;
+  }
+  return request.method == "PUT" ? kMaxPieceChunkBytes : kMaxModelUploadBytes;
+}
+
+HttpResponse ApiGateway::forward_request(const HttpServerRequest& request, const Leadership& leadership) {
+  try {
+    const CoordinatorConfig& leader = get_coordinator_config(options_.cluster, leadership.leader_name);
+    HttpRequest forwarded{.method = request.method,
+                          .url = fmt::format("{}://{}{}", is_loopback_host(leader.host) ? "http" : "https",
+                                             format_address({leader.host, leader.http_port}), request.target),
+                          .headers = {{kForwardedHeader, "1"}},
+                          .body = request.body,
+                          .timeout = kForwardTimeout};
+    for (const char* name : {"authorization", "idempotency-key", "content-type"}) {
+      if (request.headers.contains(name)) {
+        forwarded.headers[name] = request.headers.at(name);
+      }
+    }
+    // A leader that is paused or cut off never answers, but it soon loses its lease.
+    forwarded.is_cancelled = [&] {
+      const std::optional<Leadership> current = store_.get_leadership();
+      return !current || current->term != leadership.term;
+    };
+    HttpResponse response = client_.send_request(forwarded);
+    return make_http_response(response.status, response.headers["content-type"], std::move(response.body));
+  } catch (const Error& error) {
+    return make_error_response(
+        503, fmt::format("the leader {} did not answer: {}", leadership.leader_name, error.what()));
+  }
+}
+
+const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name) {
+  const auto entry = std::ranges::find(cluster.coordinators, name, &CoordinatorConfig::name);
+  if (entry == cluster.coordinators.end()) {
+    throw_error(ErrorCode::kInvalidArgument, "the cluster file lists no coordinator named '{}'", name);
+  }
+  return *entry;
+}
+
+}  // namespace halograph

@@ -1,0 +1,125 @@
+#include "coordinator/leader/checkpoint_commit.h"
+
+#include "common/error.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/replica_repair.h"
+
+namespace halograph {
+namespace {
+
+// What a leader needs besides the manifest to reconstruct the job.
+Bytes serialize_job_record(const Job& job) {
+  proto::JobRecord record = job.record;
+  record.clear_members();
+  record.clear_events();
+  if (is_same_partition_map(record.layout().partition_map(), job.manifest->partition_map())) {
+    record.mutable_layout()->clear_partition_map();
+  }
+  return record.SerializeAsString();
+}
+
+void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& checkpoint) {
+  proto::Manifest manifest;
+  manifest.set_job_id(job.record.job_id());
+  manifest.set_step(checkpoint.step());
+  manifest.set_generation(job.record.generation());
+  manifest.set_is_final(checkpoint.is_final());
+  *manifest.mutable_pieces() = checkpoint.pieces();
+  *manifest.mutable_partition_map() = job.record.layout().partition_map();
+  manifest.set_config_json(job.record.config_json());
+  manifest.set_dataset_checksum(job.record.dataset_checksum());
+  job.failure_count = 0;
+  if (manifest.is_final()) {
+    job.generation.is_inherited = false;  // The final step is the highest.
+    end_generation(state, job);
+  }
+  commit_manifest(state, job, std::move(manifest));
+}
+
+void mark_manifest_saved(ClusterState& state, Job& job) {
+  auto& saved = *job.record.mutable_saved_checkpoints();
+  // Initial weights are not a checkpoint to keep.
+  const bool replaces_last =
+      !saved.empty() && (saved.rbegin()->generation() == 0 || saved.rbegin()->step() == job.manifest->step());
+  if (replaces_last) {
+    saved.RemoveLast();
+  }
+  proto::CheckpointId& checkpoint = *saved.Add();
+  checkpoint.set_step(job.manifest->step());
+  checkpoint.set_generation(job.manifest->generation());
+  saved.DeleteSubrange(0, std::max(0, saved.size() - static_cast<int>(job.config.keep_checkpoints)));
+  job.previous_manifest.reset();
+  job.is_manifest_inherited = false;
+  if (job.manifest->generation() > 0) {
+    add_job_event(state, job, fmt::format("saved step {}", job.manifest->step()));
+  }
+  for (const auto& [worker, machine] : state.replicas.get_job_holders(job.record.job_id())) {
+    state.pending.outdated_workers.insert(worker);
+  }
+  mark_members_outdated(state, job);
+  mark_job_changed(state, job);
+}
+
+}  // namespace
+
+void advance_checkpoints(ClusterState& state, Job& job) {
+  if (job.manifest && !is_manifest_saved(job)) {
+    if (!spans_two_machines(state.replicas.get_manifest_holders(*job.manifest))) {
+      plan_manifest_copies(state, job);
+      return;
+    }
+    mark_manifest_saved(state, job);
+  }
+  if (is_job_unfinished(job) && has_final_manifest(job)) {
+    finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
+  }
+  const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
+  if (checkpoint != nullptr && is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint)) {
+    commit_checkpoint(state, job, *checkpoint);
+  }
+}
+
+const proto::Receipt* get_uncommitted_checkpoint(const Job& job) {
+  const std::optional<proto::Receipt>& checkpoint = job.generation.commit_tracker.get_complete_checkpoint();
+  if (!checkpoint || !job.manifest) {
+    return checkpoint ? &*checkpoint : nullptr;
+  }
+  // A generation that starts at the last step adds the results without a further step.
+  const bool adds_results = checkpoint->is_final() && checkpoint->step() == job.manifest->step() &&
+                            job.record.generation() > job.manifest->generation();
+  return checkpoint->step() > job.manifest->step() || adds_results ? &*checkpoint : nullptr;
+}
+
+void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest) {
+  check_invariant(!job.manifest || is_manifest_saved(job), "at most one manifest is committed and not saved");
+  for (proto::Piece& piece : *manifest.mutable_pieces()) {
+    set_replicas(piece, state.replicas.get_piece_holders(job.record.job_id(), piece));
+  }
+  job.previous_manifest = std::exchange(job.manifest, std::move(manifest));
+  job.repair.start_time = state.now;
+  revise_manifest(state, job);
+}
+
+void revise_manifest(ClusterState& state, Job& job) {
+  if (!job.manifest) {
+    return;
+  }
+  job.manifest->set_revision(job.manifest->revision() + 1);
+  job.manifest->set_job_record(serialize_job_record(job));
+  job.is_manifest_changed = true;
+  mark_job_changed(state, job);
+  plan_manifest_copies(state, job);
+}
+
+void set_replicas(proto::Piece& piece, const Holders& holders) {
+  piece.clear_replicas();
+  for (const auto& [worker, machine] : holders) {
+    proto::Replica& replica = *piece.add_replicas();
+    replica.set_worker(worker);
+    replica.set_machine(machine);
+  }
+}
+
+bool is_cache_piece(const proto::Piece& piece) { return piece.name().starts_with("cache-"); }
+
+}  // namespace halograph

@@ -1,0 +1,26 @@
+// Turns receipts into committed manifests, and committed manifests into saved steps.
+#pragma once
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Commits the job's complete checkpoint once every piece is on two machines. Marks the committed manifest as
+// saved once workers on two machines have stored it, which ends the job if the manifest is final.
+void advance_checkpoints(ClusterState& state, Job& job);
+
+// The checkpoint whose receipts are all in but which is not committed, or null.
+const proto::Receipt* get_uncommitted_checkpoint(const Job& job);
+
+// Makes `manifest` the job's committed one, with its present holders as replicas. The previous one is saved.
+void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
+
+// Raises the revision of the job's manifest, if it has one, so that workers store its replica lists and the
+// job's record again.
+void revise_manifest(ClusterState& state, Job& job);
+
+void set_replicas(proto::Piece& piece, const Holders& holders);
+
+bool is_cache_piece(const proto::Piece& piece);
+
+}  // namespace halograph

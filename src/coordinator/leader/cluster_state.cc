@@ -1,0 +1,139 @@
+#include "coordinator/leader/cluster_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxSourceCount = 4;
+
+// Together they keep a job's record far below the store's limit on a transaction.
+constexpr int kMaxEventCount = 200;
+constexpr size_t kMaxEventBytes = 600;
+
+}  // namespace
+
+Duration get_failure_timeout(const ClusterState& state) {
+  return convert_to_duration(state.config.failure_timeout_seconds);
+}
+
+Duration get_grace_period(const ClusterState& state) { return 3 * get_failure_timeout(state); }
+
+uint64_t take_sequence_number(ClusterState& state) {
+  state.record.set_sequence_number(state.record.sequence_number() + 1);
+  state.pending.is_cluster_record_changed = true;
+  return state.record.sequence_number();
+}
+
+Worker* find_worker(ClusterState& state, const std::string& name) {
+  const auto entry = state.workers.find(name);
+  return entry == state.workers.end() ? nullptr : &entry->second;
+}
+
+const Worker* find_worker(const ClusterState& state, const std::string& name) {
+  const auto entry = state.workers.find(name);
+  return entry == state.workers.end() ? nullptr : &entry->second;
+}
+
+bool is_machine_draining(const ClusterState& state, const std::string& machine) {
+  return std::ranges::count(state.record.draining_machines(), machine) > 0;
+}
+
+bool is_worker_usable(const ClusterState& state, const Worker& worker) {
+  return worker.status == WorkerStatus::kLive && !worker.is_shutting_down &&
+         !is_machine_draining(state, worker.info.machine());
+}
+
+bool has_two_live_machines(const ClusterState& state) {
+  const std::string* first_machine = nullptr;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status != WorkerStatus::kLive) {
+      continue;
+    }
+    if (first_machine != nullptr && *first_machine != worker.info.machine()) {
+      return true;
+    }
+    first_machine = &worker.info.machine();
+  }
+  return false;
+}
+
+proto::Member make_member(const Worker& worker) {
+  proto::Member member;
+  member.set_worker(worker.info.name());
+  member.set_machine(worker.info.machine());
+  member.set_address(worker.info.address());
+  return member;
+}
+
+std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,
+                                               size_t rotation) {
+  std::vector<proto::Member> members;
+  if (holders.empty()) {
+    return members;
+  }
+  auto holder = std::next(holders.begin(), static_cast<ptrdiff_t>(rotation % holders.size()));
+  while (members.size() < std::min(kMaxSourceCount, holders.size())) {
+    members.push_back(make_member(state.workers.at(holder->first)));
+    holder = std::next(holder) == holders.end() ? holders.begin() : std::next(holder);
+  }
+  return members;
+}
+
+void mark_job_changed(ClusterState& state, const Job& job) {
+  const std::string& job_id = job.record.job_id();
+  state.pending.changed_job_ids.insert(job_id);
+  state.pending.outdated_job_ids.insert(job_id);
+  if (is_job_unfinished(job)) {
+    state.unfinished_job_ids.insert(job_id);
+  } else {
+    state.unfinished_job_ids.erase(job_id);
+  }
+}
+
+void mark_members_outdated(ClusterState& state, const Job& job) {
+  for (const proto::JobMember& member : job.record.members()) {
+    state.pending.outdated_workers.insert(member.member().worker());
+  }
+  if (job.generation.move) {
+    state.pending.outdated_workers.insert(job.generation.move->workers.begin(),
+                                          job.generation.move->workers.end());
+  }
+}
+
+void mark_membership_changed(ClusterState& state) {
+  ++state.membership_version;
+  state.pending.is_schedule_outdated = true;
+}
+
+void add_job_event(ClusterState& state, Job& job, const std::string& message) {
+  auto& events = *job.record.mutable_events();
+  const uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
+  if (events.size() >= kMaxEventCount) {
+    events.DeleteSubrange(0, 1);
+  }
+  proto::JobEvent& event = *events.Add();
+  event.set_index(index);
+  event.set_time(state.wall_time);
+  event.set_message(abbreviate_text(message, kMaxEventBytes));
+  spdlog::info("job {}: {}", job.record.job_id(), event.message());
+  state.pending.changed_job_ids.insert(job.record.job_id());
+}
+
+std::string abbreviate_text(std::string_view text, size_t max_byte_count) {
+  std::string result(text);
+  if (text.size() > max_byte_count) {
+    // The cut falls before a byte that starts a UTF-8 sequence.
+    size_t byte_count = max_byte_count;
+    while (byte_count > 0 && (text[byte_count] & 0xc0) == 0x80) {
+      --byte_count;
+    }
+    result = std::string(text.substr(0, byte_count)) + "...";
+  }
+  std::ranges::replace_if(result, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; }, ' ');
+  return result;
+}
+
+}  // namespace halograph

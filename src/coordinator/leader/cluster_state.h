@@ -1,0 +1,142 @@
+// Everything that a leader knows. Only the control thread touches it.
+//
+// Code changes the state in memory and marks what it changed. The control thread then commits the marked
+// records, and only afterwards sends a directive or an API response. If the commit fails, the leader resigns
+// and the state is discarded, so nothing outside ever sees a change that is not durable.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/cluster_config.h"
+#include "common/runtime.h"
+#include "coordinator/leader/job.h"
+#include "coordinator/metadata_store.h"
+#include "coordinator/policy/replica_index.h"
+#include "coordinator/policy/rollback_guard.h"
+#include "metadata.pb.h"
+
+namespace halograph {
+
+enum class WorkerStatus : uint8_t {
+  kUnconfirmed,  // Live under the previous leader, and not yet heard by this one.
+  kLive,
+  kLost,
+};
+
+struct Worker {
+  proto::WorkerInfo info;
+  WorkerStatus status = WorkerStatus::kUnconfirmed;
+  Instant status_time;
+  // Losses and replacements in this term.
+  uint32_t fault_count = 0;
+
+  // The job of which the worker is a member, or for whose next generation it is reserved.
+  std::string job_id;
+  std::optional<PartitionId> partition;
+
+  // From the latest heartbeat. A run is a job ID and a generation.
+  uint64_t highest_leader_term = 0;
+  bool is_shutting_down = false;
+  std::pair<std::string, Generation> current_run;
+  std::pair<std::string, Generation> prepared_run;
+  // Its inventory shows a manifest that is later than the leader's.
+  bool has_unknown_manifests = false;
+};
+
+struct RollbackGuard {
+  StoreTrust trust = StoreTrust::kUnknown;
+  Instant start_time;
+  // While it is active, the API answers 503 and workers keep their previous directives.
+  bool is_active = true;
+  // The highest term of an earlier leader that the store or a worker knew.
+  uint64_t previous_leader_term = 0;
+  // Named by manifests, although the store lists no worker on them.
+  std::set<std::string> unlisted_machines;
+};
+
+struct PendingChanges {
+  bool is_cluster_record_changed = false;
+  std::set<std::string> changed_job_ids;
+  std::set<std::string> changed_workers;
+  // Further writes. Each element is atomic.
+  std::vector<std::vector<MetadataWrite>> transactions;
+
+  // Jobs to examine before the next commit, and workers whose directive may have changed.
+  std::set<std::string> outdated_job_ids;
+  std::set<std::string> outdated_workers;
+  bool is_schedule_outdated = false;
+  // Jobs whose move needs a layout from the planner thread.
+  std::vector<std::string> layout_request_job_ids;
+};
+
+struct ClusterState {
+  ClusterConfig config;
+  // Set once per iteration of the control thread.
+  Instant now;
+  double wall_time = 0;
+
+  proto::ClusterRecord record;
+  std::map<std::string, Worker> workers;
+  std::map<std::string, Job> jobs;
+  std::map<std::string, proto::UserRecord> users;
+  std::map<std::string, uint64_t> tombstones;  // the sequence number of each deleted job
+  ReplicaIndex replicas;
+  RollbackGuard guard;
+
+  // Raised whenever the set of usable workers changes.
+  uint64_t membership_version = 1;
+  // The queued and active jobs, and the jobs whose replicas need attention.
+  std::set<std::string> unfinished_job_ids;
+  std::set<std::string> repair_job_ids;
+  // A worker that is shutting down waits for a checkpoint, so no such worker may exit yet.
+  bool is_shutdown_checkpoint_pending = false;
+  Instant last_shutdown_time = Instant::min();
+
+  PendingChanges pending;
+};
+
+Duration get_failure_timeout(const ClusterState& state);
+
+// How long a job waits for a lost worker or replica before it continues without it.
+Duration get_grace_period(const ClusterState& state);
+
+uint64_t take_sequence_number(ClusterState& state);
+
+// Both return null for an unknown name.
+Worker* find_worker(ClusterState& state, const std::string& name);
+const Worker* find_worker(const ClusterState& state, const std::string& name);
+
+bool is_machine_draining(const ClusterState& state, const std::string& machine);
+
+// Whether the worker is live and may be given a partition.
+bool is_worker_usable(const ClusterState& state, const Worker& worker);
+
+// Whether workers on two machines are live, without which nothing can be saved.
+bool has_two_live_machines(const ClusterState& state);
+
+proto::Member make_member(const Worker& worker);
+
+// At most a few of `holders`, starting at an index that depends on `rotation`, which spreads the readers.
+std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,
+                                               size_t rotation);
+
+// Marks the job's record for the next commit, and the job for examination.
+void mark_job_changed(ClusterState& state, const Job& job);
+
+// Marks the directives of the job's members and of the workers that its move reserved.
+void mark_members_outdated(ClusterState& state, const Job& job);
+
+// Makes every job reconsider its workers and replicas.
+void mark_membership_changed(ClusterState& state);
+
+// Appends to the job's bounded event log and to the coordinator's log.
+void add_job_event(ClusterState& state, Job& job, const std::string& message);
+
+// Shortens UTF-8 text to about `max_byte_count` bytes and replaces control characters with spaces.
+std::string abbreviate_text(std::string_view text, size_t max_byte_count);
+
+}  // namespace halograph

@@ -1,0 +1,198 @@
+#include "coordinator/leader/directive_builder.h"
+
+#include <algorithm>
+
+#include "checkpoint/manifest.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_moves.h"
+
+namespace halograph {
+namespace {
+
+// They keep a directive far below kMaxMessageBytes. The rest follow as these are done.
+constexpr int kMaxManifestCount = 8;
+constexpr int kMaxCopyOrderCount = 64;
+
+proto::Assignment make_assignment(const Job& job, Generation generation, PartitionId partition,
+                                  const proto::Layout& layout) {
+  proto::Assignment assignment;
+  assignment.set_job_id(job.record.job_id());
+  assignment.set_generation(generation);
+  assignment.set_partition(partition);
+  assignment.set_config_json(job.record.config_json());
+  assignment.set_dataset_location(job.record.dataset_location());
+  assignment.set_dataset_checksum(job.record.dataset_checksum());
+  *assignment.mutable_partition_map() = layout.partition_map();
+  return assignment;
+}
+
+// Lists only the pieces that this partition reads.
+void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assignment& assignment) {
+  proto::Manifest& manifest = *assignment.mutable_restore_manifest();
+  manifest.set_job_id(job.record.job_id());
+  manifest.set_step(job.manifest->step());
+  manifest.set_generation(job.manifest->generation());
+  manifest.set_dataset_checksum(job.record.dataset_checksum());
+  std::vector<std::string> names = {std::string(kModelPieceName)};
+  if (job.record.restores_caches()) {
+    *manifest.mutable_partition_map() = job.manifest->partition_map();
+    names.push_back(get_cache_piece_name(assignment.partition()));
+  }
+  for (const std::string& name : names) {
+    const proto::Piece* listed_piece = find_piece(*job.manifest, name);
+    if (listed_piece == nullptr) {
+      continue;
+    }
+    proto::Piece& piece = *manifest.add_pieces();
+    piece = *listed_piece;
+    piece.clear_replicas();
+    for (const proto::Member& holder : list_source_members(
+             state, state.replicas.get_piece_holders(job.record.job_id(), piece), assignment.partition())) {
+      proto::Replica& replica = *piece.add_replicas();
+      replica.set_worker(holder.worker());
+      replica.set_machine(holder.machine());
+      if (std::ranges::count(assignment.replica_holders(), holder.worker(), &proto::Member::worker) == 0) {
+        *assignment.add_replica_holders() = holder;
+      }
+    }
+  }
+}
+
+void add_run(const ClusterState& state, const Job& job, const Worker& worker, proto::Directive& directive) {
+  const PartitionId partition = *worker.partition;
+  directive.set_job_id(job.record.job_id());
+  directive.set_generation(job.record.generation());
+  directive.set_saved_step(get_saved_step(job));
+  directive.set_requested_checkpoint_step(job.record.requested_checkpoint_step());
+  directive.set_pause_at_checkpoint(job.generation.move &&
+                                    job.generation.move->phase == Move::Phase::kSaving);
+  if (const Worker* target = find_worker(state, job.generation.partitions[partition].replica_target)) {
+    *directive.mutable_replica_target() = make_member(*target);
+  }
+  // A restarted process must not enter a generation that its predecessor was in.
+  if (find_member_process(state, job, partition) == nullptr ||
+      worker.current_run == std::pair(job.record.job_id(), job.record.generation())) {
+    return;
+  }
+  proto::Assignment& assignment = *directive.mutable_assignment();
+  assignment = make_assignment(job, job.record.generation(), partition, job.record.layout());
+  for (const proto::JobMember& member : job.record.members()) {
+    *assignment.add_members() = member.member();
+  }
+  if (job.manifest) {
+    add_restore_manifest(state, job, assignment);
+  }
+}
+
+void add_upcoming_assignment(const Job& job, const Worker& worker, proto::Directive& directive) {
+  const Move& move = *job.generation.move;
+  const auto entry = std::ranges::find(move.workers, worker.info.name());
+  if (entry != move.workers.end() && needs_move_preparation(job, worker)) {
+    *directive.mutable_upcoming_assignment() =
+        make_assignment(job, job.record.generation() + 1, entry - move.workers.begin(), move.layout);
+  }
+}
+
+void add_repairs(const ClusterState& state, const Job& job, const Worker& worker,
+                 proto::Directive& directive) {
+  if (job.repair.manifest_targets.contains(worker.info.name()) &&
+      directive.manifests_size() < kMaxManifestCount) {
+    *directive.add_manifests() = *job.manifest;
+  }
+  const auto copies = job.repair.piece_copies.find(worker.info.name());
+  if (copies == job.repair.piece_copies.end()) {
+    return;
+  }
+  for (const proto::Piece& piece : copies->second) {
+    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+    if (holders.contains(worker.info.name()) || directive.copy_orders_size() >= kMaxCopyOrderCount) {
+      continue;
+    }
+    proto::CopyOrder& order = *directive.add_copy_orders();
+    order.set_job_id(job.record.job_id());
+    *order.mutable_piece() = piece;
+    for (proto::Member& source : list_source_members(state, holders, 0)) {
+      *order.add_sources() = std::move(source);
+    }
+  }
+}
+
+proto::Retention make_retention(const Job& job) {
+  proto::Retention retention;
+  retention.set_job_id(job.record.job_id());
+  const auto& saved = job.record.saved_checkpoints();
+  retention.set_saved_step(saved.empty() ? -1 : saved.rbegin()->step());
+  retention.set_generation(job.record.generation() + (job.record.is_generation_running() ? 0 : 1));
+  *retention.mutable_retained() = saved;
+  if (job.manifest && !is_manifest_saved(job)) {
+    proto::CheckpointId& committed = *retention.add_retained();
+    committed.set_step(job.manifest->step());
+    committed.set_generation(job.manifest->generation());
+  }
+  return retention;
+}
+
+bool has_obsolete_files(const proto::StoredJob& stored_job, const proto::Retention& retention) {
+  const auto is_obsolete = [&](Step step, Generation generation) {
+    return (step < retention.saved_step() || generation < retention.generation()) &&
+           std::ranges::none_of(retention.retained(), [&](const proto::CheckpointId& checkpoint) {
+             return checkpoint.step() == step && checkpoint.generation() == generation;
+           });
+  };
+  return std::ranges::any_of(stored_job.pieces(), [&](const proto::Piece& piece) {
+    return is_obsolete(piece.step(), piece.generation());
+  });
+}
+
+// Files of a job that the leader does not know are left alone: the store may have lost that job.
+void add_retentions(const ClusterState& state, const Worker& worker, proto::Directive& directive) {
+  for (const auto& [job_id, stored_job] : state.replicas.get_inventory(worker.info.name())) {
+    const auto job = state.jobs.find(job_id);
+    if (state.tombstones.contains(job_id)) {
+      proto::Retention& retention = *directive.add_retentions();
+      retention.set_job_id(job_id);
+      retention.set_is_deleted(true);
+    } else if (job != state.jobs.end() && job->second.record.state() != proto::JobRecord::UPLOADING) {
+      proto::Retention retention = make_retention(job->second);
+      if (job_id == worker.job_id || has_obsolete_files(stored_job, retention)) {
+        *directive.add_retentions() = std::move(retention);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+proto::Directive build_directive(const ClusterState& state, const Worker& worker) {
+  proto::Directive directive = build_keep_alive_directive(state, worker);
+  if (state.guard.is_active) {
+    return directive;
+  }
+  directive.set_keep_previous(false);
+  directive.set_saved_step(-1);
+  if (!worker.job_id.empty()) {
+    const Job& job = state.jobs.at(worker.job_id);
+    if (worker.partition) {
+      add_run(state, job, worker, directive);
+    }
+    if (job.generation.move) {
+      add_upcoming_assignment(job, worker, directive);
+    }
+  }
+  for (const std::string& job_id : state.repair_job_ids) {
+    add_repairs(state, state.jobs.at(job_id), worker, directive);
+  }
+  add_retentions(state, worker, directive);
+  directive.set_may_exit(worker.is_shutting_down && !state.is_shutdown_checkpoint_pending);
+  return directive;
+}
+
+proto::Directive build_keep_alive_directive(const ClusterState& state, const Worker& worker) {
+  proto::Directive directive;
+  directive.set_leader_term(state.record.leader_term());
+  directive.set_keep_previous(true);
+  directive.set_request_stored_manifests(worker.has_unknown_manifests);
+  return directive;
+}
+
+}  // namespace halograph

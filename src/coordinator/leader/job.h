@@ -1,0 +1,163 @@
+// One job as the leader holds it in memory.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/job_config.h"
+#include "common/runtime.h"
+#include "coordinator/policy/commit_tracker.h"
+#include "coordinator/policy/straggler_detector.h"
+#include "dataset/partition_map.h"
+#include "metadata.pb.h"
+
+namespace halograph {
+
+struct PartitionStatus {
+  // The latest report of this generation, without its receipt.
+  std::optional<proto::RunReport> report;
+  Instant report_time;
+  // Since when the reports have had a checkpoint_error, or unreachable_partitions.
+  Instant checkpoint_error_time = kNoDeadline;
+  Instant unreachable_time = kNoDeadline;
+  std::string replica_target;
+  std::string failed_replica_target;
+};
+
+// A planned change of a job's workers or partition map.
+struct Move {
+  enum class Phase : uint8_t {
+    kPlanning,   // The planner thread computes `layout`.
+    kPreparing,  // The workers read their new shards while training continues.
+    kSaving,     // The job pauses at a checkpoint.
+  };
+
+  uint64_t sequence_number = 0;
+  std::string cause;
+  // The generation cannot continue, so the move starts from the latest checkpoint without preparation.
+  bool is_recovery = false;
+  Phase phase = Phase::kPlanning;
+  Instant phase_start_time;
+  // By new partition. There are no targets if the partition map stays.
+  std::vector<std::string> workers;
+  std::vector<PartitionTarget> targets;
+  proto::Layout layout;
+};
+
+// A fault that keeps the job's generation from continuing.
+struct Outage {
+  std::string cause;
+  // The end of the grace period. It restarts when more workers are live than before in this outage.
+  Instant grace_deadline;
+  size_t highest_live_worker_count = 0;
+  // Why the job cannot continue on the workers that remain, once that was tried.
+  std::string shrink_error;
+};
+
+// What is valid for one generation only.
+struct GenerationStatus {
+  // Started by an earlier leader, which may have reported steps that this one has not seen.
+  bool is_inherited = false;
+  Instant start_time;
+  bool has_trained = false;
+  std::vector<PartitionStatus> partitions;
+  CommitTracker commit_tracker;
+  // When the tracker's latest checkpoint became complete.
+  Instant receipts_complete_time;
+  // The ClusterState::membership_version for which the replica targets were chosen.
+  uint64_t replica_plan_version = 0;
+  std::optional<Outage> outage;
+  std::optional<Move> move;
+  StragglerDetector straggler_detector;
+};
+
+// The files that the leader wants on more machines.
+struct RepairStatus {
+  Instant start_time;
+  std::set<std::string> manifest_targets;
+  std::map<std::string, std::vector<proto::Piece>> piece_copies;  // by target worker
+};
+
+struct HistoryPoint {
+  double loss = 0;
+  int64_t max_staleness = 0;
+  bool is_fresh = false;
+  std::map<std::string, double> metrics;
+};
+
+struct Job {
+  proto::JobRecord record;
+  JobConfig config;  // of record.config_json
+  // The latest committed manifest. Until it is saved, previous_manifest is the saved one.
+  std::optional<proto::Manifest> manifest;
+  std::optional<proto::Manifest> previous_manifest;
+  bool is_manifest_changed = false;
+  std::set<std::string> stored_manifest_keys;
+  // The manifest was committed by an earlier leader, which may have reported it as saved.
+  bool is_manifest_inherited = false;
+
+  // Of record.queue_time; for an upload, of its latest request.
+  Instant queue_time;
+  uint32_t overtake_count = 0;
+  std::string queue_reason;
+  std::string stall_reason;
+  // Generations that workers reported as failed since the last commit, and the end of the backoff.
+  uint32_t failure_count = 0;
+  Instant restart_time;
+  // Optional moves wait until then, for longer after each one.
+  Instant next_move_time;
+  uint32_t recent_move_count = 0;
+  // A relieved slow link looks healthy, so its worker gets no work back before this.
+  Instant next_give_back_time;
+  // Why the members on a draining machine cannot move.
+  std::string drain_error;
+
+  GenerationStatus generation;
+  RepairStatus repair;
+  // A bounded sample of the steps, from heartbeats and from the checkpoint of history_step.
+  std::map<Step, HistoryPoint> history;
+  Step history_step = -1;
+};
+
+void set_job_config(Job& job, const JobConfig& config);
+
+bool is_job_unfinished(const Job& job);
+
+// The step of the latest committed manifest, or 0.
+Step get_committed_step(const Job& job);
+
+bool is_manifest_saved(const Job& job);
+
+// The latest saved manifest, or null. Uploaded initial weights do not count as a checkpoint.
+const proto::Manifest* get_saved_manifest(const Job& job);
+
+// -1 without a saved manifest.
+Step get_saved_step(const Job& job);
+
+// Whether the committed manifest holds the results that the latest submission or resumption asked for.
+bool has_final_manifest(const Job& job);
+
+// The lowest step of any partition, which never falls within a generation. Returns nothing while a new leader
+// has no report of the job.
+std::optional<Step> compute_job_step(const Job& job);
+
+// The highest step of any partition.
+Step compute_leading_step(const Job& job);
+
+// Whether every partition that reported has started to train.
+bool is_generation_training(const Job& job);
+
+const std::string& get_member_name(const Job& job, PartitionId partition);
+
+bool is_same_partition_map(const proto::PartitionMap& left, const proto::PartitionMap& right);
+
+// Keeps an even sample of the steps and of the evaluations if there are more than `max_point_count` points.
+void thin_history(std::map<Step, HistoryPoint>& history, size_t max_point_count);
+
+constexpr size_t kMaxHistoryPointCount = 1000;
+
+}  // namespace halograph

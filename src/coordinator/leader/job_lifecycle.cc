@@ -1,0 +1,284 @@
+#include "coordinator/leader/job_lifecycle.h"
+
+#include <algorithm>
+
+#include "checkpoint/piece_file.h"
+#include "common/error.h"
+#include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/job_statistics.h"
+#include "coordinator/policy/fair_queue.h"
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxReasonBytes = 2000;
+
+// The listed holders of `piece` that are not live, and so may return with it.
+std::vector<std::string> list_absent_holders(const ClusterState& state, const proto::Piece& piece) {
+  constexpr size_t kMaxListedCount = 4;
+  std::vector<std::string> names;
+  for (const proto::Replica& replica : piece.replicas()) {
+    const Worker* worker = find_worker(state, replica.worker());
+    if ((worker == nullptr || worker->status != WorkerStatus::kLive) && names.size() < kMaxListedCount) {
+      names.push_back(replica.worker());
+    }
+  }
+  return names;
+}
+
+// Freezes the automatic settings. Workers that are lost count too, so a crash does not change the threads.
+void resolve_automatic_settings(const ClusterState& state, Job& job,
+                                const std::vector<std::string>& workers) {
+  std::map<std::string, uint32_t> host_worker_counts;
+  for (const auto& [name, worker] : state.workers) {
+    ++host_worker_counts[worker.info.host_id()];
+  }
+  bool supports_bf16 = true;
+  uint32_t core_count = UINT32_MAX;
+  for (const std::string& name : workers) {
+    const proto::WorkerInfo& info = state.workers.at(name).info;
+    supports_bf16 &= info.has_native_bf16();
+    core_count = std::min(core_count, info.core_count() / host_worker_counts[info.host_id()]);
+  }
+  set_job_config(job, resolve_job_config(job.config, supports_bf16, static_cast<int>(core_count)));
+}
+
+void record_numerical_changes(ClusterState& state, Job& job, const std::vector<std::string>& workers,
+                              const proto::Layout& layout) {
+  const proto::PartitionMap& map = layout.partition_map();
+  const bool has_checkpoint = job.manifest && job.manifest->generation() > 0;
+  if (!is_same_partition_map(map, job.record.layout().partition_map()) ||
+      (has_checkpoint && !is_same_partition_map(map, job.manifest->partition_map()))) {
+    job.record.mutable_totals()->set_has_numerical_change(true);
+    return;
+  }
+  for (int index = 0; index < job.record.members_size() && std::cmp_less(index, workers.size()); ++index) {
+    const std::string& previous = job.record.members(index).instruction_set();
+    const std::string& current = state.workers.at(workers[index]).info.instruction_set();
+    if (previous != current) {
+      job.record.mutable_totals()->set_has_numerical_change(true);
+      add_job_event(state, job,
+                    fmt::format("partition {} changes from instruction set {} to {}, which changes rounding",
+                                index, previous, current));
+      return;
+    }
+  }
+}
+
+void assign_members(ClusterState& state, Job& job, const std::vector<std::string>& workers) {
+  job.record.clear_members();
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    Worker& worker = state.workers.at(workers[partition]);
+    check_invariant(worker.job_id.empty(), "a new member belongs to no job");
+    worker.job_id = job.record.job_id();
+    worker.partition = partition;
+    proto::JobMember& member = *job.record.add_members();
+    *member.mutable_member() = make_member(worker);
+    member.set_incarnation(worker.info.incarnation());
+    member.set_instruction_set(worker.info.instruction_set());
+  }
+}
+
+void raise_generation(Job& job) {
+  job.record.set_generation(job.record.generation() + 1);
+  job.record.set_minimum_step(get_committed_step(job));
+  job.history.erase(job.history.upper_bound(get_committed_step(job)), job.history.end());
+}
+
+void reset_generation_status(const ClusterState& state, Job& job, size_t partition_count) {
+  job.generation = {.start_time = state.now,
+                    .partitions = std::vector<PartitionStatus>(partition_count),
+                    .commit_tracker = CommitTracker(partition_count)};
+}
+
+}  // namespace
+
+RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
+                         bool may_wait) {
+  if (!has_two_live_machines(state)) {
+    return {"a checkpoint needs live workers on two machines; start a worker on another machine"};
+  }
+  if (!job.manifest) {
+    return {};
+  }
+  RestorePlan plan{.restores_caches =
+                       is_same_partition_map(layout.partition_map(), job.manifest->partition_map())};
+  bool is_cache_lost = false;
+  for (const proto::Piece& piece : job.manifest->pieces()) {
+    const bool is_model = piece.name() == kModelPieceName;
+    if ((!is_model && !(plan.restores_caches && is_cache_piece(piece))) ||
+        !state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
+      continue;
+    }
+    const std::vector<std::string> absent_holders = list_absent_holders(state, piece);
+    const std::string obstacle = fmt::format("no live worker holds piece {} of step {}; waiting for [{}]",
+                                             piece.name(), piece.step(), fmt::join(absent_holders, ", "));
+    if (is_model) {
+      return {obstacle};
+    }
+    is_cache_lost |= absent_holders.empty() || !may_wait;
+    plan.obstacle = obstacle;
+  }
+  return is_cache_lost ? RestorePlan{} : plan;
+}
+
+void start_generation(ClusterState& state, Job& job, std::vector<std::string> workers, proto::Layout layout,
+                      bool restores_caches, const std::string& cause) {
+  check_invariant(workers.size() == layout.partition_map().partition_count(), "one worker per partition");
+  job.generation.is_inherited = false;  // The generation rises below, so the step may fall.
+  end_generation(state, job);
+  resolve_automatic_settings(state, job, workers);
+  record_numerical_changes(state, job, workers, layout);
+  assign_members(state, job, workers);
+  raise_generation(job);
+  reset_generation_status(state, job, workers.size());
+  *job.record.mutable_layout() = std::move(layout);
+  job.record.set_state(proto::JobRecord::ACTIVE);
+  job.record.set_is_generation_running(true);
+  job.record.set_restores_caches(restores_caches);
+  job.record.set_requested_checkpoint_step(0);
+  job.stall_reason.clear();
+  job.drain_error.clear();
+  add_job_event(state, job,
+                fmt::format("generation {} starts at step {} on {} workers: {}", job.record.generation(),
+                            get_committed_step(job), workers.size(), cause));
+  mark_job_changed(state, job);
+  mark_members_outdated(state, job);
+}
+
+void end_generation(ClusterState& state, Job& job) {
+  if (!job.record.is_generation_running()) {
+    return;
+  }
+  cancel_move(state, job);
+  if (const std::optional<Step> step = compute_job_step(job)) {
+    job.record.set_minimum_step(*step);
+  } else {
+    raise_generation(job);
+  }
+  *job.record.mutable_totals()->mutable_statistics() = compute_job_statistics(job);
+  for (const proto::JobMember& member : job.record.members()) {
+    Worker* worker = find_worker(state, member.member().worker());
+    if (worker != nullptr && worker->job_id == job.record.job_id()) {
+      worker->job_id.clear();
+      worker->partition.reset();
+    }
+  }
+  job.record.set_is_generation_running(false);
+  // The last reports stay for the progress endpoint.
+  job.generation = {.partitions = std::move(job.generation.partitions)};
+  state.pending.is_schedule_outdated = true;
+  mark_job_changed(state, job);
+  mark_members_outdated(state, job);
+}
+
+void abort_generation(ClusterState& state, Job& job) {
+  cancel_move(state, job);
+  *job.record.mutable_totals()->mutable_statistics() = compute_job_statistics(job);
+  raise_generation(job);
+  std::optional<Outage> outage = std::move(job.generation.outage);
+  reset_generation_status(state, job, job.record.members_size());
+  job.generation.outage = std::move(outage);
+  for (proto::JobMember& member : *job.record.mutable_members()) {
+    member.clear_incarnation();
+  }
+  mark_job_changed(state, job);
+  mark_members_outdated(state, job);
+}
+
+void requeue_job(ClusterState& state, Job& job) {
+  end_generation(state, job);
+  job.record.set_state(proto::JobRecord::QUEUED);
+  job.overtake_count = kMaxOvertakeCount;
+  job.restart_time = state.now;
+  state.pending.is_schedule_outdated = true;
+  mark_job_changed(state, job);
+}
+
+void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
+  job.record.set_state(proto::JobRecord::QUEUED);
+  job.record.clear_reason();
+  job.record.set_first_generation(job.record.generation() + 1);
+  job.record.set_submission_sequence_number(take_sequence_number(state));
+  job.record.set_queue_time(state.wall_time - convert_to_seconds(state.now - request_time));
+  job.queue_time = request_time;
+  job.restart_time = state.now;
+  job.overtake_count = 0;
+  job.failure_count = 0;
+  job.generation = {};
+  state.pending.is_schedule_outdated = true;
+  mark_job_changed(state, job);
+}
+
+void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_state,
+                const std::string& reason) {
+  end_generation(state, job);
+  job.record.set_state(final_state);
+  job.record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
+  proto::JobTotals& totals = *job.record.mutable_totals();
+  totals.set_job_seconds(totals.job_seconds() + convert_to_seconds(state.now - job.queue_time));
+  job.stall_reason.clear();
+  add_job_event(state, job,
+                final_state == proto::JobRecord::SUCCEEDED
+                    ? fmt::format("succeeded after {:.3f} s", totals.job_seconds())
+                : final_state == proto::JobRecord::FAILED ? "failed: " + reason
+                                                          : reason);
+  revise_manifest(state, job);
+  mark_job_changed(state, job);
+}
+
+Step request_checkpoint(ClusterState& state, Job& job) {
+  job.record.set_requested_checkpoint_step(compute_leading_step(job) + 1);
+  mark_job_changed(state, job);
+  mark_members_outdated(state, job);
+  return job.record.requested_checkpoint_step();
+}
+
+void set_stall_reason(ClusterState& state, Job& job, const std::string& reason) {
+  const std::string short_reason = abbreviate_text(reason, kMaxReasonBytes);
+  if (short_reason != job.stall_reason) {
+    job.stall_reason = short_reason;
+    add_job_event(state, job, reason.empty() ? "no longer stalled" : "stalled: " + reason);
+  }
+}
+
+void begin_move(ClusterState& state, Job& job, Move move) {
+  for (const std::string& name : move.workers) {
+    state.workers.at(name).job_id = job.record.job_id();
+  }
+  move.sequence_number = take_sequence_number(state);
+  move.phase_start_time = state.now;
+  if (move.targets.empty()) {
+    move.phase = Move::Phase::kPreparing;
+  } else {
+    state.pending.layout_request_job_ids.push_back(job.record.job_id());
+  }
+  add_job_event(state, job, "preparing a move: " + move.cause);
+  job.generation.move = std::move(move);
+  mark_members_outdated(state, job);
+}
+
+void cancel_move(ClusterState& state, Job& job) {
+  if (!job.generation.move) {
+    return;
+  }
+  for (const std::string& name : job.generation.move->workers) {
+    Worker* worker = find_worker(state, name);
+    if (worker != nullptr && worker->job_id == job.record.job_id() && !worker->partition) {
+      worker->job_id.clear();
+    }
+  }
+  mark_members_outdated(state, job);
+  job.generation.move.reset();
+  state.pending.is_schedule_outdated = true;
+}
+
+const Worker* find_member_process(const ClusterState& state, const Job& job, PartitionId partition) {
+  const proto::JobMember& member = job.record.members(static_cast<int>(partition));
+  const Worker* worker = find_worker(state, member.member().worker());
+  const bool is_same_process = worker != nullptr && worker->info.incarnation() == member.incarnation() &&
+                               worker->job_id == job.record.job_id();
+  return is_same_process ? worker : nullptr;
+}
+
+}  // namespace halograph

@@ -1,0 +1,60 @@
+// The transitions of a job and of its generations.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Whether a generation can start from the job's committed manifest.
+struct RestorePlan {
+  // Why it cannot start yet, or empty.
+  std::string obstacle;
+  bool restores_caches = false;
+};
+
+// With `may_wait`, a cache whose holders may still return is an obstacle; otherwise caches are rebuilt.
+RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
+                         bool may_wait);
+
+// Raises the generation and gives partition p of `layout` to workers[p], which is live and either idle or
+// the job's own. The same transaction fixes the manifest to restore, because receipts of the previous
+// generation are refused from here on.
+void start_generation(ClusterState& state, Job& job, std::vector<std::string> workers, proto::Layout layout,
+                      bool restores_caches, const std::string& cause);
+
+// Frees the job's workers. The reported step stays where it was.
+void end_generation(ClusterState& state, Job& job);
+
+// Raises the generation without starting it, so that the step may fall to the committed one. The members stay
+// reserved and keep their graphs in memory.
+void abort_generation(ClusterState& state, Job& job);
+
+// Ends the generation and puts the job at the head of the queue.
+void requeue_job(ClusterState& state, Job& job);
+
+// Queues a submitted or resumed job.
+void enqueue_job(ClusterState& state, Job& job, Instant request_time);
+
+// `final_state` is SUCCEEDED, FAILED or CANCELLED.
+void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_state,
+                const std::string& reason);
+
+// Asks for a checkpoint of a step that no partition has reached, and returns that step.
+Step request_checkpoint(ClusterState& state, Job& job);
+
+// Logs a change of the reason. An empty one ends the stall.
+void set_stall_reason(ClusterState& state, Job& job, const std::string& reason);
+
+// Reserves the move's workers and, if it has targets, asks the planner thread for its layout.
+void begin_move(ClusterState& state, Job& job, Move move);
+
+// Frees the workers that the job's move reserved, if it has one.
+void cancel_move(ClusterState& state, Job& job);
+
+// The worker process that was given `partition`, whatever its status, or null if it has been replaced.
+const Worker* find_member_process(const ClusterState& state, const Job& job, PartitionId partition);
+
+}  // namespace halograph

@@ -1,0 +1,132 @@
+#include "coordinator/leader/job_moves.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_pool.h"
+
+namespace halograph {
+namespace {
+
+void abandon_move(ClusterState& state, Job& job, const std::string& reason) {
+  add_job_event(state, job, "the move is abandoned: " + reason);
+  cancel_move(state, job);
+  job.next_move_time = std::max(job.next_move_time, state.now + get_grace_period(state));
+}
+
+bool is_move_prepared(const ClusterState& state, const Job& job) {
+  const Move& move = *job.generation.move;
+  // Preparation only saves time, so the move does not wait long for a worker that fails at it.
+  const Duration timeout =
+      get_grace_period(state) + convert_to_duration(4 * job.record.totals().startup_seconds());
+  const std::pair upcoming_run(job.record.job_id(), job.record.generation() + 1);
+  return state.now - move.phase_start_time > timeout ||
+         std::ranges::all_of(move.workers, [&](const std::string& name) {
+           const Worker& worker = state.workers.at(name);
+           return !needs_move_preparation(job, worker) || worker.prepared_run == upcoming_run;
+         });
+}
+
+void complete_move(ClusterState& state, Job& job) {
+  const Move move = *job.generation.move;
+  const RestorePlan plan = plan_restore(state, job, move.layout, /*may_wait=*/true);
+  if (!plan.obstacle.empty()) {
+    abandon_move(state, job, plan.obstacle);
+    return;
+  }
+  proto::JobTotals& totals = *job.record.mutable_totals();
+  totals.set_rebalance_count(totals.rebalance_count() + 1);
+  start_generation(state, job, move.workers, move.layout, plan.restores_caches, move.cause);
+}
+
+}  // namespace
+
+bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
+  std::vector<std::string> kept_workers = workers;
+  const size_t vacancy_count = std::erase(kept_workers, "");
+  std::vector<std::string> spares = select_idle_workers(state, job, vacancy_count, kept_workers);
+  const bool is_complete = spares.size() == vacancy_count;
+  for (std::string& worker : workers) {
+    if (worker.empty() && !spares.empty()) {
+      worker = std::move(spares.back());
+      spares.pop_back();
+    }
+  }
+  return is_complete;
+}
+
+Move make_shrinking_move(const Job& job, const std::vector<std::string>& workers) {
+  Move move;
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    if (!workers[partition].empty()) {
+      const bool is_member = workers[partition] == get_member_name(job, partition);
+      move.workers.push_back(workers[partition]);
+      move.targets.push_back(
+          {partition, is_member ? job.record.layout().relative_speeds(static_cast<int>(partition)) : 1.0});
+    }
+  }
+  return move;
+}
+
+bool are_move_workers_available(const ClusterState& state, const Job& job) {
+  return std::ranges::all_of(job.generation.move->workers, [&](const std::string& name) {
+    const Worker* worker = find_worker(state, name);
+    return worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down;
+  });
+}
+
+void apply_move_layout(ClusterState& state, Job& job, const proto::Layout& layout, std::string error) {
+  Move& move = *job.generation.move;
+  state.pending.outdated_job_ids.insert(job.record.job_id());
+  if (!are_move_workers_available(state, job)) {
+    cancel_move(state, job);
+    return;
+  }
+  if (error.empty() && !has_memory_for_layout(state, job, move.workers, layout)) {
+    error = fmt::format("{} workers would need {} of memory each, which their machines do not have",
+                        move.workers.size(), format_memory_size(layout.worker_memory_bytes()));
+  }
+  if (error.empty() && !move.is_recovery && move.workers.size() == job.generation.partitions.size() &&
+      is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
+    error = "no shard can move to a better balance";
+  }
+  if (!error.empty()) {
+    (move.is_recovery ? job.generation.outage->shrink_error : job.drain_error) = error;
+    abandon_move(state, job, error);
+    return;
+  }
+  move.layout = layout;
+  move.phase = Move::Phase::kPreparing;
+  move.phase_start_time = state.now;
+  mark_members_outdated(state, job);
+}
+
+void advance_move(ClusterState& state, Job& job) {
+  if (!job.generation.move) {
+    return;
+  }
+  Move& move = *job.generation.move;
+  if (!are_move_workers_available(state, job)) {
+    abandon_move(state, job, "one of its workers is no longer available");
+  } else if (!job.stall_reason.empty()) {
+    abandon_move(state, job, job.stall_reason);
+  } else if (move.phase == Move::Phase::kPreparing && is_move_prepared(state, job)) {
+    move.phase = Move::Phase::kSaving;
+    add_job_event(state, job,
+                  fmt::format("the move is prepared; pausing at step {} or soon after",
+                              request_checkpoint(state, job)));
+  } else if (move.phase == Move::Phase::kSaving && is_manifest_saved(job) &&
+             get_saved_step(job) >= job.record.requested_checkpoint_step()) {
+    complete_move(state, job);
+  }
+}
+
+bool needs_move_preparation(const Job& job, const Worker& worker) {
+  const Move& move = *job.generation.move;
+  return move.phase != Move::Phase::kPlanning && !move.is_recovery &&
+         (!move.targets.empty() || !worker.partition);
+}
+
+}  // namespace halograph

@@ -1,0 +1,72 @@
+#include "coordinator/leader/job_statistics.h"
+
+#include <algorithm>
+
+#include "coordinator/policy/median.h"
+#include "net/transport.h"
+
+namespace halograph {
+namespace {
+
+uint64_t count_steps(const proto::RunStatistics& statistics) {
+  return statistics.stale_step_count() + statistics.fresh_step_count();
+}
+
+void add_bytes_and_memory(const proto::RunStatistics& part, proto::RunStatistics& total) {
+  auto& byte_counts = *total.mutable_sent_byte_counts();
+  byte_counts.Resize(kTrafficClassCount, 0);
+  for (int index = 0; index < std::min(byte_counts.size(), part.sent_byte_counts_size()); ++index) {
+    byte_counts[index] += part.sent_byte_counts(index);
+  }
+  total.set_stale_step_boundary_bytes(total.stale_step_boundary_bytes() + part.stale_step_boundary_bytes());
+  total.set_fresh_step_boundary_bytes(total.fresh_step_boundary_bytes() + part.fresh_step_boundary_bytes());
+  total.set_peak_memory_bytes(std::max(total.peak_memory_bytes(), part.peak_memory_bytes()));
+}
+
+proto::RunStatistics combine_partitions(const std::vector<PartitionStatus>& partitions) {
+  proto::RunStatistics total;
+  std::vector<double> medians;
+  std::vector<double> percentiles;
+  for (const PartitionStatus& partition : partitions) {
+    if (!partition.report) {
+      continue;
+    }
+    const proto::RunStatistics& part = partition.report->statistics();
+    add_bytes_and_memory(part, total);
+    total.set_stale_step_count(std::max(total.stale_step_count(), part.stale_step_count()));
+    total.set_fresh_step_count(std::max(total.fresh_step_count(), part.fresh_step_count()));
+    for (const auto& [phase, seconds] : part.phase_seconds()) {
+      double& highest_seconds = (*total.mutable_phase_seconds())[phase];
+      highest_seconds = std::max(highest_seconds, seconds);
+    }
+    medians.push_back(part.step_seconds_median());
+    percentiles.push_back(part.step_seconds_p99());
+  }
+  total.set_step_seconds_median(compute_median(medians));
+  total.set_step_seconds_p99(compute_median(percentiles));
+  return total;
+}
+
+}  // namespace
+
+proto::RunStatistics compute_job_statistics(const Job& job) {
+  proto::RunStatistics total = job.record.totals().statistics();
+  const proto::RunStatistics part = job.record.is_generation_running()
+                                        ? combine_partitions(job.generation.partitions)
+                                        : proto::RunStatistics();
+  add_bytes_and_memory(part, total);
+  // Quantiles do not combine exactly. The median is that of the side with more steps, and the 99th
+  // percentile the higher one.
+  if (count_steps(part) > count_steps(total)) {
+    total.set_step_seconds_median(part.step_seconds_median());
+  }
+  total.set_step_seconds_p99(std::max(total.step_seconds_p99(), part.step_seconds_p99()));
+  total.set_stale_step_count(total.stale_step_count() + part.stale_step_count());
+  total.set_fresh_step_count(total.fresh_step_count() + part.fresh_step_count());
+  for (const auto& [phase, seconds] : part.phase_seconds()) {
+    (*total.mutable_phase_seconds())[phase] += seconds;
+  }
+  return total;
+}
+
+}  // namespace halograph

@@ -1,0 +1,29 @@
+// Computes layouts. These calls read the dataset, so they never run on the control thread.
+#pragma once
+
+#include <span>
+
+#include "common/job_config.h"
+#include "coordinator/coordinator.h"
+#include "dataset/partition_map.h"
+#include "metadata.pb.h"
+
+namespace halograph {
+
+// `config` is resolved. Without `targets`, every worker has the same speed.
+proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
+                          std::span<const PartitionTarget> targets = {});
+
+// A layout, or why there is none.
+struct LayoutResult {
+  proto::Layout layout;
+  std::string error;
+};
+
+// Rebalances the layout of `record` for `targets`. Never throws.
+LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
+                              const JobConfig& config, std::span<const PartitionTarget> targets);
+
+PartitionMap decode_partition_map(const proto::PartitionMap& message);
+
+}  // namespace halograph

@@ -1,0 +1,230 @@
+#include "coordinator/leader/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/reconciler.h"
+#include "coordinator/leader/state_persistence.h"
+
+namespace halograph {
+namespace {
+
+constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+class Leader::ProbeHandler : public ConnectionHandler {
+ public:
+  ProbeHandler(std::weak_ptr<Leader> leader, std::string worker)
+      : leader_(std::move(leader)), worker_(std::move(worker)) {}
+
+  void handle_message(const std::shared_ptr<Connection>& connection, Bytes /*message*/) override {
+    connection->close_connection();
+  }
+
+  void handle_close(const std::shared_ptr<Connection>& connection, CloseReason reason) override {
+    if (const std::shared_ptr<Leader> leader = leader_.lock()) {
+      leader->post_event([self = leader.get(), worker = worker_, connection, reason] {
+        self->sessions_->handle_probe_close(worker, connection, reason);
+      });
+    }
+  }
+
+ private:
+  std::weak_ptr<Leader> leader_;
+  std::string worker_;
+};
+
+Leader::Leader(const ClusterConfig& config, const CoordinatorEnvironment& environment, uint64_t term,
+               StoreTrust trust)
+    : environment_(environment),
+      term_(term),
+      state_{.config = config, .guard = {.trust = trust}},
+      event_condition_(environment.runtime.make_condition_variable()),
+      commit_condition_(environment.runtime.make_condition_variable()) {}
+
+void Leader::run_term() {
+  try {
+    load_state();
+    while (true) {
+      run_iteration();
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("term {} ends: {}", term_, error.what());
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    is_ended_ = is_loop_ended_ = true;
+    commit_condition_->notify_all();
+  }
+  // Resigning fences any write whose outcome is unknown.
+  try {
+    environment_.store.resign_leadership(term_);
+  } catch (const Error& error) {
+    spdlog::warn("term {} ends when its lease expires: {}", term_, error.what());
+  }
+  sessions_.reset();
+  planner_threads_.clear();
+}
+
+void Leader::stop_term() {
+  const std::lock_guard lock(mutex_);
+  is_ended_ = true;
+  event_condition_->notify_all();
+}
+
+void Leader::post_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat) {
+  post_event([this, connection, heartbeat = std::move(heartbeat)]() mutable {
+    sessions_->handle_heartbeat(connection, std::move(heartbeat));
+  });
+}
+
+void Leader::post_close(const std::shared_ptr<Connection>& connection) {
+  post_event([this, connection] { sessions_->handle_close(connection); });
+}
+
+void Leader::call_with_state(StateFunction function, StatePredicate is_ready, Instant deadline) {
+  const auto call = std::make_shared<Call>(Call{std::move(function), std::move(is_ready), deadline});
+  post_event([this, call] { waiting_calls_.push_back(call); });
+  std::unique_lock lock(mutex_);
+  // The function may use the caller's stack, so this waits until the control thread cannot run it any more.
+  commit_condition_->wait_until(lock, kNoDeadline, [&] { return call->is_committed || is_loop_ended_; });
+  if (!call->is_committed) {
+    throw_error(ErrorCode::kUnavailable, "this coordinator lost its leadership; retry the request");
+  }
+  if (call->error) {
+    std::rethrow_exception(call->error);
+  }
+}
+
+void Leader::post_event(Event event) {
+  const std::lock_guard lock(mutex_);
+  if (!is_ended_) {
+    events_.push_back(std::move(event));
+    event_condition_->notify_all();
+  }
+}
+
+void Leader::load_state() {
+  const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
+  state_.now = environment_.runtime.get_time();
+  state_.wall_time = environment_.get_wall_time();
+  load_cluster_state(contents, state_);
+  if (state_.guard.trust != StoreTrust::kContinuous || !state_.record.is_verified()) {
+    state_.guard.trust = StoreTrust::kUnknown;
+    state_.record.set_is_verified(false);
+  }
+  state_.guard.start_time = state_.now;
+  state_.guard.previous_leader_term = state_.record.leader_term();
+  state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));
+  state_.pending.is_cluster_record_changed = true;
+  next_check_time_ = state_.now;
+  sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& worker) {
+    return environment_.network.open_connection(
+        worker.address(), Service::kControl, std::make_shared<ProbeHandler>(weak_from_this(), worker.name()));
+  });
+  spdlog::info("leading term {} with {} jobs and {} workers", state_.record.leader_term(), state_.jobs.size(),
+               state_.workers.size());
+}
+
+void Leader::run_iteration() {
+  std::vector<Event> events;
+  {
+    std::unique_lock lock(mutex_);
+    event_condition_->wait_until(lock, next_check_time_, [&] { return !events_.empty() || is_ended_; });
+    if (is_ended_) {
+      throw_error(ErrorCode::kAborted, "the coordinator is stopping");
+    }
+    events.swap(events_);
+  }
+  const std::optional<Leadership> leadership = environment_.store.get_leadership();
+  if (!leadership || !leadership->is_self || leadership->term != term_) {
+    throw_error(ErrorCode::kUnavailable, "the lease is lost");
+  }
+  state_.now = environment_.runtime.get_time();
+  state_.wall_time = environment_.get_wall_time();
+  for (const Event& event : events) {
+    event();
+  }
+  const bool is_check_due = state_.now >= next_check_time_;
+  if (is_check_due) {
+    next_check_time_ = state_.now + std::min(kMaxCheckInterval, get_failure_timeout(state_) / 25);
+    sessions_->check_failures();
+    run_periodic_checks(state_);
+  }
+  reconcile_cluster(state_);
+  const std::vector<std::shared_ptr<Call>> calls = run_ready_calls();
+  commit_changes();
+  sessions_->send_changed_directives();
+  if (is_check_due) {
+    sessions_->send_periodic_directives();
+  }
+  start_layout_plans();
+  if (!calls.empty()) {
+    const std::lock_guard lock(mutex_);
+    for (const std::shared_ptr<Call>& call : calls) {
+      call->is_committed = true;
+    }
+    commit_condition_->notify_all();
+  }
+}
+
+std::vector<std::shared_ptr<Leader::Call>> Leader::run_ready_calls() {
+  std::vector<std::shared_ptr<Call>> calls;
+  std::erase_if(waiting_calls_, [&](const std::shared_ptr<Call>& call) {
+    if (call->is_ready && state_.now < call->deadline && !call->is_ready(state_)) {
+      return false;
+    }
+    try {
+      call->function(state_);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kInternal) {
+        throw;
+      }
+      call->error = std::current_exception();
+    }
+    // The next call sees this one's consequences, such as the start of a submitted job.
+    reconcile_cluster(state_);
+    calls.push_back(call);
+    return true;
+  });
+  return calls;
+}
+
+void Leader::commit_changes() {
+  for (const std::vector<MetadataWrite>& transaction : take_pending_writes(state_)) {
+    if (!environment_.store.commit_writes(term_, transaction)) {
+      throw_error(ErrorCode::kUnavailable, "a commit was refused because another coordinator leads");
+    }
+  }
+}
+
+void Leader::start_layout_plans() {
+  for (const std::string& job_id : std::exchange(state_.pending.layout_request_job_ids, {})) {
+    const auto entry = state_.jobs.find(job_id);
+    if (entry == state_.jobs.end() || !entry->second.generation.move ||
+        planner_threads_.contains(entry->second.generation.move->sequence_number)) {
+      continue;
+    }
+    const Job& job = entry->second;
+    const Move& move = *job.generation.move;
+    planner_threads_[move.sequence_number] =
+        environment_.runtime.start_thread("planner", [this, record = job.record, config = job.config, move] {
+          const LayoutResult result = plan_move_layout(environment_, record, config, move.targets);
+          post_event([this, job_id = record.job_id(), sequence_number = move.sequence_number, result] {
+            planner_threads_.erase(sequence_number);
+            const auto job = state_.jobs.find(job_id);
+            if (job != state_.jobs.end() && job->second.generation.move &&
+                job->second.generation.move->sequence_number == sequence_number) {
+              apply_move_layout(state_, job->second, result.layout, result.error);
+            }
+          });
+        });
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,81 @@
+// One term of one leader: the control loop that owns the cluster state.
+#pragma once
+
+#include <exception>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/leader/cluster_state.h"
+#include "coordinator/leader/worker_sessions.h"
+
+namespace halograph {
+
+// Thread-safe. Other threads reach the state by queueing calls for the control thread, which runs a batch of
+// them, reconciles, commits all changes at once and only then lets the results out.
+class Leader : public std::enable_shared_from_this<Leader> {
+ public:
+  using StateFunction = std::function<void(ClusterState&)>;
+  using StatePredicate = std::function<bool(const ClusterState&)>;
+
+  // `environment` must outlive run_term and every call of call_with_state.
+  Leader(const ClusterConfig& config, const CoordinatorEnvironment& environment, uint64_t term,
+         StoreTrust trust);
+
+  uint64_t get_term() const { return term_; }
+
+  // Runs the control loop on the calling thread until the term ends or stop_term is called. An exception ends
+  // the term too.
+  void run_term();
+  void stop_term();
+
+  // For the network's thread. They do not block.
+  void post_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat);
+  void post_close(const std::shared_ptr<Connection>& connection);
+
+  // Runs `function` on the control thread, at once or, with `is_ready`, as soon as that holds or `deadline`
+  // passes. Returns when its changes are committed, and rethrows its exception. Throws kUnavailable if the
+  // term ends first.
+  void call_with_state(StateFunction function, StatePredicate is_ready = nullptr, Instant deadline = {});
+
+ private:
+  class ProbeHandler;
+
+  struct Call {
+    StateFunction function;
+    StatePredicate is_ready;
+    Instant deadline;
+    std::exception_ptr error;
+    bool is_committed = false;
+  };
+
+  using Event = std::function<void()>;
+
+  void post_event(Event event);
+  void load_state();
+  void run_iteration();
+  std::vector<std::shared_ptr<Call>> run_ready_calls();
+  void commit_changes();
+  void start_layout_plans();
+
+  const CoordinatorEnvironment& environment_;
+  const uint64_t term_;
+
+  // Owned by the control thread.
+  ClusterState state_;
+  std::unique_ptr<WorkerSessions> sessions_;
+  std::vector<std::shared_ptr<Call>> waiting_calls_;
+  std::map<uint64_t, std::unique_ptr<Thread>> planner_threads_;  // by Move::sequence_number
+  Instant next_check_time_;
+
+  std::mutex mutex_;
+  std::unique_ptr<ConditionVariable> event_condition_;
+  std::unique_ptr<ConditionVariable> commit_condition_;
+  std::vector<Event> events_;
+  bool is_ended_ = false;
+  bool is_loop_ended_ = false;
+};
+
+}  // namespace halograph

@@ -1,0 +1,224 @@
+#include "coordinator/leader/rebalancer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/worker_pool.h"
+
+namespace halograph {
+namespace {
+
+// Sustained slowdowns that lead to a move. See journal/stragglers.md.
+constexpr double kSlowdownThreshold = 1.7;
+constexpr double kOversubscribedSlowdownThreshold = 2.5;
+
+constexpr int kQuietTimeouts = 60;
+constexpr uint32_t kMaxBackoffExponent = 8;
+
+void sample_timings(const ClusterState& state, Job& job) {
+  const proto::Layout& layout = job.record.layout();
+  std::vector<PartitionTiming> timings;
+  for (const PartitionStatus& status : job.generation.partitions) {
+    if (!status.report) {
+      return;
+    }
+    const int index = static_cast<int>(timings.size());
+    timings.push_back({status.report->busy_seconds(), status.report->wait_seconds(),
+                       status.report->round_trip_seconds(), layout.expected_seconds(index),
+                       layout.relative_speeds(index)});
+  }
+  job.generation.straggler_detector.add_sample(compute_job_step(job).value_or(0), state.now, timings);
+}
+
+std::vector<std::string> list_members(const Job& job) {
+  std::vector<std::string> workers;
+  for (const proto::JobMember& member : job.record.members()) {
+    workers.push_back(member.member().worker());
+  }
+  return workers;
+}
+
+std::vector<double> list_planned_speeds(const Job& job) {
+  return {job.record.layout().relative_speeds().begin(), job.record.layout().relative_speeds().end()};
+}
+
+// Where jobs run more threads than a host has cores, the scheduler alone makes some workers slower for
+// seconds.
+bool is_any_host_oversubscribed(const ClusterState& state, const Job& job) {
+  std::map<std::string, int64_t> thread_counts;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.partition) {
+      thread_counts[worker.info.host_id()] += state.jobs.at(worker.job_id).config.threads;
+    }
+  }
+  return std::ranges::any_of(list_members(job), [&](const std::string& name) {
+    const proto::WorkerInfo& info = state.workers.at(name).info;
+    return thread_counts[info.host_id()] > info.core_count();
+  });
+}
+
+bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
+  const double step_gain = estimate_step_gain(estimate.typical_busy_seconds, list_planned_speeds(job),
+                                              estimate.speeds, new_speeds);
+  // The pause covers a checkpoint and the setup of a generation, whose loading overlaps with training.
+  const double cost_seconds = 1 + 1.5 * job.record.totals().startup_seconds();
+  return step_gain * static_cast<double>(job.config.steps - compute_leading_step(job)) > cost_seconds;
+}
+
+// Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
+void begin_optional_move(ClusterState& state, Job& job, Move move) {
+  const Duration timeout = get_failure_timeout(state);
+  if (state.now > job.next_move_time + kQuietTimeouts * timeout) {
+    job.recent_move_count = 0;
+  }
+  job.next_move_time = state.now + timeout * (1 << std::min(job.recent_move_count++, kMaxBackoffExponent));
+  begin_move(state, job, std::move(move));
+}
+
+// Returns whether the job has a member on a draining machine.
+bool consider_drain(ClusterState& state, Job& job) {
+  std::vector<std::string> workers = list_members(job);
+  std::string machine;
+  for (std::string& name : workers) {
+    if (const std::string& candidate = state.workers.at(name).info.machine();
+        is_machine_draining(state, candidate)) {
+      machine = candidate;
+      name.clear();
+    }
+  }
+  if (machine.empty() || state.now < job.next_move_time) {
+    return !machine.empty();
+  }
+  const std::string cause = fmt::format("machine {} is draining", machine);
+  if (fill_vacancies(state, job, workers)) {
+    begin_move(state, job, {.cause = cause, .workers = workers, .layout = job.record.layout()});
+  } else if (Move move = make_shrinking_move(job, workers); job.config.rebalance && !move.workers.empty()) {
+    move.cause = cause;
+    begin_move(state, job, std::move(move));
+  } else {
+    job.drain_error =
+        job.config.rebalance ? "no other worker is idle" : "it has rebalance off and no spare is idle";
+  }
+  return true;
+}
+
+Move make_balancing_move(const std::vector<std::string>& workers, const std::vector<double>& speeds,
+                         size_t previous_partition_count) {
+  Move move{.workers = workers};
+  for (size_t partition = 0; partition < workers.size(); ++partition) {
+    move.targets.push_back(
+        {partition < previous_partition_count ? static_cast<int64_t>(partition) : -1, speeds[partition]});
+  }
+  return move;
+}
+
+// A worker that was lost must stay live for longer after each loss before it is taken back.
+bool is_worker_stable(const ClusterState& state, const Worker& worker) {
+  const uint32_t exponent = std::min(std::max(worker.fault_count, 1U) - 1, kMaxBackoffExponent);
+  return state.now - worker.status_time >= get_failure_timeout(state) * (1 << exponent);
+}
+
+bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimate) {
+  std::vector<std::string> workers = list_members(job);
+  const size_t member_count = workers.size();
+  if (member_count >= job.record.requested_worker_count() || is_any_job_waiting_for_workers(state)) {
+    return false;
+  }
+  for (const std::string& name :
+       select_idle_workers(state, job, job.record.requested_worker_count() - member_count, workers)) {
+    if (is_worker_stable(state, state.workers.at(name))) {
+      workers.push_back(name);
+    }
+  }
+  std::vector<double> speeds = estimate.speeds;
+  speeds.resize(workers.size(), 1);
+  if (workers.size() == member_count || !is_move_worthwhile(job, estimate, speeds)) {
+    return false;
+  }
+  Move move = make_balancing_move(workers, speeds, member_count);
+  move.cause = fmt::format("growing back to {} workers", workers.size());
+  begin_optional_move(state, job, std::move(move));
+  return true;
+}
+
+std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate, PartitionId partition) {
+  const StragglerCause cause = estimate.causes[partition];
+  return fmt::format("worker {} {} (relative speed {:.2f})", get_member_name(job, partition),
+                     cause == StragglerCause::kCompute   ? "computes slowly"
+                     : cause == StragglerCause::kNetwork ? "has a slow network"
+                                                         : "has recovered",
+                     estimate.speeds[partition]);
+}
+
+void consider_stragglers(ClusterState& state, Job& job, SpeedEstimate estimate) {
+  const std::vector<double> planned_speeds = list_planned_speeds(job);
+  const std::vector<std::string> members = list_members(job);
+  std::vector<std::string> workers = members;
+  std::vector<std::string> descriptions;
+  for (PartitionId partition = 0; partition < members.size(); ++partition) {
+    if (estimate.speeds[partition] > planned_speeds[partition] && state.now < job.next_give_back_time) {
+      estimate.speeds[partition] = planned_speeds[partition];
+    }
+    if (estimate.speeds[partition] != planned_speeds[partition]) {
+      descriptions.push_back(describe_speed_change(job, estimate, partition));
+    }
+    if (estimate.speeds[partition] < planned_speeds[partition]) {
+      workers[partition].clear();
+    }
+  }
+  if (descriptions.empty()) {
+    return;
+  }
+  fill_vacancies(state, job, workers);
+  std::vector<double> speeds = estimate.speeds;
+  for (PartitionId partition = 0; partition < members.size(); ++partition) {
+    // An idle worker that was replaced for a fault is no better than the straggler.
+    if (workers[partition].empty() || !is_worker_stable(state, state.workers.at(workers[partition]))) {
+      workers[partition] = members[partition];
+    }
+    speeds[partition] = workers[partition] == members[partition] ? speeds[partition] : 1;
+  }
+  if (!is_move_worthwhile(job, estimate, speeds)) {
+    return;
+  }
+  // With spares for every straggler the partition map stays, and so do the job's numbers.
+  Move move = speeds == planned_speeds ? Move{.workers = workers, .layout = job.record.layout()}
+                                       : make_balancing_move(workers, speeds, members.size());
+  move.cause = fmt::format("{}", fmt::join(descriptions, ", "));
+  for (PartitionId partition = 0; partition < members.size(); ++partition) {
+    if (workers[partition] != members[partition]) {
+      Worker& straggler = state.workers.at(members[partition]);
+      straggler.fault_count += 4;
+      straggler.status_time = state.now;
+    } else if (estimate.causes[partition] == StragglerCause::kNetwork) {
+      job.next_give_back_time = state.now + kQuietTimeouts * get_failure_timeout(state);
+    }
+  }
+  begin_optional_move(state, job, std::move(move));
+}
+
+}  // namespace
+
+void consider_rebalance(ClusterState& state, Job& job) {
+  if (!is_generation_training(job) || job.generation.outage) {
+    return;
+  }
+  sample_timings(state, job);
+  const bool is_every_member_heard = std::ranges::all_of(
+      job.generation.partitions, [](const PartitionStatus& status) { return status.report.has_value(); });
+  if (job.generation.move || !is_every_member_heard || !job.stall_reason.empty() ||
+      consider_drain(state, job) || !job.config.rebalance || state.now < job.next_move_time) {
+    return;
+  }
+  const SpeedEstimate estimate = job.generation.straggler_detector.estimate_speeds(
+      is_any_host_oversubscribed(state, job) ? kOversubscribedSlowdownThreshold : kSlowdownThreshold);
+  if (!estimate.speeds.empty() && !consider_growth(state, job, estimate)) {
+    consider_stragglers(state, job, estimate);
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,94 @@
+#include "coordinator/leader/reconciler.h"
+
+#include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/job_supervisor.h"
+#include "coordinator/leader/rebalancer.h"
+#include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_registry.h"
+
+namespace halograph {
+namespace {
+
+constexpr Duration kUploadExpiry = std::chrono::hours(1);
+
+void reconcile_job(ClusterState& state, Job& job) {
+  if (job.record.state() == proto::JobRecord::UPLOADING) {
+    return;
+  }
+  // Whatever marked the job may have changed its files.
+  if (state.repair_job_ids.insert(job.record.job_id()).second) {
+    job.repair.start_time = state.now;
+  }
+  advance_checkpoints(state, job);
+  if (job.record.state() == proto::JobRecord::ACTIVE) {
+    supervise_job(state, job);
+  }
+}
+
+void reconcile_marked_jobs(ClusterState& state) {
+  while (!state.pending.outdated_job_ids.empty()) {
+    const auto job = state.jobs.find(
+        state.pending.outdated_job_ids.extract(state.pending.outdated_job_ids.begin()).value());
+    if (job != state.jobs.end()) {
+      reconcile_job(state, job->second);
+    }
+  }
+}
+
+void delete_expired_uploads(ClusterState& state) {
+  std::vector<std::string> upload_ids;
+  for (const auto& [job_id, job] : state.jobs) {
+    if (job.record.state() == proto::JobRecord::UPLOADING && state.now - job.queue_time > kUploadExpiry) {
+      upload_ids.push_back(job_id);
+    }
+  }
+  for (const std::string& upload_id : upload_ids) {
+    delete_job(state, upload_id);
+  }
+}
+
+}  // namespace
+
+void reconcile_cluster(ClusterState& state) {
+  if (state.guard.is_active) {
+    update_rollback_guard(state);
+  }
+  if (state.guard.is_active ||
+      (state.pending.outdated_job_ids.empty() && !state.pending.is_schedule_outdated)) {
+    return;
+  }
+  reconcile_marked_jobs(state);
+  while (std::exchange(state.pending.is_schedule_outdated, false)) {
+    // Active jobs take the spares that they need before the queue does.
+    for (const std::string& job_id : state.unfinished_job_ids) {
+      if (state.jobs.at(job_id).record.state() == proto::JobRecord::ACTIVE) {
+        state.pending.outdated_job_ids.insert(job_id);
+      }
+    }
+    reconcile_marked_jobs(state);
+    schedule_queued_jobs(state);
+    reconcile_marked_jobs(state);
+  }
+  update_shutdown_permission(state);
+}
+
+void run_periodic_checks(ClusterState& state) {
+  if (state.guard.is_active) {
+    return;
+  }
+  state.pending.is_schedule_outdated = true;
+  reconcile_cluster(state);
+  for (const std::string& job_id : std::set(state.unfinished_job_ids)) {
+    consider_rebalance(state, state.jobs.at(job_id));
+  }
+  for (const std::string& job_id : std::set(state.repair_job_ids)) {
+    repair_replicas(state, state.jobs.at(job_id));
+  }
+  forget_expired_workers(state);
+  delete_expired_uploads(state);
+}
+
+}  // namespace halograph

@@ -1,0 +1,207 @@
+#include "coordinator/leader/replica_repair.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "coordinator/leader/checkpoint_commit.h"
+
+namespace halograph {
+namespace {
+
+// One more than saving needs, so that one slow or paused worker does not delay a saved step.
+constexpr size_t kManifestMachineCount = 3;
+
+enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kLeaving };
+
+Holders select_staying_holders(const ClusterState& state, Holders holders) {
+  std::erase_if(holders, [&](const auto& holder) { return is_machine_draining(state, holder.second); });
+  return holders;
+}
+
+Holders list_current_manifest_holders(const ClusterState& state, const proto::Manifest& manifest) {
+  Holders holders = state.replicas.get_manifest_holders(manifest);
+  std::erase_if(holders, [&](const auto& holder) {
+    return state.replicas.get_inventory(holder.first).at(manifest.job_id()).manifest_revision() <
+           manifest.revision();
+  });
+  return holders;
+}
+
+// Rises at doubling intervals, so that a target that cannot store is replaced and a long copy still ends.
+uint64_t compute_copy_attempt(const ClusterState& state, const Job& job) {
+  return std::bit_width(
+      static_cast<uint64_t>((state.now - job.repair.start_time) / get_failure_timeout(state)));
+}
+
+// A new leader does not know what a worker holds until it has heard it.
+bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piece) {
+  return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
+    const Worker* worker = find_worker(state, replica.worker());
+    return worker != nullptr && worker->status == WorkerStatus::kUnconfirmed;
+  });
+}
+
+// The holders to list in the manifest: the live ones and, while those are too few, any that may return.
+Holders list_replicas(const ClusterState& state, const proto::Piece& piece, const Holders& live_holders) {
+  if (Holders staying = select_staying_holders(state, live_holders); spans_two_machines(staying)) {
+    return staying;
+  }
+  Holders holders = live_holders;
+  for (const proto::Replica& replica : piece.replicas()) {
+    const Worker* worker = find_worker(state, replica.worker());
+    if (worker == nullptr || worker->status != WorkerStatus::kLive) {
+      holders.emplace(replica.worker(), replica.machine());
+    }
+  }
+  return holders;
+}
+
+void update_replica_lists(ClusterState& state, Job& job) {
+  bool is_changed = false;
+  for (proto::Piece& piece : *job.manifest->mutable_pieces()) {
+    if (has_unconfirmed_replica(state, piece)) {
+      continue;
+    }
+    const Holders holders =
+        list_replicas(state, piece, state.replicas.get_piece_holders(job.record.job_id(), piece));
+    if (!std::ranges::equal(holders, piece.replicas(), {}, &Holders::value_type::first,
+                            [](const proto::Replica& replica) { return replica.worker(); })) {
+      set_replicas(piece, holders);
+      is_changed = true;
+    }
+  }
+  if (is_changed) {
+    revise_manifest(state, job);
+  }
+}
+
+// Returns whether every piece is replicated.
+bool plan_piece_copies(const ClusterState& state, const Job& job,
+                       const google::protobuf::RepeatedPtrField<proto::Piece>& pieces,
+                       std::map<std::string, std::vector<proto::Piece>>& copies) {
+  std::optional<std::vector<StorageCandidate>> candidates;
+  for (const proto::Piece& piece : pieces) {
+    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+    const Holders staying = select_staying_holders(state, holders);
+    if (spans_two_machines(staying)) {
+      continue;
+    }
+    if (!candidates) {
+      candidates = list_storage_candidates(state, job);
+    }
+    if (holders.empty() || has_unconfirmed_replica(state, piece)) {
+      continue;
+    }
+    for (const std::string& target : select_copy_targets(
+             job.record.job_id() + piece.name(), compute_copy_attempt(state, job), staying, 2, *candidates)) {
+      if (!holders.contains(target)) {
+        copies[target].emplace_back(piece).clear_replicas();
+      }
+    }
+  }
+  return !candidates;
+}
+
+void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
+  for (const auto& [worker, pieces] : job.repair.piece_copies) {
+    state.pending.outdated_workers.insert(worker);
+  }
+}
+
+}  // namespace
+
+std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state, const Job& job) {
+  std::vector<StorageCandidate> candidates;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kLive) {
+      const bool is_own_or_idle = worker.job_id.empty() || worker.job_id == job.record.job_id();
+      const StorageRank rank = !is_worker_usable(state, worker) ? kLeaving
+                               : is_own_or_idle                 ? kOwnOrIdle
+                                                                : kOtherJob;
+      candidates.push_back({name, worker.info.machine(), rank});
+    }
+  }
+  return candidates;
+}
+
+void update_replica_targets(ClusterState& state, Job& job) {
+  if (std::exchange(job.generation.replica_plan_version, state.membership_version) ==
+      state.membership_version) {
+    return;
+  }
+  std::vector<PartitionStatus>& partitions = job.generation.partitions;
+  std::vector<ReplicaSource> sources;
+  sources.reserve(partitions.size());
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    sources.push_back({job.record.members(static_cast<int>(index)).member().machine(),
+                       partitions[index].replica_target, partitions[index].failed_replica_target});
+  }
+  // Members come first, which decides ties: their disks already hold the model piece.
+  std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
+  std::ranges::stable_partition(candidates, [&](const StorageCandidate& candidate) {
+    return state.workers.at(candidate.worker).job_id == job.record.job_id();
+  });
+  const std::vector<std::string> targets = plan_replica_targets(sources, candidates);
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    partitions[index].replica_target = targets[index];
+  }
+  mark_members_outdated(state, job);
+}
+
+void plan_manifest_copies(ClusterState& state, Job& job) {
+  const Holders holders = select_staying_holders(state, list_current_manifest_holders(state, *job.manifest));
+  job.repair.manifest_targets.clear();
+  if (spans_two_machines(holders)) {
+    return;
+  }
+  if (state.repair_job_ids.insert(job.record.job_id()).second) {
+    job.repair.start_time = state.now;
+  }
+  for (const std::string& target :
+       select_copy_targets(job.record.job_id(), compute_copy_attempt(state, job), holders,
+                           kManifestMachineCount, list_storage_candidates(state, job))) {
+    job.repair.manifest_targets.insert(target);
+    state.pending.outdated_workers.insert(target);
+  }
+}
+
+void repair_replicas(ClusterState& state, Job& job) {
+  std::map<std::string, std::vector<proto::Piece>> copies;
+  bool is_complete = true;
+  if (job.manifest) {
+    update_replica_lists(state, job);
+    plan_manifest_copies(state, job);
+    is_complete = plan_piece_copies(state, job, job.manifest->pieces(), copies) &&
+                  job.repair.manifest_targets.empty() &&
+                  std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+                    return has_unconfirmed_replica(state, piece);
+                  });
+  }
+  if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
+    is_complete = false;
+    // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
+    if (state.now - job.generation.receipts_complete_time > get_failure_timeout(state) / 10) {
+      plan_piece_copies(state, job, checkpoint->pieces(), copies);
+    }
+  }
+  mark_copy_targets_outdated(state, job);
+  job.repair.piece_copies = std::move(copies);
+  mark_copy_targets_outdated(state, job);
+  if (is_complete) {
+    state.repair_job_ids.erase(job.record.job_id());
+  }
+}
+
+bool is_job_replicated(const ClusterState& state, const Job& job) {
+  const auto is_replicated = [&](const Holders& holders) {
+    return spans_two_machines(select_staying_holders(state, holders));
+  };
+  return !job.manifest || (is_replicated(state.replicas.get_manifest_holders(*job.manifest)) &&
+                           std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+                             const Holders& holders =
+                                 state.replicas.get_piece_holders(job.record.job_id(), piece);
+                             return holders.empty() || is_replicated(holders);
+                           }));
+}
+
+}  // namespace halograph

@@ -1,0 +1,27 @@
+// Keeps every piece and manifest on two machines, and chooses where new pieces go.
+#pragma once
+
+#include <vector>
+
+#include "coordinator/leader/cluster_state.h"
+#include "coordinator/policy/replica_planner.h"
+
+namespace halograph {
+
+// The live workers, ranked for storing files of `job`.
+std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state, const Job& job);
+
+// Gives every member a replica target on another machine, if the membership or a target has changed.
+void update_replica_targets(ClusterState& state, Job& job);
+
+// Orders copies of the committed manifest until its latest revision is on two machines.
+void plan_manifest_copies(ClusterState& state, Job& job);
+
+// Orders copies of the pieces and manifests that are on fewer than two machines that stay in service, and
+// updates the manifest's replica lists. A job leaves ClusterState::repair_job_ids when nothing is missing.
+void repair_replicas(ClusterState& state, Job& job);
+
+// Whether the job's committed manifest and its pieces are on two machines that are not draining.
+bool is_job_replicated(const ClusterState& state, const Job& job);
+
+}  // namespace halograph

@@ -1,0 +1,187 @@
+#include "coordinator/leader/rollback_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/state_persistence.h"
+
+namespace halograph {
+namespace {
+
+// The step, generation and revision.
+using ManifestVersion = std::tuple<Step, Generation, uint64_t>;
+
+bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
+                         const ManifestVersion& version) {
+  if (std::get<0>(version) < 0 || state.tombstones.contains(job_id)) {
+    return false;
+  }
+  const auto entry = state.jobs.find(job_id);
+  if (entry == state.jobs.end() || !entry->second.manifest) {
+    return true;
+  }
+  const proto::Manifest& manifest = *entry->second.manifest;
+  return version > ManifestVersion(manifest.step(), manifest.generation(), manifest.revision());
+}
+
+void report_rollback(ClusterState& state, const Worker& worker, const std::string& evidence) {
+  if (state.guard.is_active && state.guard.trust == StoreTrust::kRolledBack) {
+    return;
+  }
+  spdlog::warn("the metadata store was rolled back: worker {} knows {}", worker.info.name(), evidence);
+  state.guard.trust = StoreTrust::kRolledBack;
+  state.record.set_is_verified(false);
+  state.pending.is_cluster_record_changed = true;
+  if (!std::exchange(state.guard.is_active, true)) {
+    state.guard.start_time = state.now;
+  }
+}
+
+// The lost records may have held a later step, so the generation rises past every known one.
+void restart_job(ClusterState& state, Job& job, Generation known_generation) {
+  end_generation(state, job);
+  job.record.set_generation(std::max(job.record.generation(), known_generation) + 1);
+  job.record.set_minimum_step(get_committed_step(job));
+  if (is_job_unfinished(job)) {
+    requeue_job(state, job);
+  }
+  mark_job_changed(state, job);
+}
+
+void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
+  proto::JobRecord record;
+  if (!record.ParseFromString(manifest.job_record()) || record.job_id() != manifest.job_id()) {
+    spdlog::error("the stored manifest of job {} has no valid job record", manifest.job_id());
+    return;
+  }
+  Job& job = state.jobs[manifest.job_id()];
+  end_generation(state, job);
+  const Generation known_generation = job.record.generation();
+  record.mutable_events()->Swap(job.record.mutable_events());
+  record.set_is_generation_running(false);
+  if (!record.layout().has_partition_map()) {
+    *record.mutable_layout()->mutable_partition_map() = manifest.partition_map();
+  }
+  job.record = std::move(record);
+  job.manifest = manifest;
+  job.previous_manifest.reset();
+  job.is_manifest_changed = true;
+  initialize_job_from_record(state, job);
+  for (const proto::Piece& piece : manifest.pieces()) {
+    for (const proto::Replica& replica : piece.replicas()) {
+      state.guard.unlisted_machines.insert(replica.machine());
+    }
+  }
+  restart_job(state, job, known_generation);
+  add_job_event(
+      state, job,
+      fmt::format("the metadata store was rolled back; restored the manifest of step {} from a worker",
+                  manifest.step()));
+}
+
+}  // namespace
+
+void compare_term_with_store(ClusterState& state, const Worker& worker) {
+  const uint64_t term = worker.highest_leader_term;
+  if (term <= state.guard.previous_leader_term || term == state.record.leader_term()) {
+    return;
+  }
+  report_rollback(state, worker, fmt::format("leader_term={}", term));
+  state.guard.previous_leader_term = std::max(term, state.guard.previous_leader_term);
+  if (term > state.record.leader_term()) {
+    // Only a coordinator that still leads can commit this, and so use it.
+    state.record.set_leader_term(term + 1);
+    state.pending.is_cluster_record_changed = true;
+  }
+}
+
+void compare_inventory_with_store(ClusterState& state, Worker& worker) {
+  worker.has_unknown_manifests = false;
+  for (const auto& [job_id, stored] : state.replicas.get_inventory(worker.info.name())) {
+    if (is_manifest_unknown(
+            state, job_id,
+            {stored.manifest_step(), stored.manifest_generation(), stored.manifest_revision()})) {
+      worker.has_unknown_manifests = true;
+      report_rollback(state, worker, fmt::format("step={} of job {}", stored.manifest_step(), job_id));
+    }
+    const auto entry = state.jobs.find(job_id);
+    if (entry != state.jobs.end() && stored.highest_generation() > entry->second.record.generation()) {
+      report_rollback(state, worker,
+                      fmt::format("generation={} of job {}", stored.highest_generation(), job_id));
+      restart_job(state, entry->second, stored.highest_generation());
+    }
+  }
+}
+
+void adopt_stored_manifests(ClusterState& state, Worker& worker,
+                            const google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) {
+  for (const proto::Manifest& manifest : manifests) {
+    if (is_manifest_unknown(state, manifest.job_id(),
+                            {manifest.step(), manifest.generation(), manifest.revision()})) {
+      report_rollback(state, worker, fmt::format("step={} of job {}", manifest.step(), manifest.job_id()));
+      adopt_manifest(state, manifest);
+    }
+  }
+  // Other workers may know later generations of the adopted jobs.
+  for (auto& [name, other] : state.workers) {
+    compare_inventory_with_store(state, other);
+    state.pending.outdated_workers.insert(name);
+  }
+  worker.has_unknown_manifests = false;
+}
+
+std::set<std::string> list_missing_machines(const ClusterState& state) {
+  std::set<std::string> unlisted_machines = state.guard.unlisted_machines;
+  std::set<std::string> machines;
+  for (const auto& [name, worker] : state.workers) {
+    unlisted_machines.erase(worker.info.machine());
+    const bool has_replied = worker.status == WorkerStatus::kLive && !worker.has_unknown_manifests &&
+                             worker.highest_leader_term == state.record.leader_term();
+    // An earlier leader re-created the replicas of a worker that it had lost, if the store is right.
+    const bool is_excused = state.guard.trust == StoreTrust::kContinuous &&
+                            worker.status == WorkerStatus::kLost && worker.fault_count == 0;
+    if (!has_replied && !is_excused) {
+      machines.insert(worker.info.machine());
+    }
+  }
+  machines.merge(unlisted_machines);
+  return machines;
+}
+
+void update_rollback_guard(ClusterState& state) {
+  const bool is_manifest_outstanding = std::ranges::any_of(state.workers, [](const auto& item) {
+    return item.second.status == WorkerStatus::kLive && item.second.has_unknown_manifests;
+  });
+  const GuardStatus status{
+      .trust = state.guard.trust,
+      .missing_machine_count = list_missing_machines(state).size(),
+      .has_jobs = !state.jobs.empty(),
+      .has_timeout_elapsed = state.now - state.guard.start_time >= get_failure_timeout(state)};
+  if (is_manifest_outstanding || !is_rollback_excluded(status)) {
+    return;
+  }
+  spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
+               convert_to_seconds(state.now - state.guard.start_time));
+  state.guard.is_active = false;
+  state.record.set_is_verified(true);
+  state.pending.is_cluster_record_changed = true;
+  state.guard.unlisted_machines.clear();
+  for (const auto& [name, worker] : state.workers) {
+    state.pending.outdated_workers.insert(name);
+  }
+  for (auto& [job_id, job] : state.jobs) {
+    job.restart_time = state.now;
+    state.pending.outdated_job_ids.insert(job_id);
+  }
+  mark_membership_changed(state);
+}
+
+bool is_saved_step_uncertain(const ClusterState& state, const Job& job) {
+  return job.is_manifest_inherited && (state.guard.trust != StoreTrust::kContinuous ||
+                                       state.now - state.guard.start_time < get_failure_timeout(state));
+}
+
+}  // namespace halograph

@@ -1,0 +1,104 @@
+#include "coordinator/leader/run_reports.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "coordinator/leader/job_lifecycle.h"
+
+namespace halograph {
+namespace {
+
+void update_condition_time(Instant& start_time, bool is_present, Instant now) {
+  start_time = is_present ? std::min(start_time, now) : kNoDeadline;
+}
+
+void record_summary(ClusterState& state, Job& job, const proto::RunReport& report) {
+  const proto::StepSummary& summary = report.summary();
+  if (!summary.guard_decision().empty() &&
+      summary.guard_decision() != job.record.summary().guard_decision()) {
+    add_job_event(state, job, "guard: " + summary.guard_decision());
+  }
+  *job.record.mutable_summary() = summary;
+  if (report.step() <= std::max<Step>(job.history_step, 0)) {
+    return;
+  }
+  HistoryPoint& point = job.history[report.step()];
+  point.loss = summary.loss();
+  point.max_staleness = report.max_staleness();
+  point.is_fresh = summary.is_fresh();
+  if (!summary.metrics().empty() && summary.metrics_step() > job.history_step) {
+    // Heartbeats sample the steps, so the evaluated one may be missing. It takes the nearest loss.
+    HistoryPoint& evaluated = job.history.try_emplace(summary.metrics_step(), point).first->second;
+    evaluated.metrics = {summary.metrics().begin(), summary.metrics().end()};
+  }
+  thin_history(job.history, kMaxHistoryPointCount);
+}
+
+void record_cache_rebuild(ClusterState& state, Job& job) {
+  proto::JobTotals& totals = *job.record.mutable_totals();
+  if (totals.last_cache_rebuild_generation() == job.record.generation()) {
+    return;
+  }
+  totals.set_last_cache_rebuild_generation(job.record.generation());
+  totals.set_cache_rebuild_count(totals.cache_rebuild_count() + 1);
+  totals.set_has_numerical_change(true);
+  add_job_event(state, job, "rebuilt all boundary caches with one exact exchange");
+}
+
+void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& status,
+                           const proto::RunReport& report) {
+  update_condition_time(status.checkpoint_error_time, !report.checkpoint_error().empty(), state.now);
+  const std::string& failed_target = report.failed_replica_target();
+  if (!failed_target.empty() && failed_target == status.replica_target &&
+      failed_target != status.failed_replica_target) {
+    status.failed_replica_target = failed_target;
+    job.generation.replica_plan_version = 0;
+  }
+  const std::string& archive_error = report.archive_error();
+  if (!archive_error.empty() && (!status.report || status.report->archive_error().empty())) {
+    add_job_event(state, job,
+                  fmt::format("partition {} cannot archive: {}", report.partition(), archive_error));
+  }
+}
+
+}  // namespace
+
+void apply_run_report(ClusterState& state, const Worker& worker, proto::RunReport report) {
+  if (worker.job_id != report.job_id() || worker.partition != report.partition()) {
+    return;
+  }
+  Job& job = state.jobs.at(worker.job_id);
+  if (report.generation() != job.record.generation() ||
+      find_member_process(state, job, report.partition()) == nullptr) {
+    return;
+  }
+  PartitionStatus& status = job.generation.partitions.at(report.partition());
+  bool is_notable = !status.report || status.report->phase() != report.phase() || worker.is_shutting_down;
+  try {
+    if (report.has_receipt() &&
+        job.generation.commit_tracker.add_receipt(report.partition(), report.receipt())) {
+      job.generation.receipts_complete_time = state.now;
+      is_notable = true;
+    }
+  } catch (const Error& error) {
+    finish_job(state, job, proto::JobRecord::FAILED, error.what());
+    return;
+  }
+  report.clear_receipt();
+  if (report.has_summary()) {
+    record_summary(state, job, report);
+  }
+  if (report.rebuilt_caches()) {
+    record_cache_rebuild(state, job);
+  }
+  record_storage_errors(state, job, status, report);
+  update_condition_time(status.unreachable_time, !report.unreachable_partitions().empty(), state.now);
+  report.set_step(std::max(report.step(), status.report ? status.report->step() : 0));
+  status.report = std::move(report);
+  status.report_time = state.now;
+  if (is_notable) {
+    state.pending.outdated_job_ids.insert(job.record.job_id());
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,107 @@
+#include "coordinator/leader/scheduler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_pool.h"
+#include "coordinator/policy/fair_queue.h"
+
+namespace halograph {
+namespace {
+
+size_t get_partition_count(const Job& job) { return job.record.layout().partition_map().partition_count(); }
+
+RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
+  return plan_restore(state, job, job.record.layout(),
+                      state.now < job.restart_time + get_grace_period(state));
+}
+
+// Why the job could not start even if no other job ran, or empty.
+std::string find_start_obstacle(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
+  const size_t partition_count = get_partition_count(job);
+  if (capacity.get_worker_count() < partition_count) {
+    return fmt::format("the job needs {} workers, but the cluster has {} usable ones", partition_count,
+                       capacity.get_worker_count());
+  }
+  const uint64_t memory_bytes = job.record.layout().worker_memory_bytes();
+  if (const size_t count = capacity.count_fitting_workers(memory_bytes); count < partition_count) {
+    return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
+                       partition_count, format_memory_size(memory_bytes), count);
+  }
+  return plan_queued_restore(state, job).obstacle;
+}
+
+size_t count_idle_workers(const ClusterState& state) {
+  return std::ranges::count_if(state.workers, [&](const auto& item) {
+    return item.second.job_id.empty() && is_worker_usable(state, item.second);
+  });
+}
+
+bool try_start_job(ClusterState& state, Job& job) {
+  std::vector<std::string> workers = select_idle_workers(state, job, get_partition_count(job));
+  if (workers.size() < get_partition_count(job)) {
+    return false;
+  }
+  const bool is_recovery = job.record.generation() >= job.record.first_generation();
+  proto::JobTotals& totals = *job.record.mutable_totals();
+  totals.set_recovery_count(totals.recovery_count() + (is_recovery ? 1 : 0));
+  job.record.set_start_sequence_number(take_sequence_number(state));
+  start_generation(state, job, std::move(workers), job.record.layout(),
+                   plan_queued_restore(state, job).restores_caches, is_recovery ? "recovery" : "scheduled");
+  return true;
+}
+
+std::map<std::string, uint64_t> find_last_starts(const ClusterState& state) {
+  std::map<std::string, uint64_t> last_starts;
+  for (const auto& [job_id, job] : state.jobs) {
+    uint64_t& last_start = last_starts[job.record.owner()];
+    last_start = std::max(last_start, job.record.start_sequence_number());
+  }
+  return last_starts;
+}
+
+}  // namespace
+
+void schedule_queued_jobs(ClusterState& state) {
+  const ClusterCapacity capacity(state);
+  std::vector<QueueEntry> entries;
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    Job& job = state.jobs.at(job_id);
+    if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
+      continue;
+    }
+    set_stall_reason(state, job, find_start_obstacle(state, job, capacity));
+    if (job.stall_reason.empty()) {
+      entries.push_back(
+          {job_id, job.record.owner(), job.record.submission_sequence_number(), job.overtake_count});
+    }
+  }
+  if (entries.empty()) {
+    return;
+  }
+  size_t idle_count = count_idle_workers(state);
+  const std::vector<QueueEntry> waiting =
+      start_queued_jobs(std::move(entries), find_last_starts(state), [&](const std::string& job_id) {
+        Job& job = state.jobs.at(job_id);
+        const bool is_started = get_partition_count(job) <= idle_count && try_start_job(state, job);
+        idle_count -= is_started ? get_partition_count(job) : 0;
+        return is_started;
+      });
+  for (size_t index = 0; index < waiting.size(); ++index) {
+    Job& job = state.jobs.at(waiting[index].job_id);
+    job.overtake_count = waiting[index].overtake_count;
+    job.queue_reason = fmt::format("waiting for {} workers at position {} of the queue; {} are idle",
+                                   get_partition_count(job), index + 1, idle_count);
+  }
+}
+
+bool is_any_job_waiting_for_workers(const ClusterState& state) {
+  return std::ranges::any_of(state.unfinished_job_ids, [&](const std::string& job_id) {
+    const Job& job = state.jobs.at(job_id);
+    return job.record.state() == proto::JobRecord::QUEUED && job.stall_reason.empty();
+  });
+}
+
+}  // namespace halograph

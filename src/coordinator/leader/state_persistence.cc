@@ -1,0 +1,214 @@
+#include "coordinator/leader/state_persistence.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+using Transaction = std::vector<MetadataWrite>;
+
+const std::string kClusterKey = "cluster";
+const std::string kJobPrefix = "jobs/";
+const std::string kManifestPrefix = "manifests/";
+const std::string kTombstonePrefix = "tombstones/";
+const std::string kUserPrefix = "users/";
+const std::string kWorkerPrefix = "workers/";
+
+constexpr size_t kMaxTransactionWrites = 100;
+constexpr size_t kMaxMergedTransactionBytes = size_t{512} << 10;
+constexpr size_t kMaxTombstoneCount = 10'000;
+
+template <typename Message>
+Message parse_record(const std::string& key, const Bytes& value) {
+  Message message;
+  if (!message.ParseFromString(value)) {
+    throw_error(ErrorCode::kCorruption, "metadata key {} is not a valid {}", key, message.GetTypeName());
+  }
+  return message;
+}
+
+std::string get_manifest_key(const proto::Manifest& manifest) {
+  // Keys sort in the order of commits.
+  return fmt::format("{}{}/{:020}-{:020}", kManifestPrefix, manifest.job_id(), manifest.step(),
+                     manifest.generation());
+}
+
+void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
+  Worker& worker = state.workers[record.info().name()];
+  worker.info = record.info();
+  worker.status = record.is_lost() ? WorkerStatus::kLost : WorkerStatus::kUnconfirmed;
+  worker.status_time = state.now;
+}
+
+void load_manifest(ClusterState& state, const std::string& key, proto::Manifest manifest) {
+  Job& job = state.jobs[manifest.job_id()];
+  job.stored_manifest_keys.insert(key);
+  job.previous_manifest = std::exchange(job.manifest, std::move(manifest));
+}
+
+void link_members(ClusterState& state, Job& job) {
+  job.generation.is_inherited = true;
+  job.generation.start_time = state.now;
+  job.generation.partitions.resize(job.record.members_size());
+  job.generation.commit_tracker = CommitTracker(job.record.members_size());
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    // If a leader failed between two transactions, two jobs may list one worker. The second one recovers.
+    Worker* worker = find_worker(state, get_member_name(job, partition));
+    if (worker != nullptr && worker->job_id.empty()) {
+      worker->job_id = job.record.job_id();
+      worker->partition = partition;
+    }
+  }
+}
+
+Transaction make_job_transaction(Job& job) {
+  Transaction writes = {{kJobPrefix + job.record.job_id(), job.record.SerializeAsString()}};
+  std::set<std::string> keys;
+  if (job.previous_manifest) {
+    keys.insert(get_manifest_key(*job.previous_manifest));
+  }
+  if (job.manifest) {
+    keys.insert(get_manifest_key(*job.manifest));
+  }
+  if (std::exchange(job.is_manifest_changed, false)) {
+    writes.push_back({get_manifest_key(*job.manifest), job.manifest->SerializeAsString()});
+  }
+  for (const std::string& key : job.stored_manifest_keys) {
+    if (!keys.contains(key)) {
+      writes.push_back({key, std::nullopt});
+    }
+  }
+  job.stored_manifest_keys = std::move(keys);
+  return writes;
+}
+
+MetadataWrite make_worker_write(const ClusterState& state, const std::string& name) {
+  const Worker* worker = find_worker(state, name);
+  if (worker == nullptr) {
+    return {kWorkerPrefix + name, std::nullopt};
+  }
+  proto::WorkerRecord record;
+  *record.mutable_info() = worker->info;
+  record.set_is_lost(worker->status == WorkerStatus::kLost);
+  return {kWorkerPrefix + name, record.SerializeAsString()};
+}
+
+std::vector<Transaction> merge_transactions(std::vector<Transaction> transactions) {
+  std::vector<Transaction> merged;
+  size_t merged_bytes = 0;
+  std::set<std::string> merged_keys;
+  for (Transaction& transaction : transactions) {
+    size_t byte_count = 0;
+    bool has_repeated_key = false;
+    for (const MetadataWrite& write : transaction) {
+      byte_count += write.key.size() + (write.value ? write.value->size() : 0);
+      has_repeated_key |= merged_keys.contains(write.key);
+    }
+    if (merged.empty() || has_repeated_key || merged_bytes + byte_count > kMaxMergedTransactionBytes ||
+        merged.back().size() + transaction.size() > kMaxTransactionWrites) {
+      merged.emplace_back();
+      merged_bytes = 0;
+      merged_keys.clear();
+    }
+    merged_bytes += byte_count;
+    for (MetadataWrite& write : transaction) {
+      merged_keys.insert(write.key);
+      merged.back().push_back(std::move(write));
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterState& state) {
+  for (const auto& [key, value] : contents) {
+    if (key == kClusterKey) {
+      state.record = parse_record<proto::ClusterRecord>(key, value);
+    } else if (key.starts_with(kJobPrefix)) {
+      state.jobs[key.substr(kJobPrefix.size())].record = parse_record<proto::JobRecord>(key, value);
+    } else if (key.starts_with(kManifestPrefix)) {
+      load_manifest(state, key, parse_record<proto::Manifest>(key, value));
+    } else if (key.starts_with(kTombstonePrefix)) {
+      state.tombstones[key.substr(kTombstonePrefix.size())] =
+          parse_record<proto::Tombstone>(key, value).sequence_number();
+    } else if (key.starts_with(kUserPrefix)) {
+      state.users[key.substr(kUserPrefix.size())] = parse_record<proto::UserRecord>(key, value);
+    } else if (key.starts_with(kWorkerPrefix)) {
+      load_worker(state, parse_record<proto::WorkerRecord>(key, value));
+    }
+  }
+  for (auto& [job_id, job] : state.jobs) {
+    initialize_job_from_record(state, job);
+    if (job.record.is_generation_running()) {
+      link_members(state, job);
+    }
+    if (is_job_unfinished(job)) {
+      state.unfinished_job_ids.insert(job_id);
+    }
+    state.pending.outdated_job_ids.insert(job_id);
+  }
+}
+
+void initialize_job_from_record(const ClusterState& state, Job& job) {
+  job.queue_time = state.now;
+  if (job.record.state() != proto::JobRecord::UPLOADING) {
+    job.config = parse_job_config(nlohmann::json::parse(job.record.config_json()));
+    job.queue_time -= convert_to_duration(std::max(0.0, state.wall_time - job.record.queue_time()));
+  }
+  job.is_manifest_inherited = job.manifest && !is_manifest_saved(job);
+}
+
+std::vector<Transaction> take_pending_writes(ClusterState& state) {
+  std::vector<Transaction> transactions;
+  if (std::exchange(state.pending.is_cluster_record_changed, false)) {
+    transactions.push_back({{kClusterKey, state.record.SerializeAsString()}});
+  }
+  for (const std::string& name : std::exchange(state.pending.changed_workers, {})) {
+    transactions.push_back({make_worker_write(state, name)});
+  }
+  for (const std::string& job_id : std::exchange(state.pending.changed_job_ids, {})) {
+    transactions.push_back(make_job_transaction(state.jobs.at(job_id)));
+  }
+  std::ranges::move(std::exchange(state.pending.transactions, {}), std::back_inserter(transactions));
+  return merge_transactions(std::move(transactions));
+}
+
+void delete_job(ClusterState& state, const std::string& job_id) {
+  proto::Tombstone tombstone;
+  tombstone.set_sequence_number(take_sequence_number(state));
+  state.tombstones[job_id] = tombstone.sequence_number();
+  Transaction writes = {{kJobPrefix + job_id, std::nullopt},
+                        {kTombstonePrefix + job_id, tombstone.SerializeAsString()}};
+  for (const std::string& key : state.jobs.at(job_id).stored_manifest_keys) {
+    writes.push_back({key, std::nullopt});
+  }
+  if (state.tombstones.size() > kMaxTombstoneCount) {
+    const auto oldest =
+        std::ranges::min_element(state.tombstones, {}, [](auto& item) { return item.second; });
+    writes.push_back({kTombstonePrefix + oldest->first, std::nullopt});
+    state.tombstones.erase(oldest);
+  }
+  state.pending.transactions.push_back(std::move(writes));
+  for (const auto& [worker, machine] : state.replicas.get_job_holders(job_id)) {
+    state.pending.outdated_workers.insert(worker);
+  }
+  state.pending.changed_job_ids.erase(job_id);
+  state.repair_job_ids.erase(job_id);
+  state.jobs.erase(job_id);
+}
+
+void put_user(ClusterState& state, const proto::UserRecord& user) {
+  state.users[user.name()] = user;
+  state.pending.transactions.push_back({{kUserPrefix + user.name(), user.SerializeAsString()}});
+}
+
+void delete_user(ClusterState& state, const std::string& name) {
+  state.users.erase(name);
+  state.pending.transactions.push_back({{kUserPrefix + name, std::nullopt}});
+}
+
+}  // namespace halograph

@@ -1,0 +1,28 @@
+// The layout of a ClusterState in the metadata store.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Fills `state`, whose config and times are set, from every key of the store. Throws kCorruption.
+void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterState& state);
+
+// Derives the members of `job` that follow from its record, as after loading it.
+void initialize_job_from_record(const ClusterState& state, Job& job);
+
+// Returns the marked changes as transactions within the store's limits, and clears the marks. A job's record
+// and manifests are always in one transaction.
+std::vector<std::vector<MetadataWrite>> take_pending_writes(ClusterState& state);
+
+// Removes a finished job or an upload. Workers then delete its files.
+void delete_job(ClusterState& state, const std::string& job_id);
+
+void put_user(ClusterState& state, const proto::UserRecord& user);
+void delete_user(ClusterState& state, const std::string& name);
+
+}  // namespace halograph

@@ -1,0 +1,115 @@
+#include "coordinator/leader/worker_pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "coordinator/policy/placement.h"
+
+namespace halograph {
+namespace {
+
+void subtract_memory(uint64_t& free_bytes, uint64_t byte_count) {
+  free_bytes -= std::min(free_bytes, byte_count);
+}
+
+// By host, without what `job` itself uses.
+std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job) {
+  std::map<std::string, uint64_t> free_bytes;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kLost) {
+      continue;
+    }
+    uint64_t& host_bytes =
+        free_bytes.emplace(worker.info.host_id(), worker.info.memory_bytes()).first->second;
+    if (!worker.job_id.empty() && worker.job_id != job.record.job_id()) {
+      subtract_memory(host_bytes, state.jobs.at(worker.job_id).record.layout().worker_memory_bytes());
+    }
+  }
+  return free_bytes;
+}
+
+PlacementCandidate make_candidate(const Worker& worker) {
+  const proto::WorkerInfo& info = worker.info;
+  return {info.name(), info.machine(), info.host_id(), info.instruction_set(), worker.fault_count};
+}
+
+}  // namespace
+
+std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
+                                             const std::vector<std::string>& kept_workers) {
+  std::vector<PlacementCandidate> candidates;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.job_id.empty() && is_worker_usable(state, worker)) {
+      candidates.push_back(make_candidate(worker));
+    }
+  }
+  if (candidates.empty() || worker_count == 0) {
+    return {};
+  }
+  // Neighboring partitions then share a machine.
+  std::ranges::stable_sort(candidates, {}, &PlacementCandidate::machine);
+  const PlacementRequest request{
+      .worker_count = worker_count,
+      .worker_memory_bytes = job.record.layout().worker_memory_bytes(),
+      .instruction_set = job.record.members().empty() ? "" : job.record.members(0).instruction_set()};
+  std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job);
+  for (const std::string& name : kept_workers) {
+    subtract_memory(free_bytes[state.workers.at(name).info.host_id()], request.worker_memory_bytes);
+  }
+  return select_workers(request, candidates, std::move(free_bytes));
+}
+
+bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
+                           const proto::Layout& layout) {
+  std::vector<PlacementCandidate> candidates;
+  candidates.reserve(workers.size());
+  for (const std::string& name : workers) {
+    candidates.push_back(make_candidate(state.workers.at(name)));
+  }
+  return select_workers({workers.size(), layout.worker_memory_bytes()}, candidates,
+                        compute_free_memory(state, job))
+             .size() == workers.size();
+}
+
+ClusterCapacity::ClusterCapacity(const ClusterState& state) {
+  std::set<std::string_view> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kLost) {
+      continue;
+    }
+    machines.insert(worker.info.machine());
+    if (!worker.is_shutting_down && !is_machine_draining(state, worker.info.machine())) {
+      Host& host = hosts_[worker.info.host_id()];
+      host.memory_bytes = worker.info.memory_bytes();
+      ++host.worker_count;
+      ++worker_count_;
+    }
+  }
+  machine_count_ = machines.size();
+}
+
+uint64_t ClusterCapacity::get_largest_host_memory_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [host_id, host] : hosts_) {
+    byte_count = std::max(byte_count, host.memory_bytes);
+  }
+  return byte_count;
+}
+
+size_t ClusterCapacity::count_fitting_workers(uint64_t worker_memory_bytes) const {
+  size_t worker_count = 0;
+  for (const auto& [host_id, host] : hosts_) {
+    worker_count +=
+        std::min(host.worker_count, host.memory_bytes / std::max<uint64_t>(worker_memory_bytes, 1));
+  }
+  return worker_count;
+}
+
+std::string format_memory_size(uint64_t byte_count) {
+  const double mebibytes = static_cast<double>(byte_count) / (1 << 20);
+  return mebibytes < 1024 ? fmt::format("{:.0f} MiB", mebibytes)
+                          : fmt::format("{:.2f} GiB", mebibytes / 1024);
+}
+
+}  // namespace halograph

@@ -1,0 +1,46 @@
+// The workers and the memory that are available to a job.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory.
+std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
+                                             const std::vector<std::string>& kept_workers = {});
+
+// Whether the hosts of `workers` can hold `layout` beside the other jobs.
+bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
+                           const proto::Layout& layout);
+
+// What the cluster would offer without any job. It counts the workers that are not lost or leaving.
+class ClusterCapacity {
+ public:
+  explicit ClusterCapacity(const ClusterState& state);
+
+  size_t get_worker_count() const { return worker_count_; }
+  size_t get_machine_count() const { return machine_count_; }
+  uint64_t get_largest_host_memory_bytes() const;
+
+  // How many workers can each have `worker_memory_bytes` at once.
+  size_t count_fitting_workers(uint64_t worker_memory_bytes) const;
+
+ private:
+  struct Host {
+    uint64_t memory_bytes = 0;
+    uint64_t worker_count = 0;
+  };
+
+  std::map<std::string, Host> hosts_;
+  size_t worker_count_ = 0;
+  size_t machine_count_ = 0;  // with those that are leaving, which still store replicas
+};
+
+// As "1.25 GiB" or "310 MiB".
+std::string format_memory_size(uint64_t byte_count);
+
+}  // namespace halograph

@@ -1,0 +1,128 @@
+#include "coordinator/leader/worker_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/error.h"
+#include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/run_reports.h"
+#include "net/address.h"
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxNameBytes = 253;
+constexpr int kLostWorkerExpiryTimeouts = 60;
+
+void mark_files_changed(ClusterState& state, const std::vector<std::string>& job_ids) {
+  state.pending.outdated_job_ids.insert(job_ids.begin(), job_ids.end());
+}
+
+void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInfo& info) {
+  const bool is_same_process = worker.info.incarnation() == info.incarnation();
+  if (worker.status == WorkerStatus::kLive) {
+    mark_worker_lost(state, worker, "it restarted");
+  }
+  if (!is_same_process || worker.status == WorkerStatus::kLost) {
+    state.pending.changed_workers.insert(info.name());
+    spdlog::info("worker {} on machine {} is live at {}", info.name(), info.machine(), info.address());
+  }
+  worker.info = info;
+  worker.status = WorkerStatus::kLive;
+  worker.status_time = state.now;
+  state.pending.outdated_workers.insert(info.name());
+  mark_membership_changed(state);
+}
+
+void apply_inventory(ClusterState& state, Worker& worker, proto::Heartbeat& heartbeat) {
+  ReplicaIndex::Inventory inventory;
+  for (proto::StoredJob& stored_job : *heartbeat.mutable_stored_jobs()) {
+    const std::string job_id = stored_job.job_id();
+    inventory[job_id] = std::move(stored_job);
+  }
+  mark_files_changed(state, state.replicas.update_inventory(worker.info.name(), worker.info.machine(),
+                                                            std::move(inventory)));
+  compare_inventory_with_store(state, worker);
+  state.pending.outdated_workers.insert(worker.info.name());
+}
+
+}  // namespace
+
+void validate_worker_info(const proto::WorkerInfo& info) {
+  for (const std::string* name : {&info.name(), &info.machine()}) {
+    if (name->empty() || *name != abbreviate_text(*name, kMaxNameBytes)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "worker or machine name '{}' is invalid: expected 1 to {} bytes without control characters",
+                  abbreviate_text(*name, kMaxNameBytes), kMaxNameBytes);
+    }
+  }
+  parse_address(info.address());
+}
+
+void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
+  const std::string& name = heartbeat.worker().name();
+  Worker& worker = state.workers[name];
+  if (worker.status != WorkerStatus::kLive || worker.info.incarnation() != heartbeat.worker().incarnation()) {
+    register_worker(state, worker, heartbeat.worker());
+  }
+  worker.highest_leader_term = heartbeat.highest_leader_term();
+  compare_term_with_store(state, worker);
+  if (std::exchange(worker.is_shutting_down, heartbeat.is_shutting_down()) != worker.is_shutting_down) {
+    state.last_shutdown_time = state.now;
+    state.pending.outdated_workers.insert(name);
+    mark_membership_changed(state);
+  }
+  const std::pair current_run(heartbeat.run().job_id(), heartbeat.run().generation());
+  if (std::exchange(worker.current_run, current_run) != current_run) {
+    state.pending.outdated_workers.insert(name);
+  }
+  const std::pair prepared_run(heartbeat.prepared_job_id(), heartbeat.prepared_generation());
+  if (std::exchange(worker.prepared_run, prepared_run) != prepared_run) {
+    state.pending.outdated_job_ids.insert(worker.job_id);
+  }
+  if (heartbeat.has_inventory()) {
+    apply_inventory(state, worker, heartbeat);
+  }
+  if (!heartbeat.stored_manifests().empty()) {
+    adopt_stored_manifests(state, worker, heartbeat.stored_manifests());
+  }
+  // A heartbeat that has not seen this leader may be older than what the previous leader reported.
+  if (heartbeat.has_run() && worker.highest_leader_term == state.record.leader_term()) {
+    apply_run_report(state, worker, std::move(*heartbeat.mutable_run()));
+  }
+}
+
+void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& cause) {
+  const std::string& name = worker.info.name();
+  spdlog::warn("worker {} on machine {} is lost: {}", name, worker.info.machine(), cause);
+  worker.status = WorkerStatus::kLost;
+  worker.status_time = state.now;
+  worker.is_shutting_down = false;
+  ++worker.fault_count;
+  mark_files_changed(state, state.replicas.remove_worker(name));
+  state.pending.changed_workers.insert(name);
+  mark_membership_changed(state);
+}
+
+void forget_worker(ClusterState& state, const std::string& name) {
+  state.pending.changed_workers.insert(name);
+  state.workers.erase(name);
+  mark_membership_changed(state);
+}
+
+void forget_expired_workers(ClusterState& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kLost && worker.job_id.empty() &&
+        state.now - worker.status_time > kLostWorkerExpiryTimeouts * get_failure_timeout(state)) {
+      names.push_back(name);
+    }
+  }
+  // With one machine left, a lost worker may hold the only other copy of a manifest.
+  if (!names.empty() && has_two_live_machines(state)) {
+    for (const std::string& name : names) {
+      forget_worker(state, name);
+    }
+  }
+}
+
+}  // namespace halograph

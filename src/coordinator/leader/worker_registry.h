@@ -1,0 +1,24 @@
+// Applies heartbeats and losses of workers to the cluster state.
+#pragma once
+
+#include <string>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Throws kInvalidArgument unless the worker's name, machine and address are usable.
+void validate_worker_info(const proto::WorkerInfo& info);
+
+// Takes constant time unless the heartbeat has an inventory, which the first one of a connection must.
+void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat);
+
+void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& cause);
+
+// Removes a worker that is not live from the list of machines that a new leader waits for.
+void forget_worker(ClusterState& state, const std::string& name);
+
+// Forgets the workers that have been lost for a long time.
+void forget_expired_workers(ClusterState& state);
+
+}  // namespace halograph

@@ -1,0 +1,171 @@
+#include "coordinator/leader/worker_sessions.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/checksum.h"
+#include "common/error.h"
+#include "coordinator/leader/directive_builder.h"
+#include "coordinator/leader/worker_registry.h"
+
+namespace halograph {
+namespace {
+
+constexpr size_t kMaxReplacedIncarnationCount = 16;
+
+void close_and_reset(std::shared_ptr<Connection>& connection) {
+  if (connection) {
+    std::exchange(connection, nullptr)->close_connection();
+  }
+}
+
+}  // namespace
+
+WorkerSessions::WorkerSessions(ClusterState& state, OpenProbe open_probe)
+    : state_(state),
+      open_probe_(std::move(open_probe)),
+      failure_detector_(get_failure_timeout(state), state.now) {
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kUnconfirmed) {
+      failure_detector_.add_worker(name, state.now);
+      sessions_.emplace(name, Session());
+    }
+  }
+}
+
+WorkerSessions::~WorkerSessions() {
+  for (auto& [name, session] : sessions_) {
+    close_and_reset(session.connection);
+    close_and_reset(session.probe);
+  }
+}
+
+void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connection,
+                                      proto::Heartbeat heartbeat) {
+  const auto entry = connection_workers_.find(connection.get());
+  const bool is_accepted = entry == connection_workers_.end() ? accept_connection(connection, heartbeat)
+                                                              : entry->second == heartbeat.worker().name();
+  if (!is_accepted) {
+    connection->close_connection();
+    return;
+  }
+  failure_detector_.record_heartbeat(heartbeat.worker().name(), state_.now);
+  apply_heartbeat(state_, std::move(heartbeat));
+}
+
+bool WorkerSessions::accept_connection(const std::shared_ptr<Connection>& connection,
+                                       const proto::Heartbeat& heartbeat) {
+  const proto::WorkerInfo& info = heartbeat.worker();
+  if (!heartbeat.has_inventory()) {
+    return false;
+  }
+  Session& session = sessions_[info.name()];
+  if (const Worker* worker = find_worker(state_, info.name());
+      worker != nullptr && worker->info.incarnation() != info.incarnation()) {
+    if (worker->status == WorkerStatus::kLive && session.replaced_incarnations.contains(info.incarnation())) {
+      spdlog::warn(
+          "refused the process at {}: the one at {} has replaced it as worker {}; give each worker its "
+          "own --name",
+          info.address(), worker->info.address(), info.name());
+      return false;
+    }
+    if (session.replaced_incarnations.size() >= kMaxReplacedIncarnationCount) {
+      session.replaced_incarnations.clear();
+    }
+    session.replaced_incarnations.insert(worker->info.incarnation());
+  }
+  detach_connection(session);
+  session.connection = connection;
+  connection_workers_[connection.get()] = info.name();
+  state_.pending.outdated_workers.insert(info.name());
+  return true;
+}
+
+void WorkerSessions::detach_connection(Session& session) {
+  connection_workers_.erase(session.connection.get());
+  close_and_reset(session.connection);
+  close_and_reset(session.probe);
+  session.directive_hash = 0;
+}
+
+void WorkerSessions::handle_close(const std::shared_ptr<Connection>& connection) {
+  const auto entry = connection_workers_.find(connection.get());
+  if (entry == connection_workers_.end()) {
+    return;
+  }
+  const std::string name = entry->second;
+  Session& session = sessions_.at(name);
+  detach_connection(session);
+  session.probe = open_probe_(state_.workers.at(name).info);
+}
+
+void WorkerSessions::handle_probe_close(const std::string& worker, const std::shared_ptr<Connection>& probe,
+                                        CloseReason reason) {
+  const auto session = sessions_.find(worker);
+  if (session == sessions_.end() || session->second.probe != probe) {
+    return;
+  }
+  session->second.probe.reset();
+  if (reason == CloseReason::kRefused && state_.workers.contains(worker)) {
+    evict_worker(worker, "its address refuses connections");
+  }
+}
+
+void WorkerSessions::check_failures() {
+  const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now);
+  if (verdict.is_leader_isolated && state_.config.coordinators.size() > 1) {
+    throw_error(ErrorCode::kUnavailable, "no worker has been heard for the failure timeout");
+  }
+  for (const std::string& name : verdict.silent_workers) {
+    evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
+  }
+  std::erase_if(sessions_, [&](const auto& item) { return !state_.workers.contains(item.first); });
+  for (auto& [name, session] : sessions_) {
+    const Worker& worker = state_.workers.at(name);
+    // Most workers reach a new leader by themselves within moments.
+    const bool is_overdue = worker.status == WorkerStatus::kLive ||
+                            state_.now - worker.status_time > get_failure_timeout(state_) / 20;
+    if (!session.connection && !session.probe && worker.status != WorkerStatus::kLost && is_overdue) {
+      session.probe = open_probe_(worker.info);
+    }
+  }
+}
+
+void WorkerSessions::evict_worker(const std::string& name, const std::string& cause) {
+  failure_detector_.remove_worker(name);
+  if (Worker* worker = find_worker(state_, name)) {
+    detach_connection(sessions_.at(name));
+    mark_worker_lost(state_, *worker, cause);
+  }
+}
+
+void WorkerSessions::send_changed_directives() {
+  for (const std::string& name : std::exchange(state_.pending.outdated_workers, {})) {
+    const auto session = sessions_.find(name);
+    if (session != sessions_.end() && session->second.connection) {
+      send_directive(state_.workers.at(name), session->second, /*needs_keep_alive=*/false);
+    }
+  }
+}
+
+void WorkerSessions::send_periodic_directives() {
+  for (auto& [name, session] : sessions_) {
+    if (session.connection && state_.now - session.directive_time >= get_failure_timeout(state_) / 12) {
+      send_directive(state_.workers.at(name), session, /*needs_keep_alive=*/true);
+    }
+  }
+}
+
+void WorkerSessions::send_directive(const Worker& worker, Session& session, bool needs_keep_alive) {
+  Bytes message = build_directive(state_, worker).SerializeAsString();
+  const uint64_t hash = compute_hash(message);
+  if (std::exchange(session.directive_hash, hash) == hash) {
+    if (!needs_keep_alive) {
+      return;
+    }
+    message = build_keep_alive_directive(state_, worker).SerializeAsString();
+  }
+  session.directive_time = state_.now;
+  session.connection->send_message(std::move(message));
+}
+
+}  // namespace halograph

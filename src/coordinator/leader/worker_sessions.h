@@ -1,0 +1,65 @@
+// The leader's connections to workers: heartbeats in, directives out, and the detection of failures.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "coordinator/leader/cluster_state.h"
+#include "coordinator/policy/failure_detector.h"
+#include "net/network.h"
+
+namespace halograph {
+
+// Used by the control thread only.
+class WorkerSessions {
+ public:
+  // Opens a connection to the worker's address, whose end is passed to handle_probe_close.
+  using OpenProbe = std::function<std::shared_ptr<Connection>(const proto::WorkerInfo& worker)>;
+
+  // `state` must outlive the sessions.
+  WorkerSessions(ClusterState& state, OpenProbe open_probe);
+  WorkerSessions(const WorkerSessions&) = delete;
+  WorkerSessions& operator=(const WorkerSessions&) = delete;
+  ~WorkerSessions();
+
+  void handle_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat);
+  void handle_close(const std::shared_ptr<Connection>& connection);
+  void handle_probe_close(const std::string& worker, const std::shared_ptr<Connection>& probe,
+                          CloseReason reason);
+
+  // Marks silent workers as lost, and probes those without a connection. Throws kUnavailable instead if the
+  // leader seems to be the one that is cut off and another coordinator could take over.
+  void check_failures();
+
+  // Sends the directives that are marked and have changed. Call it only when the state is committed.
+  void send_changed_directives();
+
+  // Sends every worker that has had none for a while its directive, or a keep-alive if that is unchanged.
+  void send_periodic_directives();
+
+ private:
+  struct Session {
+    std::shared_ptr<Connection> connection;
+    std::shared_ptr<Connection> probe;
+    uint64_t directive_hash = 0;
+    Instant directive_time;
+    // Earlier processes with this name. One that wakes up must not displace its live successor.
+    std::set<uint64_t> replaced_incarnations;
+  };
+
+  bool accept_connection(const std::shared_ptr<Connection>& connection, const proto::Heartbeat& heartbeat);
+  void detach_connection(Session& session);
+  void evict_worker(const std::string& name, const std::string& cause);
+  void send_directive(const Worker& worker, Session& session, bool needs_keep_alive);
+
+  ClusterState& state_;
+  OpenProbe open_probe_;
+  FailureDetector failure_detector_;
+  std::map<std::string, Session> sessions_;
+  std::map<const Connection*, std::string> connection_workers_;  // never iterated
+};
+
+}  // namespace halograph

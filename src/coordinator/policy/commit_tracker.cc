@@ -1,0 +1,62 @@
+#include "coordinator/policy/commit_tracker.h"
+
+#include <algorithm>
+
+#include "checkpoint/piece_file.h"
+#include "common/error.h"
+
+namespace halograph {
+
+bool CommitTracker::add_receipt(PartitionId partition, const proto::Receipt& receipt) {
+  const ReceiptId id{receipt.step(), receipt.is_final()};
+  std::optional<proto::Receipt>& latest = receipts_.at(partition);
+  if (latest) {
+    const ReceiptId latest_id{latest->step(), latest->is_final()};
+    if (id <= latest_id) {
+      return false;
+    }
+    if (--receipt_counts_[latest_id] == 0) {
+      receipt_counts_.erase(latest_id);
+    }
+  }
+  latest = receipt;
+  if (++receipt_counts_[id] == receipts_.size()) {
+    complete_checkpoint_ = merge_receipts();
+  }
+  return true;
+}
+
+proto::Receipt CommitTracker::merge_receipts() const {
+  proto::Receipt merged;
+  merged.set_step(receipts_.front()->step());
+  merged.set_is_final(receipts_.front()->is_final());
+  std::map<std::string, std::string> checksums;
+  for (const std::optional<proto::Receipt>& receipt : receipts_) {
+    for (const proto::Piece& piece : receipt->pieces()) {
+      const auto [entry, is_new] = checksums.emplace(piece.name(), piece.checksum());
+      if (entry->second != piece.checksum() || piece.step() != merged.step()) {
+        throw_error(ErrorCode::kCorruption,
+                    "the receipts of step={} disagree: piece {} has step={} and checksum={}, expected {}",
+                    merged.step(), piece.name(), piece.step(), piece.checksum(), entry->second);
+      }
+      if (is_new) {
+        proto::Piece& merged_piece = *merged.add_pieces();
+        merged_piece = piece;
+        merged_piece.clear_replicas();
+      }
+    }
+  }
+  if (!checksums.contains(std::string(kModelPieceName))) {
+    throw_error(ErrorCode::kCorruption, "the receipts of step={} list no model piece", merged.step());
+  }
+  return merged;
+}
+
+bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_id,
+                              const proto::Receipt& checkpoint) {
+  return std::ranges::all_of(checkpoint.pieces(), [&](const proto::Piece& piece) {
+    return spans_two_machines(index.get_piece_holders(job_id, piece));
+  });
+}
+
+}  // namespace halograph

@@ -1,0 +1,40 @@
+// Collects the checkpoint receipts of one generation of a job.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "control.pb.h"
+#include "coordinator/policy/replica_index.h"
+
+namespace halograph {
+
+class CommitTracker {
+ public:
+  CommitTracker() = default;
+  explicit CommitTracker(size_t partition_count) : receipts_(partition_count) {}
+
+  // Replaces the partition's earlier receipt. Returns false if it is a repetition or an older one.
+  // Throws kCorruption if the receipts of one step disagree, as when two partitions' weights differ.
+  bool add_receipt(PartitionId partition, const proto::Receipt& receipt);
+
+  // The latest checkpoint for which every partition sent a receipt, with each piece once and no replicas.
+  const std::optional<proto::Receipt>& get_complete_checkpoint() const { return complete_checkpoint_; }
+
+ private:
+  using ReceiptId = std::pair<Step, bool>;  // the step, and whether the checkpoint is final
+
+  proto::Receipt merge_receipts() const;
+
+  std::vector<std::optional<proto::Receipt>> receipts_;
+  std::map<ReceiptId, size_t> receipt_counts_;
+  std::optional<proto::Receipt> complete_checkpoint_;
+};
+
+// Whether every piece of `checkpoint` is in the inventories of live workers on two machines.
+bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_id,
+                              const proto::Receipt& checkpoint);
+
+}  // namespace halograph

@@ -1,0 +1,53 @@
+#include "coordinator/policy/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace halograph {
+namespace {
+
+std::string find_most_common_instruction_set(const std::vector<PlacementCandidate>& candidates) {
+  std::map<std::string, size_t> counts;
+  for (const PlacementCandidate& candidate : candidates) {
+    ++counts[candidate.instruction_set];
+  }
+  const auto most_common = std::ranges::max_element(counts, {}, [](const auto& item) { return item.second; });
+  return most_common == counts.end() ? "" : most_common->first;
+}
+
+}  // namespace
+
+std::vector<std::string> select_workers(const PlacementRequest& request,
+                                        const std::vector<PlacementCandidate>& candidates,
+                                        std::map<std::string, uint64_t> free_memory_bytes) {
+  const std::string instruction_set = request.instruction_set.empty()
+                                          ? find_most_common_instruction_set(candidates)
+                                          : request.instruction_set;
+  std::vector<std::tuple<bool, uint32_t, size_t, size_t>> costs;
+  std::map<std::string, size_t> machine_worker_counts;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const PlacementCandidate& candidate = candidates[index];
+    costs.emplace_back(candidate.instruction_set != instruction_set, candidate.fault_count,
+                       machine_worker_counts[candidate.machine]++, index);
+  }
+  std::ranges::sort(costs);
+
+  std::vector<size_t> indices;
+  for (const auto& cost : costs) {
+    const size_t index = std::get<3>(cost);
+    uint64_t& free_bytes = free_memory_bytes[candidates[index].host_id];
+    if (indices.size() < request.worker_count && free_bytes >= request.worker_memory_bytes) {
+      free_bytes -= request.worker_memory_bytes;
+      indices.push_back(index);
+    }
+  }
+  std::ranges::sort(indices);
+  std::vector<std::string> workers;
+  workers.reserve(indices.size());
+  for (const size_t index : indices) {
+    workers.push_back(candidates[index].worker);
+  }
+  return workers;
+}
+
+}  // namespace halograph

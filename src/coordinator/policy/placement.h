@@ -1,0 +1,33 @@
+// Chooses the workers of a job.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace halograph {
+
+struct PlacementCandidate {
+  std::string worker;
+  std::string machine;
+  std::string host_id;
+  std::string instruction_set;
+  // How often the worker was recently lost or replaced. Reliable workers are chosen first.
+  uint32_t fault_count = 0;
+};
+
+struct PlacementRequest {
+  size_t worker_count = 0;
+  uint64_t worker_memory_bytes = 0;
+  // Preferred, because another one changes the job's numbers. Empty means the most common one.
+  std::string instruction_set;
+};
+
+// Returns up to request.worker_count of `candidates`, spread evenly over machines so that few of them fail
+// together, and in the order of `candidates`. The workers of a host share its entry in `free_memory_bytes`.
+std::vector<std::string> select_workers(const PlacementRequest& request,
+                                        const std::vector<PlacementCandidate>& candidates,
+                                        std::map<std::string, uint64_t> free_memory_bytes);
+
+}  // namespace halograph

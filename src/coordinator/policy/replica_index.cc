@@ -1,0 +1,95 @@
+#include "coordinator/policy/replica_index.h"
+
+#include <algorithm>
+
+namespace halograph {
+namespace {
+
+bool contains_equal_entry(const ReplicaIndex::Inventory& inventory, const proto::StoredJob& stored_job) {
+  const auto entry = inventory.find(stored_job.job_id());
+  return entry != inventory.end() && entry->second.SerializeAsString() == stored_job.SerializeAsString();
+}
+
+}  // namespace
+
+bool spans_two_machines(const Holders& holders) {
+  return std::ranges::any_of(holders,
+                             [&](const auto& holder) { return holder.second != holders.begin()->second; });
+}
+
+std::vector<std::string> ReplicaIndex::update_inventory(const std::string& worker, const std::string& machine,
+                                                        Inventory inventory) {
+  std::vector<std::string> changed_job_ids;
+  Inventory& previous = inventories_[worker];
+  for (const auto& [job_id, stored_job] : previous) {
+    if (!inventory.contains(job_id)) {
+      remove_holder(worker, stored_job);
+      changed_job_ids.push_back(job_id);
+    }
+  }
+  for (const auto& [job_id, stored_job] : inventory) {
+    if (contains_equal_entry(previous, stored_job)) {
+      continue;
+    }
+    if (previous.contains(job_id)) {
+      remove_holder(worker, previous[job_id]);
+    }
+    for (const FileKey& key : list_file_keys(stored_job)) {
+      holders_[key][worker] = machine;
+    }
+    changed_job_ids.push_back(job_id);
+  }
+  previous = std::move(inventory);
+  if (previous.empty()) {
+    inventories_.erase(worker);
+  }
+  return changed_job_ids;
+}
+
+const ReplicaIndex::Inventory& ReplicaIndex::get_inventory(const std::string& worker) const {
+  static const Inventory empty_inventory;
+  const auto entry = inventories_.find(worker);
+  return entry == inventories_.end() ? empty_inventory : entry->second;
+}
+
+const Holders& ReplicaIndex::get_piece_holders(const std::string& job_id, const proto::Piece& piece) const {
+  return get_holders({job_id, piece.generation(), piece.step(), piece.name(), piece.checksum()});
+}
+
+const Holders& ReplicaIndex::get_manifest_holders(const proto::Manifest& manifest) const {
+  return get_holders({manifest.job_id(), manifest.generation(), manifest.step(), "", ""});
+}
+
+const Holders& ReplicaIndex::get_job_holders(const std::string& job_id) const {
+  return get_holders({job_id, 0, -1, "", ""});
+}
+
+std::vector<ReplicaIndex::FileKey> ReplicaIndex::list_file_keys(const proto::StoredJob& stored_job) {
+  const std::string& job_id = stored_job.job_id();
+  std::vector<FileKey> keys = {{job_id, 0, -1, "", ""}};
+  if (stored_job.manifest_step() >= 0) {
+    keys.emplace_back(job_id, stored_job.manifest_generation(), stored_job.manifest_step(), "", "");
+  }
+  for (const proto::Piece& piece : stored_job.pieces()) {
+    keys.emplace_back(job_id, piece.generation(), piece.step(), piece.name(), piece.checksum());
+  }
+  return keys;
+}
+
+const Holders& ReplicaIndex::get_holders(const FileKey& key) const {
+  static const Holders no_holders;
+  const auto entry = holders_.find(key);
+  return entry == holders_.end() ? no_holders : entry->second;
+}
+
+void ReplicaIndex::remove_holder(const std::string& worker, const proto::StoredJob& stored_job) {
+  for (const FileKey& key : list_file_keys(stored_job)) {
+    const auto entry = holders_.try_emplace(key).first;
+    entry->second.erase(worker);
+    if (entry->second.empty()) {
+      holders_.erase(entry);
+    }
+  }
+}
+
+}  // namespace halograph

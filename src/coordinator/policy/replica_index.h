@@ -1,0 +1,50 @@
+// Which live workers hold which files, according to their inventories.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "control.pb.h"
+
+namespace halograph {
+
+// The machine of each worker that holds a file.
+using Holders = std::map<std::string, std::string>;
+
+bool spans_two_machines(const Holders& holders);
+
+// An update costs time in proportion to the worker's inventory, whatever the number of workers.
+class ReplicaIndex {
+ public:
+  using Inventory = std::map<std::string, proto::StoredJob>;  // by job ID
+
+  // Both return the IDs of the jobs whose files changed.
+  std::vector<std::string> update_inventory(const std::string& worker, const std::string& machine,
+                                            Inventory inventory);
+  std::vector<std::string> remove_worker(const std::string& worker) {
+    return update_inventory(worker, "", {});
+  }
+
+  const Inventory& get_inventory(const std::string& worker) const;
+  const Holders& get_piece_holders(const std::string& job_id, const proto::Piece& piece) const;
+  // The workers whose highest manifest has the step and generation of `manifest`, in any revision.
+  const Holders& get_manifest_holders(const proto::Manifest& manifest) const;
+  // The workers that hold any file of the job.
+  const Holders& get_job_holders(const std::string& job_id) const;
+
+ private:
+  // Job ID, generation, step, name and checksum.
+  using FileKey = std::tuple<std::string, uint64_t, int64_t, std::string, std::string>;
+
+  static std::vector<FileKey> list_file_keys(const proto::StoredJob& stored_job);
+  const Holders& get_holders(const FileKey& key) const;
+  void remove_holder(const std::string& worker, const proto::StoredJob& stored_job);
+
+  std::map<std::string, Inventory> inventories_;
+  std::map<FileKey, Holders> holders_;
+};
+
+}  // namespace halograph

@@ -1,0 +1,71 @@
+#include "coordinator/policy/replica_planner.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "common/checksum.h"
+
+namespace halograph {
+
+std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
+                                              std::span<const StorageCandidate> candidates) {
+  std::map<std::string_view, size_t> source_counts;
+  for (const ReplicaSource& source : sources) {
+    ++source_counts[source.target];
+  }
+  std::vector<size_t*> loads;
+  loads.reserve(candidates.size());
+  for (const StorageCandidate& candidate : candidates) {
+    loads.push_back(&source_counts[candidate.worker]);
+  }
+  std::vector<std::string> targets;
+  for (const ReplicaSource& source : sources) {
+    --source_counts[source.target];
+    std::optional<std::tuple<bool, int, bool, size_t, size_t>> best;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const StorageCandidate& candidate = candidates[index];
+      if (candidate.machine != source.machine) {
+        const std::tuple cost(candidate.worker == source.failed_target, candidate.rank,
+                              candidate.worker != source.target, *loads[index], index);
+        best = std::min(best.value_or(cost), cost);
+      }
+    }
+    if (best) {
+      ++*loads[std::get<4>(*best)];
+    }
+    targets.push_back(best ? candidates[std::get<4>(*best)].worker : "");
+  }
+  return targets;
+}
+
+std::vector<std::string> select_copy_targets(std::string_view file_name, uint64_t attempt,
+                                             const Holders& holders, size_t machine_count,
+                                             std::span<const StorageCandidate> candidates) {
+  std::set<std::string_view> machines;
+  for (const auto& [worker, machine] : holders) {
+    machines.insert(machine);
+  }
+  const uint64_t seed = compute_hash(file_name, attempt);
+  std::vector<std::string> targets;
+  while (machines.size() < machine_count) {
+    const StorageCandidate* best = nullptr;
+    std::pair<int, uint64_t> best_cost;
+    for (const StorageCandidate& candidate : candidates) {
+      const std::pair cost(candidate.rank, compute_hash(candidate.worker, seed));
+      if (!machines.contains(candidate.machine) && (best == nullptr || cost < best_cost)) {
+        best = &candidate;
+        best_cost = cost;
+      }
+    }
+    if (best == nullptr) {
+      break;
+    }
+    machines.insert(best->machine);
+    targets.push_back(best->worker);
+  }
+  return targets;
+}
+
+}  // namespace halograph

@@ -1,0 +1,42 @@
+// Chooses the workers that store replicas.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/policy/replica_index.h"
+
+namespace halograph {
+
+// A live worker that may receive files.
+struct StorageCandidate {
+  std::string worker;
+  std::string machine;
+  // Lower is preferred, whatever the load.
+  int rank = 0;
+};
+
+struct ReplicaSource {
+  std::string machine;
+  // The present target, or empty.
+  std::string target;
+  // A target that failed for this source. It is chosen only if no other is possible.
+  std::string failed_target;
+};
+
+// Returns for each source a worker on another machine, or an empty name if there is none. A source keeps its
+// target unless it failed or a lower rank is available; the others get the least loaded candidates.
+std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
+                                              std::span<const StorageCandidate> candidates);
+
+// Returns workers on distinct machines that bring a file from `holders` to `machine_count` machines, or as
+// near as possible. By rendezvous hashing of `file_name`, the choice spreads files evenly and changes little
+// when candidates do. Another `attempt` gives another choice.
+std::vector<std::string> select_copy_targets(std::string_view file_name, uint64_t attempt,
+                                             const Holders& holders, size_t machine_count,
+                                             std::span<const StorageCandidate> candidates);
+
+}  // namespace halograph

@@ -1,0 +1,46 @@
+// Decides when a new leader may trust what it read from the metadata store.
+//
+// A saved manifest is on two machines, so once all machines but one have sent their inventories, the leader
+// has seen the latest saved step of every job, even if the store lost it.
+#pragma once
+
+#include <cstddef>
+
+#include "common/runtime.h"
+
+namespace halograph {
+
+enum class StoreTrust : uint8_t {
+  // This process watched the previous leader, and the store has been running since.
+  kContinuous,
+  // This process just started, so the store may have started from an old directory.
+  kUnknown,
+  // A worker knows a later term, generation or manifest than the store does.
+  kRolledBack,
+};
+
+struct GuardStatus {
+  StoreTrust trust = StoreTrust::kUnknown;
+  // Known machines of which some worker has not sent its inventory and the manifests that the leader lacks.
+  size_t missing_machine_count = 0;
+  bool has_jobs = false;
+  // Whether the guard has lasted one failure timeout, in which every reachable worker has connected.
+  bool has_timeout_elapsed = false;
+};
+
+inline bool is_rollback_excluded(const GuardStatus& status) {
+  const bool is_one_missing_at_most = status.missing_machine_count <= 1;
+  switch (status.trust) {
+    case StoreTrust::kContinuous:
+      return is_one_missing_at_most || status.has_timeout_elapsed;
+    case StoreTrust::kUnknown:
+      return status.missing_machine_count == 0 ||
+             (status.has_timeout_elapsed && (is_one_missing_at_most || !status.has_jobs));
+    case StoreTrust::kRolledBack:
+      // The list of machines came from the same store, so it may be incomplete.
+      return status.has_timeout_elapsed && (is_one_missing_at_most || !status.has_jobs);
+  }
+  return false;
+}
+
+}  // namespace halograph

@@ -1,0 +1,136 @@
+#include "coordinator/policy/straggler_detector.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "coordinator/policy/median.h"
+
+namespace halograph {
+namespace {
+
+constexpr double kNamingSlowdown = 1.5;
+// Smaller differences are within the jitter of the operating system's scheduler.
+constexpr double kMinimumDelaySeconds = 0.002;
+constexpr double kRoundTripRatio = 4;
+constexpr double kRoundTripStepShare = 0.25;
+
+constexpr Step kWindowSteps = 10;
+constexpr Duration kWindowDuration = std::chrono::seconds(3);
+
+// For a worker whose share is already reduced: the busy time, relative to the others', above which the share
+// shrinks further, and below which it grows.
+constexpr double kShrinkRatio = 1.2;
+constexpr double kGrowRatio = 0.7;
+constexpr double kRecoveredSpeed = 0.7;
+// A slow worker gets less than its estimated share, since too much delays everyone and too little only costs
+// the others a fraction of it.
+constexpr double kSpeedMargin = 0.9;
+constexpr double kMinimumSpeed = 0.02;
+
+template <typename Range, typename Projection>
+double compute_median_of(const Range& items, Projection projection) {
+  std::vector<double> values;
+  values.reserve(items.size());
+  for (const auto& item : items) {
+    values.push_back(std::invoke(projection, item));
+  }
+  return compute_median(std::move(values));
+}
+
+double compute_unit_seconds(const PartitionTiming& timing) {
+  return timing.expected_seconds > 0 ? timing.busy_seconds / timing.expected_seconds : 0;
+}
+
+}  // namespace
+
+void StragglerDetector::add_sample(Step step, Instant now, std::span<const PartitionTiming> timings) {
+  const double busy = compute_median_of(timings, &PartitionTiming::busy_seconds);
+  const double unit_seconds = compute_median_of(timings, compute_unit_seconds);
+  if ((!samples_.empty() && step <= samples_.back().step) || !(busy > 0 && unit_seconds > 0)) {
+    return;
+  }
+  const double round_trip = compute_median_of(timings, &PartitionTiming::round_trip_seconds);
+  Sample sample{.step = step, .time = now, .median_busy_seconds = busy};
+  for (const PartitionTiming& timing : timings) {
+    const double step_seconds = timing.busy_seconds + timing.wait_seconds;
+    Observation observation{.slowdown = compute_unit_seconds(timing) / unit_seconds,
+                            .relative_step_time = step_seconds / busy,
+                            .planned_speed = timing.planned_speed};
+    if (observation.slowdown > kNamingSlowdown && timing.busy_seconds > kNamingSlowdown * busy &&
+        timing.busy_seconds > busy + kMinimumDelaySeconds) {
+      observation.cause = StragglerCause::kCompute;
+    } else if (timing.round_trip_seconds > std::max({kRoundTripRatio * round_trip, kMinimumDelaySeconds,
+                                                     kRoundTripStepShare * step_seconds})) {
+      observation.cause = StragglerCause::kNetwork;
+    }
+    sample.observations.push_back(observation);
+  }
+  samples_.push_back(std::move(sample));
+  while (samples_.size() > 1 && is_window_full(samples_[1])) {
+    samples_.pop_front();
+  }
+}
+
+StragglerCause StragglerDetector::get_cause(PartitionId partition) const {
+  return samples_.empty() ? StragglerCause::kNone : samples_.back().observations.at(partition).cause;
+}
+
+SpeedEstimate StragglerDetector::estimate_speeds(double slowdown_threshold) const {
+  if (samples_.empty() || !is_window_full(samples_.front())) {
+    return {};
+  }
+  SpeedEstimate estimate{.typical_busy_seconds = compute_median_of(samples_, &Sample::median_busy_seconds)};
+  for (size_t partition = 0; partition < samples_.back().observations.size(); ++partition) {
+    const double planned_speed = samples_.back().observations[partition].planned_speed;
+    const auto is_sustained = [&](auto predicate) {
+      return std::ranges::all_of(
+          samples_, [&](const Sample& sample) { return predicate(sample.observations[partition]); });
+    };
+    const auto compute_typical = [&](double Observation::* member) {
+      return compute_median_of(samples_,
+                               [&](const Sample& sample) { return sample.observations[partition].*member; });
+    };
+    double speed = planned_speed;
+    StragglerCause cause = StragglerCause::kNone;
+    if (is_sustained([&](const Observation& item) {
+          return planned_speed < 1
+                     ? item.slowdown * planned_speed > kShrinkRatio
+                     : item.cause == StragglerCause::kCompute && item.slowdown > slowdown_threshold;
+        })) {
+      cause = StragglerCause::kCompute;
+      speed = kSpeedMargin / compute_typical(&Observation::slowdown);
+    } else if (is_sustained([&](const Observation& item) {
+                 return item.cause == StragglerCause::kNetwork &&
+                        item.relative_step_time > slowdown_threshold;
+               })) {
+      cause = StragglerCause::kNetwork;
+      speed = kSpeedMargin * planned_speed / compute_typical(&Observation::relative_step_time);
+    } else if (planned_speed < 1 && is_sustained([&](const Observation& item) {
+                 return item.slowdown * planned_speed < kGrowRatio;
+               })) {
+      const double measured_speed = 1 / compute_typical(&Observation::slowdown);
+      speed = measured_speed > kRecoveredSpeed ? 1 : kSpeedMargin * measured_speed;
+    }
+    estimate.speeds.push_back(std::max(speed, kMinimumSpeed));
+    estimate.causes.push_back(cause);
+  }
+  return estimate;
+}
+
+bool StragglerDetector::is_window_full(const Sample& first_sample) const {
+  return samples_.back().step - first_sample.step >= kWindowSteps &&
+         samples_.back().time - first_sample.time >= kWindowDuration;
+}
+
+double estimate_step_gain(double typical_busy_seconds, std::span<const double> planned_speeds,
+                          std::span<const double> actual_speeds, std::span<const double> new_speeds) {
+  double highest_overload = 1;
+  for (size_t partition = 0; partition < planned_speeds.size(); ++partition) {
+    highest_overload = std::max(highest_overload, planned_speeds[partition] / actual_speeds[partition]);
+  }
+  const double planned_capacity = std::accumulate(planned_speeds.begin(), planned_speeds.end(), 0.0);
+  const double new_capacity = std::accumulate(new_speeds.begin(), new_speeds.end(), 0.0);
+  return typical_busy_seconds * (highest_overload - planned_capacity / new_capacity);
+}
+
+}  // namespace halograph

@@ -1,0 +1,75 @@
+// Names the slow partitions of a job and estimates the speeds of their workers.
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/runtime.h"
+
+namespace halograph {
+
+struct PartitionTiming {
+  // Medians over the partition's last few steps, so one pause does not show.
+  double busy_seconds = 0;
+  double wait_seconds = 0;
+  double round_trip_seconds = 0;
+  // Proportional to the partition's work.
+  double expected_seconds = 1;
+  // The speed of its worker, at most 1, for which the partition map was balanced.
+  double planned_speed = 1;
+};
+
+enum class StragglerCause : uint8_t { kNone, kCompute, kNetwork };
+
+// What held for every sample of the observation window.
+struct SpeedEstimate {
+  // By partition. A speed differs from the planned one only if the evidence is sustained.
+  std::vector<double> speeds;
+  std::vector<StragglerCause> causes;
+  // Of a partition that is not slow.
+  double typical_busy_seconds = 0;
+};
+
+// A straggler is named from the latest sample, which is quick and may be noisy. Speeds, which lead to moves,
+// change only after a whole window of steps and of time. Not thread-safe.
+class StragglerDetector {
+ public:
+  // `timings` has one entry per partition. Ignores a sample whose step is not higher than the last one's.
+  void add_sample(Step step, Instant now, std::span<const PartitionTiming> timings);
+
+  StragglerCause get_cause(PartitionId partition) const;
+
+  // Empty until the window is full. A worker is slow if it stayed `slowdown_threshold` times slower than the
+  // median one.
+  SpeedEstimate estimate_speeds(double slowdown_threshold) const;
+
+ private:
+  struct Observation {
+    // Seconds per unit of work, relative to the median partition.
+    double slowdown = 1;
+    // The time of a step, relative to the median partition's busy time.
+    double relative_step_time = 1;
+    double planned_speed = 1;
+    StragglerCause cause = StragglerCause::kNone;
+  };
+
+  struct Sample {
+    Step step = 0;
+    Instant time;
+    double median_busy_seconds = 0;
+    std::vector<Observation> observations;
+  };
+
+  bool is_window_full(const Sample& first_sample) const;
+
+  std::deque<Sample> samples_;
+};
+
+// The seconds that each step saves if a map balanced for `planned_speeds` is replaced with one balanced for
+// `new_speeds`, which may have more entries. The present workers run at `actual_speeds`.
+double estimate_step_gain(double typical_busy_seconds, std::span<const double> planned_speeds,
+                          std::span<const double> actual_speeds, std::span<const double> new_speeds);
+
+}  // namespace halograph
