@@ -66,6 +66,7 @@ void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
     if (error.get_code() != ErrorCode::kNotFound || file_system_.list_directory(directory_ / name).empty()) {
       throw;
     }
+    remove_temporary_files(file_system_, directory_ / name);
     return;
   }
   file_system_.sync_directory(directory_);

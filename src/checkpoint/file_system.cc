@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -108,7 +109,15 @@ class SystemFileSystem final : public FileSystem {
   }
 
   void sync_directory(const std::filesystem::path& directory) override {
-    halograph::sync_directory(directory);
+    // This process cannot have changed an ancestor that it may not write, and may be unable to open it.
+    if (::access(directory.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS)) {
+      return;
+    }
+    const File file(directory, O_RDONLY | O_DIRECTORY);
+    // EINVAL comes from a file system without stored directories, such as an automounter's.
+    if (::fsync(file.get_descriptor()) != 0 && errno != EINVAL) {
+      throw_system_error("fsync", directory.native());
+    }
   }
 };
 
@@ -119,18 +128,14 @@ FileSystem& get_system_file_system() {
   return file_system;
 }
 
+// An ancestor that exists may not be durable yet, as after an attempt whose sync failed.
 void create_durable_directory(FileSystem& file_system, const std::filesystem::path& directory) {
-  const std::filesystem::path parent = directory.has_parent_path() ? directory.parent_path() : ".";
-  try {
-    file_system.create_directory(directory);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound || parent == directory) {
-      throw;
-    }
-    create_durable_directory(file_system, parent);
-    file_system.create_directory(directory);
+  std::filesystem::path parent = directory.is_absolute() ? directory.root_path() : ".";
+  for (const std::filesystem::path& component : directory.relative_path()) {
+    file_system.create_directory(parent / component);
+    file_system.sync_directory(parent);
+    parent /= component;
   }
-  file_system.sync_directory(parent);
 }
 
 }  // namespace halograph

@@ -5,6 +5,7 @@
 namespace halograph {
 namespace {
 
+constexpr std::string_view kTemporaryFileSuffix = ".tmp";
 // A block stays in the processor's cache between the checksum and the write.
 constexpr size_t kBlockBytes = size_t{256} << 10;
 
@@ -57,6 +58,14 @@ void PieceWriter::write_encoded_piece(const EncodedPiece& encoded) {
   append_bytes(encoded.header);
   append_bytes(encoded.payload);
   commit_file();
+}
+
+void remove_temporary_files(FileSystem& file_system, const std::filesystem::path& directory) {
+  for (const std::string& file_name : file_system.list_directory(directory)) {
+    if (file_name.ends_with(kTemporaryFileSuffix)) {
+      file_system.remove_path(directory / file_name);
+    }
+  }
 }
 
 Bytes read_piece_payload(FileSystem& file_system, const std::filesystem::path& directory,

@@ -10,8 +10,6 @@
 
 namespace halograph {
 
-constexpr std::string_view kTemporaryFileSuffix = ".tmp";
-
 // Writes to a temporary file in `directory`, which must exist. The destructor removes it unless commit_file
 // succeeded. After an exception, only the destructor is valid. `file_system` must outlive the writer.
 class PieceWriter {
@@ -44,6 +42,9 @@ class PieceWriter {
   ChecksumStream checksum_;
   uint64_t written_byte_count_ = 0;
 };
+
+// Removes the files that unfinished PieceWriters left in `directory`.
+void remove_temporary_files(FileSystem& file_system, const std::filesystem::path& directory);
 
 // Returns the payload of the file of `piece` in `directory`. Throws kNotFound, or as decode_piece does.
 Bytes read_piece_payload(FileSystem& file_system, const std::filesystem::path& directory,

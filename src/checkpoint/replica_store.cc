@@ -52,11 +52,7 @@ ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path direct
 void ReplicaStore::load_job(const std::string& job_id) {
   const std::filesystem::path directory = get_directory(job_id);
   try {
-    for (const std::string& file_name : file_system_.list_directory(directory)) {
-      if (file_name.ends_with(kTemporaryFileSuffix)) {
-        file_system_.remove_path(directory / file_name);
-      }
-    }
+    remove_temporary_files(file_system_, directory);
     // The previous process may have ended between a rename and this sync.
     file_system_.sync_directory(directory);
   } catch (const Error& error) {
@@ -89,9 +85,7 @@ std::filesystem::path ReplicaStore::get_directory(const std::string& job_id) con
 }
 
 void ReplicaStore::create_job_directory(const std::string& job_id) {
-  for (const auto& directory : {directory_, directory_ / kJobsDirectoryName, get_directory(job_id)}) {
-    create_durable_directory(file_system_, directory);
-  }
+  create_durable_directory(file_system_, get_directory(job_id));
   const std::lock_guard lock(mutex_);
   jobs_[job_id].has_durable_directory = true;
 }

@@ -20,11 +20,12 @@ proto::Piece describe_file(proto::Piece piece, const Bytes& file) {
 
 TEST(PieceFileTest, HasTheDocumentedLayout) {
   const EncodedPiece encoded = encode_piece("cache-3", 258, 7, "abc");
-  EXPECT_EQ(encode_hex(get_file_contents(encoded)),
-            encode_hex("HALOPIEC") + "01000000" + "28000000" + "0201000000000000" + "0700000000000000" +
-                "0300000000000000" + encode_hex("abc"));
-  EXPECT_EQ(get_piece_path("job-1", encoded.piece),
-            "jobs/job-1/cache-3.step-258.generation-7." + compute_checksum(get_file_contents(encoded)) + ".piece");
+  EXPECT_EQ(encode_hex(get_file_contents(encoded)), encode_hex("HALOPIEC") + "01000000" + "28000000" +
+                                                        "0201000000000000" + "0700000000000000" +
+                                                        "0300000000000000" + encode_hex("abc"));
+  EXPECT_EQ(
+      get_piece_path("job-1", encoded.piece),
+      "jobs/job-1/cache-3.step-258.generation-7." + compute_checksum(get_file_contents(encoded)) + ".piece");
   EXPECT_EQ(decode_piece(encoded.piece, get_file_contents(encoded)), "abc");
 }
 
@@ -34,7 +35,8 @@ TEST(PieceFileTest, DetectsEveryBitFlipAndTruncation) {
   for (size_t bit = 0; bit < file.size() * 8; ++bit) {
     Bytes damaged = file;
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
-    EXPECT_THAT([&] { decode_piece(encoded.piece, damaged); }, throws_error(ErrorCode::kCorruption, "checksum"));
+    EXPECT_THAT([&] { decode_piece(encoded.piece, damaged); },
+                throws_error(ErrorCode::kCorruption, "checksum"));
     EXPECT_THAT([&] { decode_piece(encoded.piece, file.substr(0, bit / 8)); },
                 throws_error(ErrorCode::kCorruption, "bytes"));
   }
@@ -80,8 +82,9 @@ RC_GTEST_PROP(PieceFileFuzzTest, ParsesOnlyNamesThatItWouldWrite,
   std::string file_name = get_piece_file_name(make_piece("cache-12", 340, 56).piece);
   RC_ASSERT(parse_piece_file_name(file_name)->step() == 340);
   file_name.replace(index % file_name.size(), removed_count % 4, inserted_text.substr(0, 3));
-  const std::optional<proto::Piece> piece = parse_piece_file_name(file_name);
-  RC_ASSERT(!piece || get_piece_file_name(*piece) == file_name);
+  if (const std::optional<proto::Piece> piece = parse_piece_file_name(file_name)) {
+    RC_ASSERT(get_piece_file_name(*piece) == file_name);
+  }
 }
 
 TEST(ManifestTest, RefusesMixedStepsDuplicatesAndAMissingModel) {
