@@ -34,6 +34,9 @@ uint32_t count_sparse_features(const NodeTable& table, ImportContext& context) {
         count = std::max(count, parse_feature_index(row, *table.feature_index_column) + 1);
       },
       [&](uint32_t count) { feature_count = std::max(feature_count, count); });
+  if (feature_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has no data rows", table.table.get_path().native());
+  }
   return feature_count;
 }
 

@@ -1,5 +1,10 @@
 #include "dataset/import/node_collector.h"
 
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <cctype>
+
+#include "common/checksum.h"
 #include "common/error.h"
 #include "dataset/import/fields.h"
 
@@ -10,9 +15,29 @@ namespace {
 struct NewIds {
   uint64_t row_count = 0;
   std::vector<int64_t> integers;
-  std::vector<std::string> texts;
-  uint64_t first_text_line = 0;
+  // Each with its line number.
+  std::vector<std::pair<std::string, uint64_t>> texts;
+  uint64_t last_line_number = 0;
 };
+
+bool is_formatted_number(std::string_view text) {
+  const auto is_digit = [](unsigned char character) { return std::isdigit(character) != 0; };
+  const auto is_letter = [](unsigned char character) { return std::isalpha(character) != 0; };
+  return is_digit(text.front()) && is_digit(text.back()) && !std::ranges::all_of(text, is_digit) &&
+         std::ranges::none_of(text, is_letter);
+}
+
+bool is_total(std::string_view text) {
+  const std::string name = normalize_name(text);
+  return name == "total" || name == "totals" || name == "grandtotal" || name == "sum";
+}
+
+// Removes the differences that typing and copying cause: letter case, no-break spaces and a final period.
+std::string fold_spelling(std::string_view id) {
+  std::string text = convert_to_lower_case(id);
+  boost::replace_all(text, "\u00a0", " ");
+  return text.erase(text.find_last_not_of(". ") + 1);
+}
 
 }  // namespace
 
@@ -43,8 +68,11 @@ void NodeCollector::check_memory_limit(const Table& table) const {
 uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> columns) {
   table.require_unambiguous_header();
   uint64_t row_count = 0;
+  uint64_t last_line_number = 0;
+  uint64_t total_line_number = 0;
   const auto parse_row = [&](const Row& row, NewIds& ids) {
     ++ids.row_count;
+    ids.last_line_number = row.line_number;
     for (const size_t column : columns) {
       const NodeKey key = dictionary_.parse_key(row, column);
       if (dictionary_.contains_key(key)) {
@@ -54,8 +82,7 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
         ids.integers.push_back(key.integer);
       } else {
         check_text_id(row, column);
-        ids.first_text_line = ids.texts.empty() ? row.line_number : ids.first_text_line;
-        ids.texts.emplace_back(key.text);
+        ids.texts.emplace_back(key.text, row.line_number);
       }
     }
   };
@@ -67,27 +94,72 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
     for (const int64_t integer : ids.integers) {
       dictionary_.add_key({integer});
     }
-    for (const std::string& text : ids.texts) {
-      dictionary_.add_key({.text = text});
+    for (const auto& [text, line_number] : ids.texts) {
+      if (add_text_id(table, text, line_number) && is_total(text)) {
+        total_line_number = line_number;
+      }
     }
-    if (first_text_id_.empty() && !ids.texts.empty()) {
-      first_text_id_ = fmt::format("{}, line {}: the node ID {}", table.get_path().native(),
-                                   ids.first_text_line, quote_text(ids.texts[0]));
-    }
+    last_line_number = std::max(last_line_number, ids.last_line_number);
     check_memory_limit(table);
   });
+  if (!has_text_ids_ && total_line_number != 0 && total_line_number == last_line_number) {
+    table.throw_line_error(last_line_number,
+                           "the last row looks like a total; remove it, or pass --text-ids");
+  }
   return row_count;
 }
 
-NodeDictionary NodeCollector::finish_dictionary() && {
+bool NodeCollector::add_text_id(const Table& table, const std::string& text, uint64_t line_number) {
+  if (!dictionary_.add_key({.text = text})) {
+    return false;
+  }
+  const auto describe_id = [&] {
+    return fmt::format("{}, line {}: the node ID {}", table.get_path().native(), line_number,
+                       quote_text(text));
+  };
+  if (first_text_id_.empty()) {
+    first_text_id_ = describe_id();
+  }
+  if (first_formatted_number_.empty() && is_formatted_number(text)) {
+    first_formatted_number_ = describe_id();
+  }
+  return true;
+}
+
+void NodeCollector::check_spellings(const std::string& source) const {
+  std::vector<std::pair<uint64_t, InputNodeId>> hashes;
+  hashes.reserve(get_node_count() - dictionary_.get_integer_count());
+  for (uint64_t node = dictionary_.get_integer_count(); node < get_node_count(); ++node) {
+    hashes.emplace_back(compute_hash(fold_spelling(dictionary_.format_id(node))), node);
+  }
+  std::ranges::sort(hashes);
+  const auto pair = std::ranges::adjacent_find(hashes, [&](const auto& left, const auto& right) {
+    return left.first == right.first && fold_spelling(dictionary_.format_id(left.second)) ==
+                                            fold_spelling(dictionary_.format_id(right.second));
+  });
+  if (pair != hashes.end()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: the node IDs {} and {} differ only in letter case, a no-break space or a final period; "
+                "correct one, or pass --text-ids if they are two nodes",
+                source, quote_text(dictionary_.format_id(pair[0].second)),
+                quote_text(dictionary_.format_id(pair[1].second)));
+  }
+}
+
+NodeDictionary NodeCollector::finish_dictionary(const std::string& source, bool checks_spelling) && {
   const uint64_t integer_count = dictionary_.get_integer_count();
-  if (!first_text_id_.empty() && integer_count * 2 >= get_node_count()) {
+  const std::string& suspect_id =
+      integer_count * 2 >= get_node_count() ? first_text_id_ : first_formatted_number_;
+  if (integer_count > 0 && !suspect_id.empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is not a plain integer, but {} of the {} IDs are; correct or remove the row, or pass "
                 "--text-ids",
-                first_text_id_, integer_count, get_node_count());
+                suspect_id, integer_count, get_node_count());
   }
   dictionary_.finish_insertion();
+  if (checks_spelling && !has_text_ids_) {
+    check_spellings(source);
+  }
   return std::move(dictionary_);
 }
 

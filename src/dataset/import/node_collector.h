@@ -21,11 +21,16 @@ class NodeCollector {
 
   uint64_t get_node_count() const { return dictionary_.get_node_count(); }
 
-  // Throws kInvalidArgument if a few text IDs are among integers, as a total or a typing error is.
-  NodeDictionary finish_dictionary() &&;
+  // Unless `has_text_ids`, throws kInvalidArgument for text IDs that are probably mistakes: a few among
+  // integers, formatted numbers beside integers and, if `checks_spelling`, two spellings of one ID.
+  // `source` names the files in messages.
+  NodeDictionary finish_dictionary(const std::string& source, bool checks_spelling) &&;
 
  private:
   void check_text_id(const Row& row, size_t column) const;
+  // Returns whether the ID is new.
+  bool add_text_id(const Table& table, const std::string& text, uint64_t line_number);
+  void check_spellings(const std::string& source) const;
   void check_memory_limit(const Table& table) const;
 
   NodeDictionary dictionary_;
@@ -33,6 +38,8 @@ class NodeCollector {
   ImportContext& context_;
   // The file, line and value of the first text ID.
   std::string first_text_id_;
+  // The same for the first one that looks like a formatted number, such as 6.194.
+  std::string first_formatted_number_;
 };
 
 }  // namespace halograph

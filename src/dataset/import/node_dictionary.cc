@@ -84,7 +84,8 @@ bool NodeDictionary::contains_key(const NodeKey& key) const {
   return key.text.empty() ? inserted_integers_.contains(key.integer) : text_indices_.contains(key.text);
 }
 
-void NodeDictionary::add_key(const NodeKey& key) {
+bool NodeDictionary::add_key(const NodeKey& key) {
+  const uint64_t old_node_count = get_node_count();
   if (key.text.empty()) {
     integer_count_ += inserted_integers_.insert(key.integer).second ? 1 : 0;
   } else if (!text_indices_.contains(key.text)) {
@@ -95,6 +96,7 @@ void NodeDictionary::add_key(const NodeKey& key) {
     text_indices_.emplace(texts_.back(), texts_.size() - 1);
   }
   check_node_count(get_node_count());
+  return get_node_count() > old_node_count;
 }
 
 uint64_t NodeDictionary::estimate_peak_memory_bytes() const {

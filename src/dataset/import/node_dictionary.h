@@ -39,7 +39,8 @@ class NodeDictionary {
 
   // Before finish_insertion.
   bool contains_key(const NodeKey& key) const;
-  void add_key(const NodeKey& key);
+  // Returns whether the key is new.
+  bool add_key(const NodeKey& key);
   uint64_t estimate_peak_memory_bytes() const;
   void finish_insertion();
 

@@ -61,7 +61,8 @@ NodeSet collect_nodes(const InputTables& tables, const TableOptions& options, Im
                                                      : std::span(tables.edges.endpoint_columns)) == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no data rows", source);
   }
-  if (!has_dense_features && !tables.nodes && tables.labels) {
+  const bool is_every_node_listed = has_dense_features || tables.nodes;
+  if (!is_every_node_listed && tables.labels) {
     const Table& labels = tables.labels->table;
     const uint64_t old_node_count = collector.get_node_count();
     const uint64_t row_count = collector.add_ids(labels, get_id_columns(*tables.labels));
@@ -78,7 +79,7 @@ NodeSet collect_nodes(const InputTables& tables, const TableOptions& options, Im
     }
     source += " or " + labels.get_path().native();
   }
-  return {std::move(collector).finish_dictionary(), source};
+  return {std::move(collector).finish_dictionary(source, /*checks_spelling=*/!is_every_node_listed), source};
 }
 
 void import_splits(const InputTables& tables, const NodeSet& nodes, std::vector<bool> is_labeled,

@@ -1,6 +1,7 @@
 #include "dataset/import/table_layout.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "common/error.h"
@@ -175,6 +176,14 @@ std::optional<size_t> find_header(std::span<const Fields> rows, const TableForma
   return format.has_header ? std::optional<size_t>(0) : std::nullopt;
 }
 
+// The number of short rows without numbers above rows that start with a number.
+size_t count_titles_above_numbers(std::span<const Fields> rows, size_t column_count) {
+  const auto first_row = std::ranges::find_if_not(rows, [&](const Fields& row) {
+    return count_used_fields(row) < column_count && std::ranges::none_of(row, is_number);
+  });
+  return first_row != rows.end() && starts_with_number(*first_row) ? first_row - rows.begin() : 0;
+}
+
 // A first row of text is data if one of its values occurs again.
 bool is_first_row_ambiguous(std::span<const Fields> rows) {
   return std::ranges::none_of(rows[0], [&](const std::string& field) {
@@ -190,7 +199,14 @@ bool is_excel_directive(std::string_view line) { return line.size() == 5 && line
 
 bool has_comment_prefix(std::string_view line) {
   const auto* first = std::ranges::find_if(line, [](char byte) { return byte != ' ' && byte != '\t'; });
-  return first != line.end() && (*first == '#' || *first == '%');
+  if (first == line.end() || (*first != '#' && *first != '%')) {
+    return false;
+  }
+  constexpr auto kSpreadsheetErrors =
+      std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});
+  line.remove_prefix(first - line.begin());
+  return std::ranges::none_of(kSpreadsheetErrors,
+                              [&](std::string_view value) { return line.starts_with(value); });
 }
 
 bool is_numeric_column(std::span<const std::vector<std::string>> rows, size_t column) {
@@ -229,8 +245,12 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
              format.is_known_header(comment)) {
     layout.column_names = comment;
     layout.first_data_line = sample.line_numbers[0];
+  } else if (const size_t title_count = count_titles_above_numbers(rows, layout.column_count)) {
+    layout.first_data_line = sample.line_numbers[title_count];
+    rows.erase(rows.begin(), rows.begin() + title_count);
   } else {
-    layout.is_header_ambiguous = !format.has_header && is_first_row_ambiguous(rows);
+    layout.is_header_ambiguous =
+        !format.has_header && rows[0].size() >= layout.column_count && is_first_row_ambiguous(rows);
   }
   for (Fields& row : rows) {
     row.resize(layout.column_count);

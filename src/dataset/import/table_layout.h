@@ -45,7 +45,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
 // Whether `line` is one such as "sep=;", which tells Excel the delimiter.
 bool is_excel_directive(std::string_view line);
 
-// Whether `line` starts with '#' or '%', after any spaces.
+// Whether `line` starts with '#' or '%', after any spaces, and not with a value such as #N/A.
 bool has_comment_prefix(std::string_view line);
 
 // Whether most sampled values of `column` are numbers or booleans. Missing values are not counted.
