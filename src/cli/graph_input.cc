@@ -27,7 +27,7 @@ bool GraphInput::is_prepared() const { return is_prepared_dataset(location_); }
 std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
                                      PrepareOptions options) const {
   if (!is_prepared()) {
-    options.input_directory = location_;
+    options.input_path = location_;
     options.output_directory = scratch_directory;
     run_prepare(options);
     return resolve_location(scratch_directory);

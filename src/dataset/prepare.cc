@@ -181,7 +181,7 @@ fs::path convert_input(const PrepareOptions& options, const fs::path& import_dir
   ThreadPool pool(get_thread_count(options));
   ImportContext context{import_directory, pool, options.memory_limit_bytes, options.allows_negative_weights,
                         options.report_progress};
-  fs::path directory = import_input(options.input_directory, options.import_options, context);
+  fs::path directory = import_input(options.input_path, options.import_options, context);
   notes = std::move(context.notes);
   return directory;
 }
@@ -232,7 +232,7 @@ PrepareResult prepare_dataset(const PrepareOptions& options) {
     // The user never sees the imported files, so the message names the input instead of their directory.
     throw Error(error.get_code(),
                 boost::replace_all_copy(std::string(error.what()), (import_directory / "").native(),
-                                        options.input_directory.native() + ", imported as "));
+                                        options.input_path.native() + ", imported as "));
   }
 }
 

@@ -16,7 +16,7 @@ namespace halograph {
 
 struct PrepareOptions {
   // A file or directory in any format of docs/importing.md, such as the NumPy layout of docs/datasets.md.
-  std::filesystem::path input_directory;
+  std::filesystem::path input_path;
   ImportOptions import_options;
   // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.
   std::filesystem::path output_directory;

@@ -183,7 +183,7 @@ def test_dataset_keeps_user_ids_and_label_names(prepare_input, tmp_path):
     (tmp_path / "labels.csv").write_text("900,road\n7,rail\n42,road\n")
     prepare_input(tmp_path)
     assert (tmp_path / "dataset/node_ids.txt").read_text() == "7\n42\n900\n"
-    assert '"rail"' in (tmp_path / "dataset/manifest.json").read_text()
+    assert '"rail"' in (tmp_path / "dataset/dataset.json").read_text()
 
 
 def test_negative_weight_is_refused_with_its_line(expect_error, prepare_input, tmp_path):
@@ -194,7 +194,9 @@ def test_negative_weight_is_refused_with_its_line(expect_error, prepare_input, t
 
 def test_nan_label_inside_a_split_names_the_node(expect_error, tmp_path):
     node = GRAPH.valid_index[0]
-    directory = write_ogb_binary(tmp_path / "ogb", np.where(np.arange(NODE_COUNT) == node, np.nan, GRAPH.labels))
+    directory = write_ogb_binary(
+        tmp_path / "ogb", np.where(np.arange(NODE_COUNT) == node, np.nan, GRAPH.labels)
+    )
     expect_error(rf"/ogb, imported as .*node {node} has no label", directory)
 
 

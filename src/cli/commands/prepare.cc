@@ -23,7 +23,7 @@ void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& inf
 void add_prepare_command(CLI::App& app) {
   auto options = std::make_shared<PrepareOptions>();
   CLI::App* command = app.add_subcommand("prepare", "Import a graph and split it into shards");
-  command->add_option("input", options->input_directory, "The graph's files")->required()->type_name("PATH");
+  command->add_option("input", options->input_path, "The graph's files")->required()->type_name("PATH");
   command->add_option("--output", options->output_directory, "Dataset directory to write")
       ->required()
       ->type_name("DIR");

@@ -128,7 +128,7 @@ void NodeDictionary::finish_insertion() {
   while (get_bucket(max_integer) >= integer_count_) {
     ++bucket_shift_;
   }
-  bucket_offsets_.resize(get_bucket(max_integer) + 2);
+  bucket_offsets_.resize(get_bucket(max_integer) + 2, 0);
   for (const int64_t integer : integers_) {
     ++bucket_offsets_[get_bucket(integer) + 1];
   }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/large_vector.h"
 #include "dataset/import/table.h"
 
 namespace halograph {
@@ -58,20 +59,24 @@ class NodeDictionary {
 
   bool has_text_ids_;
   uint64_t integer_count_ = 0;
-  boost::unordered_flat_set<int64_t> inserted_integers_;
+  // Lookups are random accesses, so every table is on huge pages.
+  boost::unordered_flat_set<int64_t, boost::hash<int64_t>, std::equal_to<>, LargeBlockAllocator<int64_t>>
+      inserted_integers_;
   int64_t min_integer_ = 0;
   // Sorted. Empty if the integers are consecutive.
-  std::vector<int64_t> integers_;
+  LargeVector<int64_t> integers_;
   // The integers whose offset from min_integer_, shifted right by bucket_shift_, is b start at
   // bucket_offsets_[b].
-  std::vector<InputNodeId> bucket_offsets_;
+  LargeVector<InputNodeId> bucket_offsets_;
   int bucket_shift_ = 0;
 
   std::unique_ptr<std::pmr::monotonic_buffer_resource> text_arena_ =
       std::make_unique<std::pmr::monotonic_buffer_resource>();
   uint64_t text_byte_count_ = 0;
   std::vector<std::string_view> texts_;
-  boost::unordered_flat_map<std::string_view, InputNodeId, std::hash<std::string_view>> text_indices_;
+  boost::unordered_flat_map<std::string_view, InputNodeId, std::hash<std::string_view>, std::equal_to<>,
+                            LargeBlockAllocator<std::pair<const std::string_view, InputNodeId>>>
+      text_indices_;
 };
 
 }  // namespace halograph

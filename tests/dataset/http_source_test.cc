@@ -1,0 +1,206 @@
+// The HTTP source against a real nginx on loopback.
+#include "dataset/http/http_source.h"
+
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+#include "common/files.h"
+#include "common/random.h"
+#include "dataset/prepare.h"
+#include "tests/support/error_matchers.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr const char* kNginxPath = "/usr/sbin/nginx";
+constexpr std::string_view kNginxConfig = R"(
+daemon off; master_process off; pid nginx.pid; events {{}}
+http {{
+  access_log access.log;
+  client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+  server {{
+    listen {0}:18080; listen {0}:18443 ssl;
+    ssl_certificate certificate.pem; ssl_certificate_key key.pem;
+    root .;
+    location /slow/ {{ alias files/; limit_rate 1m; }}
+    location /no-ranges/ {{ alias files/; max_ranges 0; }}
+    location /forbidden/ {{ return 403; }}
+    location /overloaded/ {{ return 503; }}
+  }}
+}})";
+
+pid_t start_process(std::vector<std::string> arguments) {
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  pid_t pid = 0;
+  check_invariant(::posix_spawnp(&pid, pointers[0], nullptr, nullptr, pointers.data(), environ) == 0,
+                  "the program starts");
+  return pid;
+}
+
+template <typename Predicate>
+void wait_until(const Predicate& is_reached) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (!is_reached()) {
+    check_invariant(std::chrono::steady_clock::now() < deadline, "the condition holds before the timeout");
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+class HttpSourceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!fs::exists(kNginxPath)) {
+      GTEST_SKIP() << kNginxPath << " is absent; install nginx-light";
+    }
+    fs::create_directory(root_ / "files");
+    contents_.resize(size_t{11} << 20);
+    for (size_t index = 0; index < contents_.size(); ++index) {
+      contents_[index] = static_cast<char>(mix_bits(index));
+    }
+    write_file_atomically(root_ / "files/data.bin", contents_);
+    ::waitpid(start_process({"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
+                             "-addext", "subjectAltName=IP:" + host_, "-keyout", root_ / "key.pem", "-out",
+                             root_ / "certificate.pem"}),
+              nullptr, 0);
+    write_file_atomically(root_ / "nginx.conf", fmt::format(kNginxConfig, host_));
+    ::setenv("no_proxy", "*", 1);
+    ::unsetenv("SSL_CERT_FILE");
+    start_server();
+  }
+
+  void TearDown() override { kill_server(); }
+
+  void start_server() {
+    fs::remove(root_ / "nginx.pid");
+    fs::remove(root_ / "access.log");
+    pid_ = start_process({kNginxPath, "-p", root_, "-c", root_ / "nginx.conf", "-e", root_ / "error.log"});
+    wait_until([&] { return fs::exists(root_ / "nginx.pid"); });
+  }
+
+  void kill_server() {
+    if (pid_ != 0) {
+      ::kill(pid_, SIGKILL);
+      ::waitpid(std::exchange(pid_, 0), nullptr, 0);
+    }
+  }
+
+  // Since the server's last start.
+  int64_t count_requests() const { return std::ranges::count(read_file(root_ / "access.log"), '\n'); }
+
+  std::string get_url(const std::string& path) const {
+    return fmt::format("http://{}:18080/{}", host_, path);
+  }
+
+  // Throws unless the source returns the bytes of contents_.
+  void read_range(const std::string& url, uint64_t offset, uint64_t byte_count) const {
+    Bytes output(byte_count, '\0');
+    const auto verify_output = [&] {
+      if (output != ByteView(contents_).substr(offset, byte_count)) {
+        throw_error(ErrorCode::kCorruption, "checksum mismatch");
+      }
+    };
+    open_http_source(url, options_)->read_range({"data.bin", offset, output, "checksum", verify_output});
+    verify_output();
+  }
+
+  void expect_error(const std::string& url, uint64_t byte_count, ErrorCode code,
+                    const std::string& text) const {
+    EXPECT_THAT([&] { read_range(url, 1, byte_count); }, throws_error(code, text));
+  }
+
+  TemporaryDirectory directory_;
+  const fs::path root_ = directory_.get_path();
+  // Each test process has its own loopback address, so the fixed ports cannot collide, even across a restart.
+  const std::string host_ =
+      fmt::format("127.{}.{}.{}", 128 + (getpid() >> 16), getpid() >> 8 & 255, getpid() & 255);
+  Bytes contents_;
+  HttpSourceOptions options_;
+  pid_t pid_ = 0;
+};
+
+TEST_F(HttpSourceTest, ReadsRangesOfAnyLength) {
+  EXPECT_NO_THROW(read_range(get_url("files"), 0, contents_.size()));
+  EXPECT_NO_THROW(read_range(get_url("files/"), 12345, (4 << 20) + 1));
+  EXPECT_NO_THROW(read_range(get_url("files"), contents_.size() - 1, 1));
+}
+
+TEST_F(HttpSourceTest, ReadsOverHttpsOnlyFromATrustedServer) {
+  const std::string url = fmt::format("https://{}:18443/files", host_);
+  expect_error(url, 100, ErrorCode::kPermissionDenied, "certificate");
+  ::setenv("SSL_CERT_FILE", (root_ / "certificate.pem").c_str(), 1);
+  EXPECT_NO_THROW(read_range(url, 0, contents_.size()));
+}
+
+TEST_F(HttpSourceTest, RefusesAServerThatIgnoresRange) {
+  expect_error(get_url("no-ranges"), 100, ErrorCode::kInvalidArgument, "ignores the Range header");
+  write_file_atomically(root_ / "files/data.bin", contents_.substr(0, 200));
+  expect_error(get_url("no-ranges"), 100, ErrorCode::kInvalidArgument, "ignores the Range header");
+}
+
+TEST_F(HttpSourceTest, ReportsEachKindOfFailure) {
+  options_.retry_timeout = 200ms;
+  expect_error(get_url("absent"), 1, ErrorCode::kNotFound, "404");
+  expect_error(get_url("forbidden"), 1, ErrorCode::kPermissionDenied, "403");
+  expect_error(get_url("overloaded"), 1, ErrorCode::kUnavailable, "503 (retried for 0.2 s)");
+  expect_error(get_url("files?token=1"), 1, ErrorCode::kInvalidArgument, "query");
+  expect_error(get_url("files"), contents_.size(), ErrorCode::kCorruption, "truncated");
+  EXPECT_THAT([&] { open_http_source(get_url("files"), {})->read_small_file("data.bin", 1000); },
+              throws_error(ErrorCode::kCorruption, "longer than 1000 bytes"));
+  kill_server();
+  expect_error(get_url("files"), 1, ErrorCode::kUnavailable, "connection refused");
+}
+
+TEST_F(HttpSourceTest, ContinuesAfterARestartInTheMiddleOfARead) {
+  std::future<void> read =
+      std::async(std::launch::async, [&] { read_range(get_url("slow"), 0, contents_.size()); });
+  wait_until([&] { return count_requests() > 0; });
+  kill_server();
+  ASSERT_EQ(read.wait_for(200ms), std::future_status::timeout);
+  start_server();
+  EXPECT_NO_THROW(read.get());
+  wait_until([&] { return count_requests() > 0; });
+}
+
+TEST_F(HttpSourceTest, ReadsFromTheCacheWithoutTheServerAndHealsIt) {
+  options_ = {.cache_directory = root_ / "cache", .retry_timeout = 0s};
+  read_range(get_url("files"), 7, 3 << 20);
+  write_file_atomically(*fs::directory_iterator(root_ / "cache"), Bytes(3 << 20, 'x'));
+  EXPECT_NO_THROW(read_range(get_url("files"), 7, 3 << 20));
+  kill_server();
+  EXPECT_NO_THROW(read_range(get_url("files"), 7, 3 << 20));
+}
+
+TEST_F(HttpSourceTest, ServesADatasetAndRefusesItOnceItHasChanged) {
+  const auto prepare_graph = [&](ByteView edges) {
+    write_file_atomically(root_ / "edges.csv", edges);
+    prepare_dataset(
+        {.input_path = root_ / "edges.csv", .output_directory = root_ / "graph", .thread_count = 1});
+  };
+  const auto read_edges = [](const Dataset& dataset) {
+    ThreadPool pool(2);
+    return dataset.read_shards(std::vector<ShardId>{0, 1, 2}, pool).edge_sources;
+  };
+  prepare_graph("0,1\n1,2\n2,0\n");
+  EXPECT_EQ(read_edges(*open_dataset(get_url("graph"))), read_edges(*open_dataset(root_ / "graph")));
+
+  const std::unique_ptr<Dataset> dataset =
+      open_dataset(get_url("graph"), {.cache_directory = root_ / "cache"});
+  prepare_graph("0,1\n0,2\n2,1\n1,1\n");
+  EXPECT_THAT([&] { read_edges(*dataset); }, throws_error(ErrorCode::kCorruption, "has changed"));
+  EXPECT_THAT([&] { open_dataset(get_url("graph"), {.expected_checksum = dataset->get_info().checksum}); },
+              throws_error(ErrorCode::kConflict, "has changed"));
+}
+
+}  // namespace
+}  // namespace halograph
