@@ -10,6 +10,8 @@
 namespace halograph {
 
 constexpr size_t kCacheLineBytes = 64;
+// The argument of __builtin_prefetch that leaves the level 1 cache to the current tile.
+constexpr int kLevel2Locality = 2;
 
 class PrefetchQueue {
  public:
@@ -31,7 +33,7 @@ class PrefetchQueue {
     const std::byte* begin = range.begin;
 #pragma GCC unroll 32
     for (size_t line = 0; line < kLineCount; ++line) {
-      __builtin_prefetch(begin + line * kCacheLineBytes, 0, 2);
+      __builtin_prefetch(begin + line * kCacheLineBytes, 0, kLevel2Locality);
     }
     range.begin = begin + kLineCount * kCacheLineBytes;
     begin_index_ += range.begin >= range.end ? 1 : 0;

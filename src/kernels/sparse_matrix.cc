@@ -17,7 +17,7 @@ constexpr EdgeIndex kSliceCost = 32;
 // A source row is assumed to stay in the cache for this many tiles.
 constexpr uint32_t kCachedTileCount = 8;
 // Tiles with more uncached rows per kSlotCount entries prefetch every entry, this many entries ahead.
-constexpr uint32_t kMaxListedPrefetchRate = 3;
+constexpr uint32_t kMaxListedPrefetchRate = 5;
 constexpr size_t kPrefetchDistance = 128;
 
 // Calls add_slice(slice) for slices that cover each of `rows` once.

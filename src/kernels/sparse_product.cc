@@ -94,7 +94,7 @@ HWY_NOINLINE void multiply_columns(const SparseMatrix::TileEntries& tile, Matrix
         const char* address = first_row + prefetch_rows[index] * stride_bytes;
         HALOGRAPH_UNROLL
         for (size_t offset = 0; offset < kRowBytes; offset += kCacheLineBytes) {
-          __builtin_prefetch(address + offset);
+          __builtin_prefetch(address + offset, 0, kLevel2Locality);
         }
       }
       prefetch_rows += prefetch_rate;

@@ -41,11 +41,11 @@ class MulticlassLoss final : public Loss {
 
   void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums) const override {
     const LocalRowId first_row = tile.get_rows().begin;
+    const std::span<int32_t> predictions = tile.allocate_values<int32_t>(scores.row_count);
+    predict_classes(scores, class_count_, predictions.data());
     for (uint32_t row = 0; row < scores.row_count; ++row) {
       if (const Split split = splits_[first_row + row]; split != Split::kNone) {
-        const float* logits = scores.get_row(row);
-        const bool is_correct =
-            std::max_element(logits, logits + class_count_) - logits == classes_[first_row + row];
+        const bool is_correct = predictions[row] == classes_[first_row + row];
         sums[get_split_offset(split) + kNodeCount] += 1;
         sums[get_split_offset(split) + kCorrectCount] += is_correct ? 1 : 0;
       }
