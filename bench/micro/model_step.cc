@@ -9,6 +9,7 @@
 
 #include "bench/micro/synthetic_partition.h"
 #include "common/runtime.h"
+#include "dataset/dataset.h"
 #include "model/model.h"
 #include "model/optimizer.h"
 
@@ -84,13 +85,37 @@ struct BenchmarkOptions {
   SyntheticOptions graph;
   JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "bf16", .threads = 1};
   bool is_fresh = false;
+  std::string dataset_location;
 };
+
+// The whole dataset as one partition.
+LocalGraph read_whole_graph(const Dataset& dataset, ThreadPool& pool) {
+  const DatasetInfo& info = dataset.get_info();
+  std::vector<ShardId> shards(info.shard_offsets.size() - 1);
+  std::iota(shards.begin(), shards.end(), 0);
+  ShardData data = dataset.read_shards(shards, pool);
+  return {.owned_count = static_cast<LocalRowId>(info.node_count),
+          .input_node_ids = std::move(data.input_node_ids),
+          .edge_offsets = std::move(data.edge_offsets),
+          .edge_sources = std::move(data.edge_sources),
+          .feature_count = info.feature_count,
+          .features = std::move(data.features),
+          .targets = std::move(data.targets)};
+}
 
 void run_benchmark(const BenchmarkOptions& options) {
   const JobConfig& config = options.config;
-  const ModelSpec spec{config, options.graph.feature_count, options.graph.class_count};
+  ModelSpec spec{config, options.graph.feature_count, options.graph.class_count};
   ThreadPool pool(static_cast<int>(config.threads));
-  LocalGraph graph = make_synthetic_partition(options.graph);
+  LocalGraph graph;
+  if (options.dataset_location.empty()) {
+    graph = make_synthetic_partition(options.graph);
+  } else {
+    const std::unique_ptr<Dataset> dataset = open_dataset(options.dataset_location);
+    spec = {config, dataset->get_info().feature_count, dataset->get_info().output_count,
+            dataset->get_info().task};
+    graph = read_whole_graph(*dataset, pool);
+  }
   const double to_ns_per_node = 1e9 / graph.owned_count;
   fmt::print("instruction_set={} owned_count={} halo_count={} edge_count={}\n", get_instruction_set_name(),
              graph.owned_count, graph.halo_count, graph.edge_sources.size());
@@ -142,6 +167,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app(
       "Times the model's step on one partition. Times are nanoseconds per owned node; passes show minima.");
   app.option_defaults()->always_capture_default();
+  app.add_option("--dataset", options.dataset_location, "A prepared dataset instead of a synthetic graph");
   app.add_option("--graph", options.graph.shape)->check(CLI::IsMember({"road-sensor", "power-law"}));
   app.add_option("--nodes", options.graph.node_count)->check(CLI::Range(64, 100'000'000));
   app.add_option("--features", options.graph.feature_count);

@@ -1,4 +1,4 @@
-// The driver: it runs the layers over row tiles, applies ReLU and dropout, and calls the Boundary.
+// The driver: it owns the layers and their activations, and runs their passes in order.
 #include "model/model.h"
 
 #include <algorithm>
@@ -7,26 +7,15 @@
 #include <utility>
 
 #include "common/error.h"
-#include "kernels/activation.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
+#include "model/exchange_point.h"
 #include "model/loss.h"
 
 namespace halograph {
 namespace {
 
 constexpr ElementType kFloat32 = ElementType::kFloat32;
-
-RowTile make_row_tile(RowRange rows, const MatrixView& values) {
-  return {rows, values.get_row(0), values.stride};
-}
-
-// Copies rows without their padding.
-void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, LargeVector<float>& output) {
-  for (uint32_t row = 0; row < rows.row_count; ++row) {
-    std::copy_n(rows.get_row(row), width, &output[(first_row + row) * width]);
-  }
-}
 
 std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
   std::vector<LocalRowId> rows;
@@ -61,20 +50,6 @@ Matrix load_features(LocalGraph& graph, ElementType type, StaticExchange& exchan
   return features;
 }
 
-// An exchange point during one pass: the output of `producer`, which is the input of `consumer`.
-struct Connection {
-  int point;
-  Boundary& boundary;
-  Layer& producer;
-  Layer& consumer;
-  const Matrix& activations;
-  Dropout dropout;
-  // The width of the consumer's messages if they are exchanged instead of the activations, otherwise 0.
-  uint32_t message_width;
-  // Receives the activations unless it is null.
-  LargeVector<float>* embeddings = nullptr;
-};
-
 class TiledModel final : public Model {
  public:
   TiledModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
@@ -86,7 +61,7 @@ class TiledModel final : public Model {
         parameters_(spec, type_, scheduler_),
         owned_rows_{0, graph.owned_count},
         halo_rows_{graph.owned_count, graph.owned_count + graph.halo_count},
-        interior_begin_(align_to_tile_end(owned_rows_, graph.interior_begin)),
+        interior_begin_(graph.interior_begin),
         input_node_ids_(std::move(graph.input_node_ids)),
         training_rows_(find_training_rows(graph.targets)),
         features_(load_features(graph, type_, exchange, scheduler_)),
@@ -104,7 +79,8 @@ class TiledModel final : public Model {
   }
 
   uint32_t get_exchange_width(int point, RowForm form) const override {
-    const uint32_t message_width = get_message_width(get_layer(point + 1, /*is_training=*/true, form), form);
+    const uint32_t message_width =
+        get_exchanged_message_width(spec_, get_layer(point + 1, /*is_training=*/true, form), form);
     return message_width > 0 ? message_width : hidden_width_;
   }
 
@@ -121,7 +97,7 @@ class TiledModel final : public Model {
       output_layer.accept_output_gradient(tile, scores);
     });
     for (int point = last_index_ - 1; point >= 0; --point) {
-      run_backward_pass(make_connection(point, boundary));
+      make_exchange_point(point, boundary).run_backward_pass();
     }
     run_feature_pass(boundary, [](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
     parameters_.collect_gradient(gradient);
@@ -157,13 +133,6 @@ class TiledModel final : public Model {
   }
 
  private:
-  // The end of the tile of `rows` that holds the row before `row`.
-  LocalRowId align_to_tile_end(RowRange rows, LocalRowId row) const {
-    const size_t tile_row_count = scheduler_.get_tile_row_count();
-    return std::min<size_t>(
-        rows.end, rows.begin + divide_rounding_up(row - rows.begin, tile_row_count) * tile_row_count);
-  }
-
   void make_layers() {
     activations_.reserve(last_index_);
     LayerOptions options{.input = &features_};
@@ -190,24 +159,14 @@ class TiledModel final : public Model {
     return get_layer(index, training_step_.has_value(), boundary.get_row_form());
   }
 
-  uint32_t get_message_width(const Layer& consumer, RowForm form) const {
-    const uint32_t width = consumer.get_message_width();
-    return form == RowForm::kTransformed && width < hidden_width_ ? width : 0;
-  }
-
-  Connection make_connection(int point, Boundary& boundary) const {
-    Dropout dropout;
-    if (training_step_) {
-      dropout = make_hidden_dropout(spec_, *training_step_, point);
-    }
-    Layer& consumer = get_current_layer(point + 1, boundary);
-    return {point,
+  ExchangePoint make_exchange_point(int point, Boundary& boundary) const {
+    return {context_,
+            point,
+            interior_begin_,
             boundary,
             *hidden_layers_[point],
-            consumer,
-            activations_[point],
-            dropout,
-            get_message_width(consumer, boundary.get_row_form())};
+            get_current_layer(point + 1, boundary),
+            activations_[point]};
   }
 
   // A source pass of the first layer. It needs no exchange, because every partition has its halo's features.
@@ -225,129 +184,9 @@ class TiledModel final : public Model {
   Layer& run_hidden_layers(Boundary& boundary, LargeVector<float>* embeddings) {
     run_feature_pass(boundary, [](Layer& layer, const Tile& tile) { layer.compute_messages(tile); });
     for (int point = 0; point < last_index_; ++point) {
-      Connection connection = make_connection(point, boundary);
-      connection.embeddings = point + 1 == last_index_ ? embeddings : nullptr;
-      const auto compute_tile = [&](const Tile& tile) { compute_owned_tile(connection, tile); };
-      scheduler_.run_tiles({0, interior_begin_}, compute_tile);
-      boundary.send_embeddings(point);
-      scheduler_.run_tiles({interior_begin_, owned_rows_.end}, compute_tile);
-      boundary.wait_for_embeddings(point);
-      scheduler_.run_tiles(halo_rows_, [&](const Tile& tile) { read_halo_tile(connection, tile); });
+      make_exchange_point(point, boundary).run_forward_pass(point + 1 == last_index_ ? embeddings : nullptr);
     }
     return get_current_layer(last_index_, boundary);
-  }
-
-  void compute_owned_tile(const Connection& connection, Tile tile) const {
-    const RowRange rows = tile.get_rows();
-    MatrixView values = tile.allocate_rows(kFloat32, hidden_width_);
-    tile.prefetch_next_rows(connection.activations);
-    connection.producer.compute_output(tile, values);
-    apply_relu_and_dropout(values, connection.dropout, &input_node_ids_[rows.begin],
-                           connection.activations.get_rows(rows));
-    if (connection.embeddings != nullptr) {
-      export_rows(values, rows.begin, hidden_width_, *connection.embeddings);
-    }
-    connection.consumer.compute_messages(tile);
-    if (rows.begin < interior_begin_) {
-      if (connection.message_width > 0) {
-        values = tile.allocate_rows(kFloat32, connection.message_width);
-        copy_rows(connection.consumer.get_messages().get_rows(rows), values);
-      }
-      connection.boundary.write_embeddings(connection.point, make_row_tile(rows, values),
-                                           tile.get_thread_index());
-    }
-  }
-
-  void read_halo_tile(const Connection& connection, Tile tile) const {
-    const RowRange rows = tile.get_rows();
-    const bool has_messages = connection.message_width > 0;
-    const MatrixView values =
-        tile.allocate_rows(kFloat32, has_messages ? connection.message_width : hidden_width_);
-    connection.boundary.read_halo_embeddings(connection.point, make_row_tile(rows, values),
-                                             tile.get_thread_index());
-    if (has_messages) {
-      copy_rows(values, connection.consumer.get_messages().get_rows(rows));
-    } else {
-      apply_dropout(values, connection.dropout, &input_node_ids_[rows.begin],
-                    connection.activations.get_rows(rows));
-      connection.consumer.compute_messages(tile);
-    }
-  }
-
-  void run_backward_pass(const Connection& connection) {
-    const RowRange required_rows = connection.boundary.get_required_gradient_rows(connection.point);
-    RowRange required_tiles{halo_rows_.begin, halo_rows_.begin};
-    if (required_rows.begin < required_rows.end) {
-      check_invariant(required_rows.begin >= halo_rows_.begin && required_rows.end <= halo_rows_.end,
-                      "the required gradient rows are halo rows");
-      required_tiles = {
-          required_rows.begin - (required_rows.begin - halo_rows_.begin) % scheduler_.get_tile_row_count(),
-          align_to_tile_end(halo_rows_, required_rows.end)};
-    }
-    scheduler_.run_tiles(required_tiles,
-                         [&](const Tile& tile) { write_halo_gradient(connection, required_rows, tile); });
-    connection.boundary.send_gradients(connection.point);
-    if (connection.message_width == 0) {
-      // The other halo rows still contribute to the consumer's weight gradients.
-      for (const RowRange rows :
-           {RowRange{halo_rows_.begin, required_tiles.begin}, RowRange{required_tiles.end, halo_rows_.end}}) {
-        scheduler_.run_tiles(rows, [&](const Tile& tile) {
-          tile.prefetch_next_rows(connection.activations);
-          connection.consumer.propagate_gradient(tile, {});
-        });
-      }
-    }
-    const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(connection, tile); };
-    scheduler_.run_tiles({interior_begin_, owned_rows_.end}, propagate_tile);
-    connection.boundary.wait_for_gradients(connection.point);
-    scheduler_.run_tiles({0, interior_begin_}, propagate_tile);
-  }
-
-  void write_halo_gradient(const Connection& connection, RowRange required_rows, Tile tile) const {
-    const RowRange rows = tile.get_rows();
-    const bool has_messages = connection.message_width > 0;
-    const MatrixView gradient =
-        tile.allocate_rows(kFloat32, has_messages ? connection.message_width : hidden_width_);
-    if (has_messages) {
-      connection.consumer.compute_message_gradient(tile, gradient);
-    } else {
-      connection.consumer.propagate_gradient(tile, {.input = gradient});
-      apply_derivative(Derivative::kDropout, connection.dropout, connection.activations.get_rows(rows),
-                       gradient);
-    }
-    const RowRange sent_rows{std::max(rows.begin, required_rows.begin),
-                             std::min(rows.end, required_rows.end)};
-    connection.boundary.write_halo_gradients(
-        connection.point, {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride},
-        tile.get_thread_index());
-  }
-
-  void propagate_owned_tile(const Connection& connection, Tile tile) const {
-    const RowRange rows = tile.get_rows();
-    const auto add_remote_gradients = [&](const MatrixView& values) {
-      connection.boundary.add_remote_gradients(connection.point, make_row_tile(rows, values),
-                                               tile.get_thread_index());
-    };
-    const bool has_remote_readers = rows.begin < interior_begin_;
-    const MatrixView activations = connection.activations.get_rows(rows);
-    const MatrixView gradient = tile.allocate_rows(kFloat32, hidden_width_);
-    tile.prefetch_next_rows(connection.activations);
-    Layer::SourceGradients gradients{.input = gradient};
-    if (has_remote_readers && connection.message_width > 0) {
-      gradients.remote_messages = tile.allocate_rows(kFloat32, connection.message_width);
-      fill_with_zeros(*gradients.remote_messages);
-      add_remote_gradients(*gradients.remote_messages);
-    }
-    connection.consumer.propagate_gradient(tile, gradients);
-    if (has_remote_readers && connection.message_width == 0) {
-      // Remote gradients already include the dropout mask.
-      apply_derivative(Derivative::kDropout, connection.dropout, activations, gradient);
-      add_remote_gradients(gradient);
-      apply_derivative(Derivative::kRelu, connection.dropout, activations, gradient);
-    } else {
-      apply_derivative(Derivative::kReluAndDropout, connection.dropout, activations, gradient);
-    }
-    connection.producer.accept_output_gradient(tile, gradient);
   }
 
   ModelSpec spec_;
@@ -358,7 +197,7 @@ class TiledModel final : public Model {
   ParameterStore parameters_;
   RowRange owned_rows_;
   RowRange halo_rows_;
-  LocalRowId interior_begin_;  // at a tile boundary
+  LocalRowId interior_begin_;
   LargeVector<InputNodeId> input_node_ids_;
   std::vector<LocalRowId> training_rows_;
   Matrix features_;

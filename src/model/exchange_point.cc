@@ -1,0 +1,166 @@
+#include "model/exchange_point.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "kernels/rows.h"
+#include "model/architecture.h"
+
+namespace halograph {
+namespace {
+
+RowTile make_row_tile(RowRange rows, const MatrixView& values) {
+  return {rows, values.get_row(0), values.stride};
+}
+
+}  // namespace
+
+uint32_t get_exchanged_message_width(const ModelSpec& spec, const Layer& consumer, RowForm form) {
+  const uint32_t width = consumer.get_message_width();
+  return form == RowForm::kTransformed && width < spec.config.hidden ? width : 0;
+}
+
+void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, LargeVector<float>& output) {
+  for (uint32_t row = 0; row < rows.row_count; ++row) {
+    std::copy_n(rows.get_row(row), width, &output[(first_row + row) * width]);
+  }
+}
+
+ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin,
+                             Boundary& boundary, Layer& producer, Layer& consumer, const Matrix& activations)
+    : context_(context),
+      point_(point),
+      boundary_(boundary),
+      producer_(producer),
+      consumer_(consumer),
+      activations_(activations),
+      dropout_(context.training_step ? make_hidden_dropout(context.spec, *context.training_step, point)
+                                     : Dropout()),
+      hidden_width_(context.spec.config.hidden),
+      message_width_(get_exchanged_message_width(context.spec, consumer, boundary.get_row_form())),
+      boundary_rows_(align_to_tiles({0, context.owned_count}, {0, interior_begin})),
+      interior_rows_{boundary_rows_.end, context.owned_count},
+      halo_rows_{context.owned_count, context.owned_count + context.halo_count} {}
+
+RowRange ExchangePoint::align_to_tiles(RowRange grid, RowRange rows) const {
+  if (rows.begin == rows.end) {
+    return {grid.begin, grid.begin};
+  }
+  check_invariant(grid.begin <= rows.begin && rows.begin < rows.end && rows.end <= grid.end,
+                  "interior_begin is an owned row and the required gradient rows are halo rows");
+  const uint32_t tile_row_count = context_.scheduler.get_tile_row_count();
+  const auto find_tile = [&](LocalRowId row) {
+    return get_tile_rows(grid, tile_row_count, (row - grid.begin) / tile_row_count);
+  };
+  return {find_tile(rows.begin).begin, find_tile(rows.end - 1).end};
+}
+
+MatrixView ExchangePoint::allocate_exchanged_rows(Tile& tile) const {
+  return tile.allocate_rows(ElementType::kFloat32, has_messages() ? message_width_ : hidden_width_);
+}
+
+void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
+  const auto compute_tile = [&](const Tile& tile) { compute_owned_tile(tile, embeddings); };
+  context_.scheduler.run_tiles(boundary_rows_, compute_tile);
+  boundary_.send_embeddings(point_);
+  context_.scheduler.run_tiles(interior_rows_, compute_tile);
+  boundary_.wait_for_embeddings(point_);
+  context_.scheduler.run_tiles(halo_rows_, [&](const Tile& tile) { read_halo_tile(tile); });
+}
+
+void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const {
+  const RowRange rows = tile.get_rows();
+  MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+  tile.prefetch_next_rows(activations_);
+  producer_.compute_output(tile, values);
+  apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
+  if (embeddings != nullptr) {
+    export_rows(values, rows.begin, hidden_width_, *embeddings);
+  }
+  consumer_.compute_messages(tile);
+  if (rows.begin < boundary_rows_.end) {
+    if (has_messages()) {
+      values = allocate_exchanged_rows(tile);
+      copy_rows(consumer_.get_messages().get_rows(rows), values);
+    }
+    boundary_.write_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
+  }
+}
+
+void ExchangePoint::read_halo_tile(Tile tile) const {
+  const RowRange rows = tile.get_rows();
+  const MatrixView values = allocate_exchanged_rows(tile);
+  boundary_.read_halo_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
+  if (has_messages()) {
+    copy_rows(values, consumer_.get_messages().get_rows(rows));
+  } else {
+    apply_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
+    consumer_.compute_messages(tile);
+  }
+}
+
+void ExchangePoint::run_backward_pass() const {
+  TileScheduler& scheduler = context_.scheduler;
+  const RowRange required_rows = boundary_.get_required_gradient_rows(point_);
+  const RowRange required_tiles = align_to_tiles(halo_rows_, required_rows);
+  scheduler.run_tiles(required_tiles, [&](const Tile& tile) { write_halo_gradient(tile, required_rows); });
+  boundary_.send_gradients(point_);
+  if (!has_messages()) {
+    // The other halo rows still contribute to the consumer's weight gradients.
+    const auto add_weight_gradients = [&](const Tile& tile) {
+      tile.prefetch_next_rows(activations_);
+      consumer_.propagate_gradient(tile, {});
+    };
+    scheduler.run_tiles({halo_rows_.begin, required_tiles.begin}, add_weight_gradients);
+    scheduler.run_tiles({required_tiles.end, halo_rows_.end}, add_weight_gradients);
+  }
+  const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(tile); };
+  scheduler.run_tiles(interior_rows_, propagate_tile);
+  boundary_.wait_for_gradients(point_);
+  scheduler.run_tiles(boundary_rows_, propagate_tile);
+}
+
+void ExchangePoint::write_halo_gradient(Tile tile, RowRange required_rows) const {
+  const RowRange rows = tile.get_rows();
+  const MatrixView gradient = allocate_exchanged_rows(tile);
+  if (has_messages()) {
+    consumer_.compute_message_gradient(tile, gradient);
+  } else {
+    tile.prefetch_next_rows(activations_);
+    consumer_.propagate_gradient(tile, {.input = gradient});
+    apply_derivative(Derivative::kDropout, dropout_, activations_.get_rows(rows), gradient);
+  }
+  const RowRange sent_rows{std::max(rows.begin, required_rows.begin), std::min(rows.end, required_rows.end)};
+  boundary_.write_halo_gradients(point_,
+                                 {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride},
+                                 tile.get_thread_index());
+}
+
+void ExchangePoint::propagate_owned_tile(Tile tile) const {
+  const RowRange rows = tile.get_rows();
+  const auto add_remote_gradients = [&](const MatrixView& values) {
+    boundary_.add_remote_gradients(point_, make_row_tile(rows, values), tile.get_thread_index());
+  };
+  const bool has_remote_readers = rows.begin < boundary_rows_.end;
+  const MatrixView activations = activations_.get_rows(rows);
+  const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+  Layer::SourceGradients gradients{.input = gradient};
+  if (has_remote_readers && has_messages()) {
+    gradients.remote_messages = allocate_exchanged_rows(tile);
+    fill_with_zeros(*gradients.remote_messages);
+    add_remote_gradients(*gradients.remote_messages);
+  }
+  tile.prefetch_next_rows(activations_);
+  consumer_.propagate_gradient(tile, gradients);
+  if (has_remote_readers && !has_messages()) {
+    // Remote gradients already include the dropout mask.
+    apply_derivative(Derivative::kDropout, dropout_, activations, gradient);
+    add_remote_gradients(gradient);
+    apply_derivative(Derivative::kRelu, dropout_, activations, gradient);
+  } else {
+    apply_derivative(Derivative::kReluAndDropout, dropout_, activations, gradient);
+  }
+  producer_.accept_output_gradient(tile, gradient);
+}
+
+}  // namespace halograph

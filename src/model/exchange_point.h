@@ -1,0 +1,59 @@
+// The passes between two consecutive layers: ReLU, dropout and every call of the Boundary.
+#pragma once
+
+#include <cstdint>
+
+#include "common/large_vector.h"
+#include "kernels/activation.h"
+#include "model/boundary.h"
+#include "model/layer.h"
+#include "model/tile_scheduler.h"
+
+namespace halograph {
+
+// The width of the messages that are exchanged instead of the consumer's input, or 0.
+uint32_t get_exchanged_message_width(const ModelSpec& spec, const Layer& consumer, RowForm form);
+
+// Copies fp32 `rows` without their padding to `output`, which has `width` columns, from `first_row` on.
+void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, LargeVector<float>& output);
+
+// The output of `producer`, which is the input of `consumer`, during one step or evaluation.
+class ExchangePoint {
+ public:
+  // `interior_begin` is that of the LocalGraph. Every reference must outlive the object.
+  ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin, Boundary& boundary,
+                Layer& producer, Layer& consumer, const Matrix& activations);
+
+  // The producer's pass 2 and the consumer's pass 1 (see Layer). Unless `embeddings` is null, it receives the
+  // owned rows before dropout.
+  void run_forward_pass(LargeVector<float>* embeddings) const;
+
+  // The consumer's pass 4 and the producer's pass 3.
+  void run_backward_pass() const;
+
+ private:
+  // The smallest range of whole tiles of `grid` that contains `rows`.
+  RowRange align_to_tiles(RowRange grid, RowRange rows) const;
+  bool has_messages() const { return message_width_ > 0; }
+  MatrixView allocate_exchanged_rows(Tile& tile) const;
+
+  void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
+  void read_halo_tile(Tile tile) const;
+  void write_halo_gradient(Tile tile, RowRange required_rows) const;
+  void propagate_owned_tile(Tile tile) const;
+
+  const ModelContext& context_;
+  int point_;
+  Boundary& boundary_;
+  Layer& producer_;
+  Layer& consumer_;
+  const Matrix& activations_;
+  Dropout dropout_;
+  uint32_t hidden_width_;
+  uint32_t message_width_;
+  RowRange boundary_rows_;  // the owned tiles that other partitions may read
+  RowRange interior_rows_;
+  RowRange halo_rows_;
+};
+
+}  // namespace halograph
