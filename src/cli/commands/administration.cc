@@ -1,4 +1,4 @@
-// workers, drain and user.
+// workers, drain, remove-machine and user.
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
 #include "cli/json_files.h"
@@ -8,6 +8,7 @@
 namespace halograph {
 namespace {
 
+constexpr const char* kMachineHelp = "The machine, as `halograph workers` lists it";
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(200);
 
 struct AdministrationFlags {
@@ -49,6 +50,10 @@ void drain_machine(ApiClient& client, const AdministrationFlags& flags) {
     get_system_runtime().sleep_for(kDrainPollInterval);
   }
   fmt::print("Machine {} is drained: no job and no saved checkpoint depends on it.\n", flags.name);
+}
+
+void remove_machine(ApiClient& client, const AdministrationFlags& flags) {
+  client.send_json("DELETE", "/v1/machines/" + encode_url_component(flags.name));
 }
 
 // Holds all that a client needs and none of the nodes' credentials.
@@ -110,12 +115,18 @@ void add_administration_commands(CLI::App& app) {
   CLI::App* drain =
       add_client_command(app, "drain", "Move all work and replicas off a machine, and wait until it can stop",
                          flags, drain_machine);
-  add_name(drain, "MACHINE", "The machine, as `halograph workers` lists it");
+  add_name(drain, "MACHINE", kMachineHelp);
   drain->add_flag("--undo", flags->undoes_drain, "Let the machine take work again");
+
+  add_name(
+      add_client_command(app, "remove-machine", "Tell the cluster that a stopped machine will not return",
+                         flags, remove_machine),
+      "MACHINE", kMachineHelp);
 
   CLI::App* user = app.add_subcommand("user", "Add, list and remove users and their tokens");
   user->require_subcommand(1);
-  CLI::App* add = add_client_command(*user, "add", "Add a user and print the new token", flags, add_user);
+  CLI::App* add = add_client_command(
+      *user, "add", "Print a new token for a user; it replaces any earlier one", flags, add_user);
   add_name(add, "NAME", "The user's name");
   add->add_flag("--administrator", flags->is_administrator, "May manage users, machines and all jobs");
   add->add_option("--output", flags->output_directory,

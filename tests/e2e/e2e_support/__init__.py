@@ -5,7 +5,7 @@ from .cluster import TERMINAL_STATES, LocalCluster
 from .graphs import Graph, make_community_graph, prepare_graph
 from .http_client import HttpResponse, send_request
 from .processes import find_processes_using, is_process_running, wait_until
-from .run_directory import RunDirectory
+from .run_directory import RunDirectory, train_graph
 
 __all__ = [
     "BINARY",
@@ -23,5 +23,6 @@ __all__ = [
     "run_halograph",
     "send_request",
     "start_halograph",
+    "train_graph",
     "wait_until",
 ]

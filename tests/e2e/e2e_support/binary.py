@@ -1,7 +1,9 @@
 """Runs the binary under test: HALOGRAPH_BINARY, or the release build of this checkout."""
 
+import contextlib
 import os
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -23,10 +25,16 @@ def run_halograph(
     return result
 
 
-def start_halograph(*arguments: object, log_path: Path, **options: Any) -> subprocess.Popen[bytes]:
-    """Starts a command in its own process group. Its output is appended to `log_path`."""
+@contextlib.contextmanager
+def start_halograph(*arguments: object, log_path: Path, **options: Any) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs a command in its own process group, and kills it on exit. Its output is appended to `log_path`."""
+    command = [str(BINARY), *map(str, arguments)]
     with log_path.open("ab") as log:
-        command = [str(BINARY), *map(str, arguments)]
-        return subprocess.Popen(
+        process = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, **options
         )
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()

@@ -42,6 +42,9 @@ class LocalCluster:
 
     def start_cluster(self) -> None:
         run_halograph("cluster", "up", "--directory", self.directory, *self._flags)
+        self.read_cluster_file()
+
+    def read_cluster_file(self) -> None:
         self.config = json.loads(self.cluster_file.read_text())
         self.processes = {process["name"]: process for process in self.config["processes"]}
         self.token = Path(self.config["token_file"]).read_text().strip()

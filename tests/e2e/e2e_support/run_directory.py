@@ -8,6 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .binary import run_halograph
+
 
 @dataclass(frozen=True)
 class RunDirectory:
@@ -27,3 +29,9 @@ class RunDirectory:
 
     def read_array(self, name: str = "predictions") -> NDArray[Any]:
         return np.asarray(np.load(self.path / f"{name}.npy"))
+
+
+def train_graph(graph: object, output_directory: Path, workers: int, *flags: object) -> RunDirectory:
+    """Runs `train` on an input or a dataset, with one thread per worker."""
+    run_halograph("train", graph, "--output", output_directory, "--workers", workers, "--threads", 1, *flags)
+    return RunDirectory(output_directory)

@@ -1,0 +1,95 @@
+"""A cluster from `cluster init` whose machines are network namespaces, so all of its traffic needs TLS."""
+
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+from e2e_support import BINARY, RunDirectory, run_halograph, wait_until
+
+from bench.main_job.namespaces import create_topology
+
+HANDSHAKE = """
+import socket, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1] + "/ca.pem")
+context.load_cert_chain(sys.argv[1] + "/node.pem", sys.argv[1] + "/node-key.pem")
+for address in sys.argv[2:]:
+    connection = socket.create_connection(address.split(":"), timeout=60)
+    context.wrap_socket(connection, server_hostname="halograph").close()
+"""
+
+
+@pytest.fixture
+def topology():
+    with contextlib.ExitStack() as stack:
+        try:
+            topology = stack.enter_context(create_topology(3))
+        except (FileNotFoundError, subprocess.CalledProcessError):
+            pytest.skip("creating network namespaces needs iproute2 and root")
+        yield topology
+
+
+@contextlib.contextmanager
+def start_node(host, role, name, cluster_file, directory):
+    arguments = [role, "--cluster", cluster_file, "--name", name, "--machine", host.address]
+    with subprocess.Popen(
+        host.wrap_command([BINARY, *arguments, "--directory", directory / name])
+    ) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_dataset, tmp_path):
+    hosts = ",".join(machine.address for machine in topology.machines)
+    init = ("cluster", "init", "--coordinator", hosts, "--dataset-root", small_dataset, "--directory")
+    run_halograph(*init, tmp_path / "initial")
+    run_halograph(*init, tmp_path / "foreign")
+    directory = shutil.move(tmp_path / "initial", tmp_path / "copied")
+    (directory / "credentials/ca-key.pem").unlink()
+
+    def run_client(*arguments, cluster_directory=directory):
+        command = [BINARY, *arguments, "--cluster", cluster_directory / "cluster.json"]
+        return subprocess.run(
+            topology.switch.wrap_command(command), capture_output=True, text=True, timeout=300
+        )
+
+    def list_workers():
+        return json.loads(run_client("workers", "--json").stdout or '{"workers": []}')["workers"]
+
+    with contextlib.ExitStack() as stack:
+        for index, host in enumerate(topology.machines):
+            for role in ("coordinator", "worker"):
+                stack.enter_context(
+                    start_node(host, role, f"{role}-{index}", directory / "cluster.json", tmp_path)
+                )
+        foreign_file = tmp_path / "foreign/cluster.json"
+        stack.enter_context(start_node(topology.switch, "worker", "foreign-worker", foreign_file, tmp_path))
+        wait_until(lambda: len(list_workers()) >= 3, "the workers to join")
+
+        user = {"cluster_directory": tmp_path / "user"}
+        assert run_client("user", "add", "user", "--output", tmp_path / "user").returncode == 0
+        job_id = run_client(
+            "submit", small_dataset, "--workers", 3, "--steps", 40, "--threads", 1, **user
+        ).stdout.strip()
+        for command in [("wait", job_id), ("export", job_id, "--output", tmp_path / "run")]:
+            result = run_client(*command, **user)
+            assert result.returncode == 0, result.stderr
+        assert RunDirectory(tmp_path / "run").read_summary()["validation_accuracy"] > 0.8
+
+        assert sorted(worker["name"] for worker in list_workers()) == ["worker-0", "worker-1", "worker-2"]
+        assert "certificate" in run_client("list", cluster_directory=tmp_path / "foreign").stderr
+        machine = topology.machines[0]
+        listeners = subprocess.check_output(
+            machine.wrap_command(["ss", "--tcp", "--listening", "--numeric"]), text=True
+        )
+        ports = re.findall(r"LISTEN +\d+ +\d+ +(?!127\.)\S+:(\d+)", listeners)
+        assert len(ports) >= 4
+        probe = [sys.executable, "-c", HANDSHAKE, directory / "credentials"]
+        subprocess.run(
+            topology.switch.wrap_command(probe + [f"{machine.address}:{port}" for port in ports]), check=True
+        )
