@@ -43,11 +43,11 @@ for ((attempt = 0; attempt < 30; attempt++)); do
   halograph workers >/dev/null && break
 done
 
-# Each allocation has its own archive, which also survives an end without warning. The latest one that holds
-# a checkpoint is the starting point.
+# The job starts from the latest checkpoint below WORK_DIRECTORY: the exported one or, after an end without
+# warning, one in an archive.
 resume_flags=()
-latest_manifest=$(find "$work_directory" -path '*/archive-*' -name 'manifest.*.piece' -printf '%T@ %h\n' |
-  sort -n | tail -n 1)
+latest_manifest=$(find "$work_directory" -mindepth 1 -name '.*' -prune -o -name 'manifest.*.piece' \
+  -printf '%T@ %h\n' | sort -n | tail -n 1)
 if [[ -n "$latest_manifest" ]]; then
   resume_flags=(--resume-from "${latest_manifest#* }")
 fi
@@ -64,7 +64,7 @@ wait "$wait_pid" || exit_status=$?
 if $is_ending; then
   kill "$wait_pid"
   halograph checkpoint "$job_id"
-  halograph export "$job_id" --checkpoint --output "$work_directory/archive-$allocation-export"
+  halograph export "$job_id" --checkpoint --output "$work_directory/checkpoint-$allocation"
   scontrol requeue "$SLURM_JOB_ID"
 elif ((exit_status == 0)); then
   halograph export "$job_id" --output "$work_directory/run"
