@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 namespace halograph {
 namespace {
@@ -14,9 +15,9 @@ namespace {
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
-constexpr const char* kClearLine = "\r\x1b[K";
-constexpr size_t kMaxBarWidth = 24;
-constexpr size_t kMinBarWidth = 4;
+// From the second line of the bar: move to the start of the first, and erase all below.
+constexpr const char* kEraseLines = "\r\x1b[A\x1b[J";
+constexpr size_t kBarWidth = 40;
 
 size_t get_column_count(std::FILE* terminal) {
   winsize size{};
@@ -29,8 +30,8 @@ ProgressBar::ProgressBar(std::FILE* output, Runtime& runtime)
     : output_(output), runtime_(runtime), is_terminal_(::isatty(::fileno(output)) != 0) {}
 
 ProgressBar::~ProgressBar() {
-  if (is_terminal_ && label_) {
-    draw_line(runtime_.get_time());
+  if (is_drawn_) {
+    draw_progress(runtime_.get_time());
     std::fputc('\n', output_);
   }
 }
@@ -50,47 +51,46 @@ void ProgressBar::show_progress(std::string_view label, uint64_t done_count, uin
   total_count_ = total_count;
   details_ = details;
   if (is_new_label || has_completed || now >= next_draw_time_) {
-    draw_line(now);
+    draw_progress(now);
     next_draw_time_ = now + (is_terminal_ ? 100ms : std::clamp<Duration>((now - start_time_) / 4, 2s, 60s));
   }
 }
 
 void ProgressBar::print_message(std::string_view message) {
   const std::lock_guard lock(mutex_);
-  std::fputs(fmt::format("{}{}\n", is_terminal_ ? kClearLine : "", message).c_str(), output_);
-  if (is_terminal_ && label_) {
-    draw_line(runtime_.get_time());
+  std::fputs(fmt::format("{}{}\n", is_drawn_ ? kEraseLines : "", message).c_str(), output_);
+  if (std::exchange(is_drawn_, false)) {
+    draw_progress(runtime_.get_time());
   }
 }
 
-std::string ProgressBar::format_line(Instant now) const {
-  std::string suffix = details_.empty() ? "" : " " + details_;
-  if (done_count_ > start_count_ && done_count_ < total_count_) {
-    const double seconds_per_unit = convert_to_seconds(now - start_time_) / (done_count_ - start_count_);
-    suffix += fmt::format("  {} left", format_seconds(seconds_per_unit * (total_count_ - done_count_)));
+std::string ProgressBar::format_time_left(Instant now) const {
+  if (done_count_ <= start_count_ || done_count_ >= total_count_) {
+    return "";
   }
-  if (total_count_ == 0) {
-    return *label_ + suffix;
-  }
-  const double share = std::min(1.0, static_cast<double>(done_count_) / total_count_);
-  if (!is_terminal_) {
-    return fmt::format("{} {:3}% {}", *label_, static_cast<int>(share * 100), suffix);
-  }
-  const size_t text_width = label_->size() + suffix.size() + 4;
-  const size_t column_count = get_column_count(output_);
-  if (text_width + kMinBarWidth > column_count) {
-    return *label_ + suffix;
-  }
-  const size_t bar_width = std::min(kMaxBarWidth, column_count - text_width);
-  const std::string filled(static_cast<size_t>(share * bar_width), '#');
-  return fmt::format("{} [{:-<{}}]{}", *label_, filled, bar_width, suffix);
+  const double seconds_per_unit = convert_to_seconds(now - start_time_) / (done_count_ - start_count_);
+  return fmt::format("  {} left", format_seconds(seconds_per_unit * (total_count_ - done_count_)));
 }
 
 // Errors are ignored: a closed standard error must not fail the operation.
-void ProgressBar::draw_line(Instant now) {
-  const std::string line = format_line(now);
-  const std::string text =
-      is_terminal_ ? kClearLine + line.substr(0, get_column_count(output_) - 1) : line + "\n";
+void ProgressBar::draw_progress(Instant now) {
+  std::string heading = *label_;
+  if (total_count_ > 0) {
+    const double share = std::min(1.0, static_cast<double>(done_count_) / total_count_);
+    if (is_terminal_) {
+      heading +=
+          fmt::format(" [{:-<{}}]", std::string(static_cast<size_t>(share * kBarWidth), '#'), kBarWidth);
+    }
+    heading += fmt::format(" {:3}%", static_cast<int>(share * 100));
+  }
+  std::string text = fmt::format("{}  {}{}\n", heading, details_, format_time_left(now));
+  if (is_terminal_) {
+    // A line that wraps could not be erased.
+    const size_t width = get_column_count(output_) - 1;
+    text = fmt::format("{}{}\n{}", is_drawn_ ? kEraseLines : "",
+                       (heading + format_time_left(now)).substr(0, width), details_.substr(0, width));
+    is_drawn_ = true;
+  }
   std::fputs(text.c_str(), output_);
   std::fflush(output_);
 }

@@ -12,7 +12,7 @@
 
 namespace halograph {
 
-// On a terminal it redraws one line. Elsewhere it writes a plain line for each new label, at completion, and
+// On a terminal it redraws two lines. Elsewhere it writes a plain line for each new label, at completion, and
 // otherwise at intervals that grow from 2 to 60 seconds. Thread-safe, and cheap enough to call per chunk.
 class ProgressBar {
  public:
@@ -30,8 +30,8 @@ class ProgressBar {
   void print_message(std::string_view message);
 
  private:
-  std::string format_line(Instant now) const;
-  void draw_line(Instant now);
+  std::string format_time_left(Instant now) const;
+  void draw_progress(Instant now);
 
   std::FILE* output_;
   Runtime& runtime_;
@@ -46,6 +46,7 @@ class ProgressBar {
   Instant start_time_;
   uint64_t start_count_ = 0;
   Instant next_draw_time_;
+  bool is_drawn_ = false;  // on a terminal
 };
 
 // "7s", "3m 05s", "2h 10m" or "4d 03h".

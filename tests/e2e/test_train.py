@@ -96,7 +96,7 @@ def test_shows_a_progress_bar_on_a_terminal(small_dataset, tmp_path):
     os.close(controller)
 
     assert process.returncode == 0
-    line = rb"\r\x1b\[K\w+ \[#*-*\] step \d+/3000 loss \S+ val_acc \S+% staleness \d saved \d+ +\d.* left"
+    line = rb"running \[#+-+\] +\d+% .* left\r\nstep \d+/3000 loss \S+ val_acc \S+% staleness \d saved \d+\r"
     assert re.search(line, output), output
 
 

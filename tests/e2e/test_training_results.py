@@ -96,7 +96,8 @@ def test_exact_training_matches_pytorch_geometric(is_degenerate, small_graph, sm
 
 def test_default_training_exports_the_results_of_an_exact_forward_pass(tmp_path):
     graph, parts = make_degenerate_graph()
-    run = train_graph(prepare_parts(graph, parts, tmp_path), tmp_path / "run", 4, "--steps", 60, "--scores")
+    flags = ("--steps", 60, "--scores", "--precision", "fp32")
+    run = train_graph(prepare_parts(graph, parts, tmp_path), tmp_path / "run", 4, *flags)
 
     assert run.read_losses()[-1] < run.read_losses()[0] / 2
     np.testing.assert_allclose(run.read_array("scores"), compute_reference_scores(run, graph), atol=1e-3)
