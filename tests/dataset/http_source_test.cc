@@ -19,8 +19,7 @@ namespace halograph {
 namespace {
 
 namespace fs = std::filesystem;
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr const char* kNginxPath = "/usr/sbin/nginx";
 constexpr std::string_view kNginxConfig = R"(

@@ -18,8 +18,7 @@ TEST_F(EdgeListImportTest, GivesOneGraphForEveryUsualWayOfSavingIt) {
            "  900   7 0.5\n7\t42\t2 \n42\t900\t1\n",
            "sep=;\n900;7;0.5\n7;42;2\n42;900;1\n;;\n",
            "900|7|5e-1\n7|42|+2\n42|900|1.\n",
-           "\xef\xbb\xbf"
-           "Source, Target , WEIGHT\n900, 7, 0.5\n7, 42, 2\n42, 900, 1\n",
+           "\ufeffSource, Target , WEIGHT\n900, 7, 0.5\n7, 42, 2\n42, 900, 1\n",
            "\"src\",\"dst\",\"w\",\n\"900\",\"7\",\"0.5\",\n\"7\",\"42\",\"2\",\n\"42\",\"900\",\"1\",\n",
            "weight,note,to,from\n0.5,\"a, \"\"b\"\"\",7,900\n2,,42,7\n1,c,900,42\n",
            ",source,target,weight\n0,900,7,0.5\n1,7,42,2\n2,42,900,1\n",

@@ -246,3 +246,11 @@ def test_damaged_npz_files_are_named(expect_error, tmp_path):
 )
 def test_unsupported_dgl_metadata_is_explained(expect_error, tmp_path, overrides, pattern):
     expect_error(pattern, write_dgl_chunks(tmp_path / "dgl", "numpy", **overrides))
+
+
+def test_training_on_a_bare_edge_list_explains_that_labels_are_missing(tmp_path):
+    (tmp_path / "edges.txt").write_text("900 7\n7 42\n")
+    arguments = [tmp_path / "edges.txt", "--workers", 2, "--output", tmp_path / "run"]
+    result = run_halograph("train", *arguments, exit_status=None)
+    assert result.returncode > 0
+    assert re.search(r"error: .*(label|training nodes)", result.stderr), result.stderr

@@ -14,8 +14,7 @@
 namespace halograph {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 // A failed request loses at most one part.
 constexpr uint64_t kPartBytes = uint64_t{2} << 20;

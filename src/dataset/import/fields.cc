@@ -21,9 +21,12 @@ bool FieldSplitter::is_delimiter(char character) const {
 bool FieldSplitter::read_quoted_field(std::string_view line, size_t& position) {
   const size_t begin = unquoted_text_.size();
   for (++position; position < line.size(); ++position) {
-    if (line[position] == '"' && (++position == line.size() || line[position] != '"')) {
-      fields_.push_back(trim_spaces(std::string_view(unquoted_text_).substr(begin)));
-      return true;
+    if (line[position] == '"') {
+      ++position;
+      if (!line.substr(position).starts_with('"')) {
+        fields_.push_back(trim_spaces(std::string_view(unquoted_text_).substr(begin)));
+        return true;
+      }
     }
     unquoted_text_.push_back(line[position]);
   }

@@ -109,7 +109,8 @@ void Table::parse_block(std::string_view block, uint64_t line_number, size_t slo
                         const RowCallback& parse_row) const {
   FieldSplitter splitter(layout_.delimiter);
   visit_lines(block, [&](std::string_view line) {
-    if (++line_number < layout_.first_data_line || is_comment(line, line_number) ||
+    ++line_number;
+    if (line_number < layout_.first_data_line || is_comment(line, line_number) ||
         (line_number == 1 && is_excel_directive(line))) {
       return;
     }

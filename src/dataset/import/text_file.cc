@@ -1,7 +1,5 @@
 #include "dataset/import/text_file.h"
 
-#include <zlib.h>
-
 #include <algorithm>
 
 #include "common/error.h"

@@ -1,13 +1,13 @@
 // Sequential reading of a text file that may be compressed with gzip.
 #pragma once
 
+#include <zlib.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
 #include <string_view>
-
-struct gzFile_s;
 
 namespace halograph {
 

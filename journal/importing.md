@@ -1,0 +1,56 @@
+# Importing text tables
+
+## Problem
+
+Users bring edge lists and node tables that are larger than memory, with arbitrary IDs, saved by pandas, R,
+spreadsheets and crawlers. A file that is read wrongly without an error trains for days on the wrong graph.
+
+## Decisions
+
+- **Every importer writes the NumPy layout**, so validation and partitioning exist once. The cost is a temporary
+  copy. A check of the idea: Cora in OGB's layout with `--undirected` has the same checksum as Cora from `.npz`.
+- **A field splitter of our own.** Debian's libcsv and fast-cpp-csv-parser were considered, not measured: both
+  read one stream on one thread, and neither knows comments above a header or runs of spaces. Blocks of 512 KiB
+  are cut at line ends and parsed in parallel, which is why a quoted field cannot contain a line end.
+- **Integer IDs are sorted.** IDs 0 to N - 1 are then their own rows, whatever the order of the label file, and
+  need no table. Other integers use a sorted array with a bucket index. Order of first appearance would save the
+  second pass over a bare edge list, but `predictions.npy[i]` would silently not be node i.
+- **Repeated sparse entries count once.** The public Twitch features repeat 535 rows; summing them, as SciPy
+  does, would turn indicators into 2. A repeat with another value is an error.
+
+## Silent misreads of the first version
+
+Nine sample files were saved again in 388 ways, each with one change. These gave another graph and no error:
+
+| Input | First reading | Now |
+|---|---|---|
+| `#DIV/0!,255` | A comment, so one edge fewer | Spreadsheet errors are not comments; refused as an ID |
+| IDs such as `6.194` or `6 194` | Text IDs, and `1.000` merged with `1`: 7,119 nodes instead of 7,126 | Refused beside integers |
+| A last row `Total` among text IDs | One more node | Refused |
+| `Bob` beside `bob`, a no-break space, a final period | One more node | Refused unless a table lists every node |
+
+The wrong guess was that one rule, "a minority of text IDs among integers is a mistake", would cover all of them.
+A title above a table without a header was refused with advice to pass `--header`, which would have dropped the
+first edge; such a title is now skipped.
+
+Still open: two Unicode spellings of one ID (composed and decomposed accents, full-width letters) are two nodes
+in a bare edge list. With a node table they are an unknown ID. Folding them needs ICU.
+
+## Speed
+
+Import alone, of 50 million edges among 5 million nodes with skewed degrees and shuffled IDs. 16 threads on a
+32-core machine whose load average was 45 to 190, so wall times are upper bounds. Two runs each.
+
+| Input | Size | Wall seconds | CPU seconds | Peak MiB |
+|---|---|---|---|---|
+| Integer IDs below 5 million | 778 MB | 9.6, 11.8 | 54, 50 | 188 |
+| The same, gzipped | 402 MB | 26.1, 26.3 | 62, 70 | 178 |
+| 40-bit integer IDs | 1.3 GB | 8.8, 7.8 | 64, 64 | 189 |
+| Text IDs | 1.4 GB | 24.3, 31.9 | 144, 148 | 526 |
+| The first, with a shuffled node table of 8 features | 1.25 GB | 22.8, 27.3 | 28, 30 | 170 |
+
+One thread took 56 s for the first row. Parsing is not the cost: in a profile of 10 million of these edges, 69%
+of the samples were in the two ID lookups, which are random accesses, and 3% were in field splitting. Moving the tables to huge
+pages, after the runs above, cut CPU time there from 10.6 and 10.9 s to 9.8 and 9.7 s, with no gain in wall time.
+Not tried: resolving a block's IDs in a batch with prefetching, and fewer system calls for shuffled node rows,
+which take one `pwrite` each (13 of the 28 CPU seconds in the last row are system time).
