@@ -2,6 +2,7 @@
 
 from .binary import BINARY, REPOSITORY, SHARED_DATA, run_halograph, start_halograph
 from .cluster import TERMINAL_STATES, LocalCluster
+from .endless_jobs import EndlessJob
 from .graphs import Graph, make_community_graph, prepare_graph
 from .http_client import HttpResponse, send_request
 from .processes import find_processes_using, is_process_running, wait_until
@@ -12,6 +13,7 @@ __all__ = [
     "REPOSITORY",
     "SHARED_DATA",
     "TERMINAL_STATES",
+    "EndlessJob",
     "Graph",
     "HttpResponse",
     "LocalCluster",

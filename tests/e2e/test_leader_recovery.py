@@ -1,0 +1,164 @@
+"""What the leader does when workers or coordinators fail."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from e2e_support import EndlessJob, find_processes_using, is_process_running, wait_until
+
+FAILURE_TIMEOUT = ("--failure-timeout", 3)
+
+
+def get_directory(cluster, name):
+    return Path(cluster.processes[name]["directory"])
+
+
+def kill_coordinator(cluster, name):
+    cluster.kill_process(name)
+    # Its etcd member follows it.
+    etcd_directory = get_directory(cluster, name) / "etcd"
+    wait_until(lambda: not find_processes_using(etcd_directory), "etcd to end")
+
+
+def has_two_stored_replicas(cluster, job_id):
+    """Reads the files, and so counts only replicas that exist."""
+    for piece in cluster.get_json(f"/v1/jobs/{job_id}/checkpoint")["pieces"]:
+        replicas = piece["replicas"]
+        stored = [
+            item for item in replicas if (get_directory(cluster, item["worker"]) / item["path"]).exists()
+        ]
+        if len(stored) < len(replicas) or len({item["machine"] for item in stored}) < 2:
+            return False
+    return True
+
+
+def test_spare_takes_only_the_crashed_partition(start_cluster, small_dataset, tmp_path):
+    # The crash is known from the refused connection, since this timeout outlasts the test.
+    cluster = start_cluster("--failure-timeout", 600, machines=4)
+    job = EndlessJob(cluster, small_dataset, 3)
+    workers = job.get_workers()
+    job.save_checkpoint()
+    cluster.kill_process(workers[1])
+    assert job.wait_for_fields(state="running", generation=2)["recovery_count"] == 1
+    assert job.get_workers()[::2] == workers[::2]
+    job.assert_matches_undisturbed_run(tmp_path)
+
+
+def test_replaced_worker_that_wakes_up_is_fenced(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(*FAILURE_TIMEOUT, machines=3)
+    job = EndlessJob(cluster, small_dataset, 2)
+    paused_worker = job.get_workers()[0]
+    job.save_checkpoint()
+    cluster.pause_process(paused_worker)
+    job.wait_for_fields(state="running", generation=2)
+    cluster.resume_process(paused_worker)
+    job.advance_steps(100)
+    assert paused_worker not in job.get_workers()
+    job.assert_matches_undisturbed_run(tmp_path)
+
+
+def test_job_on_one_machine_stalls_and_saves_nothing(start_cluster, small_dataset):
+    cluster = start_cluster(machines=2)
+    job = EndlessJob(cluster, small_dataset, 1, "--checkpoint-interval", 50)
+    cluster.wait_for_saved_step(job.job_id)
+    cluster.kill_process("worker-1")
+    stalled = job.wait_for_fields(state="stalled")
+    assert "two machines" in stalled["reason"]
+    later = cluster.wait_for_progress(job.job_id, lambda progress: progress["step"] > stalled["step"] + 200)
+    assert later["saved_step"] == stalled["saved_step"]
+    cluster.restart_process("worker-1")
+    assert cluster.wait_for_saved_step(job.job_id, later["step"])["generation"] == 1
+
+
+def test_results_are_copied_again_after_each_lost_disk(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=3)
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 20, "--threads", 1)
+    expected = cluster.finish_job(job_id, tmp_path / "before")
+    for name in cluster.get_process_names("worker"):
+        cluster.kill_process(name)
+        shutil.rmtree(get_directory(cluster, name))
+        cluster.restart_process(name)
+        wait_until(lambda: has_two_stored_replicas(cluster, job_id), "new replicas")
+        wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 3, "the worker to return")
+    run = cluster.export_job(job_id, tmp_path / "after")
+    assert run.read_digest() == expected.read_digest()
+    assert (run.read_array() == expected.read_array()).all()
+
+
+def test_caches_are_rebuilt_when_both_replicas_are_gone(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=2)
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.advance_steps(20)
+    saved_step = job.save_checkpoint()["saved_step"]
+    workers = cluster.get_process_names("worker")
+    for name in workers:
+        cluster.kill_process(name)
+    for name in workers:
+        next(get_directory(cluster, name).glob("jobs/*/cache-0.*")).unlink()
+        cluster.restart_process(name)
+    assert job.wait_for_fields(state="running", generation=2)["step"] >= saved_step
+    summary = job.stop_and_export(tmp_path).read_summary()
+    assert (summary["cache_rebuild_count"], summary["digest_comparable"]) == (1, False)
+
+
+def test_failover_keeps_the_generation_and_the_steps_rising(start_cluster, small_dataset):
+    cluster = start_cluster(machines=3, coordinators=3)
+    job = EndlessJob(cluster, small_dataset, 2, "--checkpoint-interval", 20)
+    before = cluster.wait_for_saved_step(job.job_id)
+    cluster.kill_process(cluster.get_json("/v1/health")["leader"])
+    after = cluster.get_progress(job.job_id)
+    assert after["step"] >= before["step"]
+    assert after["saved_step"] >= before["saved_step"]
+    assert cluster.wait_for_saved_step(job.job_id, after["step"] + 40)["generation"] == 1
+
+
+def test_saved_step_survives_an_old_copy_of_the_only_coordinator(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(*FAILURE_TIMEOUT, machines=3)
+    directory = get_directory(cluster, "coordinator-0")
+    job = EndlessJob(cluster, small_dataset, 2)
+    old_step = job.save_checkpoint()["saved_step"]
+    kill_coordinator(cluster, "coordinator-0")
+    shutil.copytree(directory, tmp_path / "old")
+    cluster.restart_process("coordinator-0")
+    saved_step = job.save_checkpoint()["saved_step"]
+    assert saved_step > old_step
+
+    kill_coordinator(cluster, "coordinator-0")
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "old", directory)
+    cluster.restart_process("coordinator-0")
+    assert cluster.get_progress(job.job_id)["saved_step"] == saved_step
+    assert any("rolled back" in event for event in job.get_events())
+    job.assert_matches_undisturbed_run(tmp_path)
+
+
+def test_jobs_return_after_the_only_coordinator_loses_its_directory(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(*FAILURE_TIMEOUT, machines=2)
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 20, "--threads", 1, "--name", "finished")
+    expected = cluster.finish_job(job_id, tmp_path / "before")
+    kill_coordinator(cluster, "coordinator-0")
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+    cluster.restart_process("coordinator-0")
+    (job,) = wait_until(lambda: cluster.get_json("/v1/jobs")["jobs"], "the job to return")
+    assert (job["job_id"], job["name"], job["state"], job["saved_step"]) == (
+        job_id,
+        "finished",
+        "succeeded",
+        20,
+    )
+    assert cluster.export_job(job_id, tmp_path / "after").read_digest() == expected.read_digest()
+
+
+def test_sigterm_to_every_process_saves_a_checkpoint(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=2)
+    job = EndlessJob(cluster, small_dataset, 1)
+    step = job.advance_steps(50)["step"]
+    pids = [process["pid"] for process in cluster.processes.values()]
+    for pid in pids:
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not any(map(is_process_running, pids)), "every process to end")
+    for name in cluster.processes:
+        cluster.restart_process(name)
+    assert cluster.get_progress(job.job_id)["saved_step"] >= step
+    job.assert_matches_undisturbed_run(tmp_path)
