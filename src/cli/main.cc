@@ -8,8 +8,8 @@
 
 #include "cli/commands.h"
 #include "cli/exit_status.h"
+#include "cli/notice.h"
 #include "common/build_info.h"
-#include "common/error.h"
 
 namespace halograph {
 namespace {
@@ -40,7 +40,7 @@ std::vector<std::string> collect_arguments(std::span<char*> arguments) {
 }
 
 int report_error(const std::exception& error, int exit_status) {
-  std::fputs(fmt::format("error: {}\n", error.what()).c_str(), stderr);
+  print_notice("error: {}", error.what());
   return exit_status;
 }
 
@@ -55,13 +55,17 @@ int run_program(std::span<char*> arguments) {
   try {
     app.parse(collect_arguments(arguments));
     if (std::fflush(stdout) != 0) {
-      throw_system_error("write to", "standard output");
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
     }
     return 0;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitUsage;
   } catch (const CommandExit& error) {
     return report_error(error, error.get_exit_status());
+  } catch (const std::system_error& error) {
+    // A reader such as `head` has seen enough.
+    return error.code() == std::errc::broken_pipe ? kExitSignalBase + SIGPIPE
+                                                  : report_error(error, kExitError);
   } catch (const std::exception& error) {
     return report_error(error, kExitError);
   }

@@ -4,6 +4,7 @@
 
 #include "cli/import_flags.h"
 #include "cli/interruption.h"
+#include "cli/notice.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -43,7 +44,7 @@ DatasetInfo run_prepare(PrepareOptions options) {
     result = prepare_dataset(options);
   }
   for (const std::string& note : result.notes) {
-    fmt::print(stderr, "{}\n", note);
+    print_notice("{}", note);
   }
   return result.info;
 }

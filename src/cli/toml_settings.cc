@@ -46,9 +46,13 @@ nlohmann::json convert_toml_value(const toml::node& node) {
 }  // namespace
 
 nlohmann::json read_toml_settings(const std::filesystem::path& path) {
+  const Bytes text = read_file(path);
+  if (text.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is empty; omit --config to use the defaults", path.native());
+  }
   toml::table table;
   try {
-    table = toml::parse(read_file(path));
+    table = toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw_toml_error(path, error.source(), error.description());
   }

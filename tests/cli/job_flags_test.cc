@@ -69,6 +69,7 @@ TEST_F(JobFlagsTest, NamesTheCauseOfAnInvalidFile) {
   const std::pair<const char*, const char*> cases[] = {
       {"steps = 1\nmodel = gcn", "line 2"},
       {"[job]\nsteps = 1", "'job' is a table"},
+      {"", "is empty"},
       {"stepz = 1", "'stepz' is not a job setting"},
       {"steps = 1.5", "steps is 1.5, expected an integer"},
       {"dropout = nan", "finite number"},

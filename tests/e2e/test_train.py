@@ -135,6 +135,19 @@ def test_ctrl_c_saves_the_steps_since_the_last_checkpoint(workers, small_dataset
         assert cluster.get_progress(job_id)["saved_step"] >= 20
 
 
+def test_ctrl_c_saves_a_checkpoint_when_it_also_ends_the_reader_of_the_output(small_dataset, tmp_path):
+    run = tmp_path / "run"
+    arguments = get_train_arguments(small_dataset, run, 2, "--steps", 1_000_000)
+    with subprocess.Popen([BINARY, *map(str, arguments)], stderr=subprocess.PIPE) as process:
+        assert any(re.search(rb"step [1-9]", line) for line in process.stderr)
+        process.stderr.close()
+        process.send_signal(signal.SIGINT)
+    assert process.returncode == 130
+
+    with start_training(small_dataset, run, 2, "--steps", 1_000_000) as (_, cluster, job_id):
+        assert cluster.get_progress(job_id)["saved_step"] > 0
+
+
 def test_restarts_crashed_nodes(small_dataset, undisturbed_digest, tmp_path):
     run = tmp_path / "run"
     with start_training(small_dataset, run, 2, *LONG_JOB, step=150) as (process, cluster, _):

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cli/notice.h"
+
 namespace halograph {
 namespace {
 
@@ -25,7 +27,7 @@ TemporaryCluster::~TemporaryCluster() {
   try {
     cluster_.stop_cluster(Duration::zero());
   } catch (const std::exception& error) {
-    fmt::print(stderr, "warning: the local cluster did not stop: {}\n", error.what());
+    print_notice("warning: the local cluster did not stop: {}", error.what());
   }
 }
 
@@ -34,7 +36,7 @@ void TemporaryCluster::stop_gracefully() { cluster_.stop_cluster(kCheckpointTime
 void TemporaryCluster::restart_crashed_nodes() {
   const std::lock_guard lock(mutex_);
   for (const std::string& name : cluster_.restart_ended_nodes(kMaxRestartCount)) {
-    fmt::print(stderr, "warning: {} ended unexpectedly and was restarted\n", name);
+    print_notice("warning: {} ended unexpectedly and was restarted", name);
   }
 }
 

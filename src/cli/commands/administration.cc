@@ -2,6 +2,7 @@
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 
@@ -45,7 +46,7 @@ void drain_machine(ApiClient& client, const AdministrationFlags& flags) {
   for (nlohmann::json reply; !(reply = client.send_json("POST", path)).at("is_drained");) {
     if (reply.at("reason") != previous_reason) {
       previous_reason = reply.at("reason");
-      fmt::print(stderr, "waiting: {}\n", format_cell(previous_reason));
+      print_notice("waiting: {}", format_cell(previous_reason));
     }
     get_system_runtime().sleep_for(kDrainPollInterval);
   }

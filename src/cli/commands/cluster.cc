@@ -8,6 +8,7 @@
 #include "cli/common_flags.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "common/directory_lock.h"
 #include "net/address.h"
 
@@ -90,7 +91,7 @@ void start_local_cluster(const ClusterFlags& flags) {
   cluster.start_cluster(options);
   const ClusterLayout& layout = cluster.get_layout();
   if (layout.machine_count == 1) {
-    fmt::print(stderr, "warning: a checkpoint needs two machines, so jobs on this cluster will stall\n");
+    print_notice("warning: a checkpoint needs two machines, so jobs on this cluster will stall");
   }
   fmt::print("The cluster is ready: {} workers on {} machines simulated on this host.\n", layout.worker_count,
              layout.machine_count);

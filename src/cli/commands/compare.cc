@@ -9,6 +9,7 @@
 #include "cli/job_environment.h"
 #include "cli/job_flags.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "model/metrics.h"
@@ -47,7 +48,7 @@ nlohmann::json run_variant(JobEnvironment& environment, const CompareFlags& flag
                           .worker_count = flags.worker_count,
                           .name = fmt::format("compare: {}, seed {}", variant, config.seed),
                           .config = config});
-  fmt::print(stderr, "Seed {}, {}: job {}\n", config.seed, variant, job_id);
+  print_notice("Seed {}, {}: job {}", config.seed, variant, job_id);
   wait_for_job(client, job_id);
   const nlohmann::json summary =
       flags.output_directory.empty()

@@ -8,6 +8,7 @@
 #include "cli/interruption.h"
 #include "cli/job_environment.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "cli/submission_flags.h"
 #include "common/checksum.h"
 #include "training/trainer.h"
@@ -88,8 +89,7 @@ void run_predict_command(const PredictFlags& flags) {
   if (graph.label_names.empty() || graph.label_names == training.label_names) {
     summary.update(get_saved_metrics(job.state));
   } else {
-    fmt::print(stderr,
-               "warning: no metrics are reported, because the graph's label names are not the model's\n");
+    print_notice("warning: no metrics are reported, because the graph's label names are not the model's");
   }
   write_json_file(staging.get_path() / kSummaryFileName, summary);
   staging.publish_files(kNodeFileNames);

@@ -11,6 +11,7 @@
 #include "cli/graph_input.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "cli/submission_flags.h"
 #include "common/checksum.h"
 
@@ -71,7 +72,7 @@ class TrainingRun {
     }
     if (std::filesystem::exists(get_finished_path()) &&
         std::filesystem::exists(run_directory_ / kSummaryFileName)) {
-      fmt::print(stderr, "This run has already finished; pass --overwrite to repeat it.\n");
+      print_notice("This run has already finished; pass --overwrite to repeat it.");
     } else {
       run_job(submission);
       write_file_atomically(get_finished_path(), "");
@@ -138,7 +139,7 @@ class TrainingRun {
                   run_directory_.native(), dataset_location, submission.dataset_location);
     }
     const nlohmann::json& saved_step = job.at("saved_step");
-    fmt::print(stderr, "Resuming from step {}.\n", saved_step.is_null() ? "0" : saved_step.dump());
+    print_notice("Resuming from step {}.", saved_step.is_null() ? "0" : saved_step.dump());
     if (has_job_ended(job) && job.at("state") != "succeeded") {
       client.send_json("POST", get_job_path(job_id, "/resume"));
     }
@@ -152,7 +153,7 @@ class TrainingRun {
     if (!saved_step.is_null()) {
       const std::filesystem::path directory = run_directory_ / "last-saved";
       export_job(client, job_id, {.output_directory = directory, .has_checkpoint = true, .overwrites = true});
-      fmt::print(stderr, "Step {} was saved and is in {}.\n", saved_step.dump(), directory.native());
+      print_notice("Step {} was saved and is in {}.", saved_step.dump(), directory.native());
     }
   }
 
@@ -167,7 +168,7 @@ class TrainingRun {
       wait_for_job(cluster.get_client(), job_id);
     } catch (const CommandExit& error) {
       if (is_interrupted()) {
-        fmt::print(stderr, "Saving a checkpoint. Run the same command again to resume.\n");
+        print_notice("Saving a checkpoint. Run the same command again to resume.");
         cluster.stop_gracefully();
       } else if (error.get_exit_status() == kExitJobFailed) {
         export_failed_job(cluster.get_client(), job_id);

@@ -4,6 +4,7 @@
 #include "cli/export/node_results.h"
 #include "cli/export/text_writer.h"
 #include "cli/interruption.h"
+#include "cli/notice.h"
 #include "dataset/node_ids.h"
 #include "dataset/npy.h"
 
@@ -61,10 +62,10 @@ std::unique_ptr<Dataset> try_open_dataset(const SavedJob& job) {
   try {
     return open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
   } catch (const Error& error) {
-    fmt::print(stderr,
-               "warning: {} and {} are not written, because the node IDs are in the dataset: {}. Pass "
-               "--dataset to export with its location on this host.\n",
-               kNodeIdsFileName, kPredictionTableFileName, error.what());
+    print_notice(
+        "warning: {} and {} are not written, because the node IDs are in the dataset: {}. Pass "
+        "--dataset to export with its location on this host.",
+        kNodeIdsFileName, kPredictionTableFileName, error.what());
     return nullptr;
   }
 }
