@@ -81,7 +81,7 @@ class ByteReader {
   template <PlainValue T>
   T read_value() {
     T value;
-    std::memcpy(&value, read_bytes(sizeof(T)).data(), sizeof(T));
+    read_bytes(sizeof(T)).copy(reinterpret_cast<char*>(&value), sizeof(T));
     return value;
   }
 
