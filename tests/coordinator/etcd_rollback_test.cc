@@ -284,6 +284,14 @@ TEST(EtcdRestartRulesTest, ComparesTermsBeforeIndices) {
             "b");
 }
 
+TEST(EtcdRestartRulesTest, NeverSelectsALearner) {
+  SupervisorStatuses statuses = {{"a", make_waiting_status({2, 21})},
+                                 {"b", make_waiting_status({2, 20})},
+                                 {"c", make_waiting_status({})}};
+  statuses["a"].is_learner = true;
+  EXPECT_EQ(select_restart_source(statuses), "b");
+}
+
 TEST(EtcdRestartRulesTest, OutvotesACopyFromAnEarlierCluster) {
   EXPECT_EQ(select_restart_source({{"a", make_waiting_status({9, 900}, {}, /*cluster_id=*/2)},
                                    {"b", make_waiting_status({2, 10})},

@@ -36,11 +36,13 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   if (waiting.empty() || (has_damage && count_usable_logs(waiting) + 1 < waiting.size())) {
     return std::nullopt;
   }
-  // Positions are comparable only within a cluster; a copy from an earlier cluster is outvoted.
+  // Positions are comparable only within a cluster; a copy from an earlier cluster is outvoted. A learner's
+  // committed entries are in both voters' logs, and a member that has recorded no members may be a learner.
   const auto& [name, source] = *std::ranges::max_element(waiting, {}, [&](const auto& entry) {
     const SupervisorStatus& status = entry.second;
-    return std::tuple(has_usable_log(status), count_usable_logs(waiting, status.log.cluster_id),
-                      status.log.position);
+    return std::tuple(has_usable_log(status) && !status.is_learner,
+                      count_usable_logs(waiting, status.log.cluster_id), status.log.position,
+                      !status.member_ids.empty());
   });
   if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source)) {
     return name;

@@ -24,6 +24,8 @@ struct SupervisorStatus {
   MemberLog log;
   // etcd repeatedly failed to start on the directory.
   bool is_damaged = false;
+  // The member does not know of its promotion, so it cannot campaign.
+  bool is_learner = false;
   // As recorded in the directory. A learner is promoted only after every voter has recorded it.
   MemberIds member_ids;
 };

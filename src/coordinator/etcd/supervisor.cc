@@ -116,6 +116,7 @@ class Supervisor final : public EtcdSupervisor {
     directory_.discard_contents();
     set_status_field(&SupervisorStatus::member_ids, {});
     failed_start_count_ = 0;
+    is_learner_ = false;
   }
 
   void start_empty_member(const std::vector<EtcdMember>& members, uint64_t new_cluster_token = 0) {
@@ -153,6 +154,7 @@ class Supervisor final : public EtcdSupervisor {
     const SupervisorStatus status{.wait_id = generate_nonzero_id(),
                                   .log = directory_.read_log(),
                                   .is_damaged = failed_start_count_ >= kFailedStartsOfDamagedDirectory,
+                                  .is_learner = is_learner_,
                                   .member_ids = directory_.read_member_ids()};
     {
       const std::lock_guard lock(mutex_);
@@ -232,7 +234,6 @@ class Supervisor final : public EtcdSupervisor {
 
   void join_as_learner(const std::vector<EtcdMember>& old_members) {
     set_status_field(&SupervisorStatus::wait_id, 0);
-    spdlog::info("joining etcd as a learner");
     if (const EtcdMember* old_member = find_own_member(old_members)) {
       peer_client_.remove_member(old_member->id);
     }
@@ -242,6 +243,7 @@ class Supervisor final : public EtcdSupervisor {
     for (const std::string& url : get_other_client_urls(cluster_, self_.name)) {
       EtcdClient(http_client_, {url}, kRequestTimeout).list_members();
     }
+    spdlog::info("joining etcd as a learner");
     start_empty_member(members);
     learner_id_ = find_own_member(members)->id;
   }
@@ -302,6 +304,7 @@ class Supervisor final : public EtcdSupervisor {
     while (process_->is_running() && stop_signal_.sleep_for(learner_id_ ? kWaitInterval : kMonitorInterval)) {
       if (check_member(maintenance)) {
         has_had_quorum = true;
+        is_learner_ = false;
         failed_start_count_ = stop_count_ = 0;
         quorum_loss_time = kNoDeadline;
         continue;
@@ -309,6 +312,8 @@ class Supervisor final : public EtcdSupervisor {
       quorum_loss_time = std::min(quorum_loss_time, get_time());
       if (!is_sole_member() && should_stop_member(get_time() - quorum_loss_time)) {
         spdlog::warn("stopping the etcd member, which has no quorum, to compare the coordinators' logs");
+        const std::vector<EtcdMember> members = fetch_applied_members(http_client_, self_);
+        is_learner_ = find_own_member(members) != nullptr && find_own_member(members)->is_learner;
         ++stop_count_;
         return;
       }
@@ -400,6 +405,7 @@ class Supervisor final : public EtcdSupervisor {
   std::optional<uint64_t> learner_id_;
   int failed_start_count_ = 0;
   int stop_count_ = 0;
+  bool is_learner_ = false;  // as of the last stop
 
   std::unique_ptr<HttpServer> status_server_;
   std::unique_ptr<Thread> thread_;
