@@ -20,3 +20,6 @@ foreach(module common kernels dataset model net collective exchange training che
   add_halograph_tests(${module} halograph_${module})
 endforeach()
 add_halograph_tests(simulation halograph_worker halograph_coordinator)
+# The simulation's scheduler preempts threads at their mutex operations.
+target_link_options(simulation_tests PRIVATE
+  LINKER:--wrap=pthread_mutex_lock,--wrap=pthread_mutex_trylock,--wrap=pthread_mutex_unlock)

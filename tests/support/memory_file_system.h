@@ -44,6 +44,13 @@ class MemoryFileSystem final : public FileSystem {
     file.contents = file.durable_contents = contents;
   }
 
+  // What the file would hold after lose_power, if it would exist.
+  std::optional<Bytes> read_durable_file(const std::filesystem::path& path) {
+    const std::lock_guard lock(mutex_);
+    const Node* node = find_node(path, &Node::durable_entries);
+    return node != nullptr ? std::optional(node->durable_contents) : std::nullopt;
+  }
+
   uint64_t get_used_byte_count() {
     const std::lock_guard lock(mutex_);
     return count_bytes(*root_);
@@ -172,12 +179,13 @@ class MemoryFileSystem final : public FileSystem {
     return byte_count;
   }
 
-  Node* find_node(const std::filesystem::path& path) const {
+  Node* find_node(const std::filesystem::path& path,
+                  decltype(Node::entries) Node::* entries = &Node::entries) const {
     Node* node = root_.get();
     for (const std::filesystem::path& component : path.relative_path()) {
       if (!component.empty() && component != ".") {
-        const auto entry = node->entries.find(component);
-        if (entry == node->entries.end()) {
+        const auto entry = (node->*entries).find(component);
+        if (entry == (node->*entries).end()) {
           return nullptr;
         }
         node = entry->second.get();

@@ -1,0 +1,157 @@
+#include "tests/simulation/durability_checker.h"
+
+#include <nlohmann/json.hpp>
+
+#include "checkpoint/piece_file.h"
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+namespace {
+
+using nlohmann::json;
+using Version = std::pair<Step, Generation>;
+
+Version get_version(const StoredPiece& stored) { return {stored.piece.step(), stored.piece.generation()}; }
+
+StoredPiece parse_piece(const std::string& job_id, const json& checkpoint, const json& entry) {
+  StoredPiece stored{job_id};
+  stored.piece.set_name(entry.at("name"));
+  stored.piece.set_step(entry.at("step"));
+  stored.piece.set_generation(checkpoint.at("generation"));
+  stored.piece.set_checksum(entry.at("checksum"));
+  if (entry.at("step") != checkpoint.at("step")) {
+    report_violation("durability", "a checkpoint mixes steps: {}", checkpoint.dump());
+  }
+  return stored;
+}
+
+auto match_piece(const StoredPiece& stored) {
+  return [&](const StoredPiece& other) {
+    return other.job_id == stored.job_id && other.piece.name() == stored.piece.name() &&
+           other.piece.checksum() == stored.piece.checksum();
+  };
+}
+
+bool is_cache_piece(const StoredPiece& stored) { return stored.piece.name().starts_with("cache-"); }
+
+}  // namespace
+
+std::set<std::string> DurabilityChecker::list_holding_machines(const StoredPiece& stored,
+                                                               const std::vector<Node*>& ignored_nodes) {
+  std::set<std::string> machines;
+  for (Node* worker : cluster_.get_workers()) {
+    if (std::ranges::count(ignored_nodes, worker) == 0 && worker->disk.has_durable_piece(stored)) {
+      machines.insert(worker->machine);
+    }
+  }
+  return machines;
+}
+
+std::set<std::string> DurabilityChecker::list_manifest_machines(const PieceFilter& is_selected) {
+  std::set<std::string> machines;
+  for (Node* worker : cluster_.get_workers()) {
+    if (std::ranges::any_of(worker->disk.list_durable_pieces(kManifestPieceName), is_selected)) {
+      machines.insert(worker->machine);
+    }
+  }
+  return machines;
+}
+
+size_t DurabilityChecker::count_with_destroyed(std::set<std::string> machines,
+                                               const PieceFilter& is_selected) const {
+  for (const auto& [machine, stored] : destroyed_pieces_) {
+    if (is_selected(stored)) {
+      machines.insert(machine);
+    }
+  }
+  return machines.size();
+}
+
+void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const json& checkpoint) {
+  const auto is_manifest_replicated = [&](const Version& minimum_version) {
+    const auto is_selected = [&](const StoredPiece& stored) {
+      return stored.job_id == job_id && stored.piece.name() == kManifestPieceName &&
+             get_version(stored) >= minimum_version;
+    };
+    return count_with_destroyed(list_manifest_machines(is_selected), is_selected) >= 2;
+  };
+  const Version version(checkpoint.at("step"), checkpoint.at("generation"));
+  if (!is_manifest_replicated(version)) {
+    report_violation("durability", "the manifest of saved step {} is not on two machines", version.first);
+  }
+  for (const json& entry : checkpoint.at("pieces")) {
+    const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
+    const std::set<std::string> machines = list_holding_machines(stored);
+    // A later checkpoint may have been saved, and this one deleted, while the response was on its way.
+    if (count_with_destroyed(machines, match_piece(stored)) < 2 &&
+        !is_manifest_replicated({version.first, version.second + 1})) {
+      report_violation("durability", "saved piece {} is durable only on [{}]",
+                       get_piece_file_name(stored.piece), fmt::join(machines, ", "));
+    }
+  }
+}
+
+bool DurabilityChecker::is_repaired(const std::string& job_id, const json& checkpoint) {
+  return std::ranges::all_of(checkpoint.at("pieces"), [&](const json& entry) {
+    const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
+    std::set<std::string> machines;
+    for (const json& replica : entry.at("replicas")) {
+      if (cluster_.find_node(replica.at("worker"))->disk.has_durable_piece(stored)) {
+        machines.insert(replica.at("machine").get<std::string>());
+      }
+    }
+    if (machines.size() >= 2 && count_with_destroyed({}, match_piece(stored)) > 0) {
+      record_event("replica re-created");
+    }
+    return machines.size() >= 2 || (is_cache_piece(stored) && list_holding_machines(stored).empty());
+  });
+}
+
+bool DurabilityChecker::are_manifests_replicated() {
+  return std::ranges::none_of(destroyed_pieces_, [&](const auto& entry) {
+    const StoredPiece& destroyed = entry.second;
+    const auto is_as_new = [&](const StoredPiece& stored) {
+      return stored.job_id == destroyed.job_id && get_version(stored) >= get_version(destroyed);
+    };
+    return destroyed.piece.name() == kManifestPieceName && list_manifest_machines(is_as_new).size() < 2;
+  });
+}
+
+bool DurabilityChecker::permit_destruction(const std::vector<Node*>& victims,
+                                           const std::vector<StoredPiece>& pieces) {
+  const auto is_essential = [&](const StoredPiece& stored) {
+    const bool is_rebuilt =
+        stored.piece.name() == "generation" || (may_lose_caches_ && is_cache_piece(stored));
+    return !is_rebuilt && list_holding_machines(stored, victims).empty() &&
+           count_with_destroyed(list_holding_machines(stored), match_piece(stored)) >= 2;
+  };
+  if (std::ranges::any_of(pieces, is_essential)) {
+    return false;
+  }
+  for (const StoredPiece& stored : pieces) {
+    for (Node* victim : victims) {
+      if (victim->disk.has_durable_piece(stored)) {
+        destroyed_pieces_.emplace_back(victim->machine, stored);
+      }
+    }
+  }
+  return true;
+}
+
+proto::ModelState DurabilityChecker::read_model_state(const std::string& job_id, const json& checkpoint) {
+  for (const json& entry : checkpoint.at("pieces")) {
+    const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
+    for (Node* worker : cluster_.get_workers()) {
+      if (stored.piece.name() == kModelPieceName && worker->disk.has_durable_piece(stored)) {
+        const Bytes file =
+            worker->disk.get_files().read_durable_file(SimulatedDisk::get_path(stored)).value();
+        proto::ModelState state;
+        state.ParseFromString(file.substr(kPieceHeaderBytes));
+        return state;
+      }
+    }
+  }
+  report_violation("durability", "no disk has the model of {}", checkpoint.dump());
+}
+
+}  // namespace halograph::simulation

@@ -1,0 +1,49 @@
+// Every piece of a saved checkpoint, and its manifest, is durable on two machines.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <set>
+
+#include "tests/simulation/simulated_cluster.h"
+
+namespace halograph::simulation {
+
+// Looks at the disks themselves. A replica that a fault destroyed counts until the faults have ended, because
+// the system cannot know of the loss at once.
+class DurabilityChecker {
+ public:
+  DurabilityChecker(SimulatedCluster& cluster, bool may_lose_caches)
+      : cluster_(cluster), may_lose_caches_(may_lose_caches) {}
+
+  // `checkpoint` is a response of /checkpoint.
+  void check_saved_checkpoint(const std::string& job_id, const nlohmann::json& checkpoint);
+
+  // Whether every listed replica exists, so that each piece that has survived is on two machines again.
+  bool is_repaired(const std::string& job_id, const nlohmann::json& checkpoint);
+
+  // Whether each destroyed manifest, or a later one, is on two machines again, which a rollback of the store
+  // relies on.
+  bool are_manifests_replicated();
+
+  // Whether the promises still apply if the files of `victims` are destroyed: none of the `pieces` is the
+  // last replica of several. If so, records their destruction.
+  bool permit_destruction(const std::vector<Node*>& victims, const std::vector<StoredPiece>& pieces);
+
+  proto::ModelState read_model_state(const std::string& job_id, const nlohmann::json& checkpoint);
+
+ private:
+  using PieceFilter = std::function<bool(const StoredPiece&)>;
+
+  std::set<std::string> list_holding_machines(const StoredPiece& stored,
+                                              const std::vector<Node*>& ignored_nodes = {});
+  std::set<std::string> list_manifest_machines(const PieceFilter& is_selected);
+  // Adds the machines on which a selected file was destroyed, and returns the total.
+  size_t count_with_destroyed(std::set<std::string> machines, const PieceFilter& is_selected) const;
+
+  SimulatedCluster& cluster_;
+  bool may_lose_caches_;
+  // With the machine.
+  std::vector<std::pair<std::string, StoredPiece>> destroyed_pieces_;
+};
+
+}  // namespace halograph::simulation

@@ -1,0 +1,119 @@
+// When faults are injected. fault_kinds.cc has what they do.
+#include "tests/simulation/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+namespace {
+
+const std::vector<std::string> kTriggerEvents = {
+    "assignment",     "graph load",  "restore",        "step",     "snapshot",        "file sync",
+    "directory sync", "commit sent", "commit applied", "election", "caches restored", "results"};
+
+constexpr int kMaxDrawCount = 10;
+
+std::string get_fault_event(const char* name) { return fmt::format("fault: {}", name); }
+
+}  // namespace
+
+FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, SimulatedCluster& cluster,
+                             Workload& workload, DurabilityChecker& durability_checker)
+    : scenario_(scenario),
+      scheduler_(scheduler),
+      random_(scheduler.get_random()),
+      cluster_(cluster),
+      workload_(workload),
+      durability_checker_(durability_checker),
+      remaining_fault_count_(scenario.fault_count) {
+  const double enabled_share = random_.draw_element<double>({0.15, 0.4, 1});
+  while (enabled_kinds_.empty()) {
+    for (const FaultKind& kind : get_fault_kinds()) {
+      enabled_kinds_.insert(enabled_kinds_.end(), random_.draw_chance(enabled_share) ? kind.weight : 0,
+                            &kind);
+    }
+  }
+  set_event_listener([this](const std::string& name) { handle_event(name); });
+  schedule_next_fault();
+}
+
+std::vector<std::string> FaultInjector::list_fault_events() {
+  std::vector<std::string> names;
+  for (const FaultKind& kind : get_fault_kinds()) {
+    names.push_back(get_fault_event(kind.name));
+  }
+  return names;
+}
+
+void FaultInjector::schedule_next_fault() {
+  const Duration interval =
+      random_.draw_duration(scenario_.max_fault_interval / 50, scenario_.max_fault_interval);
+  scheduler_.schedule_action(interval, nullptr, [this] {
+    if (random_.draw_chance(0.4)) {
+      inject_fault(nullptr);
+      return;
+    }
+    awaited_event_ = random_.draw_element(kTriggerEvents);
+    scheduler_.schedule_action(
+        scenario_.failure_timeout, nullptr, [this, fault_count = remaining_fault_count_] {
+          if (fault_count == remaining_fault_count_ && !std::exchange(awaited_event_, "").empty()) {
+            inject_fault(nullptr);
+          }
+        });
+  });
+}
+
+void FaultInjector::handle_event(const std::string& name) {
+  if (name == awaited_event_) {
+    awaited_event_.clear();
+    Node* node = cluster_.find_node(scheduler_.get_running_process()->get_name());
+    scheduler_.schedule_action(random_.draw_duration(1us, 20ms), nullptr,
+                               [this, node] { inject_fault(node); });
+  }
+}
+
+void FaultInjector::inject_fault(Node* suggested_node) {
+  const Nodes workers = cluster_.get_workers();
+  for (Node* worker : workers) {
+    if (random_.draw_chance(0.3)) {
+      backups_[worker->name].copy_from(worker->disk.get_files());
+    }
+  }
+  for (int draw = 0; draw < kMaxDrawCount; ++draw) {
+    const bool follows_suggestion =
+        suggested_node != nullptr && !suggested_node->is_coordinator && random_.draw_chance(0.6);
+    Node& worker = follows_suggestion ? *suggested_node : *random_.draw_element(workers);
+    const FaultKind& kind = *random_.draw_element(enabled_kinds_);
+    if ((this->*kind.inject)(worker)) {
+      spdlog::warn("FAULT {}: {} (worker: {} on {})", remaining_fault_count_, kind.name, worker.name,
+                   worker.machine);
+      record_event(get_fault_event(kind.name));
+      if (kind.inject != &FaultInjector::roll_back_store) {
+        workload_.handle_other_fault();
+      }
+      break;
+    }
+  }
+  // A few faults also follow the end of the jobs, whose results must survive them.
+  remaining_fault_count_ =
+      std::min(remaining_fault_count_ - 1, workload_.have_all_jobs_succeeded() ? 2 : INT_MAX);
+  if (remaining_fault_count_ > 0) {
+    schedule_next_fault();
+  }
+}
+
+void FaultInjector::undo_later(std::function<void()> undo) {
+  const Duration timeout = scenario_.failure_timeout;
+  const Duration delay = random_.draw_chance(0.5) ? random_.draw_duration(10ms, timeout)
+                                                  : random_.draw_duration(timeout / 2, 8 * timeout);
+  ++pending_undo_count_;
+  scheduler_.schedule_action(delay, nullptr,
+                             [this, undo = std::move(undo), fault_number = remaining_fault_count_] {
+                               spdlog::warn("END OF FAULT {}", fault_number);
+                               undo();
+                               --pending_undo_count_;
+                             });
+}
+
+}  // namespace halograph::simulation

@@ -1,0 +1,97 @@
+// Injects a seeded sequence of overlapping faults, at random times and at the events that matter most.
+#pragma once
+
+#include <set>
+
+#include "tests/simulation/workload.h"
+
+namespace halograph::simulation {
+
+class FaultInjector {
+ public:
+  // Schedules the first fault. The arguments must outlive the injector.
+  FaultInjector(const Scenario& scenario, Scheduler& scheduler, SimulatedCluster& cluster, Workload& workload,
+                DurabilityChecker& durability_checker);
+
+  // Whether the last fault has been injected and every temporary one undone.
+  bool is_finished() const { return remaining_fault_count_ == 0 && pending_undo_count_ == 0; }
+
+  // The names of the events that count each kind of fault.
+  static std::vector<std::string> list_fault_events();
+
+ private:
+  using Nodes = std::vector<Node*>;
+  // Returns false if the fault is impossible now, or would exceed what the promises cover.
+  using Injection = bool (FaultInjector::*)(Node& worker);
+
+  struct FaultKind {
+    const char* name;
+    Injection inject;
+    int weight;
+  };
+
+  static const std::vector<FaultKind>& get_fault_kinds();
+
+  void schedule_next_fault();
+  void handle_event(const std::string& name);
+  void inject_fault(Node* suggested_node);
+  // Runs `undo` after a time that may be far below or above the failure timeout.
+  void undo_later(std::function<void()> undo);
+
+  Nodes get_machine_nodes(const std::string& machine);
+  Nodes get_other_nodes(const Nodes& nodes);
+  Node& draw_coordinator();
+  void stop_temporarily(const Nodes& nodes, bool loses_power);
+  bool pause_temporarily(Node& node);
+  void cut_temporarily(const Nodes& sources, const Nodes& destinations, bool is_two_way);
+  bool permit_loss_of_directories(const Nodes& workers);
+  bool damage_piece(const Nodes& workers, const StoredPiece& stored);
+
+  bool kill_worker(Node& worker);
+  bool kill_coordinator(Node& worker);
+  bool cut_machine_power(Node& worker);
+  bool cut_all_power(Node& worker);
+  bool destroy_machine(Node& worker);
+  bool terminate_worker(Node& worker);
+  bool terminate_all_workers(Node& worker);
+  bool pause_worker(Node& worker);
+  bool pause_coordinator(Node& worker);
+  bool slow_down_worker(Node& worker);
+  bool isolate_machine(Node& worker);
+  bool isolate_minority(Node& worker);
+  bool cut_one_direction(Node& worker);
+  bool cut_single_link(Node& worker);
+  bool reset_connections(Node& worker);
+  bool empty_directory(Node& worker);
+  bool restore_old_directory(Node& worker);
+  bool damage_replica(Node& worker);
+  bool damage_all_cache_replicas(Node& worker);
+  bool fill_disk(Node& worker);
+  bool fail_syncs(Node& worker);
+  bool slow_down_disk(Node& worker);
+  bool interrupt_store(Node& worker);
+  bool make_commit_ambiguous(Node& worker);
+  bool roll_back_store(Node& worker);
+  bool shift_clock(Node& worker);
+  bool drain_machine(Node& worker);
+  bool request_checkpoint(Node& worker);
+  bool cancel_job(Node& worker);
+
+  const Scenario& scenario_;
+  Scheduler& scheduler_;
+  Random& random_;
+  SimulatedCluster& cluster_;
+  Workload& workload_;
+  DurabilityChecker& durability_checker_;
+
+  // A seed uses only some kinds, each repeated by its weight, so that rare combinations are frequent in it.
+  std::vector<const FaultKind*> enabled_kinds_;
+  int remaining_fault_count_;
+  int pending_undo_count_ = 0;
+  // The event at which the next fault is injected, if it happens soon enough.
+  std::string awaited_event_;
+  bool has_destroyed_machine_ = false;
+  std::map<std::string, MemoryFileSystem> backups_;  // by worker
+};
+
+}  // namespace halograph::simulation

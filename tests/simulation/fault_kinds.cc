@@ -1,0 +1,369 @@
+// What each fault does. fault_injector.cc has when they are injected.
+#include <spdlog/spdlog.h>
+
+#include "checkpoint/piece_file.h"
+#include "tests/simulation/fault_injector.h"
+
+namespace halograph::simulation {
+namespace {
+
+std::vector<Node*> select_workers(std::vector<Node*> nodes) {
+  std::erase_if(nodes, [](const Node* node) { return node->is_coordinator; });
+  return nodes;
+}
+
+std::string join_names(const std::vector<Node*>& nodes) {
+  std::string names;
+  for (const Node* node : nodes) {
+    names += (names.empty() ? "" : ", ") + node->name;
+  }
+  return names;
+}
+
+void replace_files(Node& worker, MemoryFileSystem&& source) { worker.disk.get_files().copy_from(source); }
+
+}  // namespace
+
+const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
+  static const std::vector<FaultKind> kinds = {
+      {"SIGKILL of a worker", &FaultInjector::kill_worker, 6},
+      {"SIGKILL of a coordinator", &FaultInjector::kill_coordinator, 5},
+      {"power loss of a machine", &FaultInjector::cut_machine_power, 5},
+      {"power loss of all machines", &FaultInjector::cut_all_power, 1},
+      {"permanent loss of a machine", &FaultInjector::destroy_machine, 1},
+      {"SIGTERM of a worker", &FaultInjector::terminate_worker, 2},
+      {"SIGTERM of all workers", &FaultInjector::terminate_all_workers, 1},
+      {"pause of a worker", &FaultInjector::pause_worker, 4},
+      {"pause of a coordinator", &FaultInjector::pause_coordinator, 3},
+      {"slow worker", &FaultInjector::slow_down_worker, 3},
+      {"isolated machine", &FaultInjector::isolate_machine, 2},
+      {"minority with the leader", &FaultInjector::isolate_minority, 2},
+      {"one-way cut", &FaultInjector::cut_one_direction, 2},
+      {"cut of a single link", &FaultInjector::cut_single_link, 3},
+      {"connection resets", &FaultInjector::reset_connections, 3},
+      {"empty directory", &FaultInjector::empty_directory, 3},
+      {"old directory", &FaultInjector::restore_old_directory, 3},
+      {"damaged replica", &FaultInjector::damage_replica, 4},
+      {"loss of a cache piece", &FaultInjector::damage_all_cache_replicas, 3},
+      {"full disk", &FaultInjector::fill_disk, 2},
+      {"failed syncs", &FaultInjector::fail_syncs, 2},
+      {"slow disk", &FaultInjector::slow_down_disk, 2},
+      {"store outage", &FaultInjector::interrupt_store, 1},
+      {"ambiguous commit", &FaultInjector::make_commit_ambiguous, 3},
+      {"store rollback", &FaultInjector::roll_back_store, 3},
+      {"clock jump", &FaultInjector::shift_clock, 1},
+      {"drained machine", &FaultInjector::drain_machine, 2},
+      {"checkpoint request", &FaultInjector::request_checkpoint, 1},
+      {"cancellation and resumption", &FaultInjector::cancel_job, 1},
+  };
+  return kinds;
+}
+
+FaultInjector::Nodes FaultInjector::get_machine_nodes(const std::string& machine) {
+  return cluster_.select_nodes([&](const Node& node) { return node.machine == machine; });
+}
+
+FaultInjector::Nodes FaultInjector::get_other_nodes(const Nodes& nodes) {
+  return cluster_.select_nodes([&](const Node& node) { return std::ranges::count(nodes, &node) == 0; });
+}
+
+// Usually the leader.
+Node& FaultInjector::draw_coordinator() {
+  Node* leader = cluster_.find_node(cluster_.get_etcd().get_leader_name());
+  return leader != nullptr && random_.draw_chance(0.8)
+             ? *leader
+             : *random_.draw_element(cluster_.select_nodes(&Node::is_coordinator));
+}
+
+void FaultInjector::stop_temporarily(const Nodes& nodes, bool loses_power) {
+  spdlog::warn("stopping {}", join_names(nodes));
+  std::map<std::string, Nodes> machines;
+  for (Node* node : nodes) {
+    cluster_.stop_node(*node, loses_power);
+    machines[node->machine].push_back(node);
+  }
+  for (const auto& entry : machines) {
+    undo_later([this, machine_nodes = entry.second, loses_power] {
+      for (Node* node : machine_nodes) {
+        cluster_.release_node(*node, loses_power);
+      }
+    });
+  }
+}
+
+bool FaultInjector::pause_temporarily(Node& node) {
+  Process* process = node.process;
+  if (process != nullptr) {
+    spdlog::warn("pausing {}", node.name);
+    process->pause_process();
+    undo_later([process] { process->resume_process(); });
+  }
+  return process != nullptr;
+}
+
+void FaultInjector::cut_temporarily(const Nodes& sources, const Nodes& destinations, bool is_two_way) {
+  spdlog::warn("cutting [{}] {} [{}]", join_names(sources), is_two_way ? "<->" : "->",
+               join_names(destinations));
+  const auto change_links = [=, &fabric = cluster_.get_fabric()](auto change_link) {
+    for (const Node* source : sources) {
+      for (const Node* destination : destinations) {
+        (fabric.*change_link)(source->name, destination->name);
+        if (is_two_way) {
+          (fabric.*change_link)(destination->name, source->name);
+        }
+      }
+    }
+  };
+  change_links(&Fabric::cut_link);
+  undo_later([=] { change_links(&Fabric::heal_link); });
+}
+
+// The promises cover a rollback of the store or a loss of files, but not both at once.
+bool FaultInjector::permit_loss_of_directories(const Nodes& workers) {
+  std::vector<StoredPiece> pieces;
+  for (Node* worker : workers) {
+    std::ranges::move(worker->disk.list_durable_pieces(), std::back_inserter(pieces));
+  }
+  return workload_.has_recovered_from_rollback() && durability_checker_.permit_destruction(workers, pieces);
+}
+
+bool FaultInjector::damage_piece(const Nodes& workers, const StoredPiece& stored) {
+  if (!workload_.has_recovered_from_rollback() ||
+      !durability_checker_.permit_destruction(workers, {stored})) {
+    return false;
+  }
+  const std::filesystem::path path = SimulatedDisk::get_path(stored);
+  for (Node* worker : workers) {
+    MemoryFileSystem& files = worker->disk.get_files();
+    if (!worker->disk.has_durable_piece(stored) || !files.get_file_size(path)) {
+      continue;
+    }
+    Bytes contents = files.read_durable_file(path).value();
+    const int offset = random_.draw_integer(0, static_cast<int>(contents.size()) - 1);
+    if (random_.draw_chance(0.7)) {
+      contents[offset] = static_cast<char>(contents[offset] ^ (1 << random_.draw_integer(0, 7)));
+    } else {
+      contents.resize(offset);
+    }
+    spdlog::warn("damaging {} of {}", path.native(), worker->name);
+    files.overwrite_file(path, contents);
+  }
+  return true;
+}
+
+bool FaultInjector::kill_worker(Node& worker) {
+  stop_temporarily({&worker}, /*loses_power=*/false);
+  return true;
+}
+
+bool FaultInjector::kill_coordinator(Node& /*worker*/) { return kill_worker(draw_coordinator()); }
+
+bool FaultInjector::cut_machine_power(Node& worker) {
+  stop_temporarily(get_machine_nodes(worker.machine), /*loses_power=*/true);
+  return true;
+}
+
+bool FaultInjector::cut_all_power(Node& /*worker*/) {
+  stop_temporarily(get_other_nodes({}), /*loses_power=*/true);
+  return true;
+}
+
+bool FaultInjector::destroy_machine(Node& worker) {
+  const Nodes nodes = get_machine_nodes(worker.machine);
+  const Nodes workers = select_workers(nodes);
+  const auto can_continue = [&](const JobScenario& job) {
+    return job.worker_count + std::ssize(workers) <= scenario_.worker_count ||
+           (job.config.rebalance && scenario_.jobs.size() == 1 && workload_.have_all_jobs_saved());
+  };
+  const bool has_sole_coordinator = scenario_.coordinator_count == 1 && nodes.size() > workers.size();
+  if (has_destroyed_machine_ || has_sole_coordinator || scenario_.machine_count < 3 ||
+      !std::ranges::all_of(scenario_.jobs, can_continue) || !permit_loss_of_directories(workers)) {
+    return false;
+  }
+  for (Node* node : nodes) {
+    cluster_.stop_node(*node, /*loses_power=*/true);
+    replace_files(*node, {});
+  }
+  has_destroyed_machine_ = true;
+  return true;
+}
+
+bool FaultInjector::terminate_worker(Node& worker) {
+  worker.is_shutdown_requested = true;
+  return worker.process != nullptr;
+}
+
+bool FaultInjector::terminate_all_workers(Node& /*worker*/) {
+  for (Node* worker : cluster_.get_workers()) {
+    terminate_worker(*worker);
+  }
+  return true;
+}
+
+bool FaultInjector::pause_worker(Node& worker) { return pause_temporarily(worker); }
+
+bool FaultInjector::pause_coordinator(Node& /*worker*/) { return pause_temporarily(draw_coordinator()); }
+
+bool FaultInjector::slow_down_worker(Node& worker) {
+  worker.slowdown = random_.draw_integer(2, 8);
+  if (random_.draw_chance(0.7)) {
+    undo_later([&worker] { worker.slowdown = 1; });
+  }
+  return true;
+}
+
+bool FaultInjector::isolate_machine(Node& worker) {
+  const Nodes nodes = get_machine_nodes(worker.machine);
+  cut_temporarily(nodes, get_other_nodes(nodes), /*is_two_way=*/true);
+  return true;
+}
+
+bool FaultInjector::isolate_minority(Node& /*worker*/) {
+  Nodes minority = cluster_.select_nodes(
+      [&](const Node& node) { return !node.is_coordinator && random_.draw_chance(0.4); });
+  minority.push_back(&draw_coordinator());
+  cut_temporarily(minority, get_other_nodes(minority), /*is_two_way=*/true);
+  return true;
+}
+
+bool FaultInjector::cut_one_direction(Node& worker) {
+  Nodes sources = {random_.draw_chance(0.7) ? &worker : &draw_coordinator()};
+  Nodes destinations = get_other_nodes(sources);
+  if (random_.draw_chance(0.5)) {
+    std::swap(sources, destinations);
+  }
+  cut_temporarily(sources, destinations, /*is_two_way=*/false);
+  return true;
+}
+
+bool FaultInjector::cut_single_link(Node& worker) {
+  Node* peer = random_.draw_element(get_other_nodes({&worker}));
+  cut_temporarily({&worker}, {peer}, /*is_two_way=*/random_.draw_chance(0.7));
+  return true;
+}
+
+bool FaultInjector::reset_connections(Node& worker) {
+  const Node& node = random_.draw_chance(0.7) ? worker : draw_coordinator();
+  for (int index = random_.draw_integer(0, 5); index >= 0; --index) {
+    scheduler_.schedule_action(index * random_.draw_duration(1ms, 300ms), nullptr,
+                               [this, &node] { cluster_.get_fabric().reset_connections(node.name, 0.6); });
+  }
+  return true;
+}
+
+bool FaultInjector::empty_directory(Node& worker) {
+  const Nodes workers =
+      random_.draw_chance(0.5) ? Nodes{&worker} : select_workers(get_machine_nodes(worker.machine));
+  if (!permit_loss_of_directories(workers)) {
+    return false;
+  }
+  stop_temporarily(workers, /*loses_power=*/false);
+  for (Node* victim : workers) {
+    replace_files(*victim, {});
+  }
+  return true;
+}
+
+bool FaultInjector::restore_old_directory(Node& worker) {
+  if (!backups_.contains(worker.name) || worker.power_loss_count > 0 ||
+      !permit_loss_of_directories({&worker})) {
+    return false;
+  }
+  stop_temporarily({&worker}, /*loses_power=*/false);
+  worker.disk.get_files().copy_from(backups_.at(worker.name));
+  return true;
+}
+
+bool FaultInjector::damage_replica(Node& worker) {
+  const std::vector<StoredPiece> pieces = worker.disk.list_durable_pieces();
+  if (pieces.empty() || !damage_piece({&worker}, random_.draw_element(pieces))) {
+    return false;
+  }
+  // A recovery then reads the file before a scrub has found the damage.
+  return random_.draw_chance(0.5) || kill_worker(*random_.draw_element(cluster_.get_workers()));
+}
+
+bool FaultInjector::damage_all_cache_replicas(Node& worker) {
+  const std::vector<StoredPiece> pieces = worker.disk.list_durable_pieces("cache-");
+  return scenario_.may_lose_caches && !pieces.empty() &&
+         damage_piece(cluster_.get_workers(), random_.draw_element(pieces)) && kill_worker(worker);
+}
+
+bool FaultInjector::fill_disk(Node& worker) {
+  MemoryFileSystem& files = worker.disk.get_files();
+  files.set_capacity(
+      random_.draw_chance(0.5) ? 0 : files.get_used_byte_count() + random_.draw_integer(0, 20'000));
+  undo_later([&files] { files.set_capacity(UINT64_MAX); });
+  return true;
+}
+
+bool FaultInjector::fail_syncs(Node& worker) {
+  const int selection = random_.draw_integer(1, 3);
+  worker.disk.get_files().set_sync_failures((selection & 1) != 0, (selection & 2) != 0);
+  undo_later([&worker] { worker.disk.get_files().set_sync_failures(false, false); });
+  return true;
+}
+
+bool FaultInjector::slow_down_disk(Node& worker) {
+  worker.disk.set_max_sync_time(random_.draw_duration(1s, 2 * scenario_.failure_timeout));
+  undo_later([this, &worker] { worker.disk.set_max_sync_time(scenario_.max_sync_time); });
+  return true;
+}
+
+bool FaultInjector::interrupt_store(Node& /*worker*/) {
+  cluster_.get_etcd().add_outages(1);
+  undo_later([this] { cluster_.get_etcd().add_outages(-1); });
+  return true;
+}
+
+bool FaultInjector::make_commit_ambiguous(Node& /*worker*/) {
+  cluster_.get_etcd().make_next_commit_ambiguous();
+  return true;
+}
+
+bool FaultInjector::roll_back_store(Node& /*worker*/) {
+  if (!durability_checker_.are_manifests_replicated()) {
+    return false;
+  }
+  const bool has_other_fault =
+      pending_undo_count_ > 0 || std::ranges::any_of(cluster_.get_workers(), [](const Node* node) {
+        return node->is_shutdown_requested;
+      });
+  stop_temporarily(cluster_.select_nodes(&Node::is_coordinator), /*loses_power=*/false);
+  const bool is_emptied = random_.draw_chance(0.3);
+  cluster_.get_etcd().roll_back(is_emptied, /*keeps_terms_rising=*/random_.draw_chance(0.7));
+  workload_.handle_store_rollback();
+  if (has_other_fault) {
+    workload_.handle_other_fault();
+  }
+  if (scenario_.defect == Defect::kLostManifests) {
+    stop_temporarily(cluster_.get_workers(), /*loses_power=*/false);
+    for (Node* worker : cluster_.get_workers()) {
+      replace_files(*worker, {});
+    }
+  }
+  return true;
+}
+
+bool FaultInjector::shift_clock(Node& /*worker*/) {
+  cluster_.shift_wall_clock(random_.draw_integer(-1'000'000, 1'000'000));
+  return true;
+}
+
+bool FaultInjector::drain_machine(Node& worker) {
+  workload_.set_draining(worker.machine, true);
+  undo_later([this, &worker] { workload_.set_draining(worker.machine, false); });
+  return true;
+}
+
+bool FaultInjector::request_checkpoint(Node& /*worker*/) {
+  workload_.request_job_action(random_.draw_bits() % scenario_.jobs.size(), "checkpoint");
+  return true;
+}
+
+bool FaultInjector::cancel_job(Node& /*worker*/) {
+  workload_.request_job_action(random_.draw_bits() % scenario_.jobs.size(), "cancel");
+  return true;
+}
+
+}  // namespace halograph::simulation

@@ -1,0 +1,129 @@
+#include "tests/simulation/observed_trainer.h"
+
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+namespace {
+
+class ObservedTrainer final : public Trainer {
+ public:
+  ObservedTrainer(const TrainingObservers& observers, Node& node, std::string job_id, TrainerOptions options,
+                  const DatasetInfo& dataset, ShardData shards, Transport& transport, ThreadPool& pool)
+      : observers_(observers),
+        node_(node),
+        job_id_(std::move(job_id)),
+        start_{options.config, options.partition_map},
+        node_share_(static_cast<double>(shards.input_node_ids.size()) /
+                    static_cast<double>(dataset.node_count)) {
+    options.config.trace_rows = true;
+    options.write_trace_line = [this](std::string_view line) {
+      observers_.staleness_checker.check_trace_line(job_id_, start_.config.staleness, first_step_, line);
+    };
+    if (has_defect(Defect::kLooseBound)) {
+      ++options.config.staleness;
+    }
+    record_event("graph load");
+    spend_step_times(1);
+    trainer_ = make_trainer(options, dataset, std::move(shards), transport, pool);
+  }
+
+  bool start_generation(Transport& transport, Generation generation, ByteView model_state,
+                        ByteView cache_state) override {
+    record_event("restore");
+    if (generation > 1 && has_defect(Defect::kStuckRecovery)) {
+      node_.process->sleep_for(24h);
+    }
+    Bytes restored_state(model_state);
+    if (!model_state.empty() && has_defect(Defect::kRepeatedUpdate)) {
+      restored_state = apply_hidden_update(transport, generation, model_state, cache_state);
+    }
+    start_.has_restored_caches =
+        trainer_->start_generation(transport, generation, restored_state, cache_state);
+    first_step_ = get_model_state().step();
+    if (first_step_ > 0) {
+      record_event(start_.has_restored_caches ? "caches restored" : "caches built");
+    }
+    if (std::exchange(has_started_, true)) {
+      record_event("graph kept in memory");
+    }
+    return start_.has_restored_caches;
+  }
+
+  StepRequests run_step(StepRequests requests) override {
+    record_event("step");
+    spend_step_times(1);
+    const StepRequests result = trainer_->run_step(requests);
+    if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
+      observers_.update_checker.record_generation(job_id_, *state.history().rbegin(), start_);
+    }
+    return result;
+  }
+
+  Snapshot take_snapshot() override {
+    record_event("snapshot");
+    return trainer_->take_snapshot();
+  }
+
+  Bytes compute_results() override {
+    record_event("results");
+    spend_step_times(0.3);
+    return trainer_->compute_results();
+  }
+
+  Bytes serialize_model_state() const override { return trainer_->serialize_model_state(); }
+  bool is_finished() const override { return trainer_->is_finished(); }
+  const proto::ModelState& get_model_state() const override { return trainer_->get_model_state(); }
+  int64_t get_max_staleness() const override { return trainer_->get_max_staleness(); }
+
+ private:
+  bool has_defect(Defect defect) const { return observers_.scenario.defect == defect; }
+
+  void spend_step_times(double step_count) {
+    const Duration time = convert_to_duration(convert_to_seconds(observers_.scenario.step_time) * step_count *
+                                              node_share_ * node_.slowdown) +
+                          1ms;
+    node_.process->sleep_for(node_.process->get_scheduler().get_random().draw_duration(time, time * 11 / 10));
+  }
+
+  Bytes apply_hidden_update(Transport& transport, Generation generation, ByteView model_state,
+                            ByteView cache_state) {
+    trainer_->start_generation(transport, generation, model_state, cache_state);
+    proto::ModelState state = get_model_state();
+    first_step_ = state.step();
+    if (!is_finished()) {
+      trainer_->run_step({});
+      trainer_->take_snapshot();
+      state.set_weights(get_model_state().weights());
+    }
+    return state.SerializeAsString();
+  }
+
+  const TrainingObservers observers_;
+  Node& node_;
+  const std::string job_id_;
+  GenerationStart start_;
+  const double node_share_;
+  Step first_step_ = 0;
+  bool has_started_ = false;
+  std::unique_ptr<Trainer> trainer_;
+};
+
+}  // namespace
+
+void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvironment& environment) {
+  // Only the mesh, which a worker makes first, is told the job.
+  const auto job_id = std::make_shared<std::string>();
+  environment.make_peer_mesh = [job_id](Network& network, Runtime& runtime, MeshMembership membership) {
+    record_event("assignment");
+    *job_id = membership.job_id;
+    return make_peer_mesh(network, runtime, std::move(membership));
+  };
+  environment.make_trainer = [observers, &node, job_id](const TrainerOptions& options,
+                                                        const DatasetInfo& dataset, ShardData shards,
+                                                        Transport& transport, ThreadPool& pool) {
+    return std::make_unique<ObservedTrainer>(observers, node, *job_id, options, dataset, std::move(shards),
+                                             transport, pool);
+  };
+}
+
+}  // namespace halograph::simulation

@@ -1,0 +1,58 @@
+// The cluster, the jobs and the mix of faults that a seed selects.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "common/job_config.h"
+#include "tests/simulation/scheduler.h"
+
+namespace halograph::simulation {
+
+// A bug that the simulation plants around the real code, to show that a checker can fail.
+enum class Defect : uint8_t {
+  kNone,
+  kLooseBound,      // The trainer uses a larger staleness bound than the job's.
+  kIgnoredSync,     // Disks ignore file syncs.
+  kRepeatedUpdate,  // A recovery restores weights that already have the next update.
+  kLostManifests,   // The workers' manifests vanish when the store is rolled back.
+  kStuckRecovery,   // A recovery never ends.
+};
+
+// What jobs call the dataset. Its real path differs between runs, and would change the manifests.
+constexpr const char* kDatasetLocation = "/simulated-datasets/graph";
+
+struct JobScenario {
+  JobConfig config;
+  int worker_count = 0;
+};
+
+struct Scenario {
+  uint64_t seed = 0;
+  Defect defect = Defect::kNone;
+  std::filesystem::path dataset_directory;
+
+  int coordinator_count = 0;
+  int machine_count = 0;
+  int worker_count = 0;
+  std::vector<JobScenario> jobs;
+
+  Duration failure_timeout{};
+  // Of one worker for the whole graph.
+  Duration step_time{};
+  Duration max_network_latency{};
+  Duration max_store_latency{};
+  Duration max_sync_time{};
+  double preemption_probability = 0;
+
+  int fault_count = 0;
+  Duration max_fault_interval{};
+  // Whether faults may destroy the last replica of a cache piece.
+  bool may_lose_caches = false;
+};
+
+Scenario draw_scenario(uint64_t seed);
+
+std::string describe_scenario(const Scenario& scenario);
+
+}  // namespace halograph::simulation

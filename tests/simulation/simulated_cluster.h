@@ -1,0 +1,79 @@
+// Real workers and coordinators on simulated machines.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "coordinator/coordinator.h"
+#include "tests/simulation/scenario.h"
+#include "tests/simulation/simulated_disk.h"
+#include "tests/simulation/simulated_network.h"
+#include "tests/simulation/simulated_store.h"
+#include "worker/worker.h"
+
+namespace halograph::simulation {
+
+constexpr const char* kAdministratorToken = "administrator-token";
+
+// A worker or coordinator, through all of its restarts.
+struct Node {
+  std::string name;
+  std::string machine;
+  bool is_coordinator = false;
+  // Null while the node is down.
+  Process* process = nullptr;
+  // The reasons for which the node must stay down, and those among them that leave it without power.
+  int stop_count = 0;
+  int power_loss_count = 0;
+
+  // Of a worker.
+  SimulatedDisk disk;
+  double slowdown = 1;
+  bool is_shutdown_requested = false;
+};
+
+struct ClusterHooks {
+  // Adapts the environment of a starting worker.
+  std::function<void(Node&, WorkerEnvironment&)> prepare_worker;
+  // Runs on a thread of a starting coordinator, and may never return.
+  std::function<void(Process&, Coordinator&)> run_client;
+};
+
+class SimulatedCluster {
+ public:
+  SimulatedCluster(const Scenario& scenario, Scheduler& scheduler);
+
+  void start_all_nodes(ClusterHooks hooks);
+
+  Fabric& get_fabric() { return fabric_; }
+  SimulatedEtcd& get_etcd() { return etcd_; }
+  std::vector<Node*> select_nodes(const std::function<bool(const Node&)>& is_selected);
+  std::vector<Node*> get_workers();
+  // Null for an unknown name.
+  Node* find_node(const std::string& name);
+
+  // Kills the node. It starts again once every such call has been undone by release_node.
+  void stop_node(Node& node, bool loses_power);
+  void release_node(Node& node, bool has_lost_power);
+
+  void shift_wall_clock(double seconds) { wall_clock_offset_seconds_ += seconds; }
+
+ private:
+  void start_node(Node& node);
+  void run_worker(Node& node, Process& process, Network& network);
+  void run_coordinator(Process& process, Network& network);
+  bool reaches_quorum(const std::string& name);
+
+  const Scenario& scenario_;
+  Scheduler& scheduler_;
+  Fabric fabric_;
+  SimulatedEtcd etcd_;
+  ClusterHooks hooks_;
+  ClusterConfig config_;
+  std::deque<Node> nodes_;
+  std::deque<Process> processes_;
+  double wall_clock_offset_seconds_ = 1.7e9;
+};
+
+}  // namespace halograph::simulation

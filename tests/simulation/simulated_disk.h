@@ -1,0 +1,51 @@
+// A worker's disk: files in memory, with latency and with a view of what would survive a power loss.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "checkpoint/replica_store.h"
+#include "tests/simulation/scheduler.h"
+#include "tests/support/memory_file_system.h"
+
+namespace halograph::simulation {
+
+constexpr const char* kWorkerDirectory = "/worker";
+
+class SimulatedDisk final : public FileSystem {
+ public:
+  // The process whose threads wait for the disk.
+  void set_process(Process& process) { process_ = &process; }
+  void set_max_sync_time(Duration time) { max_sync_time_ = time; }
+  // A defect that the checkers must notice: a file's sync reports success and does nothing.
+  void ignore_file_syncs() { ignores_file_syncs_ = true; }
+
+  // Without latency.
+  MemoryFileSystem& get_files() { return files_; }
+
+  static std::filesystem::path get_path(const StoredPiece& stored);
+  // Whether the file has the right checksum and would survive a power loss.
+  bool has_durable_piece(const StoredPiece& stored);
+  std::vector<StoredPiece> list_durable_pieces(std::string_view name_prefix = "");
+
+  std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) override;
+  Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;
+  std::optional<uint64_t> get_file_size(const std::filesystem::path& path) override;
+  std::vector<std::string> list_directory(const std::filesystem::path& directory) override;
+  void create_directory(const std::filesystem::path& directory) override;
+  void rename_path(const std::filesystem::path& source, const std::filesystem::path& target) override;
+  void remove_path(const std::filesystem::path& path) override;
+  void sync_directory(const std::filesystem::path& directory) override;
+
+ private:
+  class DelayedFile;
+
+  void wait_for_disk(Duration max_time = 500us);
+
+  MemoryFileSystem files_;
+  Process* process_ = nullptr;
+  Duration max_sync_time_ = 5ms;
+  bool ignores_file_syncs_ = false;
+};
+
+}  // namespace halograph::simulation

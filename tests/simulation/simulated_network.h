@@ -1,0 +1,53 @@
+// Connections that behave like TCP: ordered, delayed, held up by a cut and reset by a host that has
+// restarted.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "net/network.h"
+#include "tests/simulation/scheduler.h"
+
+namespace halograph::simulation {
+
+// Every worker and coordinator is a host of its own, so that a single link can be cut.
+class Fabric {
+ public:
+  Fabric(Scheduler& scheduler, Duration max_latency) : scheduler_(scheduler), max_latency_(max_latency) {}
+
+  // The network of a new process on `host`. The fabric owns it.
+  Network& attach_process(Process& process, const std::string& host, uint16_t port);
+  // Closes the connections of the host's process, which has ended. A host without power tells no peer.
+  void detach_process(const std::string& host);
+
+  void set_power(const std::string& host, bool has_power);
+
+  // Cuts have one direction, and nest.
+  void cut_link(const std::string& source, const std::string& destination);
+  void heal_link(const std::string& source, const std::string& destination);
+  bool can_deliver(const std::string& source, const std::string& destination) const;
+
+  // Resets each connection of the host with `probability`.
+  void reset_connections(const std::string& host, double probability);
+
+ private:
+  class Endpoint;
+  class HostNetwork;
+
+  Duration draw_latency();
+  void retransmit_blocked_segments();
+
+  Scheduler& scheduler_;
+  Duration max_latency_;
+  // Of the running processes, by host.
+  std::map<std::string, HostNetwork*> networks_;
+  std::vector<std::shared_ptr<HostNetwork>> all_networks_;
+  std::set<std::string> unpowered_hosts_;
+  std::multiset<std::pair<std::string, std::string>> cuts_;
+  std::vector<std::shared_ptr<Endpoint>> blocked_endpoints_;
+};
+
+}  // namespace halograph::simulation

@@ -1,0 +1,58 @@
+// A model of etcd and of the election on it, with every outcome that metadata_store.h permits.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "coordinator/metadata_store.h"
+#include "tests/simulation/scheduler.h"
+
+namespace halograph::simulation {
+
+class SimulatedEtcd {
+ public:
+  // Whether the named coordinator reaches a majority of the members.
+  using QuorumTest = std::function<bool(const std::string& name)>;
+
+  SimulatedEtcd(Scheduler& scheduler, Duration max_latency, QuorumTest reaches_quorum);
+
+  // The store of a new coordinator process, which campaigns until the process is killed.
+  std::unique_ptr<MetadataStore> connect_process(Process& process);
+
+  // Empty without a leader.
+  std::string get_leader_name() const { return lease_ ? lease_->holder->get_name() : ""; }
+
+  // Outages nest.
+  void add_outages(int change) { outage_count_ += change; }
+  // The next commit throws, and is applied at once, later or never.
+  void make_next_commit_ambiguous() { is_next_commit_ambiguous_ = true; }
+  // Returns to an earlier state, or to none. No coordinator may be running.
+  void roll_back(bool is_emptied, bool keeps_terms_rising);
+
+ private:
+  class Client;
+
+  struct Lease {
+    Process* holder;
+    uint64_t term;
+    Instant expiry_time;
+  };
+
+  struct State {
+    std::map<std::string, Bytes> values;
+    uint64_t last_term = 0;
+  };
+
+  bool apply_writes(uint64_t term, const std::vector<MetadataWrite>& writes);
+
+  Scheduler& scheduler_;
+  Duration max_latency_;
+  QuorumTest reaches_quorum_;
+  State state_;
+  std::vector<State> backups_;
+  std::optional<Lease> lease_;
+  int outage_count_ = 0;
+  bool is_next_commit_ambiguous_ = false;
+};
+
+}  // namespace halograph::simulation

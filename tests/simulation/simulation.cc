@@ -1,0 +1,85 @@
+#include "tests/simulation/simulation.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/observed_trainer.h"
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+namespace {
+
+// From the end of the faults: enough for the longest job on a worker that stays slow, several times over.
+constexpr Duration kCompletionTimeout = 1h;
+// Without a step.
+constexpr Duration kStallTimeout = 5min;
+
+class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit VirtualTimeSink(const Scheduler& scheduler)
+      : scheduler_(scheduler), start_time_(scheduler.get_time()) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const Process* process = scheduler_.get_running_process();
+    fmt::print("{:9.4f} {:13} {}\n", convert_to_seconds(scheduler_.get_time() - start_time_),
+               process != nullptr ? process->get_name() : "-", message.payload);
+  }
+
+  void flush_() override {}
+
+  const Scheduler& scheduler_;
+  Instant start_time_;
+};
+
+// The jobs finish, and their lost replicas are re-created, once the faults have stopped.
+void check_completion(Scheduler& scheduler, const Workload& workload) {
+  const Instant start_time = scheduler.get_time();
+  spdlog::warn("ALL FAULTS HAVE ENDED");
+  scheduler.run_until([&] {
+    const Instant now = scheduler.get_time();
+    if (now > start_time + kCompletionTimeout ||
+        now > std::max(start_time, workload.get_last_progress_time()) + kStallTimeout) {
+      report_violation("completion", "not complete {:.0f} s after the last fault: {}",
+                       convert_to_seconds(now - start_time), workload.describe_jobs());
+    }
+    return workload.is_complete_since(start_time);
+  });
+}
+
+}  // namespace
+
+void run_simulation(const Scenario& scenario) {
+  Scheduler scheduler(scenario.seed, scenario.preemption_probability);
+  const Instant start_time = scheduler.get_time();
+  spdlog::default_logger()->sinks() = {std::make_shared<VirtualTimeSink>(scheduler)};
+  spdlog::info("{}", describe_scenario(scenario));
+
+  SimulatedCluster cluster(scenario, scheduler);
+  StalenessChecker staleness_checker;
+  UpdateChecker update_checker;
+  DurabilityChecker durability_checker(cluster, scenario.may_lose_caches);
+  Workload workload(scenario, durability_checker);
+  const FaultInjector fault_injector(scenario, scheduler, cluster, workload, durability_checker);
+  cluster.start_all_nodes(
+      {.prepare_worker =
+           [&](Node& node, WorkerEnvironment& environment) {
+             observe_training({scenario, staleness_checker, update_checker}, node, environment);
+           },
+       .run_client = [&](Process& process,
+                         Coordinator& coordinator) { workload.run_client(process, coordinator); }});
+
+  try {
+    scheduler.run_until([&] { return fault_injector.is_finished(); });
+    check_completion(scheduler, workload);
+    workload.check_results(update_checker);
+  } catch (const std::exception& error) {
+    report_violation("runtime", "{}", error.what());
+  }
+  get_outcome().trace_hash = scheduler.get_trace_hash();
+  get_outcome().simulated_seconds = convert_to_seconds(scheduler.get_time() - start_time);
+  exit_with_outcome();
+}
+
+}  // namespace halograph::simulation

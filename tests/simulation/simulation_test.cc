@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/seed_runner.h"
+
+namespace halograph::simulation {
+namespace {
+
+constexpr uint64_t kDefaultSeedCount = 300;
+
+// Branches of the recovery code that the seeds must reach, besides every kind of fault.
+const std::vector<std::string> kRequiredEvents = {
+    "ambiguous commit applied",
+    "ambiguous commit fenced",
+    "caches restored",
+    "digest after a move or rebuild",
+    "digest of the undisturbed run",
+    "graph kept in memory",
+    "history continues across a recovery",
+    "job grew",
+    "job shrank",
+    "lost caches were rebuilt",
+    "shards moved",
+    "replica re-created",
+    "row used at the bound",
+    "saved step survived a rollback",
+    "state cancelled",
+    "state recovering",
+    "state stalled",
+    "worker exited after SIGTERM",
+};
+
+std::vector<Scenario> draw_scenarios(uint64_t first_seed, uint64_t last_seed, Defect defect = Defect::kNone) {
+  std::vector<Scenario> scenarios;
+  for (uint64_t seed = first_seed; seed <= last_seed; ++seed) {
+    scenarios.push_back(draw_scenario(seed));
+    scenarios.back().defect = defect;
+  }
+  return scenarios;
+}
+
+// HALOGRAPH_SIMULATION_SEEDS is "SEED" or "FIRST-LAST".
+std::vector<Scenario> draw_selected_scenarios() {
+  const char* variable = std::getenv("HALOGRAPH_SIMULATION_SEEDS");
+  const std::string range = variable != nullptr ? variable : fmt::format("1-{}", kDefaultSeedCount);
+  return draw_scenarios(std::stoull(range), std::stoull(range.substr(range.find('-') + 1)));
+}
+
+void expect_required_events(const EventCounts& seed_counts) {
+  for (const std::vector<std::string>& names : {kRequiredEvents, FaultInjector::list_fault_events()}) {
+    for (const std::string& name : names) {
+      EXPECT_TRUE(seed_counts.contains(name)) << "no seed had the event '" << name << "'";
+    }
+  }
+}
+
+TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
+  const std::vector<Scenario> scenarios = draw_selected_scenarios();
+  const std::vector<Outcome> outcomes =
+      SeedRunner().run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
+
+  EventCounts seed_counts;
+  EventCounts total_counts;
+  double simulated_seconds = 0;
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    const Outcome& outcome = outcomes[index];
+    if (!outcome.checker.empty()) {
+      ADD_FAILURE() << fmt::format("seed {} [{}] {}", scenarios[index].seed, outcome.checker,
+                                   outcome.message);
+    }
+    simulated_seconds += outcome.simulated_seconds;
+    for (const auto& [name, count] : outcome.event_counts) {
+      ++seed_counts[name];
+      total_counts[name] += count;
+    }
+  }
+  if (outcomes.size() >= kDefaultSeedCount) {
+    fmt::print("{} seeds, {:.1f} simulated hours\n{:>8} {:>10}  event\n", outcomes.size(),
+               simulated_seconds / 3600, "seeds", "times");
+    for (const auto& [name, count] : seed_counts) {
+      fmt::print("{:8} {:10}  {}\n", count, total_counts[name], name);
+    }
+    expect_required_events(seed_counts);
+  }
+}
+
+TEST(SimulationTest, ASeedReplaysExactly) {
+  SeedRunner runner;
+  const std::vector<Outcome> first = runner.run_scenarios(draw_scenarios(1, 20));
+  const std::vector<Outcome> second = SeedRunner().run_scenarios(draw_scenarios(1, 20));
+  for (size_t index = 0; index < first.size(); ++index) {
+    EXPECT_EQ(first[index].trace_hash, second[index].trace_hash) << "seed " << index + 1;
+    EXPECT_EQ(first[index].event_counts, second[index].event_counts) << "seed " << index + 1;
+  }
+  EXPECT_NE(first[0].trace_hash, first[1].trace_hash);
+}
+
+// Tries more seeds until one reaches the defect.
+void expect_detection(Defect defect, const std::string& checker) {
+  constexpr uint64_t kBatchSize = 4;
+  SeedRunner runner;
+  for (uint64_t seed = 1; seed < kDefaultSeedCount; seed += kBatchSize) {
+    if (std::ranges::count(runner.run_scenarios(draw_scenarios(seed, seed + kBatchSize - 1, defect)), checker,
+                           &Outcome::checker) > 0) {
+      return;
+    }
+  }
+  ADD_FAILURE() << "the " << checker << " checker missed the defect";
+}
+
+TEST(SimulationCheckerTest, CatchesRowsBeyondTheBound) { expect_detection(Defect::kLooseBound, "staleness"); }
+
+TEST(SimulationCheckerTest, CatchesUnsyncedPieces) { expect_detection(Defect::kIgnoredSync, "durability"); }
+
+TEST(SimulationCheckerTest, CatchesARepeatedUpdate) { expect_detection(Defect::kRepeatedUpdate, "updates"); }
+
+TEST(SimulationCheckerTest, CatchesAFallingSavedStep) {
+  expect_detection(Defect::kLostManifests, "progress");
+}
+
+TEST(SimulationCheckerTest, CatchesAStuckJob) { expect_detection(Defect::kStuckRecovery, "completion"); }
+
+}  // namespace
+}  // namespace halograph::simulation

@@ -1,0 +1,109 @@
+#include "tests/simulation/update_checker.h"
+
+#include "net/memory_transport.h"
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+namespace {
+
+// Steps that share a partition map and never lose their caches.
+struct Segment {
+  GenerationStart start;
+  Step last_step = 0;
+};
+
+Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes& model_state) {
+  const PartitionMap& map = segment.start.partition_map;
+  Bytes final_state;
+  run_partitions_in_memory(map.partition_count, [&](Transport& transport) {
+    ThreadPool pool(1);
+    ShardData shards = dataset.read_shards(get_partition_shards(map, transport.get_partition()), pool);
+    const std::unique_ptr<Trainer> trainer =
+        make_trainer({segment.start.config, map}, dataset.get_info(), std::move(shards), transport, pool);
+    trainer->start_generation(transport, 1, model_state, {});
+    while (trainer->get_model_state().step() < segment.last_step) {
+      trainer->run_step({});
+    }
+    if (transport.get_partition() == 0) {
+      final_state = trainer->serialize_model_state();
+    }
+  });
+  return final_state;
+}
+
+const char* describe_change(const PartitionMap& before, const PartitionMap& after) {
+  if (before.partition_count != after.partition_count) {
+    return after.partition_count < before.partition_count ? "job shrank" : "job grew";
+  }
+  return before == after ? "lost caches were rebuilt" : "shards moved";
+}
+
+void check_step_counts(const proto::ModelState& state, const JobConfig& config) {
+  if (state.step() != config.steps || state.optimizer_step_count() != config.steps ||
+      state.history_size() != config.steps) {
+    report_violation("updates", "the result has step={}, optimizer_step_count={} and {} records, expected {}",
+                     state.step(), state.optimizer_step_count(), state.history_size(), config.steps);
+  }
+}
+
+void compare_histories(const proto::ModelState& state, const proto::ModelState& expected) {
+  for (int index = 0; index < state.history_size(); ++index) {
+    const proto::StepRecord& record = state.history(index);
+    if (record.step() != index + 1 || record.weights_digest() != expected.history(index).weights_digest()) {
+      report_violation("updates", "step {} of generation {} differs from step {} of the run without faults",
+                       record.step(), record.generation(), index + 1);
+    }
+  }
+  if (state.weights() != expected.weights() || state.second_moments() != expected.second_moments() ||
+      state.best_weights() != expected.best_weights()) {
+    report_violation("updates", "the final state differs from that of the run without faults");
+  }
+}
+
+}  // namespace
+
+void UpdateChecker::record_generation(const std::string& job_id, const proto::StepRecord& first_record,
+                                      GenerationStart start) {
+  starts_[{job_id, first_record.generation(), first_record.weights_digest()}] = std::move(start);
+}
+
+void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& dataset,
+                                      const proto::ModelState& state, bool is_digest_comparable) const {
+  std::vector<Segment> segments;
+  Generation generation = 0;
+  for (const proto::StepRecord& record : state.history()) {
+    if (record.generation() < generation) {
+      report_violation("updates", "step {} has generation={} after {}", record.step(), record.generation(),
+                       generation);
+    }
+    if (std::exchange(generation, record.generation()) != record.generation()) {
+      const GenerationStart& start = starts_.at({job_id, generation, record.weights_digest()});
+      if (segments.empty() || !start.has_restored_caches ||
+          start.partition_map != segments.back().start.partition_map) {
+        if (!segments.empty()) {
+          record_event(describe_change(segments.back().start.partition_map, start.partition_map));
+        }
+        segments.push_back({start});
+      } else {
+        record_event("history continues across a recovery");
+      }
+    }
+    segments.back().last_step = record.step();
+  }
+  check_step_counts(state, segments.at(0).start.config);
+  if (is_digest_comparable && segments.size() > 1) {
+    report_violation("updates", "digest_comparable is true, but the numbers changed after step {}",
+                     segments[0].last_step);
+  }
+  record_event(segments.size() == 1 ? "digest of the undisturbed run" : "digest after a move or rebuild");
+
+  Bytes model_state;
+  for (const Segment& segment : segments) {
+    model_state = train_segment(dataset, segment, model_state);
+  }
+  proto::ModelState expected;
+  expected.ParseFromString(model_state);
+  compare_histories(state, expected);
+}
+
+}  // namespace halograph::simulation

@@ -1,0 +1,36 @@
+// Each step's update is applied exactly once, and a recovery never mixes steps.
+#pragma once
+
+#include <map>
+#include <string>
+#include <tuple>
+
+#include "training/trainer.h"
+
+namespace halograph::simulation {
+
+// How a generation began, as its trainers saw it.
+struct GenerationStart {
+  JobConfig config;
+  PartitionMap partition_map;
+  bool has_restored_caches = false;
+};
+
+class UpdateChecker {
+ public:
+  // `first_record` is the generation's first step.
+  void record_generation(const std::string& job_id, const proto::StepRecord& first_record,
+                         GenerationStart start);
+
+  // Trains the job again without faults, a network or checkpoints, and compares every step's weights. That
+  // run changes its partition map or rebuilds its caches only where the surviving history did.
+  // `is_digest_comparable` is the job's own claim that it never did. Runs outside the simulation.
+  void check_final_state(const std::string& job_id, const Dataset& dataset, const proto::ModelState& state,
+                         bool is_digest_comparable) const;
+
+ private:
+  // By job, generation and digest. After a rollback of the store, a generation's number can recur.
+  std::map<std::tuple<std::string, Generation, Bytes>, GenerationStart> starts_;
+};
+
+}  // namespace halograph::simulation

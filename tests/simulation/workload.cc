@@ -1,0 +1,192 @@
+#include "tests/simulation/workload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+namespace {
+
+using nlohmann::json;
+
+struct Response {
+  int status;
+  json body;
+};
+
+Response send_request(Coordinator& coordinator, ApiRequest request) {
+  request.token = kAdministratorToken;
+  const ApiResponse response = coordinator.handle_request(request);
+  if (response.status == 400 || response.status == 500) {
+    report_violation("progress", "{} {} gave status {}: {}", request.method, request.path, response.status,
+                     response.body);
+  }
+  return {response.status, json::parse(response.body, nullptr, /*allow_exceptions=*/false)};
+}
+
+std::string get_job_path(const std::string& job_id, std::string_view suffix) {
+  return fmt::format("/v1/jobs/{}{}", job_id, suffix);
+}
+
+}  // namespace
+
+Workload::Workload(const Scenario& scenario, DurabilityChecker& durability_checker)
+    : scenario_(scenario), durability_checker_(durability_checker) {
+  for (const JobScenario& job : scenario.jobs) {
+    jobs_.push_back({job, ProgressChecker(job.config), fmt::format("key-{}", jobs_.size())});
+  }
+}
+
+void Workload::run_client(Process& process, Coordinator& coordinator) {
+  for (Random& random = process.get_scheduler().get_random();;
+       process.sleep_for(random.draw_duration(10ms, 1s))) {
+    for (Job& job : jobs_) {
+      if (job.id.empty()) {
+        submit_job(coordinator, job);
+      } else {
+        poll_job(process, coordinator, job);
+      }
+    }
+    send_drain_requests(coordinator);
+  }
+}
+
+void Workload::submit_job(Coordinator& coordinator, Job& job) {
+  const json body = {{"dataset", kDatasetLocation},
+                     {"workers", job.scenario.worker_count},
+                     {"config", format_job_config(job.scenario.config)}};
+  const Response response = send_request(
+      coordinator,
+      {.method = "POST", .path = "/v1/jobs", .idempotency_key = job.idempotency_key, .body = body.dump()});
+  if (response.status / 100 != 2) {
+    last_refusal_ = response.body.dump();
+    return;
+  }
+  if (!job.id.empty() && job.id != response.body.at("job_id")) {
+    report_violation("progress", "one submission made the jobs {} and {}", job.id, response.body.dump());
+  }
+  job.id = response.body.at("job_id");
+}
+
+void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
+  const Instant start_time = process.get_time();
+  const ReportedProgress before = job.progress_checker.get_reported();
+  const auto [status, progress] = send_request(coordinator, {"GET", get_job_path(job.id, "/progress")});
+  if (status == 404) {
+    handle_missing_job(job);
+  }
+  if (status != 200) {
+    last_refusal_ =
+        progress.dump().find("not the leader") == std::string::npos ? progress.dump() : last_refusal_;
+    return;
+  }
+  job.progress_checker.check_progress(before, progress);
+  const std::string state = progress.at("state");
+  if (job.progress.is_null() || state != job.progress.at("state")) {
+    record_event("state " + state);
+  }
+  if (job.progress.is_null() || progress.at("step") != job.progress.at("step")) {
+    last_progress_time_ = start_time;
+    spdlog::debug("progress: {}", progress.dump());
+  }
+  job.progress = progress;
+  if (std::exchange(job.is_unseen_since_rollback, false) && before.saved_step >= 0) {
+    record_event("saved step survived a rollback");
+  }
+  const bool has_checkpoint = poll_checkpoint(coordinator, job);
+  if (const std::string action = state == "cancelled" ? "resume" : std::exchange(job.action, "");
+      !action.empty()) {
+    send_request(coordinator, {.method = "POST", .path = get_job_path(job.id, "/" + action), .body = "{}"});
+  }
+  if (state == "succeeded" && has_checkpoint && durability_checker_.is_repaired(job.id, job.checkpoint)) {
+    if (const Response details = send_request(coordinator, {"GET", get_job_path(job.id, "")});
+        details.status == 200) {
+      job.is_digest_comparable = details.body.at("summary").at("digest_comparable");
+      job.complete_time = start_time;
+    }
+  }
+}
+
+bool Workload::poll_checkpoint(Coordinator& coordinator, Job& job) {
+  const ReportedProgress before = job.progress_checker.get_reported();
+  const auto [status, checkpoint] = send_request(coordinator, {"GET", get_job_path(job.id, "/checkpoint")});
+  if (status == 404 && before.saved_step >= 0) {
+    report_violation("progress", "job {} has no checkpoint after saved_step={}", job.id, before.saved_step);
+  }
+  if (status != 200) {
+    return false;
+  }
+  job.progress_checker.check_checkpoint(before, checkpoint);
+  durability_checker_.check_saved_checkpoint(job.id, checkpoint);
+  job.checkpoint = checkpoint;
+  return true;
+}
+
+// A store that is rolled back may lose a job for good, but only one that has not saved a step.
+void Workload::handle_missing_job(Job& job) {
+  const Step saved_step = job.progress_checker.get_reported().saved_step;
+  if (!job.is_unseen_since_rollback || (saved_step >= 0 && !may_workers_be_hidden_)) {
+    report_violation("progress", "job {} vanished after saved_step={}", job.id, saved_step);
+  }
+  if (saved_step >= 0) {
+    return;
+  }
+  record_event("unsaved job submitted again");
+  job.id.clear();
+  job.is_unseen_since_rollback = false;
+}
+
+void Workload::send_drain_requests(Coordinator& coordinator) {
+  for (const auto& [machine, is_draining] : std::map(drain_requests_)) {
+    send_request(coordinator,
+                 {is_draining ? "POST" : "DELETE", fmt::format("/v1/machines/{}/drain", machine)});
+  }
+}
+
+void Workload::handle_store_rollback() {
+  may_workers_be_hidden_ &= !has_recovered_from_rollback();
+  for (Job& job : jobs_) {
+    job.progress_checker.forget_unsaved_progress();
+    job.is_unseen_since_rollback = true;
+  }
+}
+
+bool Workload::has_recovered_from_rollback() const {
+  return std::ranges::none_of(jobs_, &Job::is_unseen_since_rollback);
+}
+
+bool Workload::have_all_jobs_saved() const {
+  return std::ranges::all_of(
+      jobs_, [](const Job& job) { return job.progress_checker.get_reported().saved_step >= 0; });
+}
+
+bool Workload::have_all_jobs_succeeded() const {
+  return std::ranges::all_of(
+      jobs_, [](const Job& job) { return job.progress_checker.get_reported().has_succeeded; });
+}
+
+bool Workload::is_complete_since(Instant time) const {
+  return std::ranges::all_of(jobs_, [&](const Job& job) { return job.complete_time >= time; });
+}
+
+std::string Workload::describe_jobs() const {
+  std::string text;
+  for (const Job& job : jobs_) {
+    json progress = job.progress.is_null() ? json::object() : job.progress;
+    progress.erase("partitions");
+    text += progress.dump() +
+            (job.progress_checker.get_reported().has_succeeded ? job.checkpoint.dump() : "") + "; ";
+  }
+  return text + "the last refusal was " + last_refusal_;
+}
+
+void Workload::check_results(const UpdateChecker& update_checker) {
+  const std::unique_ptr<Dataset> dataset = open_dataset(scenario_.dataset_directory);
+  for (const Job& job : jobs_) {
+    const proto::ModelState state = durability_checker_.read_model_state(job.id, job.checkpoint);
+    update_checker.check_final_state(job.id, *dataset, state, job.is_digest_comparable);
+    job.progress_checker.check_final_history(state);
+  }
+}
+
+}  // namespace halograph::simulation

@@ -1,0 +1,75 @@
+// The user: submits the scenario's jobs, polls every coordinator, and passes the responses to the checkers.
+#pragma once
+
+#include <deque>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "tests/simulation/durability_checker.h"
+#include "tests/simulation/progress_checker.h"
+#include "tests/simulation/update_checker.h"
+
+namespace halograph::simulation {
+
+class Workload {
+ public:
+  Workload(const Scenario& scenario, DurabilityChecker& durability_checker);
+
+  // One client runs inside each coordinator process, so it stops and pauses with it.
+  [[noreturn]] void run_client(Process& process, Coordinator& coordinator);
+
+  // The next leader that answers gets POST /v1/jobs/{id}/`action`. A cancelled job is resumed.
+  void request_job_action(size_t job_index, const std::string& action) {
+    jobs_.at(job_index).action = action;
+  }
+  void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
+
+  void handle_store_rollback();
+  // A leader whose store has lost a job learns of it only from the workers, so it may deny the job for as
+  // long as a fault hides them. It must never report a lower step, though.
+  void handle_other_fault() { may_workers_be_hidden_ = !has_recovered_from_rollback(); }
+  // Whether a leader has reported every job since the latest rollback.
+  bool has_recovered_from_rollback() const;
+
+  bool have_all_jobs_saved() const;
+  bool have_all_jobs_succeeded() const;
+  // Whether, since `time`, every job was seen to have succeeded with all its pieces on two machines.
+  bool is_complete_since(Instant time) const;
+  // When a job's step last changed.
+  Instant get_last_progress_time() const { return last_progress_time_; }
+  std::string describe_jobs() const;
+
+  void check_results(const UpdateChecker& update_checker);
+
+ private:
+  struct Job {
+    JobScenario scenario;
+    ProgressChecker progress_checker;
+    std::string idempotency_key;
+    std::string id;
+    std::string action;
+    bool is_unseen_since_rollback = false;
+    bool is_digest_comparable = false;
+    Instant complete_time;
+    // The latest responses.
+    nlohmann::json progress;
+    nlohmann::json checkpoint;
+  };
+
+  void submit_job(Coordinator& coordinator, Job& job);
+  void poll_job(Process& process, Coordinator& coordinator, Job& job);
+  // Returns whether the coordinator reported one.
+  bool poll_checkpoint(Coordinator& coordinator, Job& job);
+  void handle_missing_job(Job& job);
+  void send_drain_requests(Coordinator& coordinator);
+
+  const Scenario& scenario_;
+  DurabilityChecker& durability_checker_;
+  std::deque<Job> jobs_;
+  std::map<std::string, bool> drain_requests_;
+  bool may_workers_be_hidden_ = false;
+  Instant last_progress_time_;
+  std::string last_refusal_;
+};
+
+}  // namespace halograph::simulation
