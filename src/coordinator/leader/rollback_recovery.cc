@@ -66,6 +66,8 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
     *record.mutable_layout()->mutable_partition_map() = manifest.partition_map();
   }
   job.record = std::move(record);
+  // The last reports describe members that the stored record does not list.
+  job.generation = {};
   job.manifest = manifest;
   job.previous_manifest.reset();
   job.is_manifest_changed = true;
