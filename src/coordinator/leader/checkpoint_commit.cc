@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/replica_repair.h"
+#include "training/model_state.h"
 
 namespace halograph {
 namespace {
@@ -15,7 +16,7 @@ Bytes serialize_job_record(const Job& job) {
   if (is_same_partition_map(record.layout().partition_map(), job.manifest->partition_map())) {
     record.mutable_layout()->clear_partition_map();
   }
-  return record.SerializeAsString();
+  return serialize_message(record);
 }
 
 void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& checkpoint) {
