@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <regex>
 #include <tuple>
 
 #include "coordinator/leader/job_lifecycle.h"
@@ -179,6 +180,13 @@ void update_rollback_guard(ClusterState& state) {
     state.pending.outdated_job_ids.insert(job_id);
   }
   mark_membership_changed(state);
+}
+
+bool may_job_be_adopted(const ClusterState& state, const std::string& job_id) {
+  static const std::regex job_id_pattern("job-[0-9a-f]{12}");
+  return state.now - state.guard.start_time < get_failure_timeout(state) &&
+         !state.tombstones.contains(job_id) && job_id.size() <= 16 &&
+         std::regex_match(job_id, job_id_pattern);
 }
 
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job) {

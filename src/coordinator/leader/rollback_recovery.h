@@ -25,4 +25,8 @@ void update_rollback_guard(ClusterState& state);
 // Whether an earlier leader may have reported a higher saved step of `job` than this one can confirm.
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job);
 
+// Whether a worker that has had no time to connect may hold the manifest of this unknown job. A store that
+// has lost everything looks like that of a new cluster, for which the guard ends at once.
+bool may_job_be_adopted(const ClusterState& state, const std::string& job_id);
+
 }  // namespace halograph
