@@ -21,9 +21,9 @@ struct RowTile {
 constexpr LocalRowId kMaxTileRows = 256;
 
 enum class RowForm : uint8_t {
-  // A hidden layer's output after its activation and before dropout. The reader applies the mask and the
-  // next layer's linear map. Gradients are those of the same rows: the reader's part includes the mask, and
-  // the owner applies only the activation's derivative to it.
+  // A hidden layer's output before its ReLU, where drift is closest to linear. The reader applies the ReLU,
+  // the dropout mask and the next layer's linear map. Gradients are those of the ReLU's output: the reader's
+  // part includes the mask, and the owner applies only the ReLU's derivative to it.
   kHidden,
   // Whatever rows are narrowest for the next layer, after dropout. Valid for fresh exchange only.
   kTransformed,

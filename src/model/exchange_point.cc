@@ -73,12 +73,16 @@ void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings
   MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   tile.prefetch_next_rows(activations_);
   producer_.compute_output(tile, values);
+  const bool has_remote_readers = rows.begin < boundary_rows_.end;
+  if (has_remote_readers && has_preactivations()) {
+    boundary_.write_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
+  }
   apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
   if (embeddings != nullptr) {
     export_rows(values, rows.begin, hidden_width_, *embeddings);
   }
   consumer_.compute_messages(tile);
-  if (rows.begin < boundary_rows_.end) {
+  if (has_remote_readers && !has_preactivations()) {
     if (has_messages()) {
       values = allocate_exchanged_rows(tile);
       copy_rows(consumer_.get_messages().get_rows(rows), values);
@@ -94,7 +98,8 @@ void ExchangePoint::read_halo_tile(Tile tile) const {
   if (has_messages()) {
     copy_rows(values, consumer_.get_messages().get_rows(rows));
   } else {
-    apply_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
+    const auto activate = has_preactivations() ? apply_relu_and_dropout : apply_dropout;
+    activate(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
     consumer_.compute_messages(tile);
   }
 }

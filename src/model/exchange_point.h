@@ -35,6 +35,7 @@ class ExchangePoint {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
   bool has_messages() const { return message_width_ > 0; }
+  bool has_preactivations() const { return boundary_.get_row_form() == RowForm::kHidden; }
   MatrixView allocate_exchanged_rows(Tile& tile) const;
 
   void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
