@@ -53,6 +53,16 @@ struct CheckpointWriter::PendingCheckpoint {
   bool is_archive_finished = false;
   Duration retry_delay = kMinRetryDelay;
 
+  void encode_pieces(const PieceList& added_pieces) const {
+    for (const auto& pending : added_pieces) {
+      if (!pending->encoded) {
+        PiecePayload& input = pending->input;
+        pending->encoded = describe_payload(input.name, step, session->destination.generation, input.payload);
+        pending->encoded->payload = std::move(input.payload);
+      }
+    }
+  }
+
   proto::Receipt make_receipt(const PieceList& stored_pieces) const {
     proto::Receipt receipt;
     receipt.set_step(step);
@@ -155,53 +165,52 @@ Instant CheckpointWriter::write_checkpoint() {
   const proto::Member target = replica_target_;
   lock.unlock();
 
-  const CheckpointDestination& destination = checkpoint->session->destination;
-  for (const auto& pending : pieces) {
-    if (!pending->encoded) {
-      pending->encoded = encode_piece(pending->input.name, checkpoint->step, destination.generation,
-                                      std::move(pending->input.payload));
-    }
-  }
+  checkpoint->encode_pieces(pieces);
   // The archive comes first, because the end of an allocation may take the replica target away.
   archive_pieces(*checkpoint, pieces, is_complete);
-
-  std::string error_message;
-  std::string failed_target;
-  try {
-    for (const auto& pending : pieces) {
-      if (!store_.has_piece(destination.job_id, pending->encoded->piece)) {
-        store_.store_piece(destination.job_id, *pending->encoded);
-      }
-    }
-    failed_target = target.worker();
-    for (const auto& pending : pieces) {
-      replicate_piece(*checkpoint, *pending, target);
-    }
-    failed_target.clear();
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kAborted) {
-      return runtime_.get_time();
-    }
-    error_message = fmt::format("save step {}{}: {}", checkpoint->step,
-                                failed_target.empty() ? "" : " on " + failed_target, error.what());
-    error_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, error_message));
+  const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, target);
+  if (failure && failure->code == ErrorCode::kAborted) {
+    return runtime_.get_time();
   }
-
   publish_status(*checkpoint, [&](CheckpointStatus& status) {
-    status.error = error_message;
-    status.failed_replica_target = failed_target;
-    if (is_complete) {
-      status.attempted_step = checkpoint->step;
-    }
-    if (is_complete && error_message.empty()) {
+    status.error = failure ? failure->message : "";
+    status.failed_replica_target = failure ? failure->failed_target : "";
+    status.attempted_step = is_complete ? checkpoint->step : status.attempted_step;
+    if (is_complete && !failure) {
       status.receipt = checkpoint->make_receipt(pieces);
     }
   });
-  if (error_message.empty()) {
+  if (!failure) {
     return runtime_.get_time() + kConfirmationInterval;
   }
+  error_log_.log_warning(
+      fmt::format("job {}: {}; retrying", checkpoint->session->destination.job_id, failure->message));
   return runtime_.get_time() +
          std::exchange(checkpoint->retry_delay, std::min(2 * checkpoint->retry_delay, kMaxRetryDelay));
+}
+
+std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(PendingCheckpoint& checkpoint,
+                                                                             const PieceList& pieces,
+                                                                             const proto::Member& target) {
+  const std::string& job_id = checkpoint.session->destination.job_id;
+  std::string current_target;
+  try {
+    for (const auto& pending : pieces) {
+      if (!store_.has_piece(job_id, pending->encoded->piece)) {
+        store_.store_piece(job_id, *pending->encoded);
+      }
+    }
+    current_target = target.worker();
+    for (const auto& pending : pieces) {
+      replicate_piece(checkpoint, *pending, target);
+    }
+    return std::nullopt;
+  } catch (const Error& error) {
+    const std::string location = current_target.empty() ? "" : " on " + current_target;
+    return StoreFailure{error.get_code(),
+                        fmt::format("save step {}{}: {}", checkpoint.step, location, error.what()),
+                        current_target};
+  }
 }
 
 void CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,

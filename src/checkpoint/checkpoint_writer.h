@@ -69,7 +69,16 @@ class CheckpointWriter {
   struct PendingCheckpoint;
   using PieceList = std::vector<std::shared_ptr<PendingPiece>>;
 
+  struct StoreFailure {
+    ErrorCode code;
+    std::string message;
+    std::string failed_target;  // empty if the local disk failed
+  };
+
   Instant write_checkpoint();
+  // Makes every piece durable locally and on `target`, skipping copies that are confirmed to exist.
+  std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
+                                           const proto::Member& target);
   void archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
   // Applies `update_status` unless `checkpoint` has been abandoned.

@@ -62,7 +62,12 @@ class SystemFileSystem final : public FileSystem {
                   path.native(), file_size, byte_count, offset);
     }
     Bytes bytes(byte_count, '\0');
-    file.read_at(offset, bytes);
+    try {
+      file.read_at(offset, bytes);
+    } catch (const Error& error) {
+      // The file opened, so its blocks are what failed.
+      throw Error(ErrorCode::kCorruption, error.what());
+    }
     return bytes;
   }
 

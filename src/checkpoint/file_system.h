@@ -32,7 +32,7 @@ class FileSystem {
   // Replaces an existing file. The parent directory must exist.
   virtual std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) = 0;
 
-  // Throws kCorruption if the file ends before offset + byte_count.
+  // Throws kCorruption if the file ends before offset + byte_count, or if the device cannot read it.
   virtual Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) = 0;
 
   // Returns nothing unless `path` is a regular file.

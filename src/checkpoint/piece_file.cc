@@ -76,17 +76,22 @@ std::string get_cache_piece_name(PartitionId partition) { return fmt::format("ca
 
 std::string get_results_piece_name(PartitionId partition) { return fmt::format("results-{}", partition); }
 
-EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload) {
-  EncodedPiece encoded{.header = encode_header(step, generation, payload.size()),
-                       .payload = std::move(payload)};
+EncodedPiece describe_payload(std::string_view name, Step step, Generation generation, ByteView payload) {
+  EncodedPiece encoded{.header = encode_header(step, generation, payload.size())};
   ChecksumStream checksum;
   checksum.add_bytes(encoded.header);
-  checksum.add_bytes(encoded.payload);
+  checksum.add_bytes(payload);
   encoded.piece.set_name(std::string(name));
   encoded.piece.set_step(step);
   encoded.piece.set_generation(generation);
   encoded.piece.set_checksum(checksum.get_checksum());
-  encoded.piece.set_byte_count(encoded.header.size() + encoded.payload.size());
+  encoded.piece.set_byte_count(encoded.header.size() + payload.size());
+  return encoded;
+}
+
+EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload) {
+  EncodedPiece encoded = describe_payload(name, step, generation, payload);
+  encoded.payload = std::move(payload);
   return encoded;
 }
 

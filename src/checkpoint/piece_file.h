@@ -34,6 +34,10 @@ struct EncodedPiece {
 
 EncodedPiece encode_piece(std::string_view name, Step step, Generation generation, Bytes payload);
 
+// The result of encode_piece with an empty `payload` member, for a caller that must not lose its payload to
+// an exception.
+EncodedPiece describe_payload(std::string_view name, Step step, Generation generation, ByteView payload);
+
 // Returns the payload of `file`. Throws kCorruption unless its size, checksum, step and generation are those
 // of `piece`, and kConflict for a format version that this build cannot read.
 Bytes decode_piece(const proto::Piece& piece, Bytes file);

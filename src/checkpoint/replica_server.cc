@@ -56,6 +56,9 @@ proto::ReplicaResponse ReplicaServer::answer_request(const Bytes& message) {
     const bool is_missing = request.has_read_byte_count() && error.get_code() == ErrorCode::kNotFound;
     response.set_status(is_missing ? proto::ReplicaResponse::NOT_FOUND : proto::ReplicaResponse::FAILED);
     response.set_error(error.what());
+  } catch (const std::bad_alloc&) {
+    response.set_status(proto::ReplicaResponse::FAILED);
+    response.set_error("out of memory");
   }
   return response;
 }

@@ -17,11 +17,11 @@
 namespace halograph {
 namespace {
 
-// Processes that run under one kernel have the same boot ID, also in different containers.
+// Hosts may share a name, and virtual machines cloned from one snapshot share a boot ID.
 std::string read_host_id() {
   try {
     const Bytes boot_id = read_file("/proc/sys/kernel/random/boot_id");
-    return boot_id.substr(0, boot_id.find('\n'));
+    return fmt::format("{}/{}", get_host_name(), boot_id.substr(0, boot_id.find('\n')));
   } catch (const Error&) {
     return get_host_name();
   }

@@ -18,6 +18,8 @@ constexpr Duration kMinHeartbeatInterval = 100ms;
 constexpr Duration kMaxHeartbeatInterval = 500ms;
 // A large job's workers report less often, so that the leader receives about this many heartbeats a second.
 constexpr int kHeartbeatsPerSecondPerJob = 2500;
+// Peers need this worker's last frames for their snapshots, and an exit would discard those not yet sent.
+constexpr Duration kArchiveExitDelay = 1s;
 constexpr std::string_view kDatasetCacheName = "dataset-cache";
 
 WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& environment) {
@@ -198,11 +200,19 @@ class Worker::Implementation {
     if (!run_ || run_->get_phase() == proto::RunReport::FAILED) {
       return !link_.has_leader();
     }
+    if (!link_.are_all_coordinators_down()) {
+      return false;
+    }
     // Nothing can be committed any more, but the archive needs no leader.
-    return link_.are_all_coordinators_down() &&
-           (!has_archive_directory(run_->get_assignment()) ||
-            checkpoint_writer_.get_status(directive_.job_id(), directive_.generation()).attempted_step ==
-                run_->get_step());
+    if (!has_archive_directory(run_->get_assignment())) {
+      return true;
+    }
+    const CheckpointStatus status =
+        checkpoint_writer_.get_status(directive_.job_id(), directive_.generation());
+    if (status.attempted_step == run_->get_step()) {
+      archive_exit_time_ = std::min(archive_exit_time_, runtime_.get_time() + kArchiveExitDelay);
+    }
+    return runtime_.get_time() >= archive_exit_time_;
   }
 
   const WorkerEnvironment environment_;
@@ -229,6 +239,7 @@ class Worker::Implementation {
   proto::Directive directive_;  // the latest full one
   std::shared_ptr<RunState> run_;
   Instant last_heartbeat_time_{};
+  Instant archive_exit_time_ = kNoDeadline;
   bool are_manifests_requested_ = false;
 };
 
