@@ -126,12 +126,13 @@ def test_leaves_no_process_after_a_signal_and_resumes_to_the_same_weights(
 @pytest.mark.parametrize("workers", [1, 2])
 def test_ctrl_c_saves_the_steps_since_the_last_checkpoint(workers, small_dataset, tmp_path):
     run = tmp_path / "run"
-    with start_training(small_dataset, run, workers, "--steps", 1_000_000, step=20) as (process, _, _):
+    flags = ("--steps", 1_000_000, "--overwrite")  # The same command resumes, even with this flag.
+    with start_training(small_dataset, run, workers, *flags, step=20) as (process, _, _):
         os.killpg(process.pid, signal.SIGINT)
         assert process.wait(timeout=120) == 130
     run.with_suffix(".log").unlink()
 
-    with start_training(small_dataset, run, workers, "--steps", 1_000_000) as (_, cluster, job_id):
+    with start_training(small_dataset, run, workers, *flags) as (_, cluster, job_id):
         assert cluster.get_progress(job_id)["saved_step"] >= 20
 
 
@@ -178,7 +179,7 @@ def test_refuses_to_resume_with_other_settings_or_another_dataset(small_dataset,
 
 
 def test_keeps_finished_results_unless_told_to_overwrite(small_dataset, tmp_path):
-    run = train_graph(small_dataset, tmp_path / "run", 2, "--steps", 2, "--scores")
+    run = train_graph(small_dataset, tmp_path / "run", 2, "--steps", 2, "--scores", "--checkpoint")
     summary = run.read_summary()
 
     train_graph(small_dataset, run.path, 2, "--steps", 2, "--scores")
@@ -188,6 +189,7 @@ def test_keeps_finished_results_unless_told_to_overwrite(small_dataset, tmp_path
     train_graph(small_dataset, run.path, 2, "--steps", 3, "--overwrite")
     assert run.read_summary()["steps"] == 3
     assert not (run.path / "scores.npy").exists()
+    assert not (run.path / "checkpoint").exists()
 
 
 def test_a_non_finite_loss_fails_the_run_and_other_settings_are_then_accepted(small_dataset, tmp_path):

@@ -53,27 +53,28 @@ class TrainingRun {
         lock_(state_directory_) {}
 
   void run_to_end(Submission submission) {
-    const bool is_new = flags_.export_options.overwrites || !std::filesystem::exists(get_settings_path());
-    if (is_new && !flags_.export_options.overwrites) {
+    const bool overwrites = flags_.export_options.overwrites;
+    const bool has_earlier_run = std::filesystem::exists(get_settings_path());
+    if (!has_earlier_run && !overwrites) {
       check_no_other_results(run_directory_);
     }
+    // The settings are compared first by themselves, because preparing the input may take minutes.
     nlohmann::json settings = describe_settings(submission);
-    if (!is_new) {
-      check_settings_are_unchanged(settings);
-    }
+    bool continues = has_earlier_run && can_continue_run(settings);
     flags_.submission.attach_dataset(submission, flags_.input.make_dataset(get_dataset_directory()));
     settings.update(describe_inputs(submission));
-    if (is_new) {
-      std::filesystem::remove(get_finished_path());
-      std::filesystem::remove_all(get_cluster_directory());
-      write_json_file(get_settings_path(), settings);
-    } else {
-      check_settings_are_unchanged(settings);
-    }
-    if (std::filesystem::exists(get_finished_path()) &&
-        std::filesystem::exists(run_directory_ / kSummaryFileName)) {
+    continues = continues && can_continue_run(settings);
+
+    const bool is_finished = std::filesystem::exists(get_finished_path()) &&
+                             std::filesystem::exists(run_directory_ / kSummaryFileName);
+    if (continues && is_finished && !overwrites) {
       print_notice("This run has already finished; pass --overwrite to repeat it.");
     } else {
+      std::filesystem::remove(get_finished_path());
+      if (!continues) {
+        remove_cluster();
+        write_json_file(get_settings_path(), settings);
+      }
       run_job(submission);
       write_file_atomically(get_finished_path(), "");
     }
@@ -99,12 +100,19 @@ class TrainingRun {
   std::filesystem::path get_cluster_directory() const { return state_directory_ / "cluster"; }
   std::filesystem::path get_dataset_directory() const { return state_directory_ / "dataset"; }
 
-  void remove_working_files() const {
+  // The cluster file goes first: a directory without one is never continued.
+  void remove_cluster() const {
+    std::filesystem::remove(get_cluster_directory() / kClusterFileName);
     std::filesystem::remove_all(get_cluster_directory());
+  }
+
+  void remove_working_files() const {
+    remove_cluster();
     std::filesystem::remove_all(get_dataset_directory());
   }
 
-  void check_settings_are_unchanged(const nlohmann::json& settings) const {
+  // Whether the earlier run has these settings. Unless it may be overwritten, a difference throws kConflict.
+  bool can_continue_run(const nlohmann::json& settings) const {
     const nlohmann::json previous = read_json_file(get_settings_path());
     std::vector<std::string> differences;
     for (const auto& item : settings.items()) {
@@ -113,12 +121,13 @@ class TrainingRun {
                                           previous.at(item.key()).dump(), item.value().dump()));
       }
     }
-    if (!differences.empty()) {
+    if (!differences.empty() && !flags_.export_options.overwrites) {
       throw_error(ErrorCode::kConflict,
                   "{} holds a run with other settings:\n  {}\nRepeat its settings to continue it, choose "
                   "another --output, or pass --overwrite to discard it",
                   run_directory_.native(), fmt::join(differences, "\n  "));
     }
+    return differences.empty();
   }
 
   // Returns the ID of the cluster's only job, after submitting or resuming it as needed.
@@ -158,9 +167,8 @@ class TrainingRun {
   }
 
   void run_job(const Submission& submission) {
-    // Without this file, an earlier run ended while it was creating the cluster.
     if (!std::filesystem::exists(get_cluster_directory() / kClusterFileName)) {
-      std::filesystem::remove_all(get_cluster_directory());
+      remove_cluster();
     }
     TemporaryCluster cluster(get_cluster_directory(), submission.worker_count, submission.dataset_location);
     const std::string job_id = start_job(cluster.get_client(), submission);

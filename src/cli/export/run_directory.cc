@@ -92,6 +92,23 @@ void describe_best_model(const SavedJob& job, std::span<const float> weights, nl
   summary["weights_digest"] = encode_hex(compute_weights_digest(weights));
 }
 
+// An earlier export's per-node files stay if they belong to the same weights, and its checkpoint if it
+// belongs to the same job.
+std::vector<std::string_view> list_outdated_names(const nlohmann::json& previous,
+                                                  const nlohmann::json& summary) {
+  const auto has_changed = [&](const char* key) {
+    return previous.value(key, nlohmann::json()) != summary.at(key);
+  };
+  std::vector<std::string_view> names = {kBestModelFileName};
+  if (has_changed("job_id") || has_changed("weights_digest")) {
+    names.insert(names.end(), kNodeFileNames.begin(), kNodeFileNames.end());
+  }
+  if (has_changed("job_id") && previous.contains("job_id")) {
+    names.push_back(kExportedCheckpointName);
+  }
+  return names;
+}
+
 nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const ExportOptions& options) {
   const std::vector<float> weights = select_weights(job, options.selection);
   const StagedResults staging(options.output_directory);
@@ -114,15 +131,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   summary.update(write_node_files(client, job, weights, options, directory));
   write_json_file(directory / kSummaryFileName, summary);
 
-  // Files of an earlier export stay only if they belong to the same weights.
-  const nlohmann::json previous = read_existing_summary(options.output_directory);
-  std::vector<std::string_view> outdated_names;
-  if (previous.value("job_id", "") != job.job_id ||
-      previous.value("weights_digest", "") != summary["weights_digest"]) {
-    outdated_names.assign(kNodeFileNames.begin(), kNodeFileNames.end());
-    outdated_names.emplace_back(kBestModelFileName);
-  }
-  staging.publish_files(outdated_names);
+  staging.publish_files(list_outdated_names(read_existing_summary(options.output_directory), summary));
   return summary;
 }
 

@@ -20,7 +20,7 @@ StagedResults::~StagedResults() {
 void StagedResults::publish_files(std::span<const std::string_view> outdated_names) const {
   std::filesystem::remove(output_directory_ / kSummaryFileName);
   for (const std::string_view name : outdated_names) {
-    std::filesystem::remove(output_directory_ / name);
+    std::filesystem::remove_all(output_directory_ / name);
   }
   for (const std::string& name : get_system_file_system().list_directory(files_directory_)) {
     if (std::filesystem::is_directory(files_directory_ / name)) {
