@@ -240,26 +240,36 @@ LargeVector<float> select_scales(const LargeVector<float>& scales, std::span<con
   return selected;
 }
 
+std::optional<Aggregation> make_training_aggregation(const ModelContext& context, const CsrMatrix& edges,
+                                                     const LargeVector<float>& row_scales) {
+  if (context.is_inference_only) {
+    return std::nullopt;
+  }
+  return Aggregation(context, select_rows(edges, context.training_rows),
+                     select_scales(row_scales, context.training_rows),
+                     /*has_training_rows=*/true, /*needs_transpose=*/context.spec.config.layers > 1);
+}
+
 class ConvolutionFactory final : public LayerFactory {
  public:
   ConvolutionFactory(const ModelContext& context, ConvolutionKeys keys, CsrMatrix edges,
                      LargeVector<float> row_scales)
       : context_(context),
         keys_(keys),
-        training_aggregation_(context, select_rows(edges, context.training_rows),
-                              select_scales(row_scales, context.training_rows), /*has_training_rows=*/true,
-                              /*needs_transpose=*/context.spec.config.layers > 1),
+        training_aggregation_(make_training_aggregation(context, edges, row_scales)),
         aggregation_(context, std::move(edges), std::move(row_scales), /*has_training_rows=*/false,
-                     /*needs_transpose=*/context.spec.config.layers > 2),
-        feature_aggregate_(context.element_type, context.owned_count, context.spec.feature_count) {
-    context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
-      aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
-    });
+                     /*needs_transpose=*/context.spec.config.layers > 2 && !context.is_inference_only) {
+    if (!context.is_inference_only) {
+      feature_aggregate_ = Matrix(context.element_type, context.owned_count, context.spec.feature_count);
+      context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
+        aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
+      });
+    }
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
-    const Aggregation& aggregation = options.computes_training_rows ? training_aggregation_ : aggregation_;
-    if (options.index == 0) {
+    const Aggregation& aggregation = options.computes_training_rows ? *training_aggregation_ : aggregation_;
+    if (options.index == 0 && !context_.is_inference_only) {
       return std::make_unique<InputConvolution>(context_, keys_, options, aggregation, feature_aggregate_);
     }
     const std::vector<int64_t>& shape =
@@ -291,7 +301,7 @@ class ConvolutionFactory final : public LayerFactory {
 
   const ModelContext& context_;
   ConvolutionKeys keys_;
-  Aggregation training_aggregation_;
+  std::optional<Aggregation> training_aggregation_;
   Aggregation aggregation_;
   Matrix feature_aggregate_;
 };

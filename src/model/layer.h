@@ -76,6 +76,8 @@ struct ModelContext {
   const ModelSpec& spec;
   // Of stored activations and of the operands of matrix products.
   ElementType element_type;
+  // If set, no training pass will run and no layer has computes_training_rows.
+  bool is_inference_only;
   LocalRowId owned_count;
   LocalRowId halo_count;
   std::span<const InputNodeId> input_node_ids;  // [owned_count + halo_count]

@@ -1,16 +1,15 @@
-// The driver: it owns the layers and their activations, and runs their passes in order.
+// The driver: it prepares a partition's rows, selects the precision, and connects the layers to the loss.
 #include "model/model.h"
 
 #include <algorithm>
-#include <array>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "common/error.h"
-#include "kernels/rows.h"
-#include "model/architecture.h"
-#include "model/exchange_point.h"
+#include "model/layer_stack.h"
 #include "model/loss.h"
+#include "model/recorded_exchange.h"
 
 namespace halograph {
 namespace {
@@ -27,26 +26,22 @@ std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
   return rows;
 }
 
-// Converts the owned rows' features to the element type and fetches the halo rows'.
-Matrix load_features(LocalGraph& graph, ElementType type, StaticExchange& exchange,
-                     TileScheduler& scheduler) {
+// Pads the owned rows' features and fetches the halo rows'.
+Matrix load_features(LocalGraph& graph, StaticExchange& exchange, TileScheduler& scheduler) {
   const size_t feature_count = graph.feature_count;
-  Matrix features(type, graph.owned_count + graph.halo_count, feature_count);
-  scheduler.run_tiles({0, graph.owned_count}, [&](Tile tile) {
-    const MatrixView padded = tile.allocate_rows(kFloat32, feature_count);
-    fill_with_zeros(padded);
-    for (uint32_t row = 0; row < padded.row_count; ++row) {
-      std::copy_n(&graph.features[(tile.get_rows().begin + row) * feature_count], feature_count,
-                  padded.get_row(row));
+  Matrix features(kFloat32, graph.owned_count + graph.halo_count, feature_count);
+  const MatrixView view = features.get_view();
+  scheduler.run_tiles({0, graph.owned_count}, [&](const Tile& tile) {
+    for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+      float* padding = std::copy_n(&graph.features[row * feature_count], feature_count, view.get_row(row));
+      std::fill(padding, view.get_row(row + 1), 0);
     }
-    copy_rows(padded, features.get_rows(tile.get_rows()));
   });
   graph.features = LargeVector<float>();
-  const size_t row_bytes = features.get_view().get_stride_bytes();
-  const std::span bytes(static_cast<std::byte*>(features.get_view().data),
-                        features.get_view().row_count * row_bytes);
-  exchange.fetch_halo_rows(bytes.first(graph.owned_count * row_bytes),
-                           bytes.subspan(graph.owned_count * row_bytes), row_bytes);
+  const size_t row_bytes = view.get_stride_bytes();
+  const size_t owned_bytes = graph.owned_count * row_bytes;
+  const std::span bytes(static_cast<std::byte*>(view.data), view.row_count * row_bytes);
+  exchange.fetch_halo_rows(bytes.first(owned_bytes), bytes.subspan(owned_bytes), row_bytes);
   return features;
 }
 
@@ -54,71 +49,59 @@ class TiledModel final : public Model {
  public:
   TiledModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
       : spec_(spec),
-        type_(spec.config.precision == "bf16" ? ElementType::kBfloat16 : kFloat32),
-        last_index_(static_cast<int>(spec.config.layers) - 1),
-        hidden_width_(spec.config.hidden),
+        training_type_(spec.config.precision == "bf16" ? ElementType::kBfloat16 : kFloat32),
         scheduler_(spec, graph.owned_count, pool),
-        parameters_(spec, type_, scheduler_),
-        owned_rows_{0, graph.owned_count},
-        halo_rows_{graph.owned_count, graph.owned_count + graph.halo_count},
-        interior_begin_(graph.interior_begin),
-        input_node_ids_(std::move(graph.input_node_ids)),
-        training_rows_(find_training_rows(graph.targets)),
-        features_(load_features(graph, type_, exchange, scheduler_)),
-        context_{spec_,          type_,     graph.owned_count, graph.halo_count, input_node_ids_,
-                 training_rows_, features_, training_step_,    scheduler_,       parameters_},
-        loss_(make_loss(spec_, std::move(graph.targets), training_rows_, exchange)),
-        chunk_losses_(scheduler_.get_chunk_count()) {
-    CsrMatrix in_edges{std::move(graph.edge_offsets), std::move(graph.edge_sources),
-                       std::move(graph.edge_weights)};
+        rows_{graph.owned_count,
+              graph.halo_count,
+              graph.interior_begin,
+              std::move(graph.input_node_ids),
+              find_training_rows(graph.targets),
+              load_features(graph, exchange, scheduler_)},
+        in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
+                  std::move(graph.edge_weights)},
+        loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
+        chunk_losses_(scheduler_.get_chunk_count()),
+        exchange_(exchange) {
     if (!spec.config.edge_weights) {
-      in_edges.weights = LargeVector<float>();
+      in_edges_.weights = LargeVector<float>();
     }
-    factory_ = get_architecture(spec).make_factory(context_, std::move(in_edges), exchange);
-    make_layers();
+    select_layers(training_type_);
   }
 
   uint32_t get_exchange_width(int point, RowForm form) const override {
-    const uint32_t message_width =
-        get_exchanged_message_width(spec_, get_layer(point + 1, /*is_training=*/true, form), form);
-    return message_width > 0 ? message_width : hidden_width_;
+    return layers_->get_exchange_width(point, form);
   }
 
   double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
                           std::span<float> gradient) override {
-    training_step_ = step;
-    parameters_.load_weights(weights, /*is_training=*/true);
-    Layer& output_layer = run_hidden_layers(boundary, nullptr);
+    LayerStack& layers = select_layers(training_type_);
+    Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);
-    scheduler_.run_tiles({0, static_cast<LocalRowId>(training_rows_.size())}, [&](Tile tile) {
+    scheduler_.run_tiles({0, static_cast<LocalRowId>(rows_.training_rows.size())}, [&](Tile tile) {
       const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
       output_layer.compute_output(tile, scores);
       chunk_losses_[tile.get_chunk_index()] += loss_->compute_gradient(tile, scores);
       output_layer.accept_output_gradient(tile, scores);
     });
-    for (int point = last_index_ - 1; point >= 0; --point) {
-      make_exchange_point(point, boundary).run_backward_pass();
-    }
-    run_feature_pass(boundary, [](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
-    parameters_.collect_gradient(gradient);
+    layers.run_backward_passes(boundary, gradient);
     return std::accumulate(chunk_losses_.begin(), chunk_losses_.end(), 0.0);
   }
 
   std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
                                      NodeOutputs* outputs) override {
-    training_step_.reset();
-    parameters_.load_weights(weights, /*is_training=*/false);
+    LayerStack& layers = select_layers(outputs != nullptr ? kFloat32 : training_type_);
     const bool includes_embeddings = outputs != nullptr && outputs->include_embeddings;
-    check_invariant(!includes_embeddings || last_index_ > 0,
+    check_invariant(!includes_embeddings || spec_.config.layers > 1,
                     "only a model with a hidden layer has embeddings");
     if (outputs != nullptr) {
-      outputs->scores.resize(size_t{owned_rows_.end} * spec_.output_count);
-      outputs->embeddings.resize(includes_embeddings ? size_t{owned_rows_.end} * hidden_width_ : 0);
+      outputs->scores.resize(size_t{rows_.owned_count} * spec_.output_count);
+      outputs->embeddings.resize(includes_embeddings ? size_t{rows_.owned_count} * spec_.config.hidden : 0);
     }
-    Layer& output_layer = run_hidden_layers(boundary, includes_embeddings ? &outputs->embeddings : nullptr);
+    Layer& output_layer = layers.run_forward_passes(weights, std::nullopt, boundary,
+                                                    includes_embeddings ? &outputs->embeddings : nullptr);
     std::vector<std::vector<double>> sums(scheduler_.get_chunk_count(),
                                           std::vector<double>(loss_->get_metric_sum_count()));
-    scheduler_.run_tiles(owned_rows_, [&](Tile tile) {
+    scheduler_.run_tiles({0, rows_.owned_count}, [&](Tile tile) {
       const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
       output_layer.compute_output(tile, scores);
       if (outputs != nullptr) {
@@ -133,82 +116,28 @@ class TiledModel final : public Model {
   }
 
  private:
-  void make_layers() {
-    activations_.reserve(last_index_);
-    LayerOptions options{.input = &features_};
-    for (; options.index < last_index_; ++options.index) {
-      options.reusable_output = &activations_.emplace_back(type_, halo_rows_.end, hidden_width_);
-      hidden_layers_.push_back(factory_->make_layer(options));
-      options.input = std::exchange(options.reusable_output, nullptr);
+  // Only one precision is in memory at a time. A bf16 job switches once, for its final evaluation.
+  LayerStack& select_layers(ElementType type) {
+    if (!layers_ || layers_->get_element_type() != type) {
+      layers_.reset();
+      CsrMatrix in_edges =
+          training_type_ == kFloat32 ? CsrMatrix(std::move(in_edges_)) : CsrMatrix(in_edges_);
+      layers_.emplace(spec_, rows_, std::move(in_edges), type, /*is_inference_only=*/type != training_type_,
+                      scheduler_, exchange_);
+      exchange_.start_replay();
     }
-    for (const bool is_training : {false, true}) {
-      for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
-        options.computes_training_rows = is_training;
-        options.can_exchange_messages = form == RowForm::kTransformed && last_index_ > 0;
-        output_layers_[is_training][static_cast<size_t>(form)] = factory_->make_layer(options);
-      }
-    }
-  }
-
-  Layer& get_layer(int index, bool is_training, RowForm form) const {
-    return index < last_index_ ? *hidden_layers_[index]
-                               : *output_layers_[is_training][static_cast<size_t>(form)];
-  }
-
-  Layer& get_current_layer(int index, const Boundary& boundary) const {
-    return get_layer(index, training_step_.has_value(), boundary.get_row_form());
-  }
-
-  ExchangePoint make_exchange_point(int point, Boundary& boundary) const {
-    return {context_,
-            point,
-            interior_begin_,
-            boundary,
-            *hidden_layers_[point],
-            get_current_layer(point + 1, boundary),
-            activations_[point]};
-  }
-
-  // A source pass of the first layer. It needs no exchange, because every partition has its halo's features.
-  template <typename Body>
-  void run_feature_pass(const Boundary& boundary, const Body& body) {
-    Layer& layer = get_current_layer(0, boundary);
-    if (!layer.is_input_precomputed()) {
-      for (const RowRange rows : {owned_rows_, halo_rows_}) {
-        scheduler_.run_tiles(rows, [&](const Tile& tile) { body(layer, tile); });
-      }
-    }
-  }
-
-  // Returns the output layer, whose messages are then complete.
-  Layer& run_hidden_layers(Boundary& boundary, LargeVector<float>* embeddings) {
-    run_feature_pass(boundary, [](Layer& layer, const Tile& tile) { layer.compute_messages(tile); });
-    for (int point = 0; point < last_index_; ++point) {
-      make_exchange_point(point, boundary).run_forward_pass(point + 1 == last_index_ ? embeddings : nullptr);
-    }
-    return get_current_layer(last_index_, boundary);
+    return *layers_;
   }
 
   ModelSpec spec_;
-  ElementType type_;
-  int last_index_;
-  uint32_t hidden_width_;
+  ElementType training_type_;
   TileScheduler scheduler_;
-  ParameterStore parameters_;
-  RowRange owned_rows_;
-  RowRange halo_rows_;
-  LocalRowId interior_begin_;
-  LargeVector<InputNodeId> input_node_ids_;
-  std::vector<LocalRowId> training_rows_;
-  Matrix features_;
-  std::optional<Step> training_step_;
-  ModelContext context_;
+  PartitionRows rows_;
+  CsrMatrix in_edges_;
   std::unique_ptr<Loss> loss_;
   std::vector<double> chunk_losses_;
-  std::vector<Matrix> activations_;  // of each hidden layer, after dropout
-  std::unique_ptr<LayerFactory> factory_;
-  std::vector<std::unique_ptr<Layer>> hidden_layers_;
-  std::array<std::array<std::unique_ptr<Layer>, 2>, 2> output_layers_;  // [is_training][RowForm]
+  RecordedExchange exchange_;
+  std::optional<LayerStack> layers_;
 };
 
 }  // namespace

@@ -96,7 +96,7 @@ def test_exact_training_matches_pytorch_geometric(is_degenerate, small_graph, sm
 
 def test_default_training_exports_the_results_of_an_exact_forward_pass(tmp_path):
     graph, parts = make_degenerate_graph()
-    flags = ("--steps", 60, "--scores", "--precision", "fp32")
+    flags = ("--steps", 60, "--scores")
     run = train_graph(prepare_parts(graph, parts, tmp_path), tmp_path / "run", 4, *flags)
 
     assert run.read_losses()[-1] < run.read_losses()[0] / 2

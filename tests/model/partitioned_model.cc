@@ -259,7 +259,7 @@ GradientResult PartitionedModel::compute_gradient(std::span<const float> weights
   return total;
 }
 
-EvaluationResult PartitionedModel::evaluate_nodes(std::span<const float> weights) {
+EvaluationResult PartitionedModel::evaluate_nodes(std::span<const float> weights, bool has_outputs) {
   const size_t embedding_width = spec_.config.layers > 1 ? spec_.config.hidden : 0;
   const size_t score_width = spec_.output_count;
   EvaluationResult result{.scores = std::vector<float>(shared_->node_count * score_width),
@@ -267,7 +267,10 @@ EvaluationResult PartitionedModel::evaluate_nodes(std::span<const float> weights
   std::vector<std::vector<double>> sums(shared_->partitions.size());
   run_partitions([&](Partition& partition, size_t index) {
     NodeOutputs outputs{.include_embeddings = embedding_width > 0};
-    sums[index] = partition.get_model().evaluate_nodes(weights, partition, &outputs);
+    sums[index] = partition.get_model().evaluate_nodes(weights, partition, has_outputs ? &outputs : nullptr);
+    if (!has_outputs) {
+      return;
+    }
     size_t row = 0;
     for (const uint32_t node : partition.get_owned_nodes()) {
       std::copy_n(outputs.scores.data() + row * score_width, score_width,

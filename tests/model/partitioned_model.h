@@ -40,7 +40,8 @@ class PartitionedModel {
   ~PartitionedModel();
 
   GradientResult compute_gradient(std::span<const float> weights, Step step);
-  EvaluationResult evaluate_nodes(std::span<const float> weights);
+  // Without `has_outputs`, only the sums are computed, at the precision of the spec instead of fp32.
+  EvaluationResult evaluate_nodes(std::span<const float> weights, bool has_outputs = true);
 
  private:
   class Partition;

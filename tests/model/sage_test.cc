@@ -47,11 +47,12 @@ double compute_relative_error(std::span<const float> actual, std::span<const dou
 class SageTest : public testing::TestWithParam<SageCase> {
  protected:
   static constexpr Step kStep = 7;
+  static constexpr double kFloat32Tolerance = 2e-6;
 
   // bf16 changes the sign of a few values near 0, and ReLU turns each into a large error of the gradient.
   void expect_reference_results(const std::string& precision, const PartitioningOptions& options) {
     const ModelSpec spec = make_spec(GetParam(), precision);
-    const double value_tolerance = precision == "bf16" ? 0.01 : 2e-6;
+    const double value_tolerance = precision == "bf16" ? 0.01 : kFloat32Tolerance;
     const double gradient_tolerance = precision == "bf16" ? 0.15 : 1e-5;
     PartitionedModel model(spec, graph_, options);
 
@@ -65,10 +66,13 @@ class SageTest : public testing::TestWithParam<SageCase> {
           << layout.key;
     }
 
-    const EvaluationResult evaluation = model.evaluate_nodes(weights_);
-    EXPECT_LT(compute_relative_error(evaluation.scores, inference_.scores), value_tolerance);
-    EXPECT_LT(compute_relative_error(evaluation.embeddings, inference_.embeddings), value_tolerance);
-    EXPECT_NEAR(compute_metrics(spec, evaluation.sums).at("train_loss"), inference_.loss, value_tolerance);
+    const std::vector<double> sums = model.evaluate_nodes(weights_, /*has_outputs=*/false).sums;
+    EXPECT_NEAR(compute_metrics(spec, sums).at("train_loss"), inference_.loss, value_tolerance);
+
+    const EvaluationResult exact = model.evaluate_nodes(weights_);
+    EXPECT_LT(compute_relative_error(exact.scores, inference_.scores), kFloat32Tolerance);
+    EXPECT_LT(compute_relative_error(exact.embeddings, inference_.embeddings), kFloat32Tolerance);
+    EXPECT_NEAR(compute_metrics(spec, exact.sums).at("train_loss"), inference_.loss, kFloat32Tolerance);
 
     EXPECT_EQ(model.compute_gradient(weights_, kStep).gradient, result.gradient) << "a repetition differs";
   }

@@ -1,0 +1,66 @@
+// The layers of a model at one precision, with their activations.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "kernels/sparse_matrix.h"
+#include "model/boundary.h"
+#include "model/exchange_point.h"
+#include "model/layer.h"
+
+namespace halograph {
+
+// The rows of a partition, independent of the precision.
+struct PartitionRows {
+  LocalRowId owned_count = 0;
+  LocalRowId halo_count = 0;
+  LocalRowId interior_begin = 0;
+  LargeVector<InputNodeId> input_node_ids;
+  std::vector<LocalRowId> training_rows;
+  Matrix features;  // fp32, of the owned and halo rows
+};
+
+class LayerStack {
+ public:
+  // A collective call. `spec`, `rows` and `scheduler` must outlive the stack.
+  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, ElementType element_type,
+             bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange);
+  LayerStack(const LayerStack&) = delete;
+  LayerStack& operator=(const LayerStack&) = delete;
+
+  ElementType get_element_type() const { return context_.element_type; }
+  uint32_t get_exchange_width(int point, RowForm form) const;
+
+  // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without
+  // `training_step` this is inference. Unless `embeddings` is null, it receives the last hidden layer.
+  Layer& run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
+                            Boundary& boundary, LargeVector<float>* embeddings);
+
+  // Runs everything after the output layer's pass 3.
+  void run_backward_passes(Boundary& boundary, std::span<float> gradient);
+
+ private:
+  void make_layers();
+  // The variant for the current pass.
+  Layer& get_layer(int index, RowForm form) const;
+  ExchangePoint make_exchange_point(int point, Boundary& boundary) const;
+  template <typename Body>
+  void run_feature_pass(RowForm form, const Body& body);
+
+  int last_index_;
+  LocalRowId interior_begin_;
+  ParameterStore parameters_;
+  Matrix converted_features_;
+  std::optional<Step> training_step_;
+  ModelContext context_;
+  std::vector<Matrix> activations_;  // of each hidden layer, after dropout
+  std::unique_ptr<LayerFactory> factory_;
+  std::vector<std::unique_ptr<Layer>> hidden_layers_;
+  std::array<std::array<std::unique_ptr<Layer>, 2>, 2> output_layers_;  // [is_training][RowForm]
+};
+
+}  // namespace halograph
