@@ -25,7 +25,8 @@ from e2e_support import (
     wait_until,
 )
 
-LONG_JOB = ("--steps", 3000, "--hidden", 16, "--dropout", 0.1, "--checkpoint-interval", 100)
+# Takes seconds even on a fast machine, which leaves time to interrupt it.
+LONG_JOB = ("--steps", 3000, "--hidden", 96, "--dropout", 0.1, "--checkpoint-interval", 100)
 
 
 def get_train_arguments(graph, run, workers, *flags):
