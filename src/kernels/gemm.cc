@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "common/error.h"
 #include "kernels/prefetch.h"
@@ -116,7 +117,10 @@ struct TransposedProduct {
 template <typename Format, uint32_t kRowCount, uint32_t kVectorCount, typename Product>
 HWY_NOINLINE void compute_column_blocks(const Product& shared_product, uint32_t row, uint32_t column) {
   const Product product = shared_product;  // Stores to the output cannot alias a local copy.
-  for (; row + kRowCount <= product.output.row_count; row += kRowCount) {
+  // The last 8 rows are faster as two blocks of 4 than as 6 and 2.
+  for (;
+       row + kRowCount <= product.output.row_count && (kRowCount != 6 || row + 8 != product.output.row_count);
+       row += kRowCount) {
     product.template compute_block<Format, kRowCount, kVectorCount>(row, column);
   }
   if constexpr (kRowCount > 1) {
@@ -128,11 +132,14 @@ HWY_NOINLINE void compute_column_blocks(const Product& shared_product, uint32_t 
 
 template <typename Product>
 void compute_product(ElementType type, const Product& product) {
-  constexpr uint32_t kRowCount = kHas32Registers ? 8 : 6;
   visit_format(type, [&]<typename Format>(Format) {
-    visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
-      compute_column_blocks<Format, kRowCount, kVectorCount>(product, 0, column);
-    });
+    if constexpr (std::is_same_v<Format, Bfloat16Format>) {
+      check_invariant(false, "packed operands have the product type of the current instruction set");
+    } else {
+      visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
+        compute_column_blocks<Format, (kHas32Registers ? 8 : 6), kVectorCount>(product, 0, column);
+      });
+    }
   });
 }
 
@@ -207,21 +214,47 @@ uint32_t get_depth(ElementType type, uint32_t row_count) {
 
 // Writes the rows of at most kPanelWidth columns to a panel.
 void pack_panel(const MatrixView& rows, uint32_t* panel) {
-  if (rows.type == ElementType::kBfloat16) {
+  if (get_product_type(rows.type) == ElementType::kBfloat16) {
     HALOGRAPH_DISPATCH(interleave_row_pairs)(rows, panel);
   } else {
     copy_rows(rows, {panel, ElementType::kFloat32, rows.row_count, rows.column_count, kPanelWidth});
   }
 }
 
+// Gives every term's rows the type of its weights. The result is valid until the thread's next call.
+std::span<const ProductTerm> convert_terms(std::span<const ProductTerm> terms) {
+  static thread_local std::vector<ProductTerm> converted_terms;
+  static thread_local std::vector<LargeVector<float>> buffers;
+  converted_terms.assign(terms.begin(), terms.end());
+  buffers.resize(std::max(buffers.size(), terms.size()));
+  for (size_t index = 0; index < terms.size(); ++index) {
+    const MatrixView& rows = terms[index].rows;
+    const ElementType type = terms[index].weights->get_matrix().type;
+    if (rows.type != type) {
+      LargeVector<float>& buffer = buffers[index];
+      buffer.resize(std::max(buffer.size(), size_t{rows.row_count} * rows.column_count));
+      converted_terms[index].rows = {buffer.data(), type, rows.row_count, rows.column_count,
+                                     rows.column_count};
+      copy_rows(rows, converted_terms[index].rows);
+    }
+  }
+  return converted_terms;
+}
+
 }  // namespace
 
+ElementType get_product_type(ElementType type) {
+  return get_instruction_set() == InstructionSet::kAvx512Bf16 ? type : ElementType::kFloat32;
+}
+
 size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t column_count) {
-  return divide_rounding_up(column_count, kPanelWidth) * kPanelWidth * get_depth(type, row_count);
+  return divide_rounding_up(column_count, kPanelWidth) * kPanelWidth *
+         get_depth(get_product_type(type), row_count);
 }
 
 PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer) {
-  PackedMatrix packed{buffer.data(), rows.type, get_depth(rows.type, rows.row_count), rows.column_count};
+  const ElementType type = get_product_type(rows.type);
+  PackedMatrix packed{buffer.data(), type, get_depth(type, rows.row_count), rows.column_count};
   if (rows.type == ElementType::kFloat32 && rows.stride == kPanelWidth) {
     packed.words = static_cast<const uint32_t*>(rows.data);
     return packed;
@@ -239,7 +272,8 @@ PackedWeights::PackedWeights(ElementType type, uint32_t input_count, uint32_t ou
     : input_count_(input_count),
       output_count_(output_count),
       words_(get_packed_word_count(type, pad_column_count(input_count), output_count), 0),
-      matrix_{words_.data(), type, get_depth(type, pad_column_count(input_count)),
+      matrix_{words_.data(), get_product_type(type),
+              get_depth(get_product_type(type), pad_column_count(input_count)),
               pad_column_count(output_count)} {}
 
 void PackedWeights::assign_values(const float* values, size_t input_stride, size_t output_stride) {
@@ -267,15 +301,17 @@ void PackedWeights::assign_values(const float* values, size_t input_stride, size
 
 void multiply_rows(std::span<const ProductTerm> terms, const MatrixView& output,
                    const ProductOptions& options) {
+  bool needs_conversion = false;
   for (const ProductTerm& term : terms) {
     const PackedMatrix& weights = term.weights->get_matrix();
-    check_invariant(term.rows.type == weights.type && term.rows.type == terms[0].rows.type &&
+    check_invariant(weights.type == terms[0].weights->get_matrix().type &&
                         get_depth(weights.type, term.rows.column_count) == weights.depth &&
                         term.rows.row_count == output.row_count &&
                         weights.column_count == output.column_count && output.type == ElementType::kFloat32,
                     "the operands of multiply_rows have matching types and shapes");
+    needs_conversion |= term.rows.type != weights.type;
   }
-  HALOGRAPH_DISPATCH(multiply_terms)(terms, output, options);
+  HALOGRAPH_DISPATCH(multiply_terms)(needs_conversion ? convert_terms(terms) : terms, output, options);
 }
 
 void add_transposed_product(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {

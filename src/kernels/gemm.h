@@ -1,5 +1,5 @@
-// Dense matrix products over row tiles. Both operands have one element type; sums are fp32. Results may
-// differ in rounding between instruction sets. Nothing here allocates, except PackedWeights' constructor.
+// Dense matrix products over row tiles. Sums are fp32. Results may differ in rounding between instruction
+// sets.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,9 @@
 #include "kernels/matrix.h"
 
 namespace halograph {
+
+// The type in which values of `type` are multiplied: fp32 unless the processor has bf16 instructions.
+ElementType get_product_type(ElementType type);
 
 // A view of a matrix as panels of kPanelWidth columns, one after the other. A panel has `depth` rows of
 // 32-bit words. A word is one fp32 value, or the bf16 values of two consecutive rows.
@@ -28,7 +31,8 @@ struct PackedMatrix {
 // The size of the buffer that pack_rows needs.
 size_t get_packed_word_count(ElementType type, uint32_t row_count, uint32_t column_count);
 
-// The result refers to `buffer`, or to `rows` if they already have the packed layout.
+// The result has the product type. It refers to `buffer`, or to `rows` if they already have the packed
+// layout.
 PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer);
 
 // The right operand of multiply_rows: a linear map from input_count to output_count columns.
@@ -51,7 +55,7 @@ class PackedWeights {
 };
 
 struct ProductTerm {
-  MatrixView rows;  // of the weights' element type, with their padded input_count
+  MatrixView rows;  // with the weights' padded input_count; converted first unless they have the product type
   const PackedWeights* weights = nullptr;
 };
 

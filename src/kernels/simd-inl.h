@@ -81,7 +81,8 @@ HWY_INLINE void visit_column_groups(size_t column_count, const Body& body) {
   }
 }
 
-// A format loads and stores kLaneCount elements as fp32, and adds the dot products of words to sums.
+// A format loads and stores kLaneCount elements as fp32. That of a product type also adds the dot products of
+// words to sums.
 struct Float32Format {
   using Element = float;
 
@@ -113,11 +114,6 @@ struct Bfloat16Format {
     const auto upper_halves =
         hn::BitCast(hn::RebindToSigned<decltype(kFloats)>(), hn::ShiftRight<16>(get_bits(rounded)));
     hn::StoreU(hn::DemoteTo(kHalfWords, upper_halves), kHalfWords, address);
-  }
-
-  static HWY_INLINE FloatVector add_products(WordVector left, WordVector right, FloatVector sums) {
-    return hn::MulAdd(get_even_values(left), get_even_values(right),
-                      hn::MulAdd(get_odd_values(left), get_odd_values(right), sums));
   }
 };
 

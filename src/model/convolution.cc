@@ -23,6 +23,7 @@ class Convolution : public Layer {
         self_weight_(keys.self_weight.empty() ? nullptr : &get_linear(keys.self_weight, options)),
         bias_(context.parameters.get_vector(format_layer_key(options.index, keys.bias))),
         type_(context.element_type),
+        product_type_(get_product_type(type_)),
         input_width_(neighbor_weight_.layout.shape[1]),
         output_width_(neighbor_weight_.layout.shape[0]) {}
 
@@ -35,7 +36,7 @@ class Convolution : public Layer {
     multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, {.bias = bias_.values.data()});
   }
 
-  // The derivative of transform_rows with respect to the weights. `gradient` has the element type.
+  // The derivative of transform_rows with respect to the weights. `gradient` has the product type.
   void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
                             const MatrixView& own_rows) {
     const PackedMatrix packed_gradient = tile.pack_operand(gradient);
@@ -51,7 +52,8 @@ class Convolution : public Layer {
   LinearParameter& neighbor_weight_;
   LinearParameter* self_weight_;
   VectorParameter& bias_;
-  ElementType type_;
+  ElementType type_;          // of stored rows
+  ElementType product_type_;  // of rows that only a product reads
   uint32_t input_width_;
   uint32_t output_width_;
 
@@ -77,7 +79,7 @@ class InputConvolution final : public Convolution {
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    const MatrixView converted_gradient = tile.convert_rows(gradient, type_);
+    const MatrixView converted_gradient = tile.convert_rows(gradient, product_type_);
     prefetch_inputs(tile);
     const MatrixView aggregate = select_rows(tile, aggregate_);
     const MatrixView own_rows = select_rows(tile, input_);
@@ -97,7 +99,7 @@ class InputConvolution final : public Convolution {
   }
 
   MatrixView select_rows(Tile& tile, const Matrix& rows) const {
-    return aggregation_.select_own_rows(tile, rows, tile.allocate_rows(type_, input_width_));
+    return aggregation_.select_own_rows(tile, rows, tile.allocate_rows(product_type_, input_width_));
   }
 
   const Matrix& aggregate_;
@@ -129,15 +131,16 @@ class SourceSideConvolution final : public Convolution {
 
   void compute_output(Tile tile, const MatrixView& output) override {
     const MatrixView own_rows =
-        self_weight_ ? aggregation_.select_own_rows(tile, input_, tile.allocate_rows(type_, input_width_))
-                     : MatrixView();
+        self_weight_
+            ? aggregation_.select_own_rows(tile, input_, tile.allocate_rows(product_type_, input_width_))
+            : MatrixView();
     if (transforms_first_) {
       aggregation_.aggregate_rows(tile, messages_, output);
       const ProductTerm term{own_rows, self_weight_ ? &self_weight_->forward : nullptr};
       multiply_rows({&term, self_weight_ ? 1U : 0U}, output,
                     {.bias = bias_.values.data(), .accumulate = true});
     } else {
-      const MatrixView aggregate = tile.allocate_rows(type_, input_width_);
+      const MatrixView aggregate = tile.allocate_rows(product_type_, input_width_);
       aggregation_.aggregate_rows(tile, input_, aggregate);
       transform_rows(aggregate, own_rows, output);
     }
@@ -153,7 +156,7 @@ class SourceSideConvolution final : public Convolution {
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
-    const MatrixView message_gradient = tile.allocate_rows(type_, output_width_);
+    const MatrixView message_gradient = tile.allocate_rows(product_type_, output_width_);
     aggregation_.aggregate_gradient(tile, gradients_, message_gradient);
     if (gradients.remote_messages) {
       copy_rows(*gradients.remote_messages, message_gradient, {.accumulate = true});
@@ -161,7 +164,7 @@ class SourceSideConvolution final : public Convolution {
     std::array<ProductTerm, 2> terms = {{{message_gradient, &*neighbor_weight_.backward}}};
     const bool has_self_term = self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count;
     if (has_self_term) {
-      terms[1] = {tile.allocate_rows(type_, output_width_), &*self_weight_->backward};
+      terms[1] = {tile.allocate_rows(product_type_, output_width_), &*self_weight_->backward};
       aggregation_.load_own_gradient(tile, gradients_, terms[1].rows, /*accumulate=*/false);
     }
     const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
@@ -200,7 +203,7 @@ class DestinationSideConvolution final : public Convolution {
   // Replaces the stored aggregates and own rows with their gradients.
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    const MatrixView converted_gradient = tile.convert_rows(gradient, type_);
+    const MatrixView converted_gradient = tile.convert_rows(gradient, product_type_);
     add_weight_gradients(tile, converted_gradient, aggregates_.get_rows(tile.get_rows()),
                          select_own_rows(tile));
     const MatrixView product = tile.allocate_rows(ElementType::kFloat32, input_width_);
