@@ -41,7 +41,9 @@ struct Accumulators {
   // Word k of row i of the left operand is left[i * row_step + k * depth_step].
   HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
                               size_t depth) {
-    get_prefetch_queue().prefetch_lines<16>();
+    // AVX-512 has the fewest blocks per byte of fp32 rows.
+    get_prefetch_queue()
+        .prefetch_lines<(kHas32Registers && std::is_same_v<Format, Float32Format> ? 32 : 16)>();
     const uint32_t* panel_end = panel + depth * kPanelWidth;
     do {
       WordVector right[kVectorCount];

@@ -3,6 +3,7 @@
 namespace halograph {
 namespace {
 
+constexpr uint32_t kTileRowCount = 128;
 // A tile's scratch memory holds this many fp32 tiles of the widest rows.
 constexpr size_t kScratchTileCount = 16;
 constexpr size_t kChunksPerThread = 8;
@@ -27,7 +28,7 @@ uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thr
 
 TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool)
     : pool_(pool),
-      tile_row_count_(spec.config.hidden <= 64 ? 64 : 128),
+      tile_row_count_(kTileRowCount),
       chunk_count_(choose_chunk_count(spec, owned_count / tile_row_count_, pool.get_thread_count())),
       scratch_(pool.get_thread_count()) {
   for (LargeVector<std::byte>& scratch : scratch_) {
