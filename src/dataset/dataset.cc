@@ -97,8 +97,13 @@ class ShardedDataset final : public Dataset {
     return data;
   }
 
+  bool has_auxiliary_file(const std::string& name) const override {
+    return manifest_.auxiliary_files.contains(name);
+  }
+
   std::string read_auxiliary_file(const std::string& name) const override {
     Bytes bytes;
+    bytes.reserve(std::min(get_auxiliary_file(name).byte_count, kMaxManifestBytes));
     for (size_t block_index = 0; block_index < get_auxiliary_file(name).block_hashes.size(); ++block_index) {
       bytes += read_auxiliary_block(name, block_index);
     }

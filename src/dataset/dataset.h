@@ -73,6 +73,8 @@ class Dataset {
     return read_shards(shards, pool);
   }
 
+  virtual bool has_auxiliary_file(const std::string& /*name*/) const { return false; }
+
   // Returns the contents of an auxiliary file of the dataset, such as the shard graph.
   virtual std::string read_auxiliary_file(const std::string& name) const = 0;
 

@@ -19,6 +19,7 @@ constexpr const char* kNodesFileName = "nodes.bin";
 // Auxiliary files.
 constexpr const char* kShardTableFileName = "shards.bin";
 constexpr const char* kShardGraphFileName = "shard_graph.bin";
+constexpr const char* kStoredMapsFileName = "partition_maps.bin";
 constexpr const char* kNodeIdsFileName = "node_ids.txt";
 
 constexpr uint32_t kMaxNodeCount = 0x7fffffff;

@@ -9,6 +9,7 @@
 #include "dataset/byte_source.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
+#include "dataset/partition/stored_maps.h"
 #include "dataset/shard_writer.h"
 #include "dataset/staging_directory.h"
 
@@ -114,6 +115,19 @@ DatasetInfo describe_nodes(const NodeInput& nodes) {
   return info;
 }
 
+void write_partition_files(const std::vector<ShardEntry>& shard_table, const ShardGraph& shard_graph,
+                           const fs::path& directory, DatasetManifest& manifest, Workspace& workspace) {
+  Bytes table_bytes;
+  ByteWriter(table_bytes).write_sized(shard_table);
+  AuxiliaryFileWriter(directory, kShardTableFileName, manifest).finish_file(table_bytes);
+  AuxiliaryFileWriter(directory, kShardGraphFileName, manifest)
+      .finish_file(serialize_shard_graph(shard_graph));
+  const Bytes map_bytes = compute_stored_maps(manifest.info, shard_table, shard_graph, workspace);
+  if (!map_bytes.empty()) {
+    AuxiliaryFileWriter(directory, kStoredMapsFileName, manifest).finish_file(map_bytes);
+  }
+}
+
 // Writes the shards, the shard table and the shard graph, and completes `manifest` with the facts of the
 // edges.
 void write_shards(const PrepareOptions& options, const NodeInput& nodes, const EdgeInput& edges,
@@ -135,9 +149,9 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
       compute_sharding(StreamedGraph::read_input(edges, std::move(summary), adds_reverse_edges, workspace),
                        std::move(assignment), options.seed, workspace);
   std::vector<ShardEntry> shard_table(sharding.max_edge_counts.size());
-  progress.begin_phase("writing nodes", 0.78, 2 * info.node_count);
+  progress.begin_phase("writing nodes", 0.76, 2 * info.node_count);
   write_node_blocks(directory, nodes, info, sharding, shard_table, workspace);
-  progress.begin_phase("writing edges", 0.93, (adds_reverse_edges ? 3 : 2) * edges.get_edge_count());
+  progress.begin_phase("writing edges", 0.88, (adds_reverse_edges ? 3 : 2) * edges.get_edge_count());
   WrittenEdges written =
       write_edge_blocks(directory, edges, adds_reverse_edges, sharding, shard_table, workspace);
 
@@ -145,12 +159,9 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
   for (const ShardEntry& entry : shard_table) {
     info.edge_count += entry.edge_count;
   }
-  Bytes table_bytes;
-  ByteWriter(table_bytes).write_sized(shard_table);
-  AuxiliaryFileWriter(directory, kShardTableFileName, manifest).finish_file(table_bytes);
+  sharding.shard_graph.graph.node_weights = compute_shard_loads(shard_table);
   sharding.shard_graph.halo_sample = std::move(written.halo_sample);
-  AuxiliaryFileWriter(directory, kShardGraphFileName, manifest)
-      .finish_file(serialize_shard_graph(sharding.shard_graph));
+  write_partition_files(shard_table, sharding.shard_graph, directory, manifest, workspace);
 }
 
 void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, PrepareResult& result) {
@@ -217,7 +228,7 @@ PrepareResult prepare_numpy_layout(const PrepareOptions& options, const fs::path
 PrepareResult prepare_dataset(const PrepareOptions& options) {
   StagingDirectory staging(options.output_directory,
                            {kManifestFileName, kEdgesFileName, kNodesFileName, kShardTableFileName,
-                            kShardGraphFileName, kNodeIdsFileName});
+                            kShardGraphFileName, kStoredMapsFileName, kNodeIdsFileName});
   const fs::path import_directory = staging.get_scratch_path() / "import";
   std::vector<std::string> import_notes;
   const fs::path input_directory = convert_input(options, import_directory, import_notes);

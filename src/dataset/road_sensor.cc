@@ -34,7 +34,7 @@ constexpr uint32_t kEdgesPerDistrict =
     2 * (kStreetCount + 2 * kRoadsPerSide + 1) + kCorridorCount * kCorridorWidth * kCorridorWidth;
 
 // The norm of a class's signal, summed over all features, in units of the noise of one feature.
-constexpr float kSignalNorm = 0.93F;
+constexpr float kSignalNorm = 0.6F;
 
 constexpr uint32_t kDistrictsPerTask = 512;
 constexpr uint32_t kValuesPerTask = 1 << 20;

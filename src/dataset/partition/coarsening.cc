@@ -13,8 +13,8 @@ namespace {
 // The first level's clusters hold up to this many average nodes. Each later level allows a multiple.
 constexpr uint64_t kFirstClusterSize = 96;
 constexpr uint64_t kClusterGrowthFactor = 4;
-constexpr int kRoundCount = 6;
-constexpr double kMinImprovedShare = 0.01;
+constexpr int kRoundCount = 12;
+constexpr double kMinImprovedShare = 0.001;
 // At the final cluster weight, a level that keeps a larger share of the nodes is the last.
 constexpr double kStalledShare = 0.75;
 

@@ -10,26 +10,29 @@
 
 namespace halograph {
 
-// A part's fill is its weight over its target. `graph` must outlive the refiner. Deterministic.
+// A part's fill is its weight over its share of the total weight. Deterministic.
 class PartitionRefiner {
  public:
-  // A node whose entry in `parts` is `part_count` has no part yet; balance_parts gives it one.
-  PartitionRefiner(const WeightedGraph& graph, std::vector<uint32_t> parts, uint32_t part_count);
+  // `shares` has a positive entry per part. A node whose entry in `parts` is shares.size() has no part yet;
+  // balance_parts gives it one. `graph` must outlive the refiner.
+  PartitionRefiner(const WeightedGraph& graph, std::vector<uint32_t> parts, std::vector<double> shares);
 
   const std::vector<uint32_t>& get_parts() const { return parts_; }
-  uint64_t get_part_weight(uint32_t part) const { return part_weights_[part]; }
+  double get_max_fill() const;
 
-  // Makes the targets, which are equal at first, proportional to `shares`, which are positive.
-  void set_target_shares(std::span<const double> shares);
+  // Replaces the graph's node weights.
+  void set_node_weights(std::vector<uint64_t> node_weights);
 
-  // Moves nodes to the part that most of their edges lead to, without raising a fill above `max_fill`.
-  void reduce_cut(double max_fill, int max_pass_count);
+  // Runs short Fiduccia-Mattheyses searches from nodes near the cut, without raising a fill above `max_fill`.
+  // Stops when they gain nothing more or have visited `max_edge_visit_count` edges.
+  void reduce_cut(double max_fill, uint64_t max_edge_visit_count);
 
   // Moves nodes out of the parts whose fill exceeds `max_fill`, those that add least to the cut first.
   void balance_parts(double max_fill);
 
  private:
   struct Move {
+    uint32_t node = 0;
     uint32_t part = 0;
     // How much the move reduces the cut.
     int64_t gain = 0;
@@ -39,17 +42,29 @@ class PartitionRefiner {
     return static_cast<double>(part_weights_[part] + added_weight) * inverse_targets_[part];
   }
 
-  // Among the adjacent parts and `extra_part`, those that stay within `max_fill`.
+  // Among the adjacent parts and `extra_part`, those that stay within `max_fill`. Sets the node's gain bound.
   std::optional<Move> find_best_move(uint32_t node, double max_fill, uint32_t extra_part);
+  // Returns the move that undoes it.
+  Move apply_move(const Move& move);
+
+  // Moves nodes around `seed_node`, even at a loss, and keeps the best prefix. Returns the gain.
+  int64_t search_around(uint32_t seed_node, double max_fill);
+  bool is_worth_searching(uint32_t node) const;
+
   std::optional<Move> find_balancing_move(uint32_t node, double max_fill, uint32_t emptiest_part);
   uint32_t find_emptiest_part() const;
   // Moves each node at most once. Returns whether any moved.
   bool run_balancing_round(double max_fill);
-  void move_node(uint32_t node, uint32_t part);
 
   const WeightedGraph& graph_;
   std::vector<uint32_t> parts_;
-  uint32_t part_count_;
+  std::vector<double> shares_;
+  std::vector<uint64_t> node_weights_;
+  // Of each evaluated node: its best move's gain, raised by what its neighbors' moves may have added since.
+  std::vector<int64_t> gain_bounds_;
+  std::vector<int64_t> edge_weight_sums_;
+  std::vector<char> is_locked_;
+  uint64_t edge_visit_count_ = 0;
   // These three have an extra entry for the nodes without a part.
   std::vector<uint64_t> part_weights_;
   std::vector<double> inverse_targets_;

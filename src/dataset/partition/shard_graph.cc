@@ -28,6 +28,14 @@ bool is_valid_shard_graph(const ShardGraph& shard_graph, uint32_t shard_count) {
 
 }  // namespace
 
+std::vector<uint64_t> compute_shard_loads(std::span<const ShardEntry> shard_table) {
+  std::vector<uint64_t> loads;
+  for (const ShardEntry& entry : shard_table) {
+    loads.push_back(compute_owned_load(entry.node_count, entry.edge_count));
+  }
+  return loads;
+}
+
 Bytes serialize_shard_graph(const ShardGraph& shard_graph) {
   Bytes bytes;
   ByteWriter writer(bytes);
@@ -61,9 +69,7 @@ ShardGraph read_shard_graph(const Dataset& dataset, std::span<const ShardEntry> 
     throw_error(ErrorCode::kCorruption, "{} has a size or index that does not fit shard_count={}",
                 kShardGraphFileName, shard_table.size());
   }
-  for (const ShardEntry& entry : shard_table) {
-    shard_graph.graph.node_weights.push_back(compute_owned_load(entry.node_count, entry.edge_count));
-  }
+  shard_graph.graph.node_weights = compute_shard_loads(shard_table);
   return shard_graph;
 }
 

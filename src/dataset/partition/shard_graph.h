@@ -20,6 +20,10 @@ struct HaloSample {
   std::vector<uint32_t> reader_offsets = {0};  // [sampled node count + 1]
   // Another shard with edges from the sampled node, and their number.
   std::vector<WeightedEdge> readers;
+
+  std::span<const WeightedEdge> get_readers(size_t node) const {
+    return {readers.data() + reader_offsets[node], readers.data() + reader_offsets[node + 1]};
+  }
 };
 
 struct ShardGraph {
@@ -34,7 +38,10 @@ struct ShardGraph {
   HaloSample halo_sample;
 };
 
-// Leaves out the node weights, which follow from the shard table.
+// The node weights of the shard graph.
+std::vector<uint64_t> compute_shard_loads(std::span<const ShardEntry> shard_table);
+
+// Leaves out the node weights.
 Bytes serialize_shard_graph(const ShardGraph& shard_graph);
 
 // Throws kCorruption for an index that is out of range.

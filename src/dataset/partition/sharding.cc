@@ -9,6 +9,7 @@
 #include "dataset/partition/label_propagation.h"
 #include "dataset/partition/load_model.h"
 #include "dataset/partition/metis.h"
+#include "dataset/partition/refinement.h"
 
 namespace halograph {
 namespace {
@@ -16,17 +17,24 @@ namespace {
 // Up to this many nodes, each node is a shard.
 constexpr uint32_t kSmallGraphNodeCount = 1 << 15;
 // The total weight over the largest shard's. There are at most twice as many shards, plus one per region.
-constexpr uint64_t kMinShardDivisor = 4096;
 constexpr uint64_t kMaxShardDivisor = 30000;
-// Between these divisors, a shard holds up to this many average nodes, so that it keeps a small cluster
-// whole.
+// A shard of this many average nodes keeps a small cluster whole. A graph gets such shards if they are many
+// enough to be balanced.
 constexpr uint64_t kPreferredShardSize = 128;
+constexpr uint64_t kMinShardDivisor = 6000;
 
 constexpr uint32_t kRegionCount = 64;
-constexpr uint64_t kCoarseNodesPerRegion = 128;
+// The same for the largest cluster that METIS sees.
+constexpr uint64_t kMinClusterDivisor = kRegionCount * 16;
+constexpr uint64_t kMaxClusterDivisor = kRegionCount * 128;
+constexpr uint64_t kMaxEdgeVisitCount = 50'000'000;
 constexpr double kMaxRegionImbalance = 1.02;
-constexpr int kRefinementRoundCount = 6;
+constexpr int kRefinementRoundCount = 12;
 constexpr double kMinRefinedShare = 1e-4;
+
+// Typical numbers of passes over the edges, for the progress reports.
+constexpr uint64_t kRegionPassCount = 22;
+constexpr uint64_t kShardPassCount = 10;
 
 // Cluster weights are 32-bit.
 uint64_t get_cluster_weight(const StreamedGraph& graph, uint64_t divisor) {
@@ -40,18 +48,25 @@ LargeVector<uint32_t> project_labels(std::span<const uint32_t> coarse_labels,
   return clusters;
 }
 
+LargeVector<uint32_t> partition_coarsest_level(const WeightedGraph& graph, uint64_t seed) {
+  PartitionRefiner refiner(graph, partition_with_metis(graph, kRegionCount, seed),
+                           std::vector<double>(kRegionCount, 1));
+  refiner.balance_parts(kMaxRegionImbalance);
+  refiner.reduce_cut(kMaxRegionImbalance, kMaxEdgeVisitCount);
+  return {refiner.get_parts().begin(), refiner.get_parts().end()};
+}
+
 // Empty if a few nodes hold nearly all the weight.
 LargeVector<uint32_t> compute_regions(const StreamedGraph& graph, uint64_t seed, Workspace& workspace) {
+  const uint64_t divisor =
+      std::clamp(graph.get_node_count() / kPreferredShardSize, kMinClusterDivisor, kMaxClusterDivisor);
   std::vector<CoarseLevel> levels =
-      coarsen_graph(graph, {}, get_cluster_weight(graph, kRegionCount * kCoarseNodesPerRegion), seed,
-                    workspace)
-          .levels;
+      coarsen_graph(graph, {}, get_cluster_weight(graph, divisor), seed, workspace).levels;
   if (levels.back().graph.get_node_count() < kRegionCount * kMinMetisNodesPerPart) {
     return {};
   }
-  const std::vector<uint32_t> coarsest_regions = partition_with_metis(
-      levels.back().graph.load_graph(kMaxShardGraphEdgeCount, workspace).first, kRegionCount, seed);
-  LargeVector<uint32_t> regions(coarsest_regions.begin(), coarsest_regions.end());
+  LargeVector<uint32_t> regions = partition_coarsest_level(
+      levels.back().graph.load_graph(kMaxShardGraphEdgeCount, workspace).first, seed);
   const auto max_weight =
       static_cast<uint64_t>(kMaxRegionImbalance * compute_total_weight(graph) / kRegionCount);
   while (!levels.empty()) {
@@ -124,13 +139,14 @@ Sharding compute_sharding(const StreamedGraph& graph, LargeVector<uint32_t> assi
   const bool has_user_regions = !assignment.empty();
   const bool is_small = graph.get_node_count() <= kSmallGraphNodeCount;
   ProgressMeter& progress = workspace.get_progress();
-  progress.begin_phase("partitioning", 0.45, graph.get_edge_count() * (2 * kRefinementRoundCount + 2));
+  progress.begin_phase("partitioning", 0.45, graph.get_edge_count() * kRegionPassCount);
   LargeVector<uint32_t> regions =
       has_user_regions || is_small ? std::move(assignment) : compute_regions(graph, seed, workspace);
 
-  progress.begin_phase("forming shards", 0.62, graph.get_edge_count() * (kRefinementRoundCount + 2));
+  progress.begin_phase("forming shards", 0.62, graph.get_edge_count() * kShardPassCount);
+  const uint64_t preferred_divisor = graph.get_node_count() / kPreferredShardSize;
   const uint64_t divisor =
-      std::clamp(graph.get_node_count() / kPreferredShardSize, kMinShardDivisor, kMaxShardDivisor);
+      preferred_divisor < kMinShardDivisor ? kMaxShardDivisor : std::min(preferred_divisor, kMaxShardDivisor);
   GraphHierarchy hierarchy =
       coarsen_graph(graph, std::move(regions), is_small ? 1 : get_cluster_weight(graph, divisor),
                     hash_keys(seed), workspace);
