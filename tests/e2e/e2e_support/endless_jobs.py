@@ -1,5 +1,6 @@
 """Jobs that run until they are cancelled, so that a test's faults never race with the job's end."""
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -12,8 +13,10 @@ class EndlessJob:
 
     def __init__(self, cluster: LocalCluster, dataset: Path, workers: int, *flags: object) -> None:
         self.cluster = cluster
-        self._arguments = (dataset, workers, "--steps", 1_000_000, "--threads", 1, *flags)
-        self.job_id = cluster.submit_job(*self._arguments)
+        self._submit_job = partial(
+            cluster.submit_job, dataset, workers, "--steps", 1_000_000, "--threads", 1, *flags
+        )
+        self.job_id = self._submit_job()
 
     def wait_for_fields(self, **expected: object) -> Any:
         """Returns the first progress that has all the `expected` values."""
@@ -49,8 +52,7 @@ class EndlessJob:
         """Stops the job, repeats it on the same cluster and compares the weights after every step."""
         run = self.stop_and_export(directory / "disturbed")
         digests = [record["weights_digest"] for record in run.read_history()]
-        dataset, workers, *flags = self._arguments
-        self.job_id = self.cluster.submit_job(dataset, workers, *flags, "--rebalance", "off")
+        self.job_id = self._submit_job("--rebalance", "off")
         self.advance_steps(len(digests))
         expected = [
             record["weights_digest"]

@@ -1,0 +1,179 @@
+"""Times a job with slow workers or a slow link, with and without rebalancing. Needs root.
+
+Run it from the repository's root as `python -m bench.rebalance DATASET`. Every worker has its own network
+namespace and core. A slow worker is stopped and continued many times per step.
+"""
+
+from __future__ import annotations
+
+import argparse
+import json
+import math
+import os
+import signal
+import statistics
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from bench.main_job.cluster import Cluster, start_cluster
+from bench.main_job.namespaces import Topology, create_topology
+
+SLOWDOWN_STEP = 50
+RUN_SECONDS_PER_PERIOD = 0.004
+POLL_SECONDS = 0.1
+
+
+@dataclass(frozen=True)
+class Scenario:
+    slow_worker_count: int = 0
+    has_slow_link: bool = False
+    rebalance: bool = True
+    # The slowdown ends after this share of the steps.
+    end_share: float = 1
+
+
+SCENARIOS = {
+    "undisturbed": Scenario(),
+    "slow": Scenario(slow_worker_count=1),
+    "slow-off": Scenario(slow_worker_count=1, rebalance=False),
+    "three-slow": Scenario(slow_worker_count=3),
+    "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
+    "link": Scenario(has_slow_link=True),
+    "link-off": Scenario(has_slow_link=True, rebalance=False),
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("dataset", type=Path, help="a prepared dataset")
+    parser.add_argument(
+        "--binary", type=Path, default=Path("build/release/halograph"), help="program under test"
+    )
+    parser.add_argument("--workers", type=int, default=16, help="one-thread workers")
+    parser.add_argument("--steps", type=int, default=400, help="steps per job")
+    parser.add_argument("--slowdown", type=float, default=3, help="of a slow worker")
+    parser.add_argument("--link-mbit", type=float, default=400, help="cap of a healthy link")
+    parser.add_argument("--slow-link-mbit", type=float, default=10, help="cap of the slow link")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each scenario")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="to run")
+    parser.add_argument("--verbose", action="store_true", help="print each job's events")
+    return parser.parse_args()
+
+
+@contextmanager
+def slow_down_processes(pids: list[int], slowdown: float) -> Iterator[None]:
+    is_finished = threading.Event()
+
+    def run_duty_cycle() -> None:
+        while not is_finished.is_set():
+            for signal_number, period_share in ((signal.SIGSTOP, slowdown - 1), (signal.SIGCONT, 1)):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                time.sleep(RUN_SECONDS_PER_PERIOD * period_share)
+
+    thread = threading.Thread(target=run_duty_cycle)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+class Benchmark:
+    def __init__(self, arguments: argparse.Namespace, cluster: Cluster, topology: Topology) -> None:
+        self.arguments, self.cluster, self.topology = arguments, cluster, topology
+
+    def impose_slowdown(self, scenario: Scenario, stack: ExitStack) -> None:
+        directory = self.cluster.cluster_file.parent
+        pids = [
+            int((directory / f"worker-{index}/lock").read_text())
+            for index in range(scenario.slow_worker_count)
+        ]
+        stack.enter_context(slow_down_processes(pids, self.arguments.slowdown))
+        if scenario.has_slow_link:
+            self.topology.set_link_rate(0, self.arguments.slow_link_mbit)
+            stack.callback(self.topology.set_link_rate, 0, self.arguments.link_mbit)
+
+    def follow_job(self, job_id: str, scenario: Scenario) -> dict[str, float]:
+        """Returns the steps until worker-0 was named, and the step time of the job's last quarter."""
+        onset_step = None
+        naming_steps = float("nan")
+        late_step_seconds = []
+        with ExitStack() as stack:
+            while (progress := json.loads(self.cluster.run_client("status", job_id, "--json")))[
+                "state"
+            ] not in ("succeeded", "failed"):
+                step = progress["step"]
+                if onset_step is None and step >= SLOWDOWN_STEP:
+                    onset_step = step
+                    self.impose_slowdown(scenario, stack)
+                if step >= scenario.end_share * self.arguments.steps:
+                    stack.close()
+                for partition in progress["partitions"]:
+                    if partition["worker"] != "worker-0":
+                        continue
+                    if onset_step is not None and partition["straggler"] and math.isnan(naming_steps):
+                        naming_steps = step - onset_step
+                    if step >= 0.75 * self.arguments.steps:
+                        late_step_seconds.append(partition["busy_seconds"] + partition["wait_seconds"])
+                time.sleep(POLL_SECONDS)
+        return {"naming_steps": naming_steps, "late_step_seconds": statistics.median(late_step_seconds)}
+
+    def run_scenario(self, scenario: Scenario, output_directory: Path) -> dict[str, Any]:
+        flags = ["--workers", self.arguments.workers, "--threads", 1, "--steps", self.arguments.steps]
+        flags += ["--hidden", 32, "--dropout", 0.1, "--checkpoint-interval", 100]
+        flags += ["--rebalance", "on" if scenario.rebalance else "off"]
+        job_id = self.cluster.run_client("submit", self.arguments.dataset.resolve(), *flags).strip()
+        observations = self.follow_job(job_id, scenario)
+        if self.arguments.verbose:
+            print(self.cluster.run_client("logs", job_id), file=sys.stderr)
+        self.cluster.run_client("export", job_id, "--output", output_directory)
+        self.cluster.run_client("delete", job_id)
+        return {**json.loads((output_directory / "summary.json").read_text()), **observations}
+
+
+def print_table(results: dict[str, list[dict[str, Any]]]) -> None:
+    print("scenario       job s          range  late step ms  named after  moves  accuracy  digests")
+    for name, runs in results.items():
+        seconds = [run["job_seconds"] for run in runs]
+        print(
+            f"{name:12}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
+            f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
+            f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
+            f"{min(run['validation_accuracy'] for run in runs):10.4f}",
+            *sorted({run["weights_digest"][:6] for run in runs}),
+        )
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    arguments = parse_arguments()
+    results: dict[str, list[dict[str, Any]]] = {name: [] for name in arguments.scenarios}
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        create_topology(arguments.workers) as topology,
+        start_cluster(
+            arguments.binary.resolve(), topology, Path(scratch) / "cluster", arguments.dataset.resolve()
+        ) as cluster,
+    ):
+        for index in range(arguments.workers):
+            topology.set_link_rate(index, arguments.link_mbit)
+        benchmark = Benchmark(arguments, cluster, topology)
+        for repeat in range(arguments.repeats):
+            for name, runs in results.items():
+                runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
+    print_table(results)
+
+
+if __name__ == "__main__":
+    main()
