@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <malloc.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <climits>
 
 #include "common/build_info.h"
+#include "common/checksum.h"
 #include "common/files.h"
 #include "common/parallel.h"
 #include "kernels/instruction_set.h"
@@ -25,6 +27,14 @@ std::string read_host_id() {
   } catch (const Error&) {
     return get_host_name();
   }
+}
+
+uint64_t hash_cpu_affinity() {
+  std::array<cpu_set_t, 1> cores{};
+  if (::sched_getaffinity(0, sizeof(cores), cores.data()) != 0) {
+    throw_system_error("sched_getaffinity", "of this process");
+  }
+  return compute_hash(view_bytes(cores));
 }
 
 }  // namespace
@@ -45,6 +55,7 @@ proto::WorkerInfo describe_host() {
   info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
   info.set_build_commit(std::string(get_build_commit()));
   info.set_host_id(read_host_id());
+  info.set_core_set_id(hash_cpu_affinity());
   return info;
 }
 

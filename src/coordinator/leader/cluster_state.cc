@@ -60,6 +60,8 @@ bool has_two_live_machines(const ClusterState& state) {
   return false;
 }
 
+CoreSet get_core_set(const Worker& worker) { return {worker.info.host_id(), worker.info.core_set_id()}; }
+
 proto::Member make_member(const Worker& worker) {
   proto::Member member;
   member.set_worker(worker.info.name());

@@ -118,6 +118,10 @@ bool is_worker_usable(const ClusterState& state, const Worker& worker);
 // Whether workers on two machines are live, without which nothing can be saved.
 bool has_two_live_machines(const ClusterState& state);
 
+// Equal for workers that share their cores.
+using CoreSet = std::pair<std::string, uint64_t>;
+CoreSet get_core_set(const Worker& worker);
+
 proto::Member make_member(const Worker& worker);
 
 // At most a few of `holders`, starting at an index that depends on `rotation`, which spreads the readers.

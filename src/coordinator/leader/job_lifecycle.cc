@@ -29,16 +29,16 @@ std::vector<std::string> list_absent_holders(const ClusterState& state, const pr
 // Freezes the automatic settings. Workers that are lost count too, so a crash does not change the threads.
 void resolve_automatic_settings(const ClusterState& state, Job& job,
                                 const std::vector<std::string>& workers) {
-  std::map<std::string, uint32_t> host_worker_counts;
+  std::map<CoreSet, uint32_t> worker_counts;
   for (const auto& [name, worker] : state.workers) {
-    ++host_worker_counts[worker.info.host_id()];
+    ++worker_counts[get_core_set(worker)];
   }
   bool supports_bf16 = true;
   uint32_t core_count = UINT32_MAX;
   for (const std::string& name : workers) {
-    const proto::WorkerInfo& info = state.workers.at(name).info;
-    supports_bf16 &= info.has_native_bf16();
-    core_count = std::min(core_count, info.core_count() / host_worker_counts[info.host_id()]);
+    const Worker& worker = state.workers.at(name);
+    supports_bf16 &= worker.info.has_native_bf16();
+    core_count = std::min(core_count, worker.info.core_count() / worker_counts[get_core_set(worker)]);
   }
   set_job_config(job, resolve_job_config(job.config, supports_bf16, static_cast<int>(core_count)));
 }

@@ -49,15 +49,15 @@ std::vector<double> list_planned_speeds(const Job& job) {
 // Where jobs run more threads than a host has cores, the scheduler alone makes some workers slower for
 // seconds.
 bool is_any_host_oversubscribed(const ClusterState& state, const Job& job) {
-  std::map<std::string, int64_t> thread_counts;
+  std::map<CoreSet, int64_t> thread_counts;
   for (const auto& [name, worker] : state.workers) {
     if (worker.partition) {
-      thread_counts[worker.info.host_id()] += state.jobs.at(worker.job_id).config.threads;
+      thread_counts[get_core_set(worker)] += state.jobs.at(worker.job_id).config.threads;
     }
   }
   return std::ranges::any_of(list_members(job), [&](const std::string& name) {
-    const proto::WorkerInfo& info = state.workers.at(name).info;
-    return thread_counts[info.host_id()] > info.core_count();
+    const Worker& worker = state.workers.at(name);
+    return thread_counts[get_core_set(worker)] > worker.info.core_count();
   });
 }
 

@@ -1,0 +1,239 @@
+// The leader's policies for failures, commits, replicas, placement and the queue.
+#include <gmock/gmock.h>
+
+#include "coordinator/policy/commit_tracker.h"
+#include "coordinator/policy/failure_detector.h"
+#include "coordinator/policy/fair_queue.h"
+#include "coordinator/policy/placement.h"
+#include "coordinator/policy/replica_planner.h"
+#include "coordinator/policy/rollback_guard.h"
+#include "tests/support/error_matchers.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  // Checks once a second, with heartbeats from `heard_workers`, and returns the last verdict.
+  FailureDetector::Verdict advance_seconds(int second_count, const std::vector<std::string>& heard_workers) {
+    FailureDetector::Verdict verdict;
+    for (int second = 0; second < second_count; ++second) {
+      now_ += 1s;
+      for (const std::string& worker : heard_workers) {
+        detector_.record_heartbeat(worker, now_);
+      }
+      verdict = detector_.check_timeouts(now_);
+    }
+    return verdict;
+  }
+
+  Instant now_{1h};
+  FailureDetector detector_{10s, now_};
+};
+
+TEST_F(FailureDetectorTest, ReportsAWorkerExactlyAtTheTimeout) {
+  advance_seconds(1, {"a", "b"});
+  EXPECT_THAT(advance_seconds(9, {"a"}).silent_workers, IsEmpty());
+  const FailureDetector::Verdict verdict = advance_seconds(1, {"a"});
+  EXPECT_THAT(verdict.silent_workers, ElementsAre("b"));
+  EXPECT_FALSE(verdict.is_leader_isolated);
+}
+
+TEST_F(FailureDetectorTest, NewLeaderWaitsOneTimeoutAndDoesNotSuspectItself) {
+  detector_.add_worker("a", now_);
+  detector_.add_worker("b", now_);
+  EXPECT_THAT(advance_seconds(9, {}).silent_workers, IsEmpty());
+  const FailureDetector::Verdict verdict = advance_seconds(1, {});
+  EXPECT_THAT(verdict.silent_workers, ElementsAre("a", "b"));
+  EXPECT_FALSE(verdict.is_leader_isolated);
+}
+
+TEST_F(FailureDetectorTest, PausedLeaderWaitsOneTimeout) {
+  advance_seconds(1, {"a"});
+  now_ += 60s;
+  EXPECT_THAT(advance_seconds(10, {}).silent_workers, IsEmpty());
+  EXPECT_THAT(advance_seconds(1, {}).silent_workers, ElementsAre("a"));
+}
+
+TEST_F(FailureDetectorTest, LeaderThatWasCutOffWaitsOneTimeout) {
+  advance_seconds(1, {"a", "b"});
+  advance_seconds(8, {});
+  EXPECT_THAT(advance_seconds(10, {"a"}).silent_workers, IsEmpty());
+  EXPECT_THAT(advance_seconds(1, {"a"}).silent_workers, ElementsAre("b"));
+}
+
+TEST_F(FailureDetectorTest, SuspectsTheLeaderWhenEveryWorkerFallsSilent) {
+  advance_seconds(1, {"a", "b"});
+  EXPECT_FALSE(advance_seconds(9, {}).is_leader_isolated);
+  EXPECT_TRUE(advance_seconds(1, {}).is_leader_isolated);
+}
+
+proto::Receipt make_receipt(Step step, const std::string& cache_name,
+                            const std::string& model_checksum = "m") {
+  proto::Receipt receipt;
+  receipt.set_step(step);
+  for (const auto& [name, checksum] :
+       {std::pair<std::string, std::string>("model", model_checksum), {cache_name, "c"}}) {
+    proto::Piece& piece = *receipt.add_pieces();
+    piece.set_name(name);
+    piece.set_step(step);
+    piece.set_checksum(checksum);
+  }
+  return receipt;
+}
+
+ReplicaIndex::Inventory make_inventory(const proto::Receipt& receipt) {
+  proto::StoredJob stored_job;
+  stored_job.set_job_id("job");
+  stored_job.set_manifest_step(-1);
+  *stored_job.mutable_pieces() = receipt.pieces();
+  return {{"job", stored_job}};
+}
+
+TEST(CommitTrackerTest, NeverMixesSteps) {
+  CommitTracker tracker(2);
+  EXPECT_TRUE(tracker.add_receipt(0, make_receipt(10, "cache-0")));
+  EXPECT_FALSE(tracker.add_receipt(0, make_receipt(10, "cache-0")));
+  EXPECT_TRUE(tracker.add_receipt(1, make_receipt(20, "cache-1")));
+  EXPECT_FALSE(tracker.add_receipt(1, make_receipt(10, "cache-1")));
+  EXPECT_FALSE(tracker.get_complete_checkpoint());
+
+  tracker.add_receipt(0, make_receipt(20, "cache-0"));
+  ASSERT_TRUE(tracker.get_complete_checkpoint());
+  EXPECT_THAT(tracker.get_complete_checkpoint()->pieces(), SizeIs(3));
+  EXPECT_THAT(tracker.get_complete_checkpoint()->pieces(), Each(testing::Property(&proto::Piece::step, 20)));
+}
+
+TEST(CommitTrackerTest, RefusesPartitionsWithDifferentWeights) {
+  CommitTracker tracker(2);
+  tracker.add_receipt(0, make_receipt(10, "cache-0"));
+  EXPECT_THAT([&] { tracker.add_receipt(1, make_receipt(10, "cache-1", "other")); },
+              throws_error(ErrorCode::kCorruption, "piece model"));
+  EXPECT_FALSE(tracker.get_complete_checkpoint());
+}
+
+TEST(ReplicaIndexTest, CheckpointNeedsEveryPieceIntactOnTwoMachines) {
+  const proto::Receipt checkpoint = make_receipt(10, "cache-0");
+  ReplicaIndex index;
+  index.update_inventory("a", "first", make_inventory(checkpoint));
+  index.update_inventory("b", "first", make_inventory(checkpoint));
+  EXPECT_FALSE(is_checkpoint_replicated(index, "job", checkpoint));
+  index.update_inventory("c", "second", make_inventory(make_receipt(10, "cache-0", "other")));
+  EXPECT_FALSE(is_checkpoint_replicated(index, "job", checkpoint));
+
+  EXPECT_THAT(index.update_inventory("c", "second", make_inventory(checkpoint)), ElementsAre("job"));
+  EXPECT_TRUE(is_checkpoint_replicated(index, "job", checkpoint));
+  EXPECT_THAT(index.update_inventory("c", "second", make_inventory(checkpoint)), IsEmpty());
+  EXPECT_THAT(index.remove_worker("c"), ElementsAre("job"));
+  EXPECT_FALSE(is_checkpoint_replicated(index, "job", checkpoint));
+}
+
+const std::vector<StorageCandidate> kCandidates = {{"a0", "a"}, {"a1", "a"}, {"b0", "b"}, {"b1", "b"}};
+
+TEST(ReplicaPlannerTest, TargetsAreOnOtherMachinesAndEvenlyLoaded) {
+  const std::vector<ReplicaSource> sources = {{"a"}, {"a"}, {"b"}, {"b"}};
+  EXPECT_THAT(plan_replica_targets(sources, kCandidates), ElementsAre("b0", "b1", "a0", "a1"));
+  EXPECT_THAT(plan_replica_targets(sources, std::span(kCandidates).first(2)),
+              ElementsAre("", "", "a0", "a1"));
+}
+
+TEST(ReplicaPlannerTest, KeepsATargetUnlessItFailedOrLeft) {
+  const std::vector<ReplicaSource> sources = {{"a", "b1"}, {"a", "b1", "b1"}, {"b", "gone"}};
+  EXPECT_THAT(plan_replica_targets(sources, kCandidates), ElementsAre("b1", "b0", "a0"));
+  const std::vector<ReplicaSource> only_failed = {{"a", "b0", "b0"}};
+  EXPECT_THAT(plan_replica_targets(only_failed, std::span(kCandidates).first(3)), ElementsAre("b0"));
+}
+
+TEST(ReplicaPlannerTest, CopiesSpreadOverOtherMachinesAndAttempts) {
+  std::map<std::string, int> file_counts;
+  std::set<std::string> attempt_targets;
+  for (uint64_t index = 0; index < 200; ++index) {
+    ++file_counts[select_copy_targets(std::to_string(index), 0, {{"a0", "a"}}, 2, kCandidates).at(0)];
+    attempt_targets.insert(select_copy_targets("file", index, {{"a0", "a"}}, 2, kCandidates).at(0));
+  }
+  EXPECT_THAT(file_counts, ElementsAre(Pair("b0", testing::Gt(70)), Pair("b1", testing::Gt(70))));
+  EXPECT_THAT(attempt_targets, ElementsAre("b0", "b1"));
+  EXPECT_THAT(select_copy_targets("file", 0, {}, 3, kCandidates), SizeIs(2));
+}
+
+TEST(PlacementTest, SpreadsOverMachinesAndPrefersReliableWorkersOfOneInstructionSet) {
+  const std::vector<PlacementCandidate> candidates = {{"a0", "a", "a", "avx512"},
+                                                      {"a1", "a", "a", "avx512"},
+                                                      {"b0", "b", "b", "avx512"},
+                                                      {"c0", "c", "c", "avx512", 1},
+                                                      {"d0", "d", "d", "avx2"}};
+  EXPECT_THAT(select_workers({2}, candidates, {}), ElementsAre("a0", "b0"));
+  EXPECT_THAT(select_workers({3}, candidates, {}), ElementsAre("a0", "a1", "b0"));
+  EXPECT_THAT(select_workers({4}, candidates, {}), ElementsAre("a0", "a1", "b0", "c0"));
+  EXPECT_THAT(select_workers({1, 0, "avx2"}, candidates, {}), ElementsAre("d0"));
+}
+
+TEST(PlacementTest, WorkersOfAHostShareItsMemory) {
+  const std::vector<PlacementCandidate> candidates = {{"a", "a", "host"}, {"b", "b", "host"}};
+  EXPECT_THAT(select_workers({2, 50}, candidates, {{"host", 100}}), SizeIs(2));
+  EXPECT_THAT(select_workers({2, 51}, candidates, {{"host", 100}}), SizeIs(1));
+}
+
+TEST(FairQueueTest, UsersTakeTurnsBeginningWithTheLeastRecentlyServed) {
+  std::vector<std::string> started;
+  start_queued_jobs(
+      {{"a1", "a", 1}, {"a2", "a", 2}, {"a3", "a", 3}, {"b1", "b", 4}, {"b2", "b", 5}, {"c1", "c", 6}},
+      {{"a", 9}, {"b", 8}}, [&](const std::string& job_id) {
+        started.push_back(job_id);
+        return true;
+      });
+  EXPECT_THAT(started, ElementsAre("c1", "b1", "a1", "b2", "a2", "a3"));
+}
+
+TEST(FairQueueTest, LargeJobStartsDespiteAnEndlessSupplyOfSmallOnes) {
+  // Four workers run one-worker jobs, of which one ends in each round.
+  constexpr int kWorkerCount = 4;
+  int busy_count = kWorkerCount;
+  uint32_t small_start_count = 0;
+  bool is_large_started = false;
+  std::vector<QueueEntry> queue = {{"large", "large", 0}};
+  std::map<std::string, uint64_t> last_starts;
+  for (uint64_t round = 1; round < 100 && !is_large_started; ++round) {
+    --busy_count;
+    queue.push_back({std::to_string(round), "small", round});
+    queue = start_queued_jobs(queue, last_starts, [&](const std::string& job_id) {
+      const int worker_count = job_id == "large" ? kWorkerCount : 1;
+      if (busy_count + worker_count > kWorkerCount) {
+        return false;
+      }
+      busy_count += worker_count;
+      is_large_started |= job_id == "large";
+      small_start_count += job_id == "large" ? 0 : 1;
+      last_starts["small"] = round;
+      return true;
+    });
+  }
+  EXPECT_TRUE(is_large_started);
+  EXPECT_EQ(small_start_count, kMaxOvertakeCount);
+}
+
+TEST(RollbackGuardTest, RestartedLeaderNeverProceedsWithTwoMachinesMissing) {
+  for (const StoreTrust trust : {StoreTrust::kUnknown, StoreTrust::kRolledBack}) {
+    EXPECT_FALSE(is_rollback_excluded({trust, 2, /*has_jobs=*/true, /*has_timeout_elapsed=*/true}));
+    EXPECT_FALSE(is_rollback_excluded({trust, 1, true, false}));
+    EXPECT_TRUE(is_rollback_excluded({trust, 1, true, true}));
+  }
+  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kUnknown, 0, true, false}));
+  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kRolledBack, 0, true, false}));
+}
+
+TEST(RollbackGuardTest, FailoverWaitsForAllMachinesButOneUpToTheTimeout) {
+  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 1, true, false}));
+  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kContinuous, 2, true, false}));
+  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 2, true, true}));
+}
+
+}  // namespace
+}  // namespace halograph
