@@ -81,25 +81,29 @@ class ElectedCoordinator : public Coordinator {
  private:
   void run_terms() {
     uint64_t last_term = 0;
-    // When this process last saw a leader, which shows that the store has been running.
-    std::optional<Instant> leader_seen_time;
+    // When this process last saw a leader, and the first term since which it has seen one without a long gap.
+    Instant leader_seen_time;
+    std::optional<uint64_t> first_seen_term;
     while (!wait_for_stop(kLeadershipPollInterval)) {
       const std::optional<Leadership> leadership = environment_.store.get_leadership();
-      const Instant now = environment_.runtime.get_time();
-      if (leadership && !leadership->is_self) {
-        leader_seen_time = now;
-      } else if (leadership && leadership->term != last_term) {
-        last_term = leadership->term;
-        const bool is_continuous = leader_seen_time && convert_to_seconds(now - *leader_seen_time) <
-                                                           options_.cluster.failure_timeout_seconds;
-        run_term(last_term, is_continuous ? StoreTrust::kContinuous : StoreTrust::kUnknown);
-        leader_seen_time = environment_.runtime.get_time();
+      if (convert_to_seconds(environment_.runtime.get_time() - leader_seen_time) >=
+          options_.cluster.failure_timeout_seconds) {
+        first_seen_term.reset();
       }
+      if (!leadership) {
+        continue;
+      }
+      if (leadership->is_self && leadership->term != last_term) {
+        last_term = leadership->term;
+        run_term(last_term, first_seen_term);
+      }
+      leader_seen_time = environment_.runtime.get_time();
+      first_seen_term = first_seen_term.value_or(leadership->term);
     }
   }
 
-  void run_term(uint64_t term, StoreTrust trust) {
-    const auto leader = std::make_shared<Leader>(options_.cluster, environment_, term, trust);
+  void run_term(uint64_t term, std::optional<uint64_t> first_seen_term) {
+    const auto leader = std::make_shared<Leader>(options_.cluster, environment_, term, first_seen_term);
     control_handler_->set_leader(leader);
     if (wait_for_stop(Duration::zero())) {
       leader->stop_term();

@@ -49,6 +49,7 @@ struct Worker {
 
 struct RollbackGuard {
   StoreTrust trust = StoreTrust::kUnknown;
+  uint64_t store_term = 0;
   Instant start_time;
   // While it is active, the API answers 503 and workers keep their previous directives.
   bool is_active = true;

@@ -40,10 +40,11 @@ class Leader::ProbeHandler : public ConnectionHandler {
 };
 
 Leader::Leader(const ClusterConfig& config, const CoordinatorEnvironment& environment, uint64_t term,
-               StoreTrust trust)
+               std::optional<uint64_t> first_seen_term)
     : environment_(environment),
       term_(term),
-      state_{.config = config, .guard = {.trust = trust}},
+      first_seen_term_(first_seen_term),
+      state_{.config = config},
       event_condition_(environment.runtime.make_condition_variable()),
       commit_condition_(environment.runtime.make_condition_variable()) {}
 
@@ -114,10 +115,11 @@ void Leader::load_state() {
   state_.now = environment_.runtime.get_time();
   state_.wall_time = environment_.get_wall_time();
   load_cluster_state(contents, state_);
-  if (state_.guard.trust != StoreTrust::kContinuous || !state_.record.is_verified()) {
-    state_.guard.trust = StoreTrust::kUnknown;
-    state_.record.set_is_verified(false);
-  }
+  // A mark from before the first term that this process watched may itself come from an old copy of the
+  // store.
+  const bool is_continuous = first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
+  state_.guard.trust = is_continuous ? StoreTrust::kContinuous : StoreTrust::kUnknown;
+  state_.guard.store_term = term_;
   state_.guard.start_time = state_.now;
   state_.guard.previous_leader_term = state_.record.leader_term();
   state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));

@@ -20,9 +20,10 @@ class Leader : public std::enable_shared_from_this<Leader> {
   using StateFunction = std::function<void(ClusterState&)>;
   using StatePredicate = std::function<bool(const ClusterState&)>;
 
-  // `environment` must outlive run_term and every call of call_with_state.
+  // `environment` must outlive run_term and every call of call_with_state. Since `first_seen_term`, this
+  // process has seen the store with a leader, without a gap in which it could have restarted.
   Leader(const ClusterConfig& config, const CoordinatorEnvironment& environment, uint64_t term,
-         StoreTrust trust);
+         std::optional<uint64_t> first_seen_term);
 
   uint64_t get_term() const { return term_; }
 
@@ -62,6 +63,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   const CoordinatorEnvironment& environment_;
   const uint64_t term_;
+  const std::optional<uint64_t> first_seen_term_;
 
   // Owned by the control thread.
   ClusterState state_;

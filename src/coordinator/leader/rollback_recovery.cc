@@ -34,7 +34,7 @@ void report_rollback(ClusterState& state, const Worker& worker, const std::strin
   }
   spdlog::warn("the metadata store was rolled back: worker {} knows {}", worker.info.name(), evidence);
   state.guard.trust = StoreTrust::kRolledBack;
-  state.record.set_is_verified(false);
+  state.record.set_verified_term(0);
   state.pending.is_cluster_record_changed = true;
   if (!std::exchange(state.guard.is_active, true)) {
     state.guard.start_time = state.now;
@@ -169,7 +169,7 @@ void update_rollback_guard(ClusterState& state) {
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
                convert_to_seconds(state.now - state.guard.start_time));
   state.guard.is_active = false;
-  state.record.set_is_verified(true);
+  state.record.set_verified_term(state.guard.store_term);
   state.pending.is_cluster_record_changed = true;
   state.guard.unlisted_machines.clear();
   for (const auto& [name, worker] : state.workers) {
