@@ -42,9 +42,10 @@ struct WorkerEnvironment {
       make_trainer;
   std::function<std::unique_ptr<PeerMesh>(Network&, Runtime&, MeshMembership)> make_peer_mesh;
 
-  // The largest resident size since the last call of release_memory.
+  // The largest resident size since the last call of reset_peak_memory, which precedes each job.
   std::function<uint64_t()> get_peak_memory_bytes = [] { return uint64_t{0}; };
-  // Returns freed memory to the system. Called between jobs.
+  std::function<void()> reset_peak_memory = [] {};
+  // Returns freed memory to the system. Called between jobs and after checkpoints.
   std::function<void()> release_memory = [] {};
 };
 
