@@ -39,6 +39,18 @@ std::vector<std::string> collect_arguments(std::span<char*> arguments) {
   return result;
 }
 
+// CLI11 would only say that a subcommand is required.
+void check_subcommand(CLI::App& app, std::span<char*> arguments) {
+  if (arguments.empty()) {
+    throw CommandExit(kExitUsage, "a subcommand is required\n" + app.help());
+  }
+  const std::string name = arguments.front();
+  const auto has_name = [&](const CLI::App* command) { return command->check_name(name); };
+  if (!name.starts_with('-') && app.get_subcommands(has_name).empty()) {
+    throw CommandExit(kExitUsage, fmt::format("'{}' is not a subcommand; see `halograph --help`", name));
+  }
+}
+
 int report_error(const std::exception& error, int exit_status) {
   print_notice("error: {}", error.what());
   return exit_status;
@@ -53,6 +65,7 @@ int run_program(std::span<char*> arguments) {
   // Set last, so that the subcommands do not inherit it.
   app.footer(kHelpFooter);
   try {
+    check_subcommand(app, arguments);
     app.parse(collect_arguments(arguments));
     if (std::fflush(stdout) != 0) {
       throw std::system_error(errno, std::generic_category(), "cannot write to standard output");

@@ -42,6 +42,7 @@ DatasetInfo run_prepare(PrepareOptions options) {
     ProgressBar bar;
     options.report_progress = make_progress_callback(bar, "preparing");
     result = prepare_dataset(options);
+    bar.show_progress("preparing", 1, 1, "done");
   }
   for (const std::string& note : result.notes) {
     print_notice("{}", note);

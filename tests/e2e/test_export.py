@@ -10,7 +10,6 @@ from e2e_support import RunDirectory, find_processes_using, run_halograph, train
 
 # A high learning rate makes the best step differ from the last.
 JOB = ("--steps", 40, "--hidden", 16, "--evaluation-interval", 1, "--learning-rate", 0.05, "--threads", 1)
-JOB += ("--precision", "fp32")
 
 
 @pytest.fixture(scope="module")

@@ -26,6 +26,11 @@ def test_every_option_of_every_command_has_help():
             assert entry.splitlines()[-1][38:].strip(), f"{' '.join(command)}: {entry}"
 
 
+def test_a_missing_or_unknown_subcommand_is_explained():
+    assert "Subcommands:" in run_halograph(exit_status=2).stderr
+    assert "'trian' is not a subcommand" in run_halograph("trian", exit_status=2).stderr
+
+
 def test_a_job_is_submitted_followed_listed_and_deleted(shared_cluster, small_dataset):
     environment = {**os.environ, "HALOGRAPH_CLUSTER": str(shared_cluster.cluster_file)}
     name = "first \x1b[31m job"

@@ -111,6 +111,9 @@ void print_report(nlohmann::json report, const SelectionMetric& metric) {
              gap > 0 ? "worse" : "better");
   fmt::print("Synchronous training takes {:.2f}x the time and sends {:.1f}x the bytes.\n",
              report.at("speedup").get<double>(), report.at("total_bytes_reduction").get<double>());
+  if (report.at("runs").size() == 2) {
+    fmt::print("This is one seed. On a small graph, seeds differ by points; pass --seeds to average.\n");
+  }
 }
 
 void run_compare_command(const CompareFlags& flags) {
