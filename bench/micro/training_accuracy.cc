@@ -84,7 +84,7 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(application, argument_count, arguments);
   try {
     const auto dataset = open_dataset(location);
-    const TrainerOptions options = {resolve_job_config(parse_job_config(nlohmann::json::parse(config)), has_native_bf16(), 1),
+    const TrainerOptions options = {resolve_job_config(parse_job_config(nlohmann::json::parse(config)), is_bf16_faster(), 1),
                                     compute_partition_map(*dataset, partition_count)};
     std::cout << describe_outcome(run_job(*dataset, options)) << '\n';
   } catch (const std::exception& error) {

@@ -88,7 +88,7 @@ std::vector<float> make_initial_weights(const ModelSpec& spec) {
 
 Bytes compute_weights_digest(std::span<const float> weights) { return compute_sha256(view_bytes(weights)); }
 
-bool has_native_bf16() { return get_instruction_set() == InstructionSet::kAvx512Bf16; }
+bool is_bf16_faster() { return get_instruction_set() >= InstructionSet::kAvx2; }
 
 std::string get_instruction_set_name() { return std::string(format_instruction_set(get_instruction_set())); }
 

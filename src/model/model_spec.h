@@ -43,8 +43,9 @@ std::vector<float> make_initial_weights(const ModelSpec& spec);
 // The 32 raw bytes of the SHA-256 of `weights`.
 Bytes compute_weights_digest(std::span<const float> weights);
 
-// Whether bf16 is faster than fp32 on this processor.
-bool has_native_bf16();
+// Whether bf16 is faster than fp32 on this processor. Even without bf16 instructions it halves the memory
+// traffic, which limits a machine whose cores are all busy (journal/kernels.md).
+bool is_bf16_faster();
 
 // The name of the instruction set that the kernels use here. Equal names give bit-identical results.
 std::string get_instruction_set_name();

@@ -15,6 +15,7 @@
 #include "common/files.h"
 #include "common/parallel.h"
 #include "kernels/instruction_set.h"
+#include "model/model_spec.h"
 
 namespace halograph {
 namespace {
@@ -51,7 +52,7 @@ proto::WorkerInfo describe_host() {
   proto::WorkerInfo info;
   info.set_core_count(get_core_count());
   info.set_memory_bytes(static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE));
-  info.set_has_native_bf16(get_instruction_set() == InstructionSet::kAvx512Bf16);
+  info.set_is_bf16_faster(is_bf16_faster());
   info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
   info.set_build_commit(std::string(get_build_commit()));
   info.set_host_id(read_host_id());

@@ -102,7 +102,7 @@ Json find_column_maximum(const Json& partitions, const char* key) {
 }
 
 Json compute_plan(const PlanOptions& options) {
-  const JobConfig config = resolve_job_config(options.job_flags.read_config(), has_native_bf16(), 1);
+  const JobConfig config = resolve_job_config(options.job_flags.read_config(), is_bf16_faster(), 1);
   const PlannedGraph graph =
       options.dataset_location.empty() ? divide_sizes(options) : measure_dataset(options);
   const DatasetInfo& info = graph.info;

@@ -119,7 +119,7 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
 
 JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config) {
   const bool supports_bf16 =
-      std::ranges::all_of(state.workers, [](const auto& item) { return item.second.info.has_native_bf16(); });
+      std::ranges::all_of(state.workers, [](const auto& item) { return item.second.info.is_bf16_faster(); });
   return resolve_job_config(config, supports_bf16, /*cores_per_worker=*/1);
 }
 
