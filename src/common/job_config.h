@@ -19,6 +19,7 @@ struct JobConfig {
   double dropout = 0;
   bool layer_norm = false;
   bool residual = false;
+  std::string linear_head = "auto";
   bool edge_weights = true;
 
   int64_t steps = 400;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <numbers>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/softmax.cc"
@@ -10,37 +9,17 @@
 // Highway's per-target headers follow foreach_target.h.
 #include <hwy/contrib/math/math-inl.h>
 
-#include "kernels/simd-inl.h"
+#include "kernels/math-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
-
-// Smaller probabilities become 0, which keeps slow subnormal values out of the backward pass.
-constexpr float kMinLogProbability = -40;
 
 // Padding columns read as negative infinity.
 HWY_INLINE FloatVector load_logits(const float* row, uint32_t column, uint32_t class_count) {
   return hn::IfThenElse(hn::FirstN(kFloats, HWY_MIN(class_count - column, kLaneCount)),
                         hn::LoadU(kFloats, row + column),
                         hn::Set(kFloats, -std::numeric_limits<float>::infinity()));
-}
-
-// For arguments in [kMinLogProbability, 0], with a relative error below 1e-6. NaN gives NaN. It has half the
-// instructions of hn::Exp, which covers the whole range.
-HWY_INLINE FloatVector compute_exponential(FloatVector argument) {
-  // Adding this constant rounds to an integer n, and leaves the biased exponent of 2^n in the lowest bits.
-  const FloatVector rounding_offset = hn::Set(kFloats, 0x1.8p23F + 127);
-  const FloatVector rounded =
-      hn::MulAdd(argument, hn::Set(kFloats, std::numbers::log2e_v<float>), rounding_offset);
-  const FloatVector remainder = hn::NegMulAdd(hn::Sub(rounded, rounding_offset),
-                                              hn::Set(kFloats, std::numbers::ln2_v<float>), argument);
-  FloatVector series = hn::Set(kFloats, 1.0F / 720);
-  HALOGRAPH_UNROLL
-  for (const float coefficient : {1.0F / 120, 1.0F / 24, 1.0F / 6, 0.5F, 1.0F, 1.0F}) {
-    series = hn::MulAdd(series, remainder, hn::Set(kFloats, coefficient));
-  }
-  return hn::Mul(series, get_floats(hn::ShiftLeft<23>(get_bits(rounded))));
 }
 
 // Every lane has the row's maximum.
@@ -57,8 +36,7 @@ HWY_INLINE float exponentiate_row(float* row, uint32_t class_count, float maximu
   FloatVector sum = hn::Zero(kFloats);
   for (uint32_t column = 0; column < class_count; column += kLaneCount) {
     const FloatVector shifted = hn::Sub(load_logits(row, column, class_count), hn::Set(kFloats, maximum));
-    const FloatVector exponential = hn::IfThenZeroElse(hn::Lt(shifted, hn::Set(kFloats, kMinLogProbability)),
-                                                       compute_exponential(shifted));
+    const FloatVector exponential = compute_probability(shifted);
     hn::StoreU(exponential, kFloats, row + column);
     sum = hn::Add(sum, exponential);
   }

@@ -1,14 +1,57 @@
 #include "model/architecture.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/error.h"
 #include "common/random.h"
+#include "model/dense_layer.h"
+#include "model/layer_decorator.h"
+#include "model/layer_norm.h"
+#include "model/residual.h"
 
 namespace halograph {
+namespace {
+
+constexpr std::string_view kHeadName = "lin";
+
+std::string format_norm_name(int layer_index) { return fmt::format("norms.{}", layer_index); }
+
+bool has_layer_norm(const ModelSpec& spec, int layer_index) {
+  return spec.config.layer_norm && is_hidden_layer(spec, layer_index);
+}
+
+bool has_residual(const ModelSpec& spec, int layer_index) {
+  return spec.config.residual && (!get_architecture(spec).residual_weight.empty() ||
+                                  (layer_index > 0 && is_hidden_layer(spec, layer_index)));
+}
+
+// Empty for a residual connection without a weight.
+std::string format_residual_key(const ModelSpec& spec, int layer_index) {
+  const std::string_view name = get_architecture(spec).residual_weight;
+  return name.empty() ? "" : format_layer_key(layer_index, name);
+}
+
+std::unique_ptr<Layer> add_model_options(const ModelContext& context, const LayerOptions& options,
+                                         std::unique_ptr<Layer> layer) {
+  const ModelSpec& spec = context.spec;
+  if (has_residual(spec, options.index)) {
+    layer = add_residual(context, options, std::move(layer), format_residual_key(spec, options.index));
+  }
+  if (has_layer_norm(spec, options.index)) {
+    layer = add_layer_norm(context, options, std::move(layer), format_norm_name(options.index));
+  }
+  if (has_linear_head(spec) && options.index + 1 == spec.config.layers) {
+    layer = add_dense_layer(context, options, std::move(layer), kHeadName, /*has_dropout=*/true);
+  }
+  return layer;
+}
+
+}  // namespace
 
 const Architecture& get_architecture(const ModelSpec& spec) {
-  for (const Architecture* architecture : {&kSageArchitecture}) {
+  for (const Architecture* architecture :
+       {&kSageArchitecture, &kGcnArchitecture, &kGatArchitecture, &kGinArchitecture}) {
     if (architecture->name == spec.config.model) {
       return *architecture;
     }
@@ -17,12 +60,82 @@ const Architecture& get_architecture(const ModelSpec& spec) {
               spec.config.model);
 }
 
+void validate_architecture(const ModelSpec& spec) {
+  const JobConfig& config = spec.config;
+  const Architecture& architecture = get_architecture(spec);
+  if (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kNone) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the dataset has edge weights, which model {} would ignore; pass --edge-weights off",
+                config.model);
+  }
+  if (config.layer_norm && !has_layer_norm(spec, 0)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "layer_norm needs a hidden layer, but layers is 1; add a layer or pass --linear-head on");
+  }
+  if (config.layer_norm && config.hidden == 1) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "layer_norm turns a row of hidden=1 into a constant; raise hidden");
+  }
+  if (config.residual && (!has_residual(spec, 0) && (config.layers == 1 || !has_residual(spec, 1)))) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "residual needs a layer whose input and output are both hidden, but layers is {}; use at "
+                "least 3 layers, or 2 with --linear-head on",
+                config.layers);
+  }
+  if (config.dropout > 0 && !is_hidden_layer(spec, 0) && !architecture.has_own_dropout) {
+    throw_error(ErrorCode::kInvalidArgument, "dropout is {}, but it needs a hidden layer and layers is 1",
+                config.dropout);
+  }
+  if (architecture.validate_spec != nullptr) {
+    architecture.validate_spec(spec);
+  }
+}
+
+std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
+  std::vector<TensorSpec> tensors;
+  for (int index = 0; index < spec.config.layers; ++index) {
+    std::ranges::move(get_architecture(spec).list_tensors(spec, index), std::back_inserter(tensors));
+    if (const std::string key = format_residual_key(spec, index); spec.config.residual && !key.empty()) {
+      tensors.push_back(
+          make_glorot_tensor(key, {get_output_width(spec, index), get_input_width(spec, index)}));
+    }
+    if (has_layer_norm(spec, index)) {
+      append_layer_norm_tensors(format_norm_name(index), spec.config.hidden, tensors);
+    }
+  }
+  if (has_linear_head(spec)) {
+    append_dense_tensors(kHeadName, spec.config.hidden, spec.output_count, tensors);
+  }
+  std::ranges::sort(tensors, {}, &TensorSpec::key);
+  return tensors;
+}
+
+std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, CsrMatrix in_edges,
+                                                 StaticExchange& exchange) {
+  return decorate_layers(context,
+                         get_architecture(context.spec).make_factory(context, std::move(in_edges), exchange),
+                         add_model_options);
+}
+
+bool uses_edge_weights(const ModelSpec& spec) {
+  return spec.dataset_has_edge_weights && spec.config.edge_weights;
+}
+
+bool has_linear_head(const ModelSpec& spec) {
+  const std::string& setting = spec.config.linear_head;
+  return setting == "on" || (setting == "auto" && get_architecture(spec).prefers_linear_head);
+}
+
+bool is_hidden_layer(const ModelSpec& spec, int layer_index) {
+  return layer_index + 1 < spec.config.layers || has_linear_head(spec);
+}
+
 uint32_t get_input_width(const ModelSpec& spec, int layer_index) {
   return layer_index == 0 ? spec.feature_count : spec.config.hidden;
 }
 
 uint32_t get_output_width(const ModelSpec& spec, int layer_index) {
-  return layer_index + 1 == spec.config.layers ? spec.output_count : spec.config.hidden;
+  return is_hidden_layer(spec, layer_index) ? spec.config.hidden : spec.output_count;
 }
 
 Dropout make_hidden_dropout(const ModelSpec& spec, Step step, int layer_index) {
@@ -35,6 +148,11 @@ std::string format_layer_key(int layer_index, std::string_view name) {
 
 TensorSpec make_linear_tensor(std::string key, std::vector<int64_t> shape, uint32_t input_width) {
   const float bound = 1 / std::sqrt(static_cast<float>(input_width));
+  return {std::move(key), std::move(shape), -bound, bound};
+}
+
+TensorSpec make_glorot_tensor(std::string key, std::vector<int64_t> shape) {
+  const float bound = std::sqrt(6 / static_cast<float>(shape.at(shape.size() - 2) + shape.back()));
   return {std::move(key), std::move(shape), -bound, bound};
 }
 

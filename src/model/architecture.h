@@ -21,6 +21,13 @@ struct TensorSpec {
   std::vector<int64_t> shape;
   float initial_minimum = 0;
   float initial_maximum = 0;
+  bool is_constant_zero = false;  // as in TensorLayout
+};
+
+enum class EdgeWeightSupport : uint8_t {
+  kNone,
+  kNative,    // PyTorch Geometric's class uses edge weights.
+  kExtended,  // Only the subclass in halograph.torch_models does.
 };
 
 struct Architecture {
@@ -30,13 +37,46 @@ struct Architecture {
   // A collective call. Row i of `in_edges` has the sources of owned row i.
   std::unique_ptr<LayerFactory> (*make_factory)(const ModelContext& context, CsrMatrix in_edges,
                                                 StaticExchange& exchange);
+  EdgeWeightSupport edge_weights = EdgeWeightSupport::kExtended;
+  // The name of the weight through which JobConfig::residual adds the input of every layer. If it is empty,
+  // the input is added unchanged, where it has the hidden width and so has the output.
+  std::string_view residual_weight = {};
+  // Whether JobConfig::dropout also applies within the layer.
+  bool has_own_dropout = false;
+  // The value of JobConfig::linear_head "auto".
+  bool prefers_linear_head = false;
+  // Throws kInvalidArgument for settings that only this layer type refuses. May be null.
+  void (*validate_spec)(const ModelSpec& spec) = nullptr;
 };
 
+extern const Architecture kGatArchitecture;
+extern const Architecture kGcnArchitecture;
+extern const Architecture kGinArchitecture;
 extern const Architecture kSageArchitecture;
 
 // Throws kInvalidArgument if spec.config.model is not in the table.
 const Architecture& get_architecture(const ModelSpec& spec);
 
+// Throws kInvalidArgument for an option that the layers would ignore.
+void validate_architecture(const ModelSpec& spec);
+
+// The tensors of every layer and option, sorted by key.
+std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec);
+
+// Architecture::make_factory, followed in each layer by the residual connection, layer normalization and
+// linear head that the spec asks for.
+std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, CsrMatrix in_edges,
+                                                 StaticExchange& exchange);
+
+bool uses_edge_weights(const ModelSpec& spec);
+
+// Whether the last graph layer is a hidden layer too, and a linear layer computes the scores from it.
+bool has_linear_head(const ModelSpec& spec);
+
+// Whether the layer has the hidden width, and is followed by normalization, ReLU and dropout.
+bool is_hidden_layer(const ModelSpec& spec, int layer_index);
+
+// The widths of a graph layer.
 uint32_t get_input_width(const ModelSpec& spec, int layer_index);
 uint32_t get_output_width(const ModelSpec& spec, int layer_index);
 
@@ -48,5 +88,8 @@ std::string format_layer_key(int layer_index, std::string_view name);
 
 // A weight or bias with the default initialization of torch.nn.Linear.
 TensorSpec make_linear_tensor(std::string key, std::vector<int64_t> shape, uint32_t input_width);
+
+// A weight whose last two dimensions give the bound of Glorot's uniform initialization.
+TensorSpec make_glorot_tensor(std::string key, std::vector<int64_t> shape);
 
 }  // namespace halograph

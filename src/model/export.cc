@@ -102,6 +102,10 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
     read_tensor(header[layout.key], layout, file,
                 std::span(weights).subspan(layout.offset, layout.element_count));
     header.erase(layout.key);
+    if (layout.is_constant_zero && weights[layout.offset] != 0) {
+      refuse_file("has {} in '{}', expected 0, because the tensor is not trained", weights[layout.offset],
+                  layout.key);
+    }
   }
   if (!header.empty()) {
     refuse_file("has the tensor '{}', which the job's model does not have", header.begin().key());
@@ -110,15 +114,36 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
 }
 
 json describe_model(const ModelSpec& spec) {
+  const JobConfig& config = spec.config;
+  const Architecture& architecture = get_architecture(spec);
+  json arguments = {{"in_channels", spec.feature_count},
+                    {"hidden_channels", config.hidden},
+                    {"num_layers", config.layers},
+                    {"out_channels", spec.output_count},
+                    {"dropout", config.dropout}};
+  if (config.heads != 1) {
+    arguments["heads"] = config.heads;
+  }
+  if (config.layer_norm) {
+    arguments.update({{"norm", "layer_norm"}, {"norm_kwargs", {{"mode", "node"}}}});
+  }
+  if (config.residual) {
+    arguments["residual"] = true;
+  }
+  if (has_linear_head(spec)) {
+    arguments["jk"] = "last";
+  }
+  // PyTorch Geometric's own class would load these weights too, and silently compute other outputs.
+  const bool is_extended =
+      (config.residual && architecture.residual_weight.empty()) ||
+      (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
   return {{"library", "torch_geometric"},
           {"version", "2.7.0"},
-          {"class", fmt::format("torch_geometric.nn.models.{}", get_architecture(spec).class_name)},
-          {"arguments",
-           {{"in_channels", spec.feature_count},
-            {"hidden_channels", spec.config.hidden},
-            {"num_layers", spec.config.layers},
-            {"out_channels", spec.output_count},
-            {"dropout", spec.config.dropout}}},
+          {"class",
+           fmt::format("{}{}", is_extended ? "halograph.torch_models.Extended" : "torch_geometric.nn.models.",
+                       architecture.class_name)},
+          {"arguments", arguments},
+          {"uses_edge_weights", uses_edge_weights(spec)},
           {"task", get_task_name(spec.task)}};
 }
 

@@ -38,7 +38,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .training_step = training_step_,
                .scheduler = scheduler,
                .parameters = parameters_},
-      factory_(get_architecture(spec).make_factory(context_, std::move(in_edges), exchange)) {
+      factory_(make_layer_factory(context_, std::move(in_edges), exchange)) {
   make_layers();
 }
 

@@ -1,86 +1,154 @@
+// The losses of the tasks with one target value per output: multilabel and regression.
 #include "model/loss.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "common/error.h"
-#include "kernels/softmax.h"
+#include "kernels/logistic.h"
+#include "model/class_weights.h"
 #include "model/metric_sums.h"
 
 namespace halograph {
 namespace {
 
-class MulticlassLoss final : public Loss {
+// The mean over all labeled values of the binary cross-entropy or of the squared error.
+class ValueLoss final : public Loss {
  public:
-  MulticlassLoss(uint32_t class_count, NodeTargets targets, std::span<const LocalRowId> training_rows,
-                 StaticExchange& exchange)
-      : class_count_(class_count), splits_(std::move(targets.splits)), classes_(std::move(targets.classes)) {
-    double training_count = static_cast<double>(training_rows.size());
-    exchange.sum_over_partitions({&training_count, 1});
-    row_weight_ = 1 / std::max(training_count, 1.0);
-    check_invariant(classes_.size() == splits_.size(), "every owned row has a class");
-    for (size_t row = 0; row < classes_.size(); ++row) {
-      if (splits_[row] == Split::kNone) {
-        classes_[row] = 0;
-      } else if (static_cast<uint32_t>(classes_[row]) >= class_count) {
-        throw_error(ErrorCode::kInvalidArgument, "a node in a split has class {}, expected 0 to {}",
-                    classes_[row], class_count - 1);
-      }
-    }
+  ValueLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
+            StaticExchange& exchange)
+      : is_regression_(spec.task == Task::kRegression),
+        output_count_(spec.output_count),
+        layout_(spec),
+        targets_(std::move(targets)),
+        training_rows_(training_rows.begin(), training_rows.end()) {
+    check_invariant(targets_.values.size() == targets_.splits.size() * output_count_,
+                    "every owned row has output_count target values");
+    std::vector<double> counts(2 * output_count_);
+    const std::span positive_counts = std::span(counts).first(output_count_);
+    const std::span labeled_counts = std::span(counts).last(output_count_);
     for (const LocalRowId row : training_rows) {
-      training_classes_.push_back(classes_[row]);
+      visit_labels(row, [&](size_t output, float target) {
+        positive_counts[output] += target > 0 ? 1 : 0;
+        labeled_counts[output] += 1;
+      });
     }
+    exchange.sum_over_partitions(counts);
+    scale_ = 1 / std::max(std::accumulate(labeled_counts.begin(), labeled_counts.end(), 0.0), 1.0);
+    positive_weights_ = compute_class_weights(spec, positive_counts, labeled_counts);
+    positive_weights_.resize(pad_column_count(output_count_));
   }
 
   double compute_gradient(Tile tile, const MatrixView& scores) const override {
-    const std::span<float> losses = compute_losses(tile, scores, training_classes_);
-    return std::accumulate(losses.begin(), losses.end(), 0.0) * row_weight_;
+    const std::span<float> losses = compute_losses(
+        tile, scores, [&](uint32_t row) { return training_rows_[tile.get_rows().begin + row]; });
+    return std::accumulate(losses.begin(), losses.end(), 0.0) * scale_;
   }
 
-  size_t get_metric_sum_count() const override { return kMetricSumCount; }
+  size_t get_metric_sum_count() const override { return layout_.get_sum_count(); }
 
   void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums) const override {
     const LocalRowId first_row = tile.get_rows().begin;
-    const std::span<int32_t> predictions = tile.allocate_values<int32_t>(scores.row_count);
-    predict_classes(scores, class_count_, predictions.data());
-    for (uint32_t row = 0; row < scores.row_count; ++row) {
-      if (const Split split = splits_[first_row + row]; split != Split::kNone) {
-        const bool is_correct = predictions[row] == classes_[first_row + row];
-        sums[get_split_offset(split) + kNodeCount] += 1;
-        sums[get_split_offset(split) + kCorrectCount] += is_correct ? 1 : 0;
+    const auto visit_splits = [&](const auto& body) {
+      for (uint32_t row = 0; row < scores.row_count; ++row) {
+        if (const Split split = targets_.splits[first_row + row]; split != Split::kNone) {
+          body(row, layout_.select_split(sums, split));
+        }
       }
-    }
-    const std::span<float> losses = compute_losses(tile, scores, classes_);
-    for (uint32_t row = 0; row < scores.row_count; ++row) {
-      if (const Split split = splits_[first_row + row]; split != Split::kNone) {
-        sums[get_split_offset(split) + kLossSum] += losses[row];
-      }
-    }
+    };
+    visit_splits([&](uint32_t row, std::span<double> totals) {
+      visit_labels(first_row + row, [&](size_t output, float target) {
+        add_label(output, scores.get_row(row)[output], target, totals);
+      });
+    });
+    const std::span<float> losses =
+        compute_losses(tile, scores, [&](uint32_t row) { return first_row + row; });
+    visit_splits(
+        [&](uint32_t row, std::span<double> totals) { totals[MetricLayout::kLossSum] += losses[row]; });
   }
 
  private:
+  // Calls body(output, target) for the labeled outputs of an owned row.
+  template <typename Body>
+  void visit_labels(LocalRowId row, const Body& body) const {
+    for (size_t output = 0; output < output_count_; ++output) {
+      if (const float target = targets_.values[row * output_count_ + output]; !std::isnan(target)) {
+        body(output, target);
+      }
+    }
+  }
+
+  // Returns the loss of each row, and replaces `scores` with the gradient of the mean.
+  template <typename GetOwnedRow>
   std::span<float> compute_losses(Tile& tile, const MatrixView& scores,
-                                  std::span<const int32_t> classes) const {
-    const std::span<float> row_weights = tile.allocate_values<float>(scores.row_count);
+                                  const GetOwnedRow& get_owned_row) const {
     const std::span<float> losses = tile.allocate_values<float>(scores.row_count);
-    std::ranges::fill(row_weights, static_cast<float>(row_weight_));
-    compute_cross_entropy(scores, class_count_, &classes[tile.get_rows().begin], row_weights.data(),
-                          losses.data());
+    const MatrixView targets = Tile(tile).allocate_rows(ElementType::kFloat32, output_count_);
+    std::fill_n(targets.get_row(0), targets.row_count * targets.stride,
+                std::numeric_limits<float>::quiet_NaN());
+    for (uint32_t row = 0; row < scores.row_count; ++row) {
+      std::copy_n(&targets_.values[get_owned_row(row) * output_count_], output_count_, targets.get_row(row));
+    }
+    if (is_regression_) {
+      compute_squared_errors(scores, targets, losses);
+    } else {
+      compute_binary_cross_entropy(scores, targets, positive_weights_.data(), static_cast<float>(scale_),
+                                   losses.data());
+    }
     return losses;
   }
 
-  uint32_t class_count_;
-  double row_weight_ = 0;
-  std::vector<Split> splits_;
-  std::vector<int32_t> classes_;
-  std::vector<int32_t> training_classes_;
+  void compute_squared_errors(const MatrixView& scores, const MatrixView& targets,
+                              std::span<float> losses) const {
+    for (uint32_t row = 0; row < scores.row_count; ++row) {
+      losses[row] = 0;
+      for (size_t output = 0; output < output_count_; ++output) {
+        float& score = scores.get_row(row)[output];
+        const float target = targets.get_row(row)[output];
+        const float error = std::isnan(target) ? 0 : score - target;
+        losses[row] += error * error;
+        score = error * static_cast<float>(2 * scale_);
+      }
+    }
+  }
+
+  void add_label(size_t output, float score, float target, std::span<double> totals) const {
+    totals[MetricLayout::kLabelCount] += 1;
+    totals[MetricLayout::kLossWeight] += 1;
+    if (is_regression_) {
+      totals[MetricLayout::kAbsoluteError] += std::abs(score - target);
+      return;
+    }
+    const bool is_actual = target > 0;
+    const bool is_predicted = score > 0;
+    double* counts = &totals[MetricLayout::get_class_offset(output)];
+    counts[MetricLayout::kActual] += static_cast<int>(is_actual);
+    counts[MetricLayout::kPredicted] += static_cast<int>(is_predicted);
+    counts[MetricLayout::kTruePositive] += static_cast<int>(is_actual && is_predicted);
+    if (layout_.get_ranking_count() > 0) {
+      totals[layout_.get_histogram_offset(output, is_actual) + layout_.find_bin(score)] += 1;
+    }
+  }
+
+  bool is_regression_;
+  size_t output_count_;
+  MetricLayout layout_;
+  NodeTargets targets_;
+  std::vector<LocalRowId> training_rows_;
+  double scale_ = 0;                     // the inverse of the number of labeled training values
+  std::vector<float> positive_weights_;  // padded
 };
 
 }  // namespace
 
 std::unique_ptr<Loss> make_loss(const ModelSpec& spec, NodeTargets targets,
                                 std::span<const LocalRowId> training_rows, StaticExchange& exchange) {
-  return std::make_unique<MulticlassLoss>(spec.output_count, std::move(targets), training_rows, exchange);
+  if (spec.task == Task::kMulticlass) {
+    return make_multiclass_loss(spec, std::move(targets), training_rows, exchange);
+  }
+  return std::make_unique<ValueLoss>(spec, std::move(targets), training_rows, exchange);
 }
 
 }  // namespace halograph

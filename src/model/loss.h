@@ -31,4 +31,9 @@ class Loss {
 std::unique_ptr<Loss> make_loss(const ModelSpec& spec, NodeTargets targets,
                                 std::span<const LocalRowId> training_rows, StaticExchange& exchange);
 
+// make_loss for Task::kMulticlass.
+std::unique_ptr<Loss> make_multiclass_loss(const ModelSpec& spec, NodeTargets targets,
+                                           std::span<const LocalRowId> training_rows,
+                                           StaticExchange& exchange);
+
 }  // namespace halograph

@@ -1,28 +1,126 @@
 #include "model/metrics.h"
 
 #include <array>
+#include <cmath>
+#include <optional>
 #include <utility>
 
 #include "common/error.h"
 #include "model/metric_sums.h"
 
 namespace halograph {
+namespace {
 
-Metrics compute_metrics(const ModelSpec& /*spec*/, std::span<const double> sums) {
+using Layout = MetricLayout;
+
+// The mean of the values that are defined.
+class Mean {
+ public:
+  void add_value(std::optional<double> value) {
+    sum_ += value.value_or(0);
+    count_ += value ? 1 : 0;
+  }
+  double get_sum() const { return sum_; }
+  double get_count() const { return count_; }
+
+ private:
+  double sum_ = 0;
+  double count_ = 0;
+};
+
+std::optional<double> compute_ratio(double numerator, double denominator) {
+  return denominator > 0 ? std::optional(numerator / denominator) : std::nullopt;
+}
+
+// A positive and a negative node in the same bin count as a tie.
+std::optional<double> compute_roc_auc(const Layout& layout, std::span<const double> sums, size_t ranking) {
+  const double* negatives = &sums[layout.get_histogram_offset(ranking, /*is_positive=*/false)];
+  const double* positives = &sums[layout.get_histogram_offset(ranking, /*is_positive=*/true)];
+  double negative_count = 0;
+  double positive_count = 0;
+  double ordered_pair_count = 0;
+  for (uint32_t bin = 0; bin < layout.get_bin_count(); ++bin) {
+    ordered_pair_count += positives[bin] * (negative_count + negatives[bin] / 2);
+    negative_count += negatives[bin];
+    positive_count += positives[bin];
+  }
+  return compute_ratio(ordered_pair_count, positive_count * negative_count);
+}
+
+using SplitMetrics = std::map<std::string, std::optional<double>>;
+
+SplitMetrics compute_classification_metrics(Task task, const Layout& layout, std::span<const double> sums) {
+  double true_positive_count = 0;
+  double actual_and_predicted_count = 0;
+  Mean class_f1;
+  for (uint32_t index = 0; index < layout.get_class_count(); ++index) {
+    const double* counts = &sums[Layout::get_class_offset(index)];
+    class_f1.add_value(compute_ratio(2 * counts[Layout::kTruePositive],
+                                     counts[Layout::kActual] + counts[Layout::kPredicted]));
+    true_positive_count += counts[Layout::kTruePositive];
+    actual_and_predicted_count += counts[Layout::kActual] + counts[Layout::kPredicted];
+  }
+  Mean roc_auc;
+  for (uint32_t ranking = 0; ranking < layout.get_ranking_count(); ++ranking) {
+    roc_auc.add_value(compute_roc_auc(layout, sums, ranking));
+  }
+  const double label_count = sums[Layout::kLabelCount];
+  const std::optional<double> macro_f1 = compute_ratio(class_f1.get_sum(), class_f1.get_count());
+  SplitMetrics metrics = {{"roc_auc", compute_ratio(roc_auc.get_sum(), roc_auc.get_count())}};
+  if (task == Task::kMulticlass) {
+    metrics.insert({{"accuracy", compute_ratio(true_positive_count, label_count)}, {"f1", macro_f1}});
+  } else {
+    const double error_count = actual_and_predicted_count - 2 * true_positive_count;
+    metrics.insert({{"accuracy", compute_ratio(label_count - error_count, label_count)},
+                    {"f1", compute_ratio(2 * true_positive_count, actual_and_predicted_count)},
+                    {"macro_f1", macro_f1}});
+  }
+  return metrics;
+}
+
+SplitMetrics compute_split_metrics(Task task, const Layout& layout, std::span<const double> sums) {
+  const std::optional<double> loss = compute_ratio(sums[Layout::kLossSum], sums[Layout::kLossWeight]);
+  if (task == Task::kRegression) {
+    return {{"loss", loss},
+            {"mae", compute_ratio(sums[Layout::kAbsoluteError], sums[Layout::kLabelCount])},
+            {"rmse", loss ? std::optional(std::sqrt(*loss)) : std::nullopt}};
+  }
+  SplitMetrics metrics = compute_classification_metrics(task, layout, sums);
+  metrics["loss"] = loss;
+  return metrics;
+}
+
+}  // namespace
+
+Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums) {
   constexpr std::array<std::pair<Split, const char*>, 3> kSplitPrefixes = {
       {{Split::kTrain, "train_"}, {Split::kValidation, "validation_"}, {Split::kTest, "test_"}}};
-  check_invariant(sums.size() == kMetricSumCount, "sums is a result of evaluate_nodes");
+  const Layout layout(spec);
+  check_invariant(sums.size() == layout.get_sum_count(), "sums is a result of evaluate_nodes");
   Metrics metrics;
   for (const auto& [split, prefix] : kSplitPrefixes) {
-    const std::span<const double> split_sums = sums.subspan(get_split_offset(split), kSumsPerSplit);
-    if (split_sums[kNodeCount] > 0) {
-      metrics[std::string(prefix) + "loss"] = split_sums[kLossSum] / split_sums[kNodeCount];
-      metrics[std::string(prefix) + "accuracy"] = split_sums[kCorrectCount] / split_sums[kNodeCount];
+    for (const auto& [name, value] :
+         compute_split_metrics(spec.task, layout, layout.select_split(sums, split))) {
+      if (value) {
+        metrics[prefix + name] = *value;
+      }
     }
   }
   return metrics;
 }
 
-SelectionMetric get_selection_metric(const ModelSpec& /*spec*/) { return {"validation_accuracy", true}; }
+SelectionMetric get_selection_metric(const ModelSpec& spec) {
+  const bool is_regression = spec.task == Task::kRegression;
+  std::string name = spec.config.metric;
+  if (name == "auto") {
+    const char* classification_name = spec.task == Task::kMulticlass ? "accuracy" : "f1";
+    name = is_regression ? "rmse" : classification_name;
+  }
+  if (is_regression != (name == "mae" || name == "rmse")) {
+    throw_error(ErrorCode::kInvalidArgument, "metric is {}, but the task is {}; expected {}", name,
+                get_task_name(spec.task), is_regression ? "mae or rmse" : "accuracy, f1 or roc_auc");
+  }
+  return {"validation_" + name, !is_regression};
+}
 
 }  // namespace halograph

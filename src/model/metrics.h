@@ -10,7 +10,8 @@
 namespace halograph {
 
 // Keys are "<split>_<metric>", such as train_loss, validation_accuracy and test_rmse. The splits are train,
-// validation and test; an empty one has no keys.
+// validation and test. A metric that is undefined, as in an empty split, has no key. docs/models.md defines
+// the metrics.
 using Metrics = std::map<std::string, double>;
 
 // `sums` is the result of Model::evaluate_nodes, added over all partitions.
@@ -22,6 +23,7 @@ struct SelectionMetric {
   bool is_higher_better = true;
 };
 
+// Throws kInvalidArgument if the task has no metric config.metric.
 SelectionMetric get_selection_metric(const ModelSpec& spec);
 
 }  // namespace halograph

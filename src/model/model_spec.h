@@ -29,6 +29,7 @@ struct TensorLayout {
   std::vector<int64_t> shape;
   size_t offset = 0;
   size_t element_count = 0;
+  bool is_constant_zero = false;  // Marks a scalar that the layers do not read.
 };
 
 // The weights of a model are one fp32 array: these row-major tensors, sorted by key, without padding.

@@ -1,8 +1,7 @@
 // GraphSAGE with mean aggregation: lin_l(mean of the in-neighbors) + lin_r(own row).
-#include <algorithm>
-
 #include "model/architecture.h"
 #include "model/convolution.h"
+#include "model/edges.h"
 
 namespace halograph {
 namespace {
@@ -25,13 +24,15 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
                                            StaticExchange& /*exchange*/) {
   LargeVector<float> inverse_degrees(context.owned_count);
   for (LocalRowId row = 0; row < context.owned_count; ++row) {
-    inverse_degrees[row] = 1 / static_cast<float>(std::max<EdgeIndex>(in_edges.get_degree(row), 1));
+    const float degree = compute_weighted_degree(in_edges, row);
+    inverse_degrees[row] = degree > 0 ? 1 / degree : 1;
   }
   return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(inverse_degrees));
 }
 
 }  // namespace
 
-const Architecture kSageArchitecture = {"sage", "GraphSAGE", list_tensors, make_factory};
+const Architecture kSageArchitecture = {
+    .name = "sage", .class_name = "GraphSAGE", .list_tensors = list_tensors, .make_factory = make_factory};
 
 }  // namespace halograph

@@ -7,6 +7,7 @@
 #include "model/metrics.h"
 #include "model/optimizer.h"
 #include "tests/model/partitioned_model.h"
+#include "tests/model/relative_error.h"
 #include "tests/model/sage_reference.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/instruction_sets.h"
@@ -30,18 +31,6 @@ ModelSpec make_spec(const SageCase& test_case, const std::string& precision) {
                      .precision = precision},
           .feature_count = test_case.graph.feature_count,
           .output_count = test_case.graph.class_count};
-}
-
-// The L2 norm of the difference, relative to that of `expected`.
-double compute_relative_error(std::span<const float> actual, std::span<const double> expected) {
-  EXPECT_EQ(actual.size(), expected.size());
-  double squared_error = 0;
-  double squared_norm = std::numeric_limits<double>::min();
-  for (size_t index = 0; index < std::min(actual.size(), expected.size()); ++index) {
-    squared_error += std::pow(actual[index] - expected[index], 2);
-    squared_norm += std::pow(expected[index], 2);
-  }
-  return std::sqrt(squared_error / squared_norm);
 }
 
 class SageTest : public testing::TestWithParam<SageCase> {
@@ -117,7 +106,8 @@ INSTANTIATE_TEST_SUITE_P(
     Shapes, SageTest,
     testing::Values(
         SageCase{"MainShape", {.node_count = 1500, .feature_count = 32, .class_count = 16}},
-        SageCase{.name = "OneLayer", .layers = 1}, SageCase{.name = "TwoLayers", .layers = 2, .dropout = 0},
+        SageCase{.name = "OneLayer", .layers = 1, .dropout = 0},
+        SageCase{.name = "TwoLayers", .layers = 2, .dropout = 0},
         SageCase{.name = "FourLayersWithOddWidths",
                  .graph = {.feature_count = 100, .class_count = 47},
                  .layers = 4,

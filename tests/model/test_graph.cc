@@ -1,5 +1,7 @@
 #include "tests/model/test_graph.h"
 
+#include <limits>
+
 #include "common/random.h"
 
 namespace halograph {
@@ -9,10 +11,14 @@ TestGraph make_test_graph(const TestGraphOptions& options) {
   uint64_t counter = 0;
   const auto draw_index = [&](uint32_t bound) { return convert_to_index(hash_keys(1, counter++), bound); };
   const auto draw_fraction = [&] { return convert_to_unit_interval(hash_keys(2, counter++)); };
-  TestGraph graph{.node_count = node_count, .feature_count = options.feature_count};
+  TestGraph graph{.node_count = node_count,
+                  .feature_count = options.feature_count,
+                  .has_edge_weights = options.has_edge_weights};
   const auto add_edge = [&](uint32_t source, uint32_t destination) {
     if (source % 17 != 16 && destination % 17 != 16) {
-      graph.edges.push_back({source, destination, 0.25F + draw_fraction()});
+      const float weight = 0.25F + draw_fraction();
+      // GCN refuses duplicate self-loops with different weights.
+      graph.edges.push_back({source, destination, source == destination ? 1.5F : weight});
     }
   };
   for (uint32_t node = 0; node < node_count; ++node) {
@@ -34,6 +40,12 @@ TestGraph make_test_graph(const TestGraphOptions& options) {
     for (uint32_t column = 0; column < options.feature_count; ++column) {
       graph.features.push_back(4 * draw_fraction() - 2);
     }
+  }
+  for (size_t index = 0;
+       options.task != Task::kMulticlass && index < size_t{node_count} * options.class_count; ++index) {
+    const float value =
+        options.task == Task::kRegression ? 4 * draw_fraction() - 1 : static_cast<float>(draw_index(2));
+    graph.targets.values.push_back(draw_index(10) == 0 ? std::numeric_limits<float>::quiet_NaN() : value);
   }
   return graph;
 }

@@ -29,6 +29,9 @@ struct TestGraphOptions {
   uint32_t class_count = 5;
   float training_fraction = 0.3F;
   uint32_t mean_degree = 5;
+  bool has_edge_weights = false;
+  // The other tasks have class_count outputs, and some unlabeled values.
+  Task task = Task::kMulticlass;
 };
 
 // A directed graph with mostly short edges, a hub in each direction, duplicate edges, self-loops and isolated

@@ -16,6 +16,7 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
           .heads = training.heads,
           .layer_norm = training.layer_norm,
           .residual = training.residual,
+          .linear_head = training.linear_head,
           .edge_weights = training.edge_weights,
           .steps = 0,
           .staleness = 0,

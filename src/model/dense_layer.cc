@@ -1,0 +1,77 @@
+#include "model/dense_layer.h"
+
+#include "kernels/activation.h"
+#include "kernels/rows.h"
+#include "model/layer_decorator.h"
+
+namespace halograph {
+namespace {
+
+class DenseLayer final : public LayerDecorator {
+ public:
+  DenseLayer(const ModelContext& context, const LayerOptions& options, std::unique_ptr<Layer> inner,
+             std::string_view name, bool has_dropout)
+      : LayerDecorator(context, options, std::move(inner)),
+        layer_index_(options.index),
+        has_dropout_(has_dropout),
+        weight_(context.parameters.get_linear(fmt::format("{}.weight", name), /*needs_input_gradient=*/true)),
+        bias_(context.parameters.get_vector(fmt::format("{}.bias", name))),
+        input_width_(weight_.layout.shape[1]),
+        activations_(context.element_type, destinations_.get_count(), input_width_) {}
+
+  void compute_output(Tile tile, const MatrixView& output) override {
+    const MatrixView values = tile.allocate_rows(ElementType::kFloat32, input_width_);
+    inner_->compute_output(tile, values);
+    const MatrixView activations = destinations_.get_saved_rows(tile, activations_);
+    apply_relu_and_dropout(values, make_dropout(), destinations_.select_nodes(tile), activations);
+    multiply_rows(activations, weight_.forward, output, {.bias = bias_.values.data()});
+  }
+
+  void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
+    const MatrixView input_gradient = tile.allocate_rows(ElementType::kFloat32, input_width_);
+    compute_input_gradient(tile, gradient, input_gradient);
+    inner_->accept_output_gradient(tile, input_gradient);
+  }
+
+ private:
+  Dropout make_dropout() const {
+    return has_dropout_ && context_.training_step
+               ? make_hidden_dropout(context_.spec, *context_.training_step, layer_index_)
+               : Dropout();
+  }
+
+  void compute_input_gradient(Tile tile, const MatrixView& gradient, const MatrixView& input_gradient) {
+    tile.prefetch_next_rows(activations_);
+    add_column_sums(gradient, bias_.get_gradient(tile));
+    const MatrixView activations = activations_.get_rows(tile.get_rows());
+    const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
+    const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
+    weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(activations));
+    multiply_rows(converted_gradient, *weight_.backward, input_gradient);
+    apply_derivative(Derivative::kReluAndDropout, make_dropout(), activations, input_gradient);
+  }
+
+  int layer_index_;
+  bool has_dropout_;
+  LinearParameter& weight_;
+  VectorParameter& bias_;
+  uint32_t input_width_;
+  Matrix activations_;
+};
+
+}  // namespace
+
+void append_dense_tensors(std::string_view name, uint32_t input_width, uint32_t output_width,
+                          std::vector<TensorSpec>& tensors) {
+  tensors.push_back(
+      make_linear_tensor(fmt::format("{}.weight", name), {output_width, input_width}, input_width));
+  tensors.push_back(make_linear_tensor(fmt::format("{}.bias", name), {output_width}, input_width));
+}
+
+std::unique_ptr<Layer> add_dense_layer(const ModelContext& context, const LayerOptions& options,
+                                       std::unique_ptr<Layer> layer, std::string_view name,
+                                       bool has_dropout) {
+  return std::make_unique<DenseLayer>(context, options, std::move(layer), name, has_dropout);
+}
+
+}  // namespace halograph

@@ -1,0 +1,23 @@
+// Operations on the in-edges of the owned rows, from which layer types build their sparse matrices.
+#pragma once
+
+#include <cstdint>
+
+#include "kernels/sparse_matrix.h"
+
+namespace halograph {
+
+// The sum of the absolute weights of a row's entries.
+float compute_weighted_degree(const CsrMatrix& edges, uint32_t row);
+
+enum class ExistingSelfLoops : uint8_t {
+  kKeep,
+  // They are removed, and the new self-loop takes their weight. Throws kInvalidArgument if their weights
+  // differ, because PyTorch Geometric does not define which of them applies.
+  kReplace,
+};
+
+// Appends entry (i, i) with weight 1 to every row i.
+CsrMatrix add_self_loops(CsrMatrix edges, ExistingSelfLoops existing);
+
+}  // namespace halograph

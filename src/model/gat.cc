@@ -1,0 +1,263 @@
+// GAT. Per head, with messages z = lin(x): the sum over the in-neighbors j and the node i itself of
+// softmax_j(LeakyReLU(att_src . z_j + att_dst . z_i)) * z_j. Hidden layers concatenate their heads, and an
+// output layer averages them. kernels/attention.h derives the backward pass.
+#include <optional>
+
+#include "kernels/attention.h"
+#include "kernels/elementwise.h"
+#include "kernels/rows.h"
+#include "model/architecture.h"
+#include "model/destinations.h"
+#include "model/edges.h"
+
+namespace halograph {
+namespace {
+
+constexpr ElementType kFloat32 = ElementType::kFloat32;
+
+uint32_t get_head_width(const ModelSpec& spec, int layer_index) {
+  return is_hidden_layer(spec, layer_index) ? spec.config.hidden / spec.config.heads : spec.output_count;
+}
+
+std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
+  const int64_t head_count = spec.config.heads;
+  const int64_t head_width = get_head_width(spec, layer_index);
+  return {make_glorot_tensor(format_layer_key(layer_index, "lin.weight"),
+                             {head_count * head_width, get_input_width(spec, layer_index)}),
+          make_glorot_tensor(format_layer_key(layer_index, "att_src"), {1, head_count, head_width}),
+          make_glorot_tensor(format_layer_key(layer_index, "att_dst"), {1, head_count, head_width}),
+          {format_layer_key(layer_index, "bias"), {get_output_width(spec, layer_index)}}};
+}
+
+// A constant linear map that adds each input column, times `scale`, to one output column.
+struct ColumnMap {
+  template <typename GetOutputColumn>
+  ColumnMap(uint32_t input_count, uint32_t output_count, float scale,
+            const GetOutputColumn& get_output_column)
+      : forward(kFloat32, input_count, output_count),
+        transpose(kFloat32, /*input_count=*/output_count, /*output_count=*/input_count) {
+    std::vector<float> values(size_t{input_count} * output_count);
+    for (size_t column = 0; column < input_count; ++column) {
+      values[column * output_count + get_output_column(column)] = scale;
+    }
+    forward.assign_values(values.data(), output_count, 1);
+    transpose.assign_values(values.data(), 1, output_count);
+  }
+
+  PackedWeights forward;
+  PackedWeights transpose;
+};
+
+struct AttentionEdges {
+  CsrMatrix sources;       // of each destination
+  CsrMatrix destinations;  // of each source
+};
+
+class AttentionLayer final : public Layer {
+ public:
+  AttentionLayer(const ModelContext& context, const LayerOptions& options, const AttentionEdges& edges)
+      : context_(context),
+        layer_index_(options.index),
+        input_(*options.input),
+        edges_(edges),
+        destinations_(context, options.computes_training_rows),
+        heads_(context.spec.config.heads, get_head_width(context.spec, options.index)),
+        width_(heads_.get_column_count()),
+        weight_(
+            context.parameters.get_linear(format_layer_key(options.index, "lin.weight"), options.index > 0)),
+        source_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_src"))),
+        destination_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_dst"))),
+        bias_(context.parameters.get_vector(format_layer_key(options.index, "bias"))),
+        head_sums_(width_, heads_.count, 1, [&](size_t column) { return column / heads_.width; }),
+        messages_(context.element_type, input_.get_view().row_count, width_),
+        source_terms_(input_.get_view().row_count, heads_.count, AttentionTerms::kSourceTermCount),
+        destination_terms_(destinations_.get_count(), heads_.count, AttentionTerms::kDestinationTermCount),
+        aggregates_(context.element_type, destinations_.get_count(), width_),
+        derivatives_(context.element_type, destinations_.get_count(), width_),
+        score_gradients_(kFloat32, destinations_.get_count(), heads_.count) {
+    if (bias_.layout.element_count != width_) {
+      head_mean_.emplace(width_, heads_.width, 1.0F / static_cast<float>(heads_.count),
+                         [&](size_t column) { return column % heads_.width; });
+    }
+  }
+
+  void compute_messages(Tile tile) override {
+    const RowRange rows = tile.get_rows();
+    const MatrixView messages = tile.allocate_rows(kFloat32, width_);
+    tile.prefetch_next_rows(messages_);
+    multiply_rows(input_.get_rows(rows), weight_.forward, messages);
+    copy_rows(messages, messages_.get_rows(rows));
+    const MatrixView scores = multiply_heads(tile, messages, repeat_row(source_vector_.values));
+    source_terms_.store_term(AttentionTerms::kScore, rows.begin, scores);
+    source_terms_.store_mask_keys(rows, &context_.input_node_ids[rows.begin],
+                                  make_mask_seed(/*is_source=*/true));
+  }
+
+  void compute_output(Tile tile, const MatrixView& output) override {
+    const RowRange rows = tile.get_rows();
+    store_destination_terms(tile);
+    const MatrixView aggregates = head_mean_ ? tile.allocate_rows(kFloat32, width_) : output;
+    std::optional<MatrixView> derivatives;
+    if (context_.training_step) {
+      derivatives = tile.allocate_rows(kFloat32, width_);
+    }
+    aggregate_attention(get_operands(edges_.sources, messages_), rows, aggregates, derivatives);
+    if (derivatives) {
+      copy_rows(aggregates, aggregates_.get_rows(rows));
+      copy_rows(*derivatives, derivatives_.get_rows(rows));
+    }
+    if (head_mean_) {
+      multiply_rows(aggregates, head_mean_->forward, output, {.bias = bias_.values.data()});
+    } else {
+      multiply_rows({}, output, {.bias = bias_.values.data(), .accumulate = true});
+    }
+  }
+
+  // Replaces the stored aggregates with their gradients.
+  void accept_output_gradient(Tile tile, const MatrixView& output_gradient) override {
+    const RowRange rows = tile.get_rows();
+    tile.prefetch_next_rows(aggregates_);
+    tile.prefetch_next_rows(derivatives_);
+    add_column_sums(output_gradient, bias_.get_gradient(tile));
+    MatrixView gradient = output_gradient;
+    if (head_mean_) {
+      gradient = tile.allocate_rows(kFloat32, width_);
+      multiply_rows(output_gradient, head_mean_->transpose, gradient);
+    }
+    const auto multiply_by_gradient = [&](const Matrix& saved) {
+      return multiply_heads(tile, gradient, tile.convert_rows(saved.get_rows(rows), kFloat32));
+    };
+    destination_terms_.store_term(AttentionTerms::kAlignment, rows.begin, multiply_by_gradient(aggregates_));
+    copy_rows(multiply_by_gradient(derivatives_), score_gradients_.get_rows(rows));
+    copy_rows(gradient, aggregates_.get_rows(rows));
+  }
+
+  void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
+    const MatrixView message_gradient = tile.allocate_rows(kFloat32, width_);
+    collect_message_gradient(tile, message_gradient);
+    const MatrixView converted_gradient = tile.convert_rows(message_gradient, context_.element_type);
+    const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
+    weight_.add_gradient(tile, Tile(tile).pack_operand(converted_gradient), input);
+    if (gradients.input) {
+      multiply_rows(converted_gradient, *weight_.backward, *gradients.input);
+    }
+  }
+
+ private:
+  uint64_t make_mask_seed(bool is_source) const {
+    return make_attention_seed(context_.spec.config.seed, context_.training_step.value_or(0), layer_index_,
+                               is_source);
+  }
+
+  AttentionOperands get_operands(const CsrMatrix& edges, const Matrix& values) {
+    return {heads_,
+            edges,
+            values.get_view(),
+            source_terms_,
+            destination_terms_,
+            context_.training_step ? static_cast<float>(context_.spec.config.dropout) : 0};
+  }
+
+  // The dot product of each head's columns, in scratch memory.
+  MatrixView multiply_heads(Tile& tile, const MatrixView& left, const MatrixView& right) const {
+    const MatrixView sums = tile.allocate_rows(kFloat32, heads_.count);
+    const MatrixView products = Tile(tile).allocate_rows(kFloat32, width_);
+    multiply_elements(left, right, products);
+    multiply_rows(products, head_sums_.forward, sums);
+    return sums;
+  }
+
+  void store_destination_terms(Tile tile) {
+    const MatrixView messages = tile.convert_rows(destinations_.select_rows(tile, messages_), kFloat32);
+    const MatrixView scores = multiply_heads(tile, messages, repeat_row(destination_vector_.values));
+    destination_terms_.store_term(AttentionTerms::kScore, tile.get_rows().begin, scores);
+    destination_terms_.store_mask_keys(tile.get_rows(), destinations_.select_nodes(tile),
+                                       make_mask_seed(/*is_source=*/false));
+  }
+
+  // A message contributes to aggregates, to its source score and, if it is a destination's, to that score.
+  void collect_message_gradient(Tile tile, const MatrixView& message_gradient) {
+    tile.prefetch_next_rows(messages_);
+    const MatrixView sloped_gradient = tile.allocate_rows(kFloat32, width_);
+    const MatrixView offsets = tile.allocate_rows(kFloat32, heads_.count);
+    aggregate_attention_gradient(get_operands(edges_.destinations, aggregates_), tile.get_rows(),
+                                 message_gradient, sloped_gradient, offsets);
+    const MatrixView messages = tile.convert_rows(messages_.get_rows(tile.get_rows()), kFloat32);
+    const MatrixView score_gradient = multiply_heads(tile, messages, sloped_gradient);
+    copy_rows(offsets, score_gradient, {.accumulate = true});
+    const auto apply_score_derivative = [&](VectorParameter& vector) {
+      const MatrixView column_gradient = Tile(tile).allocate_rows(kFloat32, width_);
+      multiply_rows(score_gradient, head_sums_.transpose, column_gradient);
+      add_column_products(column_gradient, messages, vector.get_gradient(tile));
+      multiply_and_add_elements(column_gradient, repeat_row(vector.values), message_gradient,
+                                message_gradient);
+    };
+    apply_score_derivative(source_vector_);
+    if (tile.get_rows().begin < context_.owned_count) {
+      fill_with_zeros(score_gradient);
+      destinations_.add_rows_to_sources(tile, score_gradients_, score_gradient);
+      apply_score_derivative(destination_vector_);
+    }
+  }
+
+  const ModelContext& context_;
+  int layer_index_;
+  const Matrix& input_;
+  const AttentionEdges& edges_;
+  Destinations destinations_;
+  AttentionHeads heads_;
+  uint32_t width_;  // of a message
+  LinearParameter& weight_;
+  VectorParameter& source_vector_;
+  VectorParameter& destination_vector_;
+  VectorParameter& bias_;
+  ColumnMap head_sums_;
+  std::optional<ColumnMap> head_mean_;
+  Matrix messages_;
+  AttentionTerms source_terms_;
+  // The others have one row per destination.
+  AttentionTerms destination_terms_;
+  Matrix aggregates_;
+  Matrix derivatives_;
+  Matrix score_gradients_;
+};
+
+class AttentionFactory final : public LayerFactory {
+ public:
+  AttentionFactory(const ModelContext& context, CsrMatrix in_edges) : context_(context) {
+    const uint32_t source_count = context.owned_count + context.halo_count;
+    owned_edges_.sources = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
+    if (context.spec.config.layers > 1) {
+      owned_edges_.destinations = transpose_matrix(owned_edges_.sources, source_count);
+    }
+    training_edges_.sources = select_rows(owned_edges_.sources, context.training_rows);
+    training_edges_.destinations = transpose_matrix(training_edges_.sources, source_count);
+  }
+
+  std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
+    return std::make_unique<AttentionLayer>(context_, options,
+                                            options.computes_training_rows ? training_edges_ : owned_edges_);
+  }
+
+ private:
+  const ModelContext& context_;
+  AttentionEdges owned_edges_;
+  AttentionEdges training_edges_;
+};
+
+std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
+                                           StaticExchange& /*exchange*/) {
+  return std::make_unique<AttentionFactory>(context, std::move(in_edges));
+}
+
+}  // namespace
+
+const Architecture kGatArchitecture = {.name = "gat",
+                                       .class_name = "GAT",
+                                       .list_tensors = list_tensors,
+                                       .make_factory = make_factory,
+                                       .edge_weights = EdgeWeightSupport::kNone,
+                                       .residual_weight = "res.weight",
+                                       .has_own_dropout = true};
+
+}  // namespace halograph

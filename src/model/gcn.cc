@@ -1,0 +1,65 @@
+// GCN: lin(sum over the in-neighbors j and the node i itself of w_ji * x_j / sqrt(d_i * d_j)) + bias, where d
+// is the weighted in-degree with the self-loop.
+#include <algorithm>
+#include <cmath>
+
+#include "common/error.h"
+#include "model/architecture.h"
+#include "model/convolution.h"
+#include "model/edges.h"
+
+namespace halograph {
+namespace {
+
+constexpr ConvolutionKeys kKeys = {.neighbor_weight = "lin.weight", .bias = "bias"};
+
+std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
+  const uint32_t output_width = get_output_width(spec, layer_index);
+  return {make_glorot_tensor(format_layer_key(layer_index, kKeys.neighbor_weight),
+                             {output_width, get_input_width(spec, layer_index)}),
+          {format_layer_key(layer_index, kKeys.bias), {output_width}}};
+}
+
+// 1 / sqrt(d) for the owned and halo rows, or 0 where d is 0.
+LargeVector<float> compute_degree_scales(const ModelContext& context, const CsrMatrix& edges,
+                                         StaticExchange& exchange) {
+  LargeVector<float> scales(context.owned_count + context.halo_count);
+  for (LocalRowId row = 0; row < context.owned_count; ++row) {
+    const float degree = compute_weighted_degree(edges, row);
+    scales[row] = degree > 0 ? 1 / std::sqrt(degree) : 0;
+  }
+  exchange.fetch_halo_rows(std::as_bytes(std::span(scales).first(context.owned_count)),
+                           std::as_writable_bytes(std::span(scales).subspan(context.owned_count)),
+                           sizeof(float));
+  return scales;
+}
+
+std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
+                                           StaticExchange& exchange) {
+  if (const auto weight = std::ranges::min_element(in_edges.weights);
+      weight != in_edges.weights.end() && *weight < 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "an edge has weight {}, but model gcn needs weights of at least 0; choose another model or "
+                "pass --edge-weights off",
+                *weight);
+  }
+  CsrMatrix edges = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
+  const LargeVector<float> scales = compute_degree_scales(context, edges, exchange);
+  edges.weights.resize(edges.columns.size(), 1);
+  for (LocalRowId row = 0; row < context.owned_count; ++row) {
+    for (EdgeIndex entry = edges.offsets[row]; entry < edges.offsets[row + 1]; ++entry) {
+      edges.weights[entry] *= scales[row] * scales[edges.columns[entry]];
+    }
+  }
+  return make_convolution_factory(context, kKeys, std::move(edges), /*row_scales=*/{});
+}
+
+}  // namespace
+
+const Architecture kGcnArchitecture = {.name = "gcn",
+                                       .class_name = "GCN",
+                                       .list_tensors = list_tensors,
+                                       .make_factory = make_factory,
+                                       .edge_weights = EdgeWeightSupport::kNative};
+
+}  // namespace halograph

@@ -1,0 +1,66 @@
+// GIN with eps = 0: lins.1(ReLU(lins.0(own row + sum of the in-neighbors))). With layer_norm, PyTorch
+// Geometric also normalizes before that ReLU.
+#include "common/error.h"
+#include "model/architecture.h"
+#include "model/convolution.h"
+#include "model/dense_layer.h"
+#include "model/edges.h"
+#include "model/layer_decorator.h"
+#include "model/layer_norm.h"
+
+namespace halograph {
+namespace {
+
+constexpr ConvolutionKeys kKeys = {.neighbor_weight = "nn.lins.0.weight", .bias = "nn.lins.0.bias"};
+constexpr std::string_view kNormName = "nn.norms.0";
+constexpr std::string_view kSecondLinearName = "nn.lins.1";
+
+std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
+  const uint32_t width = get_output_width(spec, layer_index);
+  std::vector<TensorSpec> tensors = {
+      {.key = format_layer_key(layer_index, "eps"), .shape = {1}, .is_constant_zero = true}};
+  append_dense_tensors(format_layer_key(layer_index, "nn.lins.0"), get_input_width(spec, layer_index), width,
+                       tensors);
+  append_dense_tensors(format_layer_key(layer_index, kSecondLinearName), width, width, tensors);
+  if (spec.config.layer_norm) {
+    append_layer_norm_tensors(format_layer_key(layer_index, kNormName), width, tensors);
+  }
+  return tensors;
+}
+
+std::unique_ptr<Layer> add_second_linear(const ModelContext& context, const LayerOptions& options,
+                                         std::unique_ptr<Layer> layer) {
+  if (context.spec.config.layer_norm) {
+    layer = add_layer_norm(context, options, std::move(layer), format_layer_key(options.index, kNormName));
+  }
+  return add_dense_layer(context, options, std::move(layer),
+                         format_layer_key(options.index, kSecondLinearName),
+                         /*has_dropout=*/false);
+}
+
+std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
+                                           StaticExchange& /*exchange*/) {
+  CsrMatrix edges = add_self_loops(std::move(in_edges), ExistingSelfLoops::kKeep);
+  return decorate_layers(context,
+                         make_convolution_factory(context, kKeys, std::move(edges), /*row_scales=*/{}),
+                         add_second_linear);
+}
+
+void validate_spec(const ModelSpec& spec) {
+  if (spec.output_count == 1 && !has_linear_head(spec)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "with 1 output and linear_head off, the last layer of model gin has a single ReLU unit and "
+                "usually learns a constant; pass --linear-head on");
+  }
+}
+
+}  // namespace
+
+const Architecture kGinArchitecture = {.name = "gin",
+                                       .class_name = "GIN",
+                                       .list_tensors = list_tensors,
+                                       .make_factory = make_factory,
+                                       .prefers_linear_head = true,
+                                       .validate_spec = validate_spec};
+
+}  // namespace halograph

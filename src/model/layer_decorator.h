@@ -1,0 +1,42 @@
+// Layers that add a computation on each destination row to another layer.
+#pragma once
+
+#include <memory>
+
+#include "model/destinations.h"
+#include "model/layer.h"
+
+namespace halograph {
+
+// Forwards the source passes. A subclass implements passes 2 and 3 around those of `inner_`.
+class LayerDecorator : public Layer {
+ public:
+  LayerDecorator(const ModelContext& context, const LayerOptions& options, std::unique_ptr<Layer> inner)
+      : context_(context), destinations_(context, options.computes_training_rows), inner_(std::move(inner)) {}
+
+  void compute_messages(Tile tile) override { inner_->compute_messages(tile); }
+  void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
+    inner_->propagate_gradient(tile, gradients);
+  }
+  bool is_input_precomputed() const override { return inner_->is_input_precomputed(); }
+  uint32_t get_message_width() const override { return inner_->get_message_width(); }
+  MatrixView get_messages() const override { return inner_->get_messages(); }
+  void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
+    inner_->compute_message_gradient(tile, gradient);
+  }
+
+ protected:
+  const ModelContext& context_;
+  Destinations destinations_;
+  std::unique_ptr<Layer> inner_;
+};
+
+using DecorateLayer = std::unique_ptr<Layer> (*)(const ModelContext& context, const LayerOptions& options,
+                                                 std::unique_ptr<Layer> layer);
+
+// Passes every layer of `factory` through `decorate_layer`.
+std::unique_ptr<LayerFactory> decorate_layers(const ModelContext& context,
+                                              std::unique_ptr<LayerFactory> factory,
+                                              DecorateLayer decorate_layer);
+
+}  // namespace halograph
