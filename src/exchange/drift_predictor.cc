@@ -113,22 +113,15 @@ void DriftPredictor::add_drift(RowRange slots, const MatrixView& output) const {
   }
 }
 
-MatrixView DriftPredictor::view_scored_rows(uint32_t phase) const {
-  MatrixView rows = cache_.get_rows().get_view().get_rows(groups_.get_phase_slots({phase, phase + 1}));
-  rows.stride *= std::max<uint32_t>(rows.row_count / kMaxScoredRows, 1);
-  rows.row_count = std::min(rows.row_count, kMaxScoredRows);
-  return rows;
-}
-
-void DriftPredictor::record_forecasts(uint32_t phase) {
-  const MatrixView rows = view_scored_rows(phase);
+void DriftPredictor::record_forecasts(const PassPlan& plan) {
+  const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
   copy_rows(rows, held_rows_.get_rows({0, rows.row_count}));
   fill_with_zeros(forecast_drifts_.get_rows({0, rows.row_count}));
-  add_phase_drift(phase, rows, forecast_drifts_.get_rows({0, rows.row_count}));
+  add_phase_drift(plan.phases.begin, rows, forecast_drifts_.get_rows({0, rows.row_count}));
 }
 
-void DriftPredictor::score_forecasts(uint32_t phase, CacheErrorSums& error_sums) {
-  const MatrixView rows = view_scored_rows(phase);
+void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums) {
+  const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
   copy_rows(rows, arrived_rows_.get_rows({0, rows.row_count}));
   const float* held = held_rows_.get_view().get_row(0);
   const float* forecast = forecast_drifts_.get_view().get_row(0);
@@ -150,7 +143,7 @@ void DriftPredictor::score_forecasts(uint32_t phase, CacheErrorSums& error_sums)
   scores_ = {kScoreDecay * scores_.forecast_times_drift + scores.forecast_times_drift / gain_,
              kScoreDecay * scores_.forecast_squared + scores.forecast_squared / gain_ / gain_};
   if (is_enabled_) {
-    phase_samples_[phase] = latest_sample_;
+    phase_samples_[plan.phases.begin] = latest_sample_;
   }
 }
 

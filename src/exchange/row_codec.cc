@@ -162,6 +162,9 @@ ScaleCode encode_row(RowFormat format, const float* values, std::byte* reference
       }
     }
     encode_values<Format>(values, format.width, wire);
+    if (reference != nullptr) {
+      std::memcpy(reference, wire, format.get_wire_bytes());
+    }
   });
   return scale;
 }

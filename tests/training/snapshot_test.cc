@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "exchange/guard.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -51,6 +52,52 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& info) {
       return fmt::format("Staleness{}Bits{}", info.param.staleness, info.param.wire_bits);
     });
+
+std::string join_guard_decisions(const proto::ModelState& state) {
+  std::string decisions;
+  for (const proto::StepRecord& record : state.history()) {
+    decisions += record.guard_decision();
+  }
+  return decisions;
+}
+
+TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
+  const MemoryGraph graph = make_memory_graph(600);
+  const JobConfig config = {.hidden = 16, .steps = 30, .learning_rate = 0.5};
+  const proto::ModelState expected = run_job(graph, config, 3).state;
+  ASSERT_THAT(join_guard_decisions(expected), testing::StartsWith("switches to fresh"));
+  EXPECT_EQ(expected.history().rbegin()->max_staleness(), 0);
+  EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
+              serialize_message(expected));
+}
+
+// The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
+TEST(GuardSnapshotTest, RestoringDuringATrialAndTheReturnToStaleChangesNothing) {
+  const MemoryGraph graph = make_memory_graph(200);
+  const JobConfig config = {.hidden = 16, .steps = 660, .learning_rate = 1e-4};
+  const ModelSpec spec = make_model_spec(config, graph.get_info());
+  Guard guard(spec, {});
+  guard.observe_step(0, {.loss = 1, .curvatures = {1, 1}});
+  proto::ModelState initial_state = parse_model_state(spec, {});
+  initial_state.set_guard_state(guard.serialize_state());
+  const auto run_from_initial_state = [&](bool rolls_back) {
+    return run_job(graph, config, 2, [&](Trainer& trainer, Transport& transport) {
+      if (trainer.get_model_state().step() == 0) {
+        trainer.start_generation(transport, 1, serialize_message(initial_state), {});
+      } else if (rolls_back) {
+        roll_back_one_step(trainer, transport);
+      }
+    });
+  };
+  const proto::ModelState expected = run_from_initial_state(false).state;
+  ASSERT_THAT(join_guard_decisions(expected),
+              testing::MatchesRegex("trial.*returns to stale.*also ends with it"));
+  EXPECT_EQ(expected.history(400).max_staleness(), config.staleness);
+  EXPECT_EQ(expected.history_size(), config.steps);
+  EXPECT_EQ(expected.optimizer_step_count(), config.steps);
+  EXPECT_EQ(expected.discarded_step_count(), 48);
+  EXPECT_TRUE(serialize_message(run_from_initial_state(true).state) == serialize_message(expected));
+}
 
 const JobConfig kStale = {.hidden = 16, .steps = 30, .guard = false};
 
