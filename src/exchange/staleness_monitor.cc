@@ -8,9 +8,12 @@
 namespace halograph {
 namespace {
 
-// Both limits are relative to get_loss_scale. journal/guard.md has the measurements behind them.
+// The limits are relative to get_loss_scale. journal/guard.md has the measurements behind them.
 constexpr double kMaxCurvature = 0.04;
 constexpr double kMaxLossIncrease = 0.03;
+// Dropout noise in stale rows makes the sum negative. Its magnitude is then the part of the loss that this
+// noise causes and that stale gradients, which belong to other masks, cannot reduce.
+constexpr double kMaxNegativeCurvature = 0.06;
 constexpr double kLossDecay = 0.75;
 
 // Where the cross-entropy is far below that of guessing, a large relative change of it moves few predictions.
@@ -45,11 +48,12 @@ double StalenessMonitor::get_loss_scale(double loss) const {
 std::string StalenessMonitor::describe_excess(double limit_factor) const {
   const double scale = get_loss_scale(losses_.lowest_average);
   for (size_t point = 0; point < average_curvatures_.size(); ++point) {
-    if (const double curvature = average_curvatures_[point] / scale;
-        !(curvature <= limit_factor * kMaxCurvature)) {
+    const double curvature = average_curvatures_[point] / scale;
+    const double limit = limit_factor * (curvature < 0 ? -kMaxNegativeCurvature : kMaxCurvature);
+    if (!(curvature / limit <= 1)) {
       return fmt::format(
           "the curvature behind the stale rows of layer {} is {:.1f}% of the loss scale (limit {:.1f}%)",
-          point, 100 * curvature, 100 * limit_factor * kMaxCurvature);
+          point, 100 * curvature, 100 * limit);
     }
   }
   const double increase = (losses_.average - losses_.lowest_average) / scale;

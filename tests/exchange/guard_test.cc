@@ -37,7 +37,7 @@ std::map<Step, std::string> run_guard(Step step_count, const Scenario& observe_s
   return decisions;
 }
 
-StepObservation observe_curvature(double curvature) { return {1, {-1, curvature}}; }
+StepObservation observe_curvature(double curvature) { return {1, {-0.02, curvature}}; }
 
 TEST(GuardTest, NeverInterruptsAJobWithinTheLimits) {
   EXPECT_THAT(run_guard(20'000, [](Step) { return observe_curvature(0.039); }), testing::IsEmpty());
@@ -48,6 +48,12 @@ TEST(GuardTest, NoticesCurvatureOrARisingLossLateInALongJob) {
               ElementsAre(Pair(9'900, HasSubstr("curvature behind the stale rows of layer 1"))));
   EXPECT_THAT(run_guard(10'000, [](Step step) { return StepObservation{step >= 9'900 ? 1.2 : 1, {0, 0}}; }),
               ElementsAre(Pair(9'900, HasSubstr("training loss has risen by 5.0%"))));
+}
+
+TEST(GuardTest, NegativeCurvatureHasItsOwnLimit) {
+  EXPECT_THAT(run_guard(400, [](Step) { return observe_curvature(-0.059); }), testing::IsEmpty());
+  EXPECT_THAT(run_guard(400, [](Step) { return observe_curvature(-0.061); }),
+              ElementsAre(Pair(testing::_, HasSubstr("(limit -6.0%)"))));
 }
 
 TEST(GuardTest, FailedTrialsBecomeRarer) {
