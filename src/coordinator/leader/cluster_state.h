@@ -33,6 +33,9 @@ struct Worker {
   Instant status_time;
   // Losses and replacements in this term.
   uint32_t fault_count = 0;
+  Instant fault_time;  // of the latest replacement as a straggler
+  // It left a job for that reason, so it gets no replicas while other workers can take them.
+  bool has_slow_network = false;
 
   // The job of which the worker is a member, or for whose next generation it is reserved.
   std::string job_id;

@@ -111,8 +111,6 @@ struct Job {
   // Optional moves wait until then, for longer after each one.
   Instant next_move_time;
   uint32_t recent_move_count = 0;
-  // A relieved slow link looks healthy, so its worker gets no work back before this.
-  Instant next_give_back_time;
   // Why the members on a draining machine cannot move.
   std::string drain_error;
 

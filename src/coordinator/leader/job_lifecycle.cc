@@ -72,6 +72,7 @@ void assign_members(ClusterState& state, Job& job, const std::vector<std::string
     check_invariant(worker.job_id.empty(), "a new member belongs to no job");
     worker.job_id = job.record.job_id();
     worker.partition = partition;
+    worker.has_slow_network = false;
     proto::JobMember& member = *job.record.add_members();
     *member.mutable_member() = make_member(worker);
     member.set_incarnation(worker.info.incarnation());

@@ -12,9 +12,10 @@
 namespace halograph {
 namespace {
 
-// Sustained slowdowns that lead to a move. See journal/stragglers.md.
-constexpr double kSlowdownThreshold = 1.7;
-constexpr double kOversubscribedSlowdownThreshold = 2.5;
+// Below this speed, a worker's fixed costs exceed what it could contribute.
+constexpr double kMinimumUsefulSpeed = 0.05;
+// A straggler that left a job counts as this many losses, which delays its return.
+constexpr uint32_t kStragglerFaultCount = 4;
 
 constexpr int kQuietTimeouts = 60;
 constexpr uint32_t kMaxBackoffExponent = 8;
@@ -106,43 +107,20 @@ bool consider_drain(ClusterState& state, Job& job) {
   return true;
 }
 
-Move make_balancing_move(const std::vector<std::string>& workers, const std::vector<double>& speeds,
-                         size_t previous_partition_count) {
-  Move move{.workers = workers};
-  for (size_t partition = 0; partition < workers.size(); ++partition) {
-    move.targets.push_back(
-        {partition < previous_partition_count ? static_cast<int64_t>(partition) : -1, speeds[partition]});
+std::vector<double> list_target_speeds(const Move& move) {
+  std::vector<double> speeds;
+  speeds.reserve(move.targets.size());
+  for (const PartitionTarget& target : move.targets) {
+    speeds.push_back(target.relative_speed);
   }
-  return move;
+  return speeds;
 }
 
-// A worker that was lost must stay live for longer after each loss before it is taken back.
+// After each fault, a worker must stay live for twice as long before a healthy job moves to it.
 bool is_worker_stable(const ClusterState& state, const Worker& worker) {
-  const uint32_t exponent = std::min(std::max(worker.fault_count, 1U) - 1, kMaxBackoffExponent);
-  return state.now - worker.status_time >= get_failure_timeout(state) * (1 << exponent);
-}
-
-bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimate) {
-  std::vector<std::string> workers = list_members(job);
-  const size_t member_count = workers.size();
-  if (member_count >= job.record.requested_worker_count() || is_any_job_waiting_for_workers(state)) {
-    return false;
-  }
-  for (const std::string& name :
-       select_idle_workers(state, job, job.record.requested_worker_count() - member_count, workers)) {
-    if (is_worker_stable(state, state.workers.at(name))) {
-      workers.push_back(name);
-    }
-  }
-  std::vector<double> speeds = estimate.speeds;
-  speeds.resize(workers.size(), 1);
-  if (workers.size() == member_count || !is_move_worthwhile(job, estimate, speeds)) {
-    return false;
-  }
-  Move move = make_balancing_move(workers, speeds, member_count);
-  move.cause = fmt::format("growing back to {} workers", workers.size());
-  begin_optional_move(state, job, std::move(move));
-  return true;
+  return worker.fault_count == 0 ||
+         state.now - std::max(worker.status_time, worker.fault_time) >=
+             get_failure_timeout(state) * (1 << std::min(worker.fault_count - 1, kMaxBackoffExponent));
 }
 
 std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate, PartitionId partition) {
@@ -154,48 +132,92 @@ std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate,
                      estimate.speeds[partition]);
 }
 
-void consider_stragglers(ClusterState& state, Job& job, SpeedEstimate estimate) {
-  const std::vector<double> planned_speeds = list_planned_speeds(job);
-  const std::vector<std::string> members = list_members(job);
-  std::vector<std::string> workers = members;
-  std::vector<std::string> descriptions;
-  for (PartitionId partition = 0; partition < members.size(); ++partition) {
-    if (estimate.speeds[partition] > planned_speeds[partition] && state.now < job.next_give_back_time) {
-      estimate.speeds[partition] = planned_speeds[partition];
-    }
-    if (estimate.speeds[partition] != planned_speeds[partition]) {
-      descriptions.push_back(describe_speed_change(job, estimate, partition));
-    }
-    if (estimate.speeds[partition] < planned_speeds[partition]) {
+// The new worker of each partition: a stable spare for a straggler where there is one, and otherwise the
+// same.
+std::vector<std::string> replace_stragglers(const ClusterState& state, const Job& job,
+                                            const SpeedEstimate& estimate) {
+  std::vector<std::string> workers = list_members(job);
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    if (estimate.causes[partition] != StragglerCause::kNone) {
       workers[partition].clear();
     }
   }
-  if (descriptions.empty()) {
-    return;
-  }
   fill_vacancies(state, job, workers);
-  std::vector<double> speeds = estimate.speeds;
-  for (PartitionId partition = 0; partition < members.size(); ++partition) {
-    // An idle worker that was replaced for a fault is no better than the straggler.
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
     if (workers[partition].empty() || !is_worker_stable(state, state.workers.at(workers[partition]))) {
-      workers[partition] = members[partition];
+      workers[partition] = get_member_name(job, partition);
     }
-    speeds[partition] = workers[partition] == members[partition] ? speeds[partition] : 1;
   }
-  if (!is_move_worthwhile(job, estimate, speeds)) {
+  return workers;
+}
+
+// A worker with a slow link gives up all its shards: its halo and the all-reduce do not shrink with its
+// share.
+Move make_straggler_move(const Job& job, const SpeedEstimate& estimate,
+                         const std::vector<std::string>& workers) {
+  Move move;
+  std::vector<std::string> descriptions;
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    const double speed = estimate.speeds[partition];
+    if (speed != job.record.layout().relative_speeds(static_cast<int>(partition))) {
+      descriptions.push_back(describe_speed_change(job, estimate, partition));
+    }
+    const bool is_spare = workers[partition] != get_member_name(job, partition);
+    if (is_spare ||
+        (estimate.causes[partition] != StragglerCause::kNetwork && speed >= kMinimumUsefulSpeed)) {
+      move.workers.push_back(workers[partition]);
+      move.targets.push_back({partition, is_spare ? 1 : speed});
+    }
+  }
+  move.cause = fmt::format("{}", fmt::join(descriptions, ", "));
+  return move;
+}
+
+bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimate) {
+  const std::vector<std::string> members = list_members(job);
+  if (members.size() >= job.record.requested_worker_count() || is_any_job_waiting_for_workers(state)) {
+    return false;
+  }
+  Move move = make_straggler_move(job, estimate, members);
+  const size_t kept_count = move.workers.size();
+  for (const std::string& name :
+       select_idle_workers(state, job, job.record.requested_worker_count() - members.size(), members)) {
+    if (is_worker_stable(state, state.workers.at(name))) {
+      move.workers.push_back(name);
+      move.targets.emplace_back();
+    }
+  }
+  if (kept_count < members.size() || move.workers.size() == kept_count ||
+      !is_move_worthwhile(job, estimate, list_target_speeds(move))) {
+    return false;
+  }
+  move.cause = fmt::format("growing back to {} workers", move.workers.size());
+  begin_optional_move(state, job, std::move(move));
+  return true;
+}
+
+void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& estimate) {
+  const std::vector<double> planned_speeds = list_planned_speeds(job);
+  if (estimate.speeds == planned_speeds) {
     return;
   }
-  // With spares for every straggler the partition map stays, and so do the job's numbers.
-  Move move = speeds == planned_speeds ? Move{.workers = workers, .layout = job.record.layout()}
-                                       : make_balancing_move(workers, speeds, members.size());
-  move.cause = fmt::format("{}", fmt::join(descriptions, ", "));
-  for (PartitionId partition = 0; partition < members.size(); ++partition) {
-    if (workers[partition] != members[partition]) {
-      Worker& straggler = state.workers.at(members[partition]);
-      straggler.fault_count += 4;
-      straggler.status_time = state.now;
-    } else if (estimate.causes[partition] == StragglerCause::kNetwork) {
-      job.next_give_back_time = state.now + kQuietTimeouts * get_failure_timeout(state);
+  Move move = make_straggler_move(job, estimate, replace_stragglers(state, job, estimate));
+  const std::vector<double> speeds = list_target_speeds(move);
+  if (speeds.empty() || !is_move_worthwhile(job, estimate, speeds)) {
+    return;
+  }
+  if (speeds == planned_speeds) {
+    // With spares for every straggler the partition map stays, and so do the job's numbers.
+    move.targets.clear();
+    move.layout = job.record.layout();
+  }
+  for (PartitionId partition = 0; partition < planned_speeds.size(); ++partition) {
+    Worker& member = state.workers.at(get_member_name(job, partition));
+    if (std::ranges::count(move.workers, member.info.name()) == 0) {
+      member.fault_count += kStragglerFaultCount;
+      member.fault_time = state.now;
+      member.has_slow_network = estimate.causes[partition] == StragglerCause::kNetwork;
+      mark_membership_changed(state);
     }
   }
   begin_optional_move(state, job, std::move(move));
@@ -214,8 +236,8 @@ void consider_rebalance(ClusterState& state, Job& job) {
       consider_drain(state, job) || !job.config.rebalance || state.now < job.next_move_time) {
     return;
   }
-  const SpeedEstimate estimate = job.generation.straggler_detector.estimate_speeds(
-      is_any_host_oversubscribed(state, job) ? kOversubscribedSlowdownThreshold : kSlowdownThreshold);
+  const SpeedEstimate estimate =
+      job.generation.straggler_detector.estimate_speeds(is_any_host_oversubscribed(state, job));
   if (!estimate.speeds.empty() && !consider_growth(state, job, estimate)) {
     consider_stragglers(state, job, estimate);
   }

@@ -11,7 +11,7 @@ namespace {
 // One more than saving needs, so that one slow or paused worker does not delay a saved step.
 constexpr size_t kManifestMachineCount = 3;
 
-enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kLeaving };
+enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kSlowNetwork, kLeaving };
 
 Holders select_staying_holders(const ClusterState& state, Holders holders) {
   std::erase_if(holders, [&](const auto& holder) { return is_machine_draining(state, holder.second); });
@@ -116,6 +116,7 @@ std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state,
     if (worker.status == WorkerStatus::kLive) {
       const bool is_own_or_idle = worker.job_id.empty() || worker.job_id == job.record.job_id();
       const StorageRank rank = !is_worker_usable(state, worker) ? kLeaving
+                               : worker.has_slow_network        ? kSlowNetwork
                                : is_own_or_idle                 ? kOwnOrIdle
                                                                 : kOtherJob;
       candidates.push_back({name, worker.info.machine(), rank});

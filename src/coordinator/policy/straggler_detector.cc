@@ -2,18 +2,22 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "coordinator/policy/median.h"
 
 namespace halograph {
 namespace {
 
-constexpr double kNamingSlowdown = 1.5;
+constexpr double kStragglerSlowdown = 1.6;
+// Neither the scheduler of an oversubscribed host nor an error in the expected work explains this much.
+constexpr double kCertainSlowdown = 2.4;
 // Smaller differences are within the jitter of the operating system's scheduler.
 constexpr double kMinimumDelaySeconds = 0.002;
 constexpr double kRoundTripRatio = 4;
 constexpr double kRoundTripStepShare = 0.25;
 
+constexpr Step kNamingSteps = 3;
 constexpr Step kWindowSteps = 10;
 constexpr Duration kWindowDuration = std::chrono::seconds(3);
 
@@ -25,7 +29,6 @@ constexpr double kRecoveredSpeed = 0.7;
 // A slow worker gets less than its estimated share, since too much delays everyone and too little only costs
 // the others a fraction of it.
 constexpr double kSpeedMargin = 0.9;
-constexpr double kMinimumSpeed = 0.02;
 
 template <typename Range, typename Projection>
 double compute_median_of(const Range& items, Projection projection) {
@@ -51,18 +54,21 @@ void StragglerDetector::add_sample(Step step, Instant now, std::span<const Parti
   }
   const double round_trip = compute_median_of(timings, &PartitionTiming::round_trip_seconds);
   Sample sample{.step = step, .time = now, .median_busy_seconds = busy};
+  lowest_slowdowns_.resize(timings.size(), kCertainSlowdown);
   for (const PartitionTiming& timing : timings) {
     const double step_seconds = timing.busy_seconds + timing.wait_seconds;
     Observation observation{.slowdown = compute_unit_seconds(timing) / unit_seconds,
                             .relative_step_time = step_seconds / busy,
                             .planned_speed = timing.planned_speed};
-    if (observation.slowdown > kNamingSlowdown && timing.busy_seconds > kNamingSlowdown * busy &&
+    if (observation.slowdown > kStragglerSlowdown && timing.busy_seconds > kStragglerSlowdown * busy &&
         timing.busy_seconds > busy + kMinimumDelaySeconds) {
       observation.cause = StragglerCause::kCompute;
     } else if (timing.round_trip_seconds > std::max({kRoundTripRatio * round_trip, kMinimumDelaySeconds,
                                                      kRoundTripStepShare * step_seconds})) {
       observation.cause = StragglerCause::kNetwork;
     }
+    double& lowest_slowdown = lowest_slowdowns_[sample.observations.size()];
+    lowest_slowdown = std::min(lowest_slowdown, observation.slowdown);
     sample.observations.push_back(observation);
   }
   samples_.push_back(std::move(sample));
@@ -72,49 +78,62 @@ void StragglerDetector::add_sample(Step step, Instant now, std::span<const Parti
 }
 
 StragglerCause StragglerDetector::get_cause(PartitionId partition) const {
-  return samples_.empty() ? StragglerCause::kNone : samples_.back().observations.at(partition).cause;
+  for (const Sample& sample : std::views::reverse(samples_)) {
+    const StragglerCause cause = sample.observations.at(partition).cause;
+    if (cause != samples_.back().observations[partition].cause) {
+      break;
+    }
+    if (samples_.back().step - sample.step >= kNamingSteps) {
+      return cause;
+    }
+  }
+  return StragglerCause::kNone;
 }
 
-SpeedEstimate StragglerDetector::estimate_speeds(double slowdown_threshold) const {
+SpeedEstimate StragglerDetector::estimate_speeds(bool is_oversubscribed) const {
   if (samples_.empty() || !is_window_full(samples_.front())) {
     return {};
   }
   SpeedEstimate estimate{.typical_busy_seconds = compute_median_of(samples_, &Sample::median_busy_seconds)};
-  for (size_t partition = 0; partition < samples_.back().observations.size(); ++partition) {
-    const double planned_speed = samples_.back().observations[partition].planned_speed;
-    const auto is_sustained = [&](auto predicate) {
-      return std::ranges::all_of(
-          samples_, [&](const Sample& sample) { return predicate(sample.observations[partition]); });
-    };
-    const auto compute_typical = [&](double Observation::* member) {
-      return compute_median_of(samples_,
-                               [&](const Sample& sample) { return sample.observations[partition].*member; });
-    };
-    double speed = planned_speed;
-    StragglerCause cause = StragglerCause::kNone;
-    if (is_sustained([&](const Observation& item) {
-          return planned_speed < 1
-                     ? item.slowdown * planned_speed > kShrinkRatio
-                     : item.cause == StragglerCause::kCompute && item.slowdown > slowdown_threshold;
-        })) {
-      cause = StragglerCause::kCompute;
-      speed = kSpeedMargin / compute_typical(&Observation::slowdown);
-    } else if (is_sustained([&](const Observation& item) {
-                 return item.cause == StragglerCause::kNetwork &&
-                        item.relative_step_time > slowdown_threshold;
-               })) {
-      cause = StragglerCause::kNetwork;
-      speed = kSpeedMargin * planned_speed / compute_typical(&Observation::relative_step_time);
-    } else if (planned_speed < 1 && is_sustained([&](const Observation& item) {
-                 return item.slowdown * planned_speed < kGrowRatio;
-               })) {
-      const double measured_speed = 1 / compute_typical(&Observation::slowdown);
-      speed = measured_speed > kRecoveredSpeed ? 1 : kSpeedMargin * measured_speed;
-    }
-    estimate.speeds.push_back(std::max(speed, kMinimumSpeed));
+  for (PartitionId partition = 0; partition < lowest_slowdowns_.size(); ++partition) {
+    const auto [speed, cause] = estimate_speed(partition, is_oversubscribed);
+    estimate.speeds.push_back(speed);
     estimate.causes.push_back(cause);
   }
   return estimate;
+}
+
+std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId partition,
+                                                                    bool is_oversubscribed) const {
+  const auto is_sustained = [&](auto predicate) {
+    return std::ranges::all_of(
+        samples_, [&](const Sample& sample) { return predicate(sample.observations[partition]); });
+  };
+  const auto compute_typical = [&](double Observation::* member) {
+    return compute_median_of(samples_,
+                             [&](const Sample& sample) { return sample.observations[partition].*member; });
+  };
+  const double planned_speed = samples_.back().observations[partition].planned_speed;
+  const double threshold =
+      is_oversubscribed ? kCertainSlowdown
+                        : std::min(kCertainSlowdown, kStragglerSlowdown * lowest_slowdowns_[partition]);
+  if (is_sustained([&](const Observation& item) {
+        return planned_speed < 1 ? item.slowdown * planned_speed > kShrinkRatio
+                                 : item.cause == StragglerCause::kCompute && item.slowdown > threshold;
+      })) {
+    return {kSpeedMargin / compute_typical(&Observation::slowdown), StragglerCause::kCompute};
+  }
+  if (is_sustained([&](const Observation& item) {
+        return item.cause == StragglerCause::kNetwork && item.relative_step_time > kStragglerSlowdown;
+      })) {
+    return {planned_speed / compute_typical(&Observation::relative_step_time), StragglerCause::kNetwork};
+  }
+  if (planned_speed < 1 &&
+      is_sustained([&](const Observation& item) { return item.slowdown * planned_speed < kGrowRatio; })) {
+    const double speed = 1 / compute_typical(&Observation::slowdown);
+    return {speed > kRecoveredSpeed ? 1 : kSpeedMargin * speed, StragglerCause::kNone};
+  }
+  return {planned_speed, StragglerCause::kNone};
 }
 
 bool StragglerDetector::is_window_full(const Sample& first_sample) const {

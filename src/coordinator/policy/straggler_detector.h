@@ -1,4 +1,5 @@
-// Names the slow partitions of a job and estimates the speeds of their workers.
+// Names the slow partitions of a job and estimates the speeds of their workers. journal/stragglers.md has the
+// measurements behind the thresholds.
 #pragma once
 
 #include <deque>
@@ -32,8 +33,8 @@ struct SpeedEstimate {
   double typical_busy_seconds = 0;
 };
 
-// A straggler is named from the latest sample, which is quick and may be noisy. Speeds, which lead to moves,
-// change only after a whole window of steps and of time. Not thread-safe.
+// A straggler is named after a few steps, which may be noise. Speeds, which lead to moves, change only after
+// a whole window of steps and of time. Not thread-safe.
 class StragglerDetector {
  public:
   // `timings` has one entry per partition. Ignores a sample whose step is not higher than the last one's.
@@ -41,9 +42,9 @@ class StragglerDetector {
 
   StragglerCause get_cause(PartitionId partition) const;
 
-  // Empty until the window is full. A worker is slow if it stayed `slowdown_threshold` times slower than the
-  // median one.
-  SpeedEstimate estimate_speeds(double slowdown_threshold) const;
+  // Empty until the window is full. With `is_oversubscribed`, workers compete for cores, so only a larger
+  // slowdown counts.
+  SpeedEstimate estimate_speeds(bool is_oversubscribed) const;
 
  private:
   struct Observation {
@@ -63,12 +64,15 @@ class StragglerDetector {
   };
 
   bool is_window_full(const Sample& first_sample) const;
+  std::pair<double, StragglerCause> estimate_speed(PartitionId partition, bool is_oversubscribed) const;
 
   std::deque<Sample> samples_;
+  // By partition. What a partition has always shown may be an error of expected_seconds, not a slow worker.
+  std::vector<double> lowest_slowdowns_;
 };
 
 // The seconds that each step saves if a map balanced for `planned_speeds` is replaced with one balanced for
-// `new_speeds`, which may have more entries. The present workers run at `actual_speeds`.
+// `new_speeds`, of any length. The present workers run at `actual_speeds`.
 double estimate_step_gain(double typical_busy_seconds, std::span<const double> planned_speeds,
                           std::span<const double> actual_speeds, std::span<const double> new_speeds);
 

@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "coordinator/policy/straggler_detector.h"
+
+namespace halograph {
+namespace {
+
+using testing::DoubleNear;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr double kBusySeconds = 0.2;
+
+class StragglerDetectorTest : public testing::Test {
+ protected:
+  void run_steps(int step_count, double step_seconds = 0.5) {
+    for (int index = 0; index < step_count; ++index) {
+      now_ += convert_to_duration(step_seconds);
+      detector_.add_sample(++step_, now_, timings_);
+    }
+  }
+
+  std::vector<double> get_speeds(bool is_oversubscribed = false) const {
+    return detector_.estimate_speeds(is_oversubscribed).speeds;
+  }
+
+  StragglerDetector detector_;
+  std::vector<PartitionTiming> timings_{4, {.busy_seconds = kBusySeconds, .round_trip_seconds = 0.001}};
+  Step step_ = 0;
+  Instant now_;
+};
+
+TEST_F(StragglerDetectorTest, NamesAfterFourStepsAndEstimatesAfterTheWindow) {
+  run_steps(20);
+  timings_[2].busy_seconds *= 3;
+  run_steps(3);
+  EXPECT_EQ(detector_.get_cause(2), StragglerCause::kNone);
+  run_steps(1);
+  EXPECT_EQ(detector_.get_cause(2), StragglerCause::kCompute);
+  EXPECT_EQ(detector_.get_cause(1), StragglerCause::kNone);
+  run_steps(6);
+  EXPECT_THAT(get_speeds(), Each(1));
+  run_steps(1);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.3, 1e-9), 1));
+}
+
+TEST_F(StragglerDetectorTest, ShortStepsMustStaySlowForSeconds) {
+  run_steps(20, 0.1);
+  EXPECT_THAT(get_speeds(), IsEmpty());
+  run_steps(20, 0.1);
+  timings_[0].busy_seconds *= 3;
+  run_steps(29, 0.1);
+  EXPECT_THAT(get_speeds(), Each(1));
+}
+
+TEST_F(StragglerDetectorTest, NoiseAndFlappingChangeNoSpeed) {
+  std::mt19937 random(1);
+  std::lognormal_distribution<double> noise(0, 0.3);
+  run_steps(20);
+  for (int index = 0; index < 5000; ++index) {
+    for (PartitionTiming& timing : timings_) {
+      timing.busy_seconds = kBusySeconds * noise(random);
+    }
+    timings_[0].busy_seconds = index % 12 < 9 ? 5 * kBusySeconds : kBusySeconds / 2;
+    run_steps(1);
+    ASSERT_THAT(get_speeds(), Each(1)) << "at index " << index;
+  }
+}
+
+TEST_F(StragglerDetectorTest, LargerPartitionIsNoStraggler) {
+  timings_[1].busy_seconds *= 3;
+  timings_[1].expected_seconds = 3;
+  run_steps(20);
+  EXPECT_EQ(detector_.get_cause(1), StragglerCause::kNone);
+  EXPECT_THAT(get_speeds(), Each(1));
+}
+
+TEST_F(StragglerDetectorTest, PartitionThatWasAlwaysSlowNeedsALargerSlowdown) {
+  timings_[1].busy_seconds *= 2;
+  timings_[3].busy_seconds *= 3;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.3, 1e-9)));
+}
+
+TEST_F(StragglerDetectorTest, SharingACoreIsNoSlowdownOnAnOversubscribedHost) {
+  run_steps(20);
+  timings_[1].busy_seconds *= 2;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(/*is_oversubscribed=*/true), Each(1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.45, 1e-9), 1, 1));
+}
+
+TEST_F(StragglerDetectorTest, SlowLinkIsNamedOnlyBehindIt) {
+  for (PartitionTiming& timing : timings_) {
+    timing.wait_seconds = 3 * kBusySeconds;
+  }
+  timings_[3].round_trip_seconds = 0.3;
+  run_steps(20);
+  using enum StragglerCause;
+  EXPECT_THAT(detector_.estimate_speeds(false).causes, ElementsAre(kNone, kNone, kNone, kNetwork));
+  EXPECT_EQ(detector_.get_cause(3), kNetwork);
+}
+
+TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
+  timings_[0] = {.busy_seconds = 0.9 * kBusySeconds, .expected_seconds = 0.3, .planned_speed = 0.3};
+  run_steps(20);
+  EXPECT_EQ(detector_.get_cause(0), StragglerCause::kNone);
+  EXPECT_THAT(get_speeds(), ElementsAre(0.3, 1, 1, 1));
+  timings_[0].busy_seconds = 0.33 * kBusySeconds;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
+}
+
+TEST(StepGainTest, FollowsTheSlowestWorkerAndTheTotalSpeed) {
+  const std::vector<double> equal = {1, 1, 1, 1};
+  const std::vector<double> one_slow = {1, 1, 1, 0.2};
+  EXPECT_NEAR(estimate_step_gain(1, equal, one_slow, one_slow), 5 - 4 / 3.2, 1e-9);
+  EXPECT_NEAR(estimate_step_gain(1, equal, one_slow, equal), 4, 1e-9);
+  EXPECT_NEAR(estimate_step_gain(1, one_slow, equal, equal), 1 - 3.2 / 4, 1e-9);
+  EXPECT_EQ(estimate_step_gain(1, equal, equal, equal), 0);
+}
+
+}  // namespace
+}  // namespace halograph
