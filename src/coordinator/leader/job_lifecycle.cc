@@ -115,7 +115,10 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
     const std::string obstacle = fmt::format("no live worker holds piece {} of step {}; waiting for [{}]",
                                              piece.name(), piece.step(), fmt::join(absent_holders, ", "));
     if (is_model) {
-      return {obstacle};
+      return {absent_holders.empty() ? fmt::format("every replica of the weights of step {} is lost; submit "
+                                                   "with --resume-from if an export or archive exists",
+                                                   piece.step())
+                                     : obstacle};
     }
     is_cache_lost |= absent_holders.empty() || !may_wait;
     plan.obstacle = obstacle;
@@ -219,6 +222,11 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_job_seconds(totals.job_seconds() + convert_to_seconds(state.now - job.queue_time));
   job.stall_reason.clear();
+  if (final_state == proto::JobRecord::SUCCEEDED) {
+    // The saved model piece has the whole history, so the leader need not keep it in memory.
+    job.history.clear();
+    job.history_step = -1;
+  }
   add_job_event(state, job,
                 final_state == proto::JobRecord::SUCCEEDED
                     ? fmt::format("succeeded after {:.3f} s", totals.job_seconds())

@@ -41,6 +41,24 @@ void complete_move(ClusterState& state, Job& job) {
   start_generation(state, job, move.workers, move.layout, plan.restores_caches, move.cause);
 }
 
+// A queued job has no workers to move. It only asks for fewer, if it still has to and if they have the
+// memory.
+void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layout, const std::string& error) {
+  const ClusterCapacity capacity(state);
+  cancel_move(state, job);
+  job.next_move_time = state.now + get_grace_period(state);
+  if (job.record.state() == proto::JobRecord::QUEUED && error.empty() &&
+      capacity.get_worker_count() < job.record.layout().partition_map().partition_count() &&
+      capacity.count_fitting_workers(layout.worker_memory_bytes()) >=
+          layout.partition_map().partition_count()) {
+    *job.record.mutable_layout() = layout;
+    proto::JobTotals& totals = *job.record.mutable_totals();
+    totals.set_rebalance_count(totals.rebalance_count() + 1);
+    totals.set_has_numerical_change(true);
+    mark_job_changed(state, job);
+  }
+}
+
 }  // namespace
 
 bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
@@ -78,6 +96,10 @@ bool are_move_workers_available(const ClusterState& state, const Job& job) {
 }
 
 void apply_move_layout(ClusterState& state, Job& job, const proto::Layout& layout, std::string error) {
+  if (!job.record.is_generation_running()) {
+    shrink_queued_job(state, job, layout, error);
+    return;
+  }
   Move& move = *job.generation.move;
   state.pending.outdated_job_ids.insert(job.record.job_id());
   if (!are_move_workers_available(state, job)) {

@@ -13,6 +13,9 @@ namespace {
 
 size_t get_partition_count(const Job& job) { return job.record.layout().partition_map().partition_count(); }
 
+// Since its submission or latest resumption.
+bool has_job_run(const Job& job) { return job.record.generation() >= job.record.first_generation(); }
+
 RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
   return plan_restore(state, job, job.record.layout(),
                       state.now < job.restart_time + get_grace_period(state));
@@ -33,6 +36,26 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
   return plan_queued_restore(state, job).obstacle;
 }
 
+// A job that has run continues on fewer workers, as it would have if it had never returned to the queue.
+void consider_shrinking(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
+  const size_t worker_count = capacity.get_worker_count();
+  if (!job.config.rebalance || !has_job_run(job) || job.generation.move || worker_count == 0 ||
+      worker_count >= get_partition_count(job) || state.now < job.next_move_time) {
+    return;
+  }
+  Instant last_change_time = job.restart_time;
+  for (const auto& [name, worker] : state.workers) {
+    last_change_time = std::max(last_change_time, worker.status_time);
+  }
+  if (state.now >= last_change_time + get_grace_period(state)) {
+    Move move{.cause = fmt::format("the cluster has only {} usable workers", worker_count)};
+    for (int64_t partition = 0; std::cmp_less(partition, worker_count); ++partition) {
+      move.targets.push_back({partition});
+    }
+    begin_move(state, job, std::move(move));
+  }
+}
+
 size_t count_idle_workers(const ClusterState& state) {
   return std::ranges::count_if(state.workers, [&](const auto& item) {
     return item.second.job_id.empty() && is_worker_usable(state, item.second);
@@ -44,7 +67,7 @@ bool try_start_job(ClusterState& state, Job& job) {
   if (workers.size() < get_partition_count(job)) {
     return false;
   }
-  const bool is_recovery = job.record.generation() >= job.record.first_generation();
+  const bool is_recovery = has_job_run(job);
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + (is_recovery ? 1 : 0));
   job.record.set_start_sequence_number(take_sequence_number(state));
@@ -73,6 +96,7 @@ void schedule_queued_jobs(ClusterState& state) {
       continue;
     }
     set_stall_reason(state, job, find_start_obstacle(state, job, capacity));
+    consider_shrinking(state, job, capacity);
     if (job.stall_reason.empty()) {
       entries.push_back(
           {job_id, job.record.owner(), job.record.submission_sequence_number(), job.overtake_count});

@@ -1,0 +1,195 @@
+// A leader's state with scripted workers, and no thread, socket or dataset.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "checkpoint/piece_file.h"
+#include "coordinator/api/job_views.h"
+#include "coordinator/leader/directive_builder.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/reconciler.h"
+#include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_registry.h"
+
+namespace halograph {
+
+// Worker "a" is alone on machine "a", and so on. The failure timeout is 10 s.
+class LeaderTest : public testing::Test {
+ protected:
+  static constexpr const char* kJobId = "job";
+  static constexpr uint64_t kHostMemoryBytes = uint64_t{8} << 30;
+
+  LeaderTest() { start_term(); }
+
+  // The new leader has heard no worker.
+  void start_term() {
+    const Instant now = state_.now + std::chrono::seconds(1);
+    state_ = ClusterState{.now = now, .guard = {.trust = StoreTrust::kContinuous, .start_time = now}};
+    load_cluster_state(store_, state_);
+    state_.guard.previous_leader_term = state_.record.leader_term();
+    state_.record.set_leader_term(state_.record.leader_term() + 1);
+    state_.pending.is_cluster_record_changed = true;
+    commit_changes();
+  }
+
+  void commit_changes() {
+    reconcile_cluster(state_);
+    for (const std::vector<MetadataWrite>& transaction : take_pending_writes(state_)) {
+      for (const MetadataWrite& write : transaction) {
+        store_.erase(write.key);
+        if (write.value) {
+          store_[write.key] = *write.value;
+        }
+      }
+    }
+  }
+
+  // Also restarts a worker, with its files.
+  void start_workers(std::initializer_list<std::string> names) {
+    for (const std::string& name : names) {
+      proto::Heartbeat& heartbeat = heartbeats_[name];
+      heartbeat.clear_run();
+      proto::WorkerInfo& info = *heartbeat.mutable_worker();
+      info.set_name(name);
+      info.set_machine(name);
+      info.set_host_id(name);
+      info.set_incarnation(info.incarnation() + 1);
+      info.set_core_count(1);
+      info.set_memory_bytes(kHostMemoryBytes);
+      send_heartbeat(name);
+    }
+  }
+
+  void send_heartbeat(const std::string& name) {
+    proto::Heartbeat& heartbeat = heartbeats_.at(name);
+    heartbeat.set_highest_leader_term(state_.record.leader_term());
+    heartbeat.set_has_inventory(true);
+    apply_heartbeat(state_, heartbeat);
+    commit_changes();
+  }
+
+  void lose_worker(const std::string& name) {
+    mark_worker_lost(state_, state_.workers.at(name), "the test says so");
+    commit_changes();
+  }
+
+  // The live workers keep sending heartbeats.
+  void advance_seconds(int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      state_.now += std::chrono::seconds(1);
+      for (const auto& [name, worker] : state_.workers) {
+        if (worker.status == WorkerStatus::kLive) {
+          send_heartbeat(name);
+        }
+      }
+      run_periodic_checks(state_);
+      commit_changes();
+    }
+  }
+
+  static proto::Layout make_test_layout(uint32_t partition_count, uint64_t worker_memory_bytes = 1) {
+    proto::Layout layout;
+    layout.mutable_partition_map()->set_partition_count(partition_count);
+    layout.mutable_expected_seconds()->Resize(static_cast<int>(partition_count), 1);
+    layout.mutable_relative_speeds()->Resize(static_cast<int>(partition_count), 1);
+    layout.set_worker_memory_bytes(worker_memory_bytes);
+    return layout;
+  }
+
+  void submit_job(uint32_t partition_count, const JobConfig& config = {.steps = 100'000},
+                  const std::string& job_id = kJobId) {
+    Job& job = state_.jobs[job_id];
+    job.record.set_job_id(job_id);
+    job.record.set_requested_worker_count(partition_count);
+    *job.record.mutable_layout() = make_test_layout(partition_count);
+    set_job_config(job, config);
+    enqueue_job(state_, job, state_.now);
+    commit_changes();
+  }
+
+  Job& get_job() { return state_.jobs.at(kJobId); }
+  nlohmann::json get_progress() {
+    nlohmann::json progress = report_job_progress(state_, get_job());
+    commit_changes();
+    return progress;
+  }
+  proto::Directive get_directive(const std::string& name) {
+    return build_directive(state_, state_.workers.at(name));
+  }
+
+  // The worker's next heartbeat shows this report of the generation that it was given.
+  proto::RunReport& edit_run(const std::string& name) {
+    proto::RunReport& run = *heartbeats_.at(name).mutable_run();
+    if (const proto::Directive directive = get_directive(name); directive.has_assignment()) {
+      run.Clear();
+      run.set_job_id(directive.job_id());
+      run.set_generation(directive.generation());
+      run.set_partition(directive.assignment().partition());
+      run.set_phase(proto::RunReport::TRAINING);
+    }
+    return run;
+  }
+
+  void report_step(const std::string& name, Step step) {
+    edit_run(name).set_step(step);
+    send_heartbeat(name);
+  }
+
+  proto::StoredJob& edit_stored_job(const std::string& name) {
+    auto& stored_jobs = *heartbeats_.at(name).mutable_stored_jobs();
+    if (stored_jobs.empty()) {
+      stored_jobs.Add()->set_job_id(kJobId);
+      stored_jobs[0].set_manifest_step(-1);
+    }
+    return stored_jobs[0];
+  }
+
+  // Sends the receipt of `name`, which stores its pieces. Returns the cache piece, which has no replica yet.
+  proto::Piece take_checkpoint(const std::string& name, Step step) {
+    proto::RunReport& run = edit_run(name);
+    run.set_step(step);
+    run.clear_receipt();
+    run.mutable_receipt()->set_step(step);
+    proto::Piece piece;
+    for (const std::string& piece_name :
+         {std::string(kModelPieceName), get_cache_piece_name(run.partition())}) {
+      piece = encode_piece(piece_name, step, run.generation(), "payload").piece;
+      *run.mutable_receipt()->add_pieces() = piece;
+      *edit_stored_job(name).add_pieces() = piece;
+    }
+    send_heartbeat(name);
+    return piece;
+  }
+
+  void store_piece(const std::string& name, const proto::Piece& piece) {
+    *edit_stored_job(name).add_pieces() = piece;
+    send_heartbeat(name);
+  }
+
+  void store_ordered_manifest(const std::string& name) {
+    const proto::Manifest manifest = get_directive(name).manifests().at(0);
+    proto::StoredJob& stored_job = edit_stored_job(name);
+    stored_job.set_manifest_step(manifest.step());
+    stored_job.set_manifest_generation(manifest.generation());
+    stored_job.set_manifest_revision(manifest.revision());
+    send_heartbeat(name);
+  }
+
+  // Of a job on workers "a" and "b", which replicate to each other.
+  void save_checkpoint(Step step) {
+    store_piece("b", take_checkpoint("a", step));
+    store_piece("a", take_checkpoint("b", step));
+    store_ordered_manifest("a");
+    store_ordered_manifest("b");
+  }
+
+  ClusterState state_;
+  std::map<std::string, Bytes> store_;
+  std::map<std::string, proto::Heartbeat> heartbeats_;
+};
+
+}  // namespace halograph

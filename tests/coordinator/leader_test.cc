@@ -1,0 +1,305 @@
+// The leader's decisions in orders of events that real processes rarely produce.
+#include <gmock/gmock.h>
+
+#include "coordinator/api/job_admission.h"
+#include "coordinator/leader/job_moves.h"
+#include "tests/coordinator/leader_fixture.h"
+#include "tests/support/error_matchers.h"
+
+namespace halograph {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+
+// A job at step 0 on workers "a" and "b".
+class RunningJobTest : public LeaderTest {
+ protected:
+  RunningJobTest() {
+    start_workers({"a", "b"});
+    submit_job(2);
+    report_step("a", 0);
+    report_step("b", 0);
+  }
+
+  std::string get_reason() { return get_progress()["reason"]; }
+};
+
+TEST_F(RunningJobTest, StepIsSavedOnlyAfterPiecesAndManifestAreOnTwoMachines) {
+  const proto::Piece first_cache = take_checkpoint("a", 10);
+  store_piece("a", take_checkpoint("b", 10));
+  EXPECT_FALSE(get_job().manifest);
+  store_piece("b", first_cache);
+  ASSERT_TRUE(get_job().manifest);
+  store_ordered_manifest("a");
+  EXPECT_EQ(get_progress()["saved_step"], nullptr);
+  store_ordered_manifest("b");
+  EXPECT_EQ(get_progress()["saved_step"], 10);
+  EXPECT_EQ(get_directive("a").saved_step(), 10);
+}
+
+TEST_F(RunningJobTest, SavedCheckpointIsRetainedUntilTheNextIsSaved) {
+  save_checkpoint(10);
+  store_piece("b", take_checkpoint("a", 20));
+  store_piece("a", take_checkpoint("b", 20));
+  EXPECT_EQ(get_directive("a").retentions(0).saved_step(), 10);
+  EXPECT_THAT(get_directive("a").retentions(0).retained(), SizeIs(2));
+  store_ordered_manifest("a");
+  store_ordered_manifest("b");
+  EXPECT_EQ(get_directive("a").retentions(0).saved_step(), 20);
+  EXPECT_THAT(get_directive("a").retentions(0).retained(), SizeIs(1));
+}
+
+TEST_F(RunningJobTest, ReplicaThatIsLostBeforeTheCommitIsCopiedAgain) {
+  start_workers({"c"});
+  store_piece("c", take_checkpoint("a", 10));
+  lose_worker("c");
+  store_piece("a", take_checkpoint("b", 10));
+  advance_seconds(2);
+  EXPECT_FALSE(get_job().manifest);
+  ASSERT_THAT(get_directive("b").copy_orders(), SizeIs(1));
+  store_piece("b", get_directive("b").copy_orders(0).piece());
+  EXPECT_TRUE(get_job().manifest);
+}
+
+TEST_F(RunningJobTest, LateReceiptOfAnEarlierGenerationIsRefused) {
+  start_workers({"c"});
+  save_checkpoint(10);
+  store_piece("c", take_checkpoint("a", 20));
+  lose_worker("b");
+  ASSERT_EQ(get_progress()["generation"], 2);
+  EXPECT_EQ(get_directive("c").assignment().restore_manifest().step(), 10);
+  send_heartbeat("b");
+  store_piece("c", take_checkpoint("b", 20));
+  EXPECT_EQ(get_job().manifest->step(), 10);
+  EXPECT_EQ(get_directive("b").job_id(), "");
+}
+
+TEST_F(RunningJobTest, RestartedWorkerGetsNoAssignmentUntilTheGenerationRises) {
+  lose_worker("b");
+  start_workers({"a"});
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  EXPECT_FALSE(get_directive("a").has_assignment());
+  start_workers({"b"});
+  EXPECT_EQ(get_directive("a").assignment().generation(), 2);
+}
+
+TEST_F(RunningJobTest, LostWorkerThatWakesUpBeforeItIsReplacedCausesNoRollback) {
+  report_step("a", 7);
+  report_step("b", 7);
+  lose_worker("b");
+  advance_seconds(20);
+  report_step("b", 7);
+  EXPECT_EQ(get_progress()["state"], "running");
+  EXPECT_EQ(get_progress()["generation"], 1);
+  EXPECT_EQ(get_progress()["step"], 7);
+}
+
+TEST_F(RunningJobTest, StepNeverFallsAcrossFailoversThatHearDifferentWorkers) {
+  report_step("a", 8);
+  report_step("b", 7);
+  EXPECT_EQ(get_progress()["step"], 7);
+  start_term();
+  EXPECT_THAT([&] { get_progress(); }, throws_error(ErrorCode::kUnavailable, "workers reports"));
+  send_heartbeat("a");
+  EXPECT_EQ(get_progress()["step"], 8);
+  start_term();
+  send_heartbeat("b");
+  EXPECT_EQ(get_progress()["step"], 8);
+  EXPECT_EQ(get_progress()["generation"], 1);
+}
+
+TEST_F(RunningJobTest, NewLeaderChangesNothingDuringItsGuard) {
+  start_term();
+  EXPECT_TRUE(get_directive("a").keep_previous());
+  send_heartbeat("a");
+  EXPECT_EQ(get_directive("a").generation(), 1);
+  EXPECT_FALSE(get_directive("a").has_assignment());
+  EXPECT_EQ(get_progress()["state"], "running");
+}
+
+TEST_F(RunningJobTest, RecoveryWaitsForACacheHolderOnlyForTheGracePeriod) {
+  start_workers({"c", "d"});
+  store_piece("b", take_checkpoint("a", 10));
+  store_piece("c", take_checkpoint("b", 10));
+  int stored_count = 0;
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    if (!get_directive(name).manifests().empty() && ++stored_count <= 2) {
+      store_ordered_manifest(name);
+    }
+  }
+  lose_worker("c");
+  lose_worker("b");
+  advance_seconds(29);
+  EXPECT_THAT(get_reason(), HasSubstr("cache-1"));
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["generation"], 2);
+  EXPECT_THAT(get_directive("a").assignment().restore_manifest().pieces(), SizeIs(1));
+}
+
+TEST_F(RunningJobTest, BrokenLinkStallsTheJobUntilASpareReplacesOneEnd) {
+  edit_run("a").add_unreachable_partitions(1);
+  advance_seconds(1);
+  EXPECT_EQ(get_progress()["state"], "running");
+  advance_seconds(60);
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  EXPECT_THAT(get_reason(), HasSubstr("a and b cannot reach each other"));
+  start_workers({"c"});
+  EXPECT_EQ(get_directive("c").assignment().generation(), 2);
+}
+
+TEST_F(RunningJobTest, FailingReplicaTargetIsReplaced) {
+  start_workers({"c"});
+  ASSERT_EQ(get_directive("a").replica_target().worker(), "b");
+  edit_run("a").set_checkpoint_error("disk full");
+  edit_run("a").set_failed_replica_target("b");
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("a").replica_target().worker(), "c");
+}
+
+TEST_F(RunningJobTest, FullDiskStallsTheJobAndThenGivesWayToASpare) {
+  start_workers({"c"});
+  edit_run("a").set_checkpoint_error("disk full");
+  advance_seconds(12);
+  EXPECT_THAT(get_reason(), HasSubstr("worker a cannot store its checkpoint: disk full"));
+  advance_seconds(20);
+  EXPECT_EQ(get_member_name(get_job(), 0), "c");
+}
+
+TEST_F(RunningJobTest, JobStallsWithTheFiguresIfFewerWorkersLackTheMemory) {
+  start_workers({"c"});
+  submit_job(1, {}, "other");
+  lose_worker("b");
+  advance_seconds(30);
+  ASSERT_TRUE(get_job().generation.move);
+  apply_move_layout(state_, get_job(), make_test_layout(1, 2 * kHostMemoryBytes), "");
+  commit_changes();
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  EXPECT_THAT(get_reason(), HasSubstr("16.00 GiB"));
+}
+
+TEST_F(RunningJobTest, RequeuedJobShrinksToTheClusterAfterTheGracePeriod) {
+  start_workers({"c"});
+  *get_job().record.mutable_layout() = make_test_layout(4);
+  requeue_job(state_, get_job());
+  advance_seconds(29);
+  EXPECT_FALSE(get_job().generation.move);
+  advance_seconds(1);
+  ASSERT_THAT(get_job().generation.move.value().targets, SizeIs(3));
+  apply_move_layout(state_, get_job(), make_test_layout(3), "");
+  commit_changes();
+  EXPECT_EQ(get_progress()["state"], "recovering");
+  EXPECT_EQ(get_progress()["workers"], 3);
+}
+
+TEST_F(RunningJobTest, CrashDuringAMoveAbandonsItAndFreesItsSpare) {
+  start_workers({"c"});
+  begin_move(state_, get_job(), {.workers = {"a", "c"}, .layout = get_job().record.layout()});
+  EXPECT_EQ(get_directive("c").upcoming_assignment().partition(), 1);
+  heartbeats_.at("c").set_prepared_job_id(kJobId);
+  heartbeats_.at("c").set_prepared_generation(2);
+  send_heartbeat("c");
+  EXPECT_TRUE(get_directive("a").pause_at_checkpoint());
+  start_workers({"a"});
+  EXPECT_EQ(get_progress()["generation"], 2);
+  EXPECT_FALSE(get_directive("b").pause_at_checkpoint());
+  EXPECT_EQ(state_.workers.at("c").job_id, "");
+}
+
+TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
+  // Worker "b" changes between full speed and a quarter of it every 20 s, for an hour.
+  for (Step step = 1; step <= 3600; ++step) {
+    for (const std::string name : {"a", "b"}) {
+      proto::RunReport& run = edit_run(name);
+      const double slowdown = name == "b" && step / 20 % 2 == 1 ? 4 : 1;
+      run.set_step(step);
+      run.set_busy_seconds(slowdown *
+                           get_job().record.layout().expected_seconds(static_cast<int>(run.partition())));
+    }
+    advance_seconds(1);
+    if (const std::optional<Move> move = get_job().generation.move) {
+      proto::Layout layout = make_test_layout(2);
+      layout.set_relative_speeds(1, static_cast<float>(move->targets[1].relative_speed));
+      layout.set_expected_seconds(1, layout.relative_speeds(1));
+      start_generation(state_, get_job(), move->workers, layout, false, move->cause);
+    }
+  }
+  EXPECT_THAT(get_job().record.generation() - 1, testing::AllOf(testing::Ge(2), testing::Le(9)));
+}
+
+TEST_F(RunningJobTest, NoMoveIsWorthwhileNearTheEnd) {
+  const Step first_step = get_job().config.steps - 40;
+  edit_run("a").set_busy_seconds(0.01);
+  edit_run("b").set_busy_seconds(0.03);
+  for (Step step = first_step; step < first_step + 30; ++step) {
+    edit_run("a").set_step(step);
+    edit_run("b").set_step(step);
+    advance_seconds(1);
+  }
+  EXPECT_EQ(format_partitions(state_, get_job())[1]["straggler_cause"], "compute");
+  EXPECT_FALSE(get_job().generation.move);
+}
+
+TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
+  for (Step step = 1; step <= 300; ++step) {
+    edit_stored_job("a").clear_pieces();
+    edit_stored_job("b").clear_pieces();
+    save_checkpoint(step);
+  }
+  EXPECT_THAT(store_, SizeIs(5));  // The cluster, two workers, the job and one manifest.
+  EXPECT_THAT(get_job().record.events(), SizeIs(200));
+}
+
+TEST_F(LeaderTest, StalledJobWithRebalanceOffGivesItsWorkersToTheQueue) {
+  start_workers({"a", "b", "c"});
+  submit_job(3, {.rebalance = false});
+  submit_job(2, {}, "other");
+  lose_worker("c");
+  advance_seconds(29);
+  EXPECT_EQ(get_directive("a").job_id(), kJobId);
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("a").job_id(), "other");
+  EXPECT_EQ(get_progress()["state"], "stalled");
+}
+
+TEST_F(LeaderTest, JobThatCanNeverFitIsRefusedWithTheFigures) {
+  start_workers({"a", "b"});
+  require_memory_for_layout(state_, make_test_layout(2, kHostMemoryBytes));
+  require_memory_for_layout(state_, make_test_layout(3, kHostMemoryBytes));
+  for (const uint32_t partition_count : {2, 3}) {
+    EXPECT_THAT(
+        [&] { require_memory_for_layout(state_, make_test_layout(partition_count, uint64_t{9} << 30)); },
+        throws_error(ErrorCode::kResourceExhausted, "9.00 GiB"));
+  }
+}
+
+TEST(JobAdmissionTest, UrlMustBeBelowARootSegmentBySegment) {
+  const std::vector<std::string> roots = {"https://data.invalid/graphs/"};
+  const auto resolve = [&](const std::string& url) {
+    return resolve_allowed_location("dataset", url, roots);
+  };
+  EXPECT_EQ(resolve("https://data.invalid/graphs/roads"), "https://data.invalid/graphs/roads");
+  for (const char* url :
+       {"https://data.invalid/graphs2", "https://data.invalid.invalid/graphs/a", "/graphs/a"}) {
+    EXPECT_THAT([&] { resolve(url); }, throws_error(ErrorCode::kPermissionDenied, "dataset_roots"));
+  }
+  for (const char* url : {"https://data.invalid/graphs/../a", "https://data.invalid/graphs/%2e%2E%2fa"}) {
+    EXPECT_THAT([&] { resolve(url); }, throws_error(ErrorCode::kInvalidArgument, "dot segments"));
+  }
+}
+
+TEST(JobHistoryTest, StaysBoundedAndCoversTheWholeJob) {
+  std::map<Step, HistoryPoint> history;
+  for (Step step = 1; step <= 100'000; ++step) {
+    history[step].metrics =
+        step % 25 == 0 ? std::map<std::string, double>{{"validation_loss", 1}} : history[step].metrics;
+    thin_history(history, kMaxHistoryPointCount);
+    ASSERT_LE(history.size(), kMaxHistoryPointCount);
+  }
+  EXPECT_EQ(history.begin()->first, 1);
+  EXPECT_EQ(history.rbegin()->first, 100'000);
+  EXPECT_GT(std::distance(history.begin(), history.lower_bound(50'000)), 150);
+}
+
+}  // namespace
+}  // namespace halograph
