@@ -1,7 +1,7 @@
 """Compares the cut of Halograph's partition maps with METIS's on the whole graph.
 
-Each input is a directory in the NumPy layout. METIS gets the node weights that Halograph balances, 24 plus the
-in-degree, and its default 3% tolerance; it does not balance halo rows.
+Each input is a directory in the NumPy layout. METIS gets the node weights that Halograph balances, 24 plus
+the in-degree, and its default 3% tolerance; it does not balance halo rows.
 """
 
 import argparse

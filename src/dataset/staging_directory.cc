@@ -2,14 +2,26 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
 
 namespace halograph {
+namespace {
 
 namespace fs = std::filesystem;
+
+dev_t get_device(const fs::path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) {
+    throw_system_error("stat", path.native());
+  }
+  return status.st_dev;
+}
+
+}  // namespace
 
 StagingDirectory::StagingDirectory(const fs::path& output_directory, std::vector<std::string> file_names)
     : output_directory_(fs::weakly_canonical(fs::absolute(output_directory))),
@@ -48,6 +60,12 @@ void StagingDirectory::check_output_is_replaceable() const {
   }
   if (!fs::is_directory(output_directory_)) {
     throw_error(ErrorCode::kConflict, "output {} exists and is not a directory", output_directory_.native());
+  }
+  if (get_device(output_directory_) != get_device(output_directory_.parent_path())) {
+    throw_error(
+        ErrorCode::kConflict,
+        "output {} is a mount point, which cannot be replaced; pass a directory inside it as --output",
+        output_directory_.native());
   }
   const bool is_earlier_result = fs::exists(output_directory_ / file_names_[0]);
   for (const fs::directory_entry& entry : fs::directory_iterator(output_directory_)) {

@@ -22,7 +22,7 @@ TINY_ARRAYS = {
 
 @pytest.fixture
 def prepare_arrays(tmp_path_factory):
-    """Prepares TINY_ARRAYS with some arrays replaced, or removed by None. Returns the result and the dataset."""
+    """Prepares TINY_ARRAYS with some arrays replaced, or removed by None. Returns (result, dataset)."""
 
     def prepare(*flags, exit_status=0, **changes):
         directory = tmp_path_factory.mktemp("graph")

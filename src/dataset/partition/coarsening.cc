@@ -15,6 +15,8 @@ constexpr uint64_t kFirstClusterSize = 96;
 constexpr uint64_t kClusterGrowthFactor = 4;
 constexpr int kRoundCount = 12;
 constexpr double kMinImprovedShare = 0.001;
+// Keeps a node whose neighborhood is full from joining a distant cluster over a weak edge.
+constexpr double kMinShareOfFavorite = 0.8;
 // At the final cluster weight, a level that keeps a larger share of the nodes is the last.
 constexpr double kStalledShare = 0.75;
 
@@ -29,10 +31,10 @@ class Clustering {
         labels_(graph.get_node_count()),
         favorite_labels_(graph.get_node_count()) {
     std::iota(labels_.begin(), labels_.end(), 0);
-    propagate_labels(
-        graph,
-        {graph.get_node_count(), max_weight, kRoundCount, kMinImprovedShare, seed, regions, favorite_labels_},
-        labels_, workspace);
+    propagate_labels(graph,
+                     {graph.get_node_count(), max_weight, kRoundCount, kMinImprovedShare, seed, regions,
+                      favorite_labels_, kMinShareOfFavorite},
+                     labels_, workspace);
     label_weights_.assign(labels_.size(), 0);
     for (uint32_t node = 0; node < labels_.size(); ++node) {
       label_weights_[labels_[node]] += node_weights_[node];

@@ -128,7 +128,8 @@ class LabelPropagation {
     if (!options_.favorite_labels.empty()) {
       options_.favorite_labels[node] = favorite_label;
     }
-    return move;
+    const bool is_strong_move = best_rating.first >= options_.min_share_of_favorite * favorite_rating.first;
+    return is_strong_move ? move : Move{node, current_label};
   }
 
   bool has_room(uint32_t label, uint64_t added_weight) const {

@@ -21,6 +21,8 @@ struct PropagationOptions {
   std::span<const uint32_t> regions;
   // If not empty, receives each node's best other label regardless of its weight, or kNoLabel.
   std::span<uint32_t> favorite_labels;
+  // A node whose favorite label is full takes another only if that has this share of the favorite's edges.
+  double min_share_of_favorite = 0;
 };
 
 // In each round, each node takes the label that most of its edges lead to, unless that label is full.

@@ -48,12 +48,33 @@ LargeVector<uint32_t> project_labels(std::span<const uint32_t> coarse_labels,
   return clusters;
 }
 
+// Keeps the edges that outweigh the lightest `light_share` of all edges.
+WeightedGraph drop_light_edges(const WeightedGraph& graph, double light_share) {
+  std::vector<uint32_t> weights = {0};
+  std::ranges::transform(graph.edges, std::back_inserter(weights), &WeightedEdge::weight);
+  const auto threshold = weights.begin() + static_cast<ptrdiff_t>(light_share * graph.edges.size());
+  std::ranges::nth_element(weights, threshold);
+  return filter_edges(graph, [&](uint32_t, WeightedEdge edge) { return edge.weight > *threshold; });
+}
+
+// METIS starts with a recursive bisection, which bends its cuts to save scattered light edges that later
+// bisections cut anyway. So it also runs without those edges.
 LargeVector<uint32_t> partition_coarsest_level(const WeightedGraph& graph, uint64_t seed) {
-  PartitionRefiner refiner(graph, partition_with_metis(graph, kRegionCount, seed),
-                           std::vector<double>(kRegionCount, 1));
-  refiner.balance_parts(kMaxRegionImbalance);
-  refiner.reduce_cut(kMaxRegionImbalance, kMaxEdgeVisitCount);
-  return {refiner.get_parts().begin(), refiner.get_parts().end()};
+  LargeVector<uint32_t> best_regions;
+  uint64_t best_cut_weight = UINT64_MAX;
+  for (const double light_share : {0.0, 0.5, 0.9}) {
+    PartitionRefiner refiner(graph,
+                             partition_with_metis(drop_light_edges(graph, light_share), kRegionCount, seed),
+                             std::vector<double>(kRegionCount, 1));
+    refiner.balance_parts(kMaxRegionImbalance);
+    refiner.reduce_cut(kMaxRegionImbalance, kMaxEdgeVisitCount);
+    const uint64_t cut_weight = compute_cut_weight(graph, refiner.get_parts());
+    if (cut_weight < best_cut_weight) {
+      best_regions.assign(refiner.get_parts().begin(), refiner.get_parts().end());
+      best_cut_weight = cut_weight;
+    }
+  }
+  return best_regions;
 }
 
 // Empty if a few nodes hold nearly all the weight.

@@ -91,13 +91,8 @@ WeightedGraph sample_edges(const WeightedGraph& graph, uint64_t max_edge_count) 
     sampler.count_edge(edge.weight);
   }
   sampler.set_max_edge_count(max_edge_count);
-  WeightedGraph result{graph.node_weights};
-  for (uint32_t node = 0; node < graph.get_node_count(); ++node) {
-    std::ranges::copy_if(graph.get_edges(node), std::back_inserter(result.edges),
-                         [&](WeightedEdge edge) { return sampler.should_keep_edge(node, edge); });
-    result.edge_offsets.push_back(result.edges.size());
-  }
-  return result;
+  return filter_edges(graph,
+                      [&](uint32_t node, WeightedEdge edge) { return sampler.should_keep_edge(node, edge); });
 }
 
 uint64_t compute_cut_weight(const WeightedGraph& graph, std::span<const uint32_t> parts) {

@@ -64,6 +64,21 @@ class EdgeSampler {
   double threshold_ = 0;
 };
 
+// should_keep(node, edge) must give the same answer for both directions of an edge.
+template <typename Predicate>
+WeightedGraph filter_edges(const WeightedGraph& graph, const Predicate& should_keep) {
+  WeightedGraph result{graph.node_weights};
+  for (uint32_t node = 0; node < graph.get_node_count(); ++node) {
+    for (const WeightedEdge edge : graph.get_edges(node)) {
+      if (should_keep(node, edge)) {
+        result.edges.push_back(edge);
+      }
+    }
+    result.edge_offsets.push_back(result.edges.size());
+  }
+  return result;
+}
+
 // Keeps about `max_edge_count` entries of `graph.edges`.
 WeightedGraph sample_edges(const WeightedGraph& graph, uint64_t max_edge_count);
 
