@@ -36,13 +36,8 @@ LargeVector<float> compute_degree_scales(const ModelContext& context, const CsrM
 
 std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
                                            StaticExchange& exchange) {
-  if (const auto weight = std::ranges::min_element(in_edges.weights);
-      weight != in_edges.weights.end() && *weight < 0) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "an edge has weight {}, but model gcn needs weights of at least 0; choose another model or "
-                "pass --edge-weights off",
-                *weight);
-  }
+  check_invariant(std::ranges::none_of(in_edges.weights, [](float weight) { return weight < 0; }),
+                  "job admission refuses negative edge weights for gcn");
   CsrMatrix edges = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
   const LargeVector<float> scales = compute_degree_scales(context, edges, exchange);
   edges.weights.resize(edges.columns.size(), 1);

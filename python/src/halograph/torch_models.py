@@ -31,9 +31,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
     def __init__(self, *arguments: Any, residual: bool = False, **options: Any) -> None:
         super().__init__(*arguments, **options)
         if self.jk_mode not in (None, "last") or self.act_first:
-            raise ValueError(
-                f"jk is {self.jk_mode!r} and act_first is {self.act_first}, expected None or 'last', and False"
-            )
+            raise ValueError(f"jk={self.jk_mode!r} with act_first={self.act_first} is not supported")
         self.residual = residual
 
     def apply_weighted_layer(self, conv: Any, x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:

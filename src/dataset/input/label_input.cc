@@ -181,7 +181,7 @@ void LabelInput::count_outputs(uint32_t min_class_count) {
       is_labeled_[row] = node_class >= 0;
     } else {
       const auto is_missing = [&](double value) { return std::isnan(convert_to_target(row, value)); };
-      is_labeled_[row] = std::ranges::count_if(values, is_missing) == 0;
+      is_labeled_[row] = std::ranges::count_if(values, is_missing) < std::ssize(values);
     }
   });
 }
