@@ -11,15 +11,30 @@ namespace {
 constexpr size_t kPageBytes = size_t{4} << 10;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kMinMappedBytes = size_t{256} << 10;
-constexpr std::align_val_t kCacheLineAlignment{64};
+constexpr size_t kCacheLineBytes = 64;
 
 size_t round_up_to_page(size_t byte_count) { return (byte_count + kPageBytes - 1) / kPageBytes * kPageBytes; }
+
+// glibc serves an aligned request only from a free chunk that is larger than the request. It cannot reuse the
+// chunk of an equal block that was freed between live neighbors, so a temporary in every step would grow the
+// heap without bound. The byte before the block holds its distance from the allocation.
+void* allocate_aligned_block(size_t byte_count) {
+  auto* allocation = static_cast<uint8_t*>(::operator new(byte_count + kCacheLineBytes));
+  const size_t offset = kCacheLineBytes - reinterpret_cast<uintptr_t>(allocation) % kCacheLineBytes;
+  allocation[offset - 1] = offset;
+  return allocation + offset;
+}
+
+void free_aligned_block(void* block) noexcept {
+  auto* bytes = static_cast<uint8_t*>(block);
+  ::operator delete(bytes - bytes[-1]);
+}
 
 }  // namespace
 
 void* allocate_large_block(size_t byte_count) {
   if (byte_count < kMinMappedBytes) {
-    return ::operator new(byte_count, kCacheLineAlignment);
+    return allocate_aligned_block(byte_count);
   }
   // Maps one extra huge page and trims both ends, so that the block starts on a huge page boundary.
   const size_t block_bytes = round_up_to_page(byte_count);
@@ -40,7 +55,7 @@ void* allocate_large_block(size_t byte_count) {
 
 void free_large_block(void* block, size_t byte_count) noexcept {
   if (byte_count < kMinMappedBytes) {
-    ::operator delete(block, kCacheLineAlignment);
+    free_aligned_block(block);
   } else {
     ::munmap(block, round_up_to_page(byte_count));
   }

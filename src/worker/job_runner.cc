@@ -76,7 +76,6 @@ Instant JobRunner::run_latest_assignment() {
   if (job_id != job_id_) {
     graph_.reset();
     environment_.release_memory();
-    environment_.reset_peak_memory();
     job_id_ = job_id;
     last_snapshot_time_ = environment_.runtime.get_time();
   }

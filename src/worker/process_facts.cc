@@ -68,9 +68,8 @@ uint64_t get_process_peak_memory_bytes() {
   return position == Bytes::npos ? 0 : std::stoull(status.substr(position + kLabel.size())) << 10;
 }
 
-void release_process_memory() { ::malloc_trim(0); }
-
-void reset_process_peak_memory() {
+void release_process_memory() {
+  ::malloc_trim(0);
   try {
     // proc(5): the value 5 resets the peak resident set size.
     File("/proc/self/clear_refs", O_WRONLY).write_at(0, "5");

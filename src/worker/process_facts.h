@@ -13,11 +13,10 @@ std::string get_host_name();
 // Every field but name, machine, address and incarnation.
 proto::WorkerInfo describe_host();
 
-// The largest resident size of this process since its start or the last reset_process_peak_memory.
+// The largest resident size of this process since its start or the last release_process_memory.
 uint64_t get_process_peak_memory_bytes();
-void reset_process_peak_memory();
 
-// Returns the allocator's free memory to the system.
+// Returns the allocator's free memory to the system and restarts the measurement of the peak.
 void release_process_memory();
 
 // Raises the limit on open descriptors to its maximum, since a worker may connect to every other one.

@@ -18,7 +18,6 @@ constexpr Duration kMinHeartbeatInterval = 100ms;
 constexpr Duration kMaxHeartbeatInterval = 500ms;
 // A large job's workers report less often, so that the leader receives about this many heartbeats a second.
 constexpr int kHeartbeatsPerSecondPerJob = 2500;
-constexpr Duration kMinMemoryReleaseInterval = 1s;
 // Peers need this worker's last frames for their snapshots, and an exit would discard those not yet sent.
 constexpr Duration kArchiveExitDelay = 1s;
 constexpr std::string_view kDatasetCacheName = "dataset-cache";
@@ -99,7 +98,6 @@ class Worker::Implementation {
       last_heartbeat_time_ = now;
       send_heartbeat(shutdown_deadline.has_value());
     }
-    release_snapshot_memory();
     if (shutdown_deadline && is_ready_to_exit(*shutdown_deadline)) {
       lock.lock();
       is_shutdown_complete_ = true;
@@ -134,15 +132,6 @@ class Worker::Implementation {
     maintainer_.set_orders(directive_);
     if (directive_.has_upcoming_assignment()) {
       shard_loader_.prefetch_shards(directive_.upcoming_assignment());
-    }
-  }
-
-  // Each snapshot is larger than the last, by its history, so the allocator cannot reuse the freed ones.
-  void release_snapshot_memory() {
-    if (directive_.saved_step() != released_step_ && runtime_.get_time() >= next_release_time_) {
-      released_step_ = directive_.saved_step();
-      next_release_time_ = runtime_.get_time() + kMinMemoryReleaseInterval;
-      environment_.release_memory();
     }
   }
 
@@ -254,8 +243,6 @@ class Worker::Implementation {
   Instant last_heartbeat_time_{};
   Instant archive_exit_time_ = kNoDeadline;
   bool are_manifests_requested_ = false;
-  Step released_step_ = -1;
-  Instant next_release_time_{};
 };
 
 Worker::Worker(WorkerOptions options, WorkerEnvironment environment)

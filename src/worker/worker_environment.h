@@ -42,10 +42,9 @@ struct WorkerEnvironment {
       make_trainer;
   std::function<std::unique_ptr<PeerMesh>(Network&, Runtime&, MeshMembership)> make_peer_mesh;
 
-  // The largest resident size since the last call of reset_peak_memory, which precedes each job.
+  // The largest resident size since the last call of release_memory.
   std::function<uint64_t()> get_peak_memory_bytes = [] { return uint64_t{0}; };
-  std::function<void()> reset_peak_memory = [] {};
-  // Returns freed memory to the system. Called between jobs and after checkpoints.
+  // Returns freed memory to the system. Called between jobs.
   std::function<void()> release_memory = [] {};
 };
 

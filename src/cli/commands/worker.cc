@@ -65,7 +65,6 @@ void run_worker(const WorkerArguments& arguments) {
   WorkerEnvironment environment =
       make_worker_environment(get_system_runtime(), *network, get_system_file_system());
   environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
-  environment.reset_peak_memory = reset_process_peak_memory;
   environment.release_memory = release_process_memory;
   const WorkerOptions options = make_worker_options(arguments, cluster);
   spdlog::info("worker {} of machine {} listens at {}", options.info.name(), options.info.machine(),
