@@ -42,7 +42,7 @@ HWY_INLINE WordVector mix_words(WordVector words) {
   return hn::Xor(words, hn::ShiftRight<15>(words));
 }
 
-template <typename Format, bool kHasRelu, bool kHasDropout>
+template <typename Format, bool kHasDropout, ZeroPriority kPriority>
 HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const InputNodeId* nodes,
                                       MatrixView output) {
   const FloatVector zero = hn::Zero(kFloats);
@@ -50,21 +50,22 @@ HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const 
   const WordVector threshold = hn::Set(kWords, get_threshold(dropout));
   const WordVector lane_keys = hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier));
   // The upper halves of `random_bits` decide.
-  const auto activate_vector = [&](float* input, WordVector random_bits) HALOGRAPH_INLINE {
-    FloatVector result = hn::LoadU(kFloats, input);
-    const auto is_inactive = hn::Le(result, zero);  // False for NaN, which therefore propagates.
-    if constexpr (kHasRelu) {
-      hn::StoreU(hn::IfThenZeroElse(is_inactive, result), kFloats, input);
+  const auto activate_vector = [&](const float* input, WordVector random_bits) HALOGRAPH_INLINE {
+    const FloatVector original = hn::LoadU(kFloats, input);
+    const auto is_inactive = hn::Le(original, zero);  // False for NaN, which therefore propagates.
+    const auto is_removed = hn::RebindMask(kFloats, hn::Lt(random_bits, threshold));
+    if constexpr (!kHasDropout) {
+      return hn::IfThenZeroElse(is_inactive, original);
+    } else if constexpr (kPriority == ZeroPriority::kInactive) {
+      return hn::IfThenZeroElse(is_inactive,
+                                hn::IfThenElse(is_removed, hn::SignBit(kFloats), hn::Mul(original, scale)));
+    } else {
+      return hn::IfThenElse(is_removed, hn::SignBit(kFloats),
+                            hn::IfThenZeroElse(is_inactive, hn::Mul(original, scale)));
     }
-    result = hn::MulAdd(result, scale, zero);  // Also turns -0 into +0.
-    if constexpr (kHasDropout) {
-      result = hn::IfThenElse(hn::RebindMask(kFloats, hn::Lt(random_bits, threshold)), hn::SignBit(kFloats),
-                              result);
-    }
-    return kHasRelu ? hn::IfThenZeroElse(is_inactive, result) : result;
   };
   for (uint32_t row = 0; row < values.row_count; ++row) {
-    float* input = values.get_row(row);
+    const float* input = values.get_row(row);
     auto* address = output.get_row<typename Format::Element>(row);
     const WordVector row_keys =
         hn::Add(lane_keys, hn::Set(kWords, kHasDropout ? hash_node(dropout, nodes[row]) : 0));
@@ -87,18 +88,6 @@ HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const 
       }
     }
   }
-}
-
-template <bool kHasRelu>
-void activate_rows(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                   const MatrixView& output) {
-  visit_format(output.type, [&]<typename Format>(Format) {
-    if (dropout.probability > 0) {
-      activate_typed_rows<Format, kHasRelu, true>(values, dropout, nodes, output);
-    } else {
-      activate_typed_rows<Format, kHasRelu, false>(values, dropout, nodes, output);
-    }
-  });
 }
 
 // Zeroes the gradient where the output's bits under `mask` equal `pattern`, and scales the rest.
@@ -124,14 +113,17 @@ HWY_NOINLINE void mask_typed_gradient(MatrixView output, uint32_t mask, uint32_t
 
 }  // namespace
 
-void activate_with_relu(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                        const MatrixView& output) {
-  activate_rows<true>(values, dropout, nodes, output);
-}
-
-void activate_without_relu(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                           const MatrixView& output) {
-  activate_rows<false>(values, dropout, nodes, output);
+void activate_rows(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                   const MatrixView& output, ZeroPriority priority) {
+  visit_format<FastBfloat16Format>(output.type, [&]<typename Format>(Format) {
+    if (dropout.probability == 0) {
+      activate_typed_rows<Format, false, ZeroPriority::kInactive>(values, dropout, nodes, output);
+    } else if (priority == ZeroPriority::kInactive) {
+      activate_typed_rows<Format, true, ZeroPriority::kInactive>(values, dropout, nodes, output);
+    } else {
+      activate_typed_rows<Format, true, ZeroPriority::kDropped>(values, dropout, nodes, output);
+    }
+  });
 }
 
 void mask_gradient(Derivative derivative, const Dropout& dropout, const MatrixView& output,
@@ -151,8 +143,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace halograph {
 
-HWY_EXPORT(activate_with_relu);
-HWY_EXPORT(activate_without_relu);
+HWY_EXPORT(activate_rows);
 HWY_EXPORT(mask_gradient);
 
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column) {
@@ -165,13 +156,8 @@ bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column) {
 }
 
 void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                            const MatrixView& output) {
-  HALOGRAPH_DISPATCH(activate_with_relu)(values, dropout, nodes, output);
-}
-
-void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                   const MatrixView& output) {
-  HALOGRAPH_DISPATCH(activate_without_relu)(values, dropout, nodes, output);
+                            const MatrixView& output, ZeroPriority priority) {
+  HALOGRAPH_DISPATCH(activate_rows)(values, dropout, nodes, output, priority);
 }
 
 void apply_derivative(Derivative derivative, const Dropout& dropout, const MatrixView& output,

@@ -21,18 +21,20 @@ struct Dropout {
 // The scalar definition of the mask.
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column);
 
-// Applies ReLU to the fp32 `values` in place, and writes them to `output` after dropout. `nodes` has one
-// entry per row; it may be null if dropout.probability is 0.
-void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                            const MatrixView& output);
+// What the output records for an element that is both inactive and dropped.
+enum class ZeroPriority : uint8_t {
+  kInactive,  // for Derivative::kRelu
+  kDropped,   // for Derivative::kDropout without a later kRelu
+};
 
-// The same without ReLU.
-void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                   const MatrixView& output);
+// Writes the fp32 `values` to `output` after ReLU and dropout. `nodes` has one entry per row; it may be null
+// if dropout.probability is 0.
+void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
+                            const MatrixView& output, ZeroPriority priority = ZeroPriority::kInactive);
 
 enum class Derivative : uint8_t { kDropout, kRelu, kReluAndDropout };
 
-// Multiplies the fp32 `gradient` by a derivative at `output`, which one of the functions above wrote.
+// Multiplies the fp32 `gradient` by a derivative at `output`, which apply_relu_and_dropout wrote.
 void apply_derivative(Derivative derivative, const Dropout& dropout, const MatrixView& output,
                       const MatrixView& gradient);
 

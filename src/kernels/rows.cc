@@ -12,7 +12,7 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
-template <typename Source, typename Destination, bool kAccumulate>
+template <typename Source, typename Destination, bool kScale, bool kAccumulate>
 HWY_NOINLINE void copy_typed_rows(MatrixView source, MatrixView destination, CopyOptions options) {
   const uint32_t row_count = options.destination_rows != nullptr ? source.row_count : destination.row_count;
   for (uint32_t row = 0; row < row_count; ++row) {
@@ -27,7 +27,7 @@ HWY_NOINLINE void copy_typed_rows(MatrixView source, MatrixView destination, Cop
           kAccumulate ? load_vectors<Destination, kCount>(output + column) : values;
       HALOGRAPH_UNROLL
       for (uint32_t part = 0; part < kCount; ++part) {
-        const FloatVector scaled = hn::Mul(values.parts[part], scale);
+        const FloatVector scaled = kScale ? hn::Mul(values.parts[part], scale) : values.parts[part];
         values.parts[part] = kAccumulate ? hn::Add(scaled, previous.parts[part]) : scaled;
       }
       store_vectors<Destination>(values, output + column);
@@ -41,9 +41,11 @@ void convert_rows(const MatrixView& source, const MatrixView& destination, const
   visit_format(source.type, [&]<typename Source>(Source) {
     visit_format(destination.type, [&]<typename Destination>(Destination) {
       if (options.accumulate) {
-        copy_typed_rows<Source, Destination, true>(source, destination, options);
+        copy_typed_rows<Source, Destination, true, true>(source, destination, options);
+      } else if (options.row_scales != nullptr) {
+        copy_typed_rows<Source, Destination, true, false>(source, destination, options);
       } else {
-        copy_typed_rows<Source, Destination, false>(source, destination, options);
+        copy_typed_rows<Source, Destination, false, false>(source, destination, options);
       }
     });
   });

@@ -111,9 +111,20 @@ struct Bfloat16Format {
     rounded = hn::IfThenElse(hn::Lt(hn::Abs(values), hn::Set(kFloats, 0x1p-126F)),
                              hn::And(values, hn::SignBit(kFloats)), rounded);
     rounded = hn::IfThenElse(hn::IsNaN(values), get_floats(hn::Or(bits, hn::Set(kWords, 0x400000))), rounded);
-    const auto upper_halves =
-        hn::BitCast(hn::RebindToSigned<decltype(kFloats)>(), hn::ShiftRight<16>(get_bits(rounded)));
+    store_upper_halves(get_bits(rounded), address);
+  }
+
+  static HWY_INLINE void store_upper_halves(WordVector words, uint16_t* address) {
+    const auto upper_halves = hn::BitCast(hn::RebindToSigned<decltype(kFloats)>(), hn::ShiftRight<16>(words));
     hn::StoreU(hn::DemoteTo(kHalfWords, upper_halves), kHalfWords, address);
+  }
+};
+
+// For computed values, whose rounding may depend on the instruction set. It rounds ties away from zero, and
+// keeps the NaN that arithmetic generates.
+struct FastBfloat16Format : Bfloat16Format {
+  static HWY_INLINE void store_values(FloatVector values, uint16_t* address) {
+    store_upper_halves(hn::Add(get_bits(values), hn::Set(kWords, 0x8000)), address);
   }
 };
 
@@ -179,7 +190,7 @@ HWY_INLINE void store_vectors(const Vectors<kCount>& values, typename Format::El
 }
 
 // Calls body(format) with the format of `type`.
-template <typename Body>
+template <typename EmulatedFormat = Bfloat16Format, typename Body>
 HWY_INLINE void visit_format(ElementType type, const Body& body) {
   if (type == ElementType::kFloat32) {
     return body(Float32Format());
@@ -189,7 +200,7 @@ HWY_INLINE void visit_format(ElementType type, const Body& body) {
     return body(NativeBfloat16Format());
   }
 #endif
-  body(Bfloat16Format());
+  body(EmulatedFormat());
 }
 
 // Interleaves the lanes of `even` and `odd`. Afterwards `even` holds the first half of the sequence.

@@ -86,8 +86,10 @@ HWY_NOINLINE void multiply_columns(const SparseMatrix::TileEntries& tile, Matrix
   const uint32_t* entries = tile.columns;
   const float* weights = tile.weights;
   const uint32_t* prefetch_rows = tile.prefetch_rows.data();
-  const uint32_t* prefetch_end = prefetch_rows + tile.prefetch_rows.size();
-  const uint32_t prefetch_rate = tile.prefetch_rate;
+  // Columns that begin inside a cache line were prefetched with the preceding ones.
+  const bool begins_line = column * sizeof(typename Source::Element) % kCacheLineBytes == 0;
+  const uint32_t* prefetch_end = prefetch_rows + (begins_line ? tile.prefetch_rows.size() : 0);
+  const uint32_t prefetch_rate = divide_rounding_up(tile.prefetch_rate * kActiveSlotCount, kSlotCount);
   const auto prefetch_next_rows = [&]() HALOGRAPH_INLINE {
     if (prefetch_rows < prefetch_end) {
       for (size_t index = 0; index < prefetch_rate; ++index) {
@@ -145,7 +147,7 @@ HWY_NOINLINE void multiply_columns(const SparseMatrix::TileEntries& tile, Matrix
 void multiply_entries(const SparseMatrix::TileEntries& tile, const MatrixView& source,
                       const float* row_scales, const MatrixView& output) {
   visit_format(source.type, [&]<typename Source>(Source) {
-    visit_format(output.type, [&]<typename Output>(Output) {
+    visit_format<FastBfloat16Format>(output.type, [&]<typename Output>(Output) {
       visit_column_groups(output.column_count, [&]<uint32_t kCount>(size_t column) {
         if (tile.weights != nullptr) {
           multiply_columns<Source, Output, true, kCount>(tile, source, row_scales, output, column);

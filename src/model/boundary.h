@@ -25,7 +25,8 @@ enum class RowForm : uint8_t {
   // the dropout mask and the next layer's linear map. Gradients are those of the ReLU's output: the reader's
   // part includes the mask, and the owner applies only the ReLU's derivative to it.
   kHidden,
-  // Whatever rows are narrowest for the next layer, after dropout. Valid for fresh exchange only.
+  // The next layer's transformed rows where those are narrower, and otherwise the same as kHidden. Valid for
+  // fresh exchange only.
   kTransformed,
 };
 

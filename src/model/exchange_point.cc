@@ -70,24 +70,23 @@ void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
 
 void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const {
   const RowRange rows = tile.get_rows();
-  MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+  const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   tile.prefetch_next_rows(activations_);
   producer_.compute_output(tile, values);
   const bool has_remote_readers = rows.begin < boundary_rows_.end;
-  if (has_remote_readers && has_preactivations()) {
+  if (has_remote_readers && !has_messages()) {
     boundary_.write_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
   }
   apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
   if (embeddings != nullptr) {
-    export_rows(values, rows.begin, hidden_width_, *embeddings);
+    export_rows(tile.convert_rows(activations_.get_rows(rows), ElementType::kFloat32), rows.begin,
+                hidden_width_, *embeddings);
   }
   consumer_.compute_messages(tile);
-  if (has_remote_readers && !has_preactivations()) {
-    if (has_messages()) {
-      values = allocate_exchanged_rows(tile);
-      copy_rows(consumer_.get_messages().get_rows(rows), values);
-    }
-    boundary_.write_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
+  if (has_remote_readers && has_messages()) {
+    const MatrixView messages = allocate_exchanged_rows(tile);
+    copy_rows(consumer_.get_messages().get_rows(rows), messages);
+    boundary_.write_embeddings(point_, make_row_tile(rows, messages), tile.get_thread_index());
   }
 }
 
@@ -98,8 +97,9 @@ void ExchangePoint::read_halo_tile(Tile tile) const {
   if (has_messages()) {
     copy_rows(values, consumer_.get_messages().get_rows(rows));
   } else {
-    const auto activate = has_preactivations() ? apply_relu_and_dropout : apply_dropout;
-    activate(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
+    // Only the owner knows where the ReLU is active now, so a halo row records the whole dropout mask.
+    apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin],
+                           activations_.get_rows(rows), ZeroPriority::kDropped);
     consumer_.compute_messages(tile);
   }
 }

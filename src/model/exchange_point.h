@@ -25,7 +25,7 @@ class ExchangePoint {
                 Layer& producer, Layer& consumer, const Matrix& activations);
 
   // The producer's pass 2 and the consumer's pass 1 (see Layer). Unless `embeddings` is null, it receives the
-  // owned rows before dropout.
+  // owned rows of the activations.
   void run_forward_pass(LargeVector<float>* embeddings) const;
 
   // The consumer's pass 4 and the producer's pass 3.
@@ -35,7 +35,7 @@ class ExchangePoint {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
   bool has_messages() const { return message_width_ > 0; }
-  bool has_preactivations() const { return boundary_.get_row_form() == RowForm::kHidden; }
+
   MatrixView allocate_exchanged_rows(Tile& tile) const;
 
   void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
