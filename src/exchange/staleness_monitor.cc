@@ -27,6 +27,7 @@ double get_min_loss_scale(const ModelSpec& spec) {
 
 StalenessMonitor::StalenessMonitor(const ModelSpec& spec)
     : curvature_decay_(1 - 1.0 / get_phase_count(spec.config)),
+      keep_probability_(1 - spec.config.dropout),
       min_loss_scale_(get_min_loss_scale(spec)),
       average_curvatures_(spec.config.layers - 1) {}
 
@@ -49,7 +50,8 @@ std::string StalenessMonitor::describe_excess(double limit_factor) const {
   const double scale = get_loss_scale(losses_.lowest_average);
   for (size_t point = 0; point < average_curvatures_.size(); ++point) {
     const double curvature = average_curvatures_[point] / scale;
-    const double limit = limit_factor * (curvature < 0 ? -kMaxNegativeCurvature : kMaxCurvature);
+    const double limit =
+        limit_factor * keep_probability_ * (curvature < 0 ? -kMaxNegativeCurvature : kMaxCurvature);
     if (!(curvature / limit <= 1)) {
       return fmt::format(
           "the curvature behind the stale rows of layer {} is {:.1f}% of the loss scale (limit {:.1f}%)",

@@ -35,6 +35,8 @@ class StalenessMonitor {
   };
 
   double curvature_decay_;
+  // Dropout inflates the loss and weakens the curvature, so the curvature limits shrink with this.
+  double keep_probability_;
   double min_loss_scale_;
   std::vector<double> average_curvatures_;  // by exchange point
   Losses losses_;
