@@ -141,3 +141,26 @@ def test_cora_is_as_accurate_on_four_workers_as_on_one(tmp_path):
         one.read_summary()["test_accuracy"], abs=0.002
     )
     assert four.read_summary()["test_accuracy"] > 0.72
+
+
+@pytest.mark.parametrize(
+    ("task", "shape"), [("regression", (300,)), ("regression", (300, 3)), ("multilabel", (300, 3))]
+)
+def test_predictions_have_the_shape_of_the_labels_and_give_the_reported_metric(task, shape, tmp_path):
+    graph = make_community_graph(node_count=300)
+    values = graph.features[:, :3] if len(shape) == 2 else graph.features[:, 0]
+    graph.labels = values if task == "regression" else (values > 0).astype(np.uint8)
+    directory = graph.write_files(tmp_path / "input")
+    (directory / "node_ids.txt").write_text("".join(f"n{index}\n" for index in range(300)))
+
+    run = train_graph(directory, tmp_path / "run", 3, "--task", task, "--steps", 50)
+
+    predictions = run.read_array()
+    assert (predictions.shape, predictions.dtype) == (shape, graph.labels.dtype)
+    metric = np.abs(predictions.astype(np.float64) - graph.labels)[graph.valid_index].mean()
+    key, expected = (
+        ("validation_mae", metric) if task == "regression" else ("validation_accuracy", 1 - metric)
+    )
+    assert run.read_summary()[key] == pytest.approx(expected, rel=1e-4)
+    table = np.loadtxt(run.path / "predictions.csv", str, delimiter=",", skiprows=1)
+    np.testing.assert_array_equal(table[:, 1:].astype(np.float32).reshape(shape), predictions)
