@@ -28,10 +28,11 @@ install_python() {
     return
   fi
   cat >&2 <<MESSAGE
-micromamba is not on PATH, so the tests that need PyTorch, safetensors or Arrow are skipped.
+micromamba is not on PATH, so the tests that need PyTorch, SciPy or Arrow are skipped.
 To run them, install micromamba (https://mamba.readthedocs.io, "Micromamba Installation") and run this again.
 MESSAGE
+  # python3-scipy is left out: it depends on a Boost version that conflicts with that of the build.
   install_packages python3 python3-pytest python3-pytest-xdist python3-pytest-timeout python3-numpy \
-    python3-scipy python3-xxhash python3-setuptools python3-pip python3-wheel
+    python3-xxhash python3-setuptools python3-pip python3-wheel
   python=/usr/bin/python3
 }
