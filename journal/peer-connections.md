@@ -16,8 +16,9 @@ up must be fenced. The same code has to run in the deterministic simulation.
   unacknowledged chunks whenever it switches.
 - **A silent connection is replaced after 3 s.** TCP retransmits after about 0.2, 0.6, 1.4, 3, 6.2 and 12.6 s, so a
   cut of 7 s would outlast the 10 s failure timeout on the old connection.
-- **Only needed links are probed**, those with a waiting reader or unacknowledged chunks. The network thread
-  answers, so a peer that computes for minutes is not reported. Time during which the observer itself was paused is
+- **Only a waiting reader probes.** At first a sender with unacknowledged chunks probed too, which adds two packets
+  per frame once a link carries one frame in eight steps. Instead a sender moves to the connection on which a probe
+  arrives. The network thread answers, so a peer that computes for minutes is not reported. Time during which the observer itself was paused is
   not counted.
 - **Slow links are found by round-trip time.** Waiting time does not separate the slow worker from those that wait
   for it. Each frame carries the time that its sender held the last chunk, which gives a round trip without

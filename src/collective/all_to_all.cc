@@ -48,7 +48,7 @@ class Router {
 
   bool is_relayed() const { return hop_count_ > 1; }
 
-  void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
+  void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic, bool is_sparse = false) {
     check_invariant(payloads.size() == neighbors_.size(), "one payload per neighbor");
     if (is_relayed()) {
       relay_rounds_[tag].emplace_back(transport_, hop_count_, tag, traffic, neighbors_, payloads);
@@ -58,15 +58,19 @@ class Router {
     const size_t first_index = find_neighbor_index(transport_.get_partition());
     for (size_t offset = 0; offset < neighbors_.size(); ++offset) {
       const size_t index = (first_index + offset) % neighbors_.size();
-      transport_.send_message(neighbors_[index], Lane::kRows, tag, std::move(payloads[index]), traffic);
+      if (!is_sparse || !payloads[index].empty()) {
+        transport_.send_message(neighbors_[index], Lane::kRows, tag, std::move(payloads[index]), traffic);
+      }
     }
   }
 
-  std::vector<Bytes> finish_round(uint8_t tag) {
+  std::vector<Bytes> finish_round(uint8_t tag, const std::function<bool(size_t)>& has_payload = nullptr) {
     std::vector<Bytes> payloads(neighbors_.size());
     if (!is_relayed()) {
       for (size_t index = 0; index < neighbors_.size(); ++index) {
-        payloads[index] = transport_.receive_message(neighbors_[index], Lane::kRows, tag);
+        if (!has_payload || has_payload(index)) {
+          payloads[index] = transport_.receive_message(neighbors_[index], Lane::kRows, tag);
+        }
       }
       return payloads;
     }
@@ -122,6 +126,15 @@ void AllToAll::start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClas
 }
 
 std::vector<Bytes> AllToAll::finish_round(uint8_t tag) { return state_->finish_round(tag); }
+
+void AllToAll::start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
+  state_->start_round(tag, std::move(payloads), traffic, /*is_sparse=*/true);
+}
+
+std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
+                                                 const std::function<bool(size_t)>& has_payload) {
+  return state_->finish_round(tag, has_payload);
+}
 
 std::vector<Bytes> exchange_with_all(Transport& transport, std::vector<Bytes> payloads,
                                      TrafficClass traffic) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -35,6 +36,11 @@ class AllToAll {
 
   // Waits for the oldest unfinished round of `tag`. Element i is the payload of get_neighbors()[i].
   std::vector<Bytes> finish_round(uint8_t tag);
+
+  // The same for a round whose receivers know which payloads are empty, so that those cost no message.
+  // has_payload(i) tells whether get_neighbors()[i] sent this partition any bytes.
+  void start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic);
+  std::vector<Bytes> finish_sparse_round(uint8_t tag, const std::function<bool(size_t)>& has_payload);
 
  private:
   struct State;

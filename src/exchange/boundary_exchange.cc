@@ -151,15 +151,16 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   if (trace_ != nullptr) {
     trace_->trace_frames("send", plan_, channels, frames);
   }
-  all_to_all_.start_round(tag, std::move(frames),
-                          settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation);
+  all_to_all_.start_sparse_round(
+      tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation);
   pending_rounds_.push_back({tag, channels, plan_});
 }
 
 void BoundaryExchange::apply_oldest_round() {
   const Round round = pending_rounds_.front();
   pending_rounds_.pop_front();
-  const std::vector<Bytes> frames = all_to_all_.finish_round(round.tag);
+  const std::vector<Bytes> frames = all_to_all_.finish_sparse_round(
+      round.tag, [&](size_t neighbor) { return expects_frame(round.channels, round.plan, neighbor); });
   apply_frames(round, frames);
   if (trace_ != nullptr) {
     trace_->trace_frames("receive", round.plan, round.channels, frames);

@@ -22,12 +22,16 @@ Bytes write_frame(std::span<Channel* const> channels, const PassPlan& plan, uint
   return frame;
 }
 
+bool expects_frame(std::span<Channel* const> channels, const PassPlan& plan, uint32_t neighbor) {
+  return std::ranges::any_of(channels, [&](Channel* channel) {
+    return channel->cache.get_groups().count_neighbor_slots(plan.phases, neighbor) > 0;
+  });
+}
+
 void apply_frame(std::span<Channel* const> channels, const PassPlan& plan, uint32_t neighbor,
                  ByteView frame) {
   ByteReader reader(frame, "row frame");
-  if (std::ranges::any_of(channels, [&](Channel* channel) {
-        return channel->cache.get_groups().count_neighbor_slots(plan.phases, neighbor) > 0;
-      })) {
+  if (expects_frame(channels, plan, neighbor)) {
     const auto version = static_cast<Step>(reader.read_varint());
     if (version != plan.step) {
       throw_error(ErrorCode::kCorruption, "row frame has version={}, expected the scheduled step={}", version,

@@ -15,4 +15,7 @@ Bytes write_frame(std::span<Channel* const> channels, const PassPlan& plan, uint
 // unusable. Calls for different neighbors may run concurrently.
 void apply_frame(std::span<Channel* const> channels, const PassPlan& plan, uint32_t neighbor, ByteView frame);
 
+// Whether the frame that `neighbor` writes for this partition under `plan` has any bytes.
+bool expects_frame(std::span<Channel* const> channels, const PassPlan& plan, uint32_t neighbor);
+
 }  // namespace halograph

@@ -6,7 +6,6 @@
 
 #include "collective/all_to_all.h"
 #include "common/checksum.h"
-#include "common/random.h"
 #include "exchange/node_set.h"
 #include "exchange/row_order.h"
 #include "exchange/static_exchange.h"
@@ -14,8 +13,8 @@
 namespace halograph {
 namespace {
 
-// Above this many owners, a partition with fewer rows per owner than phases mixes ages across owners only.
-constexpr size_t kManyOwners = 64;
+// Rows of one phase come from about this many owners at most, which bounds the messages of a stale step.
+constexpr size_t kOwnersPerPhase = 16;
 
 // The node IDs that one partition reads from another, by phase, each ascending.
 using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
@@ -173,18 +172,32 @@ class PartitionBuilder {
     return owner_nodes;
   }
 
-  // Consecutive rows of an owner take consecutive phases, so a node's neighbors have mixed ages.
+  // Consecutive rows of an owner take different phases, so a node's neighbors have mixed ages. Among many
+  // owners, one with a small share of the rows uses fewer phases, and ages mix across owners instead.
   std::vector<PhaseLists> assign_phases(const std::vector<std::vector<GlobalNodeId>>& owner_nodes,
                                         uint32_t phase_count) const {
-    const size_t owner_count = std::ranges::count_if(owner_nodes, [](auto& nodes) { return !nodes.empty(); });
+    size_t owner_count = 0;
+    size_t halo_count = 0;
+    for (const std::vector<GlobalNodeId>& nodes : owner_nodes) {
+      owner_count += nodes.empty() ? 0 : 1;
+      halo_count += nodes.size();
+    }
     std::vector<PhaseLists> lists(map_.partition_count);
     for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
       const std::vector<GlobalNodeId>& nodes = owner_nodes[owner];
-      const bool shares_phase = owner_count > kManyOwners && nodes.size() <= size_t{2} * phase_count;
-      const size_t first_phase = convert_to_index(hash_keys(owner, transport_.get_partition()), phase_count);
-      lists[owner].resize(nodes.empty() ? 0 : phase_count);
+      if (nodes.empty()) {
+        continue;
+      }
+      const size_t used_phase_count =
+          owner_count <= kOwnersPerPhase
+              ? phase_count
+              : std::clamp<size_t>(nodes.size() * kOwnersPerPhase * phase_count / halo_count, 1, phase_count);
+      // Spreads both the owners of a reader and the readers of an owner evenly over the phases.
+      const size_t first_phase = owner + transport_.get_partition();
+      lists[owner].resize(phase_count);
       for (size_t index = 0; index < nodes.size(); ++index) {
-        lists[owner][(first_phase + (shares_phase ? 0 : index)) % phase_count].push_back(nodes[index]);
+        const size_t phase = first_phase + index % used_phase_count * phase_count / used_phase_count;
+        lists[owner][phase % phase_count].push_back(nodes[index]);
       }
     }
     return lists;

@@ -44,9 +44,6 @@ PeerLink::PeerLink(bool connects_first, Instant now)
       last_chunk_time_(now) {}
 
 size_t PeerLink::send_message(uint8_t tag, ByteView message, Instant now) {
-  if (!is_needed()) {
-    silence_start_ = now;
-  }
   size_t frame_byte_count = 0;
   do {
     const ByteView payload = message.substr(0, kChunkBytes);
@@ -82,7 +79,9 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
   Delivery delivery{.round_trip_time =
                         apply_acknowledgment(trailer.received_chunk_count, trailer.hold_time, now)};
   const auto state = std::ranges::find(connections_, connection, &ConnectionState::connection);
-  if (state != connections_.end() && !std::exchange(state->has_answered, true)) {
+  // A probe means that the peer waits, perhaps for chunks that are stuck in the current connection.
+  const bool is_probed_elsewhere = kind == FrameKind::kProbe && connection != current_connection_;
+  if (state != connections_.end() && (!std::exchange(state->has_answered, true) || is_probed_elsewhere)) {
     switch_connection(connection, now);
   }
   if (connection == current_connection_) {
@@ -143,9 +142,7 @@ void PeerLink::close_connections() {
 }
 
 void PeerLink::set_awaited(bool is_awaited, Instant now) {
-  if (!is_needed()) {
-    silence_start_ = now;
-  }
+  silence_start_ = now;
   is_awaited_ = is_awaited;
 }
 
@@ -157,15 +154,14 @@ void PeerLink::probe_if_silent(Instant now) {
 }
 
 Instant PeerLink::get_connect_time() const {
-  if (!is_needed()) {
-    return kNoDeadline;
+  if (current_connection_) {
+    return is_awaited_ ? std::max(next_connect_time_, silence_start_ + kReconnectSilence) : kNoDeadline;
   }
-  return current_connection_ ? std::max(next_connect_time_, silence_start_ + kReconnectSilence)
-                             : next_connect_time_;
+  return is_awaited_ || !unacknowledged_chunks_.empty() ? next_connect_time_ : kNoDeadline;
 }
 
 Duration PeerLink::get_silence(Instant now) const {
-  return is_needed() ? now - silence_start_ : Duration::zero();
+  return is_awaited_ ? now - silence_start_ : Duration::zero();
 }
 
 void PeerLink::discount_pause(Duration pause, Instant now) {

@@ -42,11 +42,11 @@ class PeerLink {
   // Whether a receive_message call waits for this link.
   void set_awaited(bool is_awaited, Instant now);
 
-  // Sends a probe if the link is needed and has been silent for a while.
+  // Sends a probe if the link is awaited and has been silent for a while.
   void probe_if_silent(Instant now);
   // When the owner must next open a connection, or kNoDeadline.
   Instant get_connect_time() const;
-  // For how long the link has been needed without a frame from the peer.
+  // For how long the link has been awaited without a frame from the peer.
   Duration get_silence(Instant now) const;
   // Does not count `pause`, during which this process did not run, as silence of the peer.
   void discount_pause(Duration pause, Instant now);
@@ -66,7 +66,6 @@ class PeerLink {
     bool has_answered = false;
   };
 
-  bool is_needed() const { return is_awaited_ || !unacknowledged_chunks_.empty(); }
   void add_connection(ConnectionState state);
   void switch_connection(const std::shared_ptr<Connection>& connection, Instant now);
   void append_trailer(Bytes& frame, FrameKind kind, uint8_t tag, Instant now);

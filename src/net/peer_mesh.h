@@ -32,7 +32,7 @@ struct MeshStatistics {
 // may still need a retransmission after this partition has finished.
 class PeerMesh : public Transport {
  public:
-  // The peers that this partition needs and from which nothing has arrived for `timeout`, although they
+  // The peers that this partition waits for and from which nothing has arrived for `timeout`, although they
   // were probed. A peer that merely computes for a long time answers probes. Thread-safe.
   virtual std::vector<PartitionId> get_unreachable_peers(Duration timeout) const = 0;
 

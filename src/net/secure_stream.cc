@@ -27,6 +27,10 @@ bool is_loopback_address(const asio::ip::address& address) {
   return address.is_loopback();
 }
 
+void set_tcp_option(asio::ip::tcp::socket& socket, int option, int value) {
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof(value));
+}
+
 void check_proof(ByteView received, ByteView expected) {
   if (!is_equal_secret(received, expected)) {
     throw_error(ErrorCode::kPermissionDenied, "the peer has the credentials of another cluster");
@@ -104,7 +108,15 @@ asio::awaitable<size_t> SecureStream::read_bytes(std::span<char> buffer, size_t 
 
 asio::awaitable<void> SecureStream::write_bytes(ByteView bytes) {
   if (tls_stream_) {
+    // Each TLS record is a system call of its own. Corking lets them share packets.
+    const bool has_several_records = bytes.size() > SSL3_RT_MAX_PLAIN_LENGTH;
+    if (has_several_records) {
+      set_tcp_option(socket_, TCP_CORK, 1);
+    }
     co_await asio::async_write(*tls_stream_, asio::buffer(bytes), asio::use_awaitable);
+    if (has_several_records) {
+      set_tcp_option(socket_, TCP_CORK, 0);
+    }
   } else {
     plain_sent_byte_count_ += co_await asio::async_write(socket_, asio::buffer(bytes), asio::use_awaitable);
   }
@@ -119,8 +131,8 @@ asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials
                                                   asio::ssl::stream_base::handshake_type role) {
   socket_.set_option(asio::ip::tcp::no_delay(true));
   socket_.set_option(asio::socket_base::keep_alive(true));
-  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepAliveIdleSeconds, sizeof(int));
-  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_KEEPINTVL, &kKeepAliveIntervalSeconds, sizeof(int));
+  set_tcp_option(socket_, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_tcp_option(socket_, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   const auto server =
       role == asio::ssl::stream_base::server ? socket_.local_endpoint() : socket_.remote_endpoint();
   if (is_loopback_address(server.address())) {

@@ -79,6 +79,19 @@ TEST_P(CollectiveTest, OverlappingRoundsDeliverEachPayloadToItsNeighbor) {
   });
 }
 
+TEST(AllToAllTest, SparseRoundsSendNoMessageForAnEmptyPayload) {
+  run_partitions_in_memory(2, [&](Transport& transport) {
+    AllToAll all_to_all(transport, {1 - transport.get_partition()}, 10);
+    for (const Bytes payload : {"", "rows", ""}) {
+      all_to_all.start_sparse_round(0, {payload}, TrafficClass::kBoundary);
+    }
+    for (const Bytes payload : {"", "rows", ""}) {
+      EXPECT_THAT(all_to_all.finish_sparse_round(0, [&](size_t /*index*/) { return !payload.empty(); }),
+                  testing::ElementsAre(payload));
+    }
+  });
+}
+
 TEST_P(CollectiveTest, ExchangeWithAllTransposesThePayloads) {
   run_partitions_in_memory(GetParam(), [&](Transport& transport) {
     std::vector<Bytes> payloads;
