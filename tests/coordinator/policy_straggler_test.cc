@@ -95,13 +95,30 @@ TEST_F(StragglerDetectorTest, SharingACoreIsNoSlowdownOnAnOversubscribedHost) {
 
 TEST_F(StragglerDetectorTest, SlowLinkIsNamedOnlyBehindIt) {
   for (PartitionTiming& timing : timings_) {
-    timing.wait_seconds = 3 * kBusySeconds;
+    timing.wait_seconds = 4 * kBusySeconds;
   }
   timings_[3].round_trip_seconds = 0.3;
   run_steps(20);
   using enum StragglerCause;
   EXPECT_THAT(detector_.estimate_speeds(false).causes, ElementsAre(kNone, kNone, kNone, kNetwork));
   EXPECT_EQ(detector_.get_cause(3), kNetwork);
+}
+
+TEST_F(StragglerDetectorTest, LongRoundTripMovesNothingUnlessStepsAreMuchSlower) {
+  const auto set_wait_seconds = [&](double seconds) {
+    for (PartitionTiming& timing : timings_) {
+      timing.wait_seconds = seconds;
+    }
+  };
+  set_wait_seconds(kBusySeconds / 2);
+  run_steps(20);
+  timings_[3].round_trip_seconds = 0.3;
+  set_wait_seconds(1.5 * kBusySeconds);
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
+  set_wait_seconds(2.5 * kBusySeconds);
+  run_steps(20);
+  EXPECT_LT(get_speeds()[3], 1);
 }
 
 TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
@@ -112,6 +129,54 @@ TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
   timings_[0].busy_seconds = 0.33 * kBusySeconds;
   run_steps(20);
   EXPECT_THAT(get_speeds(), Each(1));
+}
+
+// Virtual machines with noisy neighbors: busy times spread from about 0.65 to 1.8 times the median, partly
+// for good and partly drifting over seconds. Returns the steps from `onset_step` to the first changed speed,
+// and that partition. From `onset_step` on, partition 0 is `slowdown` times slower.
+std::optional<std::pair<Step, size_t>> find_first_move_on_noisy_machines(uint32_t seed, double slowdown) {
+  constexpr size_t kMachineCount = 64;
+  constexpr Step kOnsetStep = 50;
+  constexpr double kDeviation = 0.14;
+  constexpr double kDriftCorrelation = 0.93;
+  std::mt19937 random(seed);
+  std::normal_distribution<double> normal(0, kDeviation);
+  std::vector<double> offsets(kMachineCount);
+  std::vector<double> drifts(kMachineCount);
+  std::ranges::generate(offsets, [&] { return normal(random); });
+  std::ranges::generate(drifts, [&] { return normal(random); });
+  StragglerDetector detector;
+  std::vector<PartitionTiming> timings(kMachineCount);
+  for (Step step = 1; step <= 400; ++step) {
+    for (size_t index = 0; index < kMachineCount; ++index) {
+      drifts[index] = kDriftCorrelation * drifts[index] +
+                      std::sqrt(1 - kDriftCorrelation * kDriftCorrelation) * normal(random);
+      timings[index].busy_seconds = kBusySeconds * std::exp(offsets[index] + drifts[index]) *
+                                    (index == 0 && step >= kOnsetStep ? slowdown : 1);
+    }
+    detector.add_sample(step, Instant() + convert_to_duration(0.3 * static_cast<double>(step)), timings);
+    const std::vector<double> speeds = detector.estimate_speeds(false).speeds;
+    if (const auto changed = std::ranges::find_if(speeds, [](double speed) { return speed != 1; });
+        changed != speeds.end()) {
+      return std::pair(step - kOnsetStep, static_cast<size_t>(changed - speeds.begin()));
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(NoisyMachinesTest, NoiseRarelyMovesWorkAndASlowWorkerUsuallyDoesAtOnce) {
+  int false_move_count = 0;
+  int prompt_move_count = 0;
+  int move_count = 0;
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    false_move_count += find_first_move_on_noisy_machines(seed, 1) ? 1 : 0;
+    const auto move = find_first_move_on_noisy_machines(seed, 3);
+    move_count += move && move->second == 0 ? 1 : 0;
+    prompt_move_count += move && move->second == 0 && move->first <= 20 ? 1 : 0;
+  }
+  EXPECT_LE(false_move_count, 2);
+  EXPECT_GE(prompt_move_count, 80);
+  EXPECT_GE(move_count, 98);
 }
 
 TEST(StepGainTest, FollowsTheSlowestWorkerAndTheTotalSpeed) {

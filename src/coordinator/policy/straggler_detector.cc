@@ -1,6 +1,7 @@
 #include "coordinator/policy/straggler_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -12,10 +13,16 @@ namespace {
 constexpr double kStragglerSlowdown = 1.6;
 // Neither the scheduler of an oversubscribed host nor an error in the expected work explains this much.
 constexpr double kCertainSlowdown = 2.4;
+// If noise is log-normal, the spread to this power is five standard deviations above the median.
+constexpr double kSpreadExponent = 4;
 // Smaller differences are within the jitter of the operating system's scheduler.
 constexpr double kMinimumDelaySeconds = 0.002;
-constexpr double kRoundTripRatio = 4;
+constexpr double kRoundTripRatio = 8;
 constexpr double kRoundTripStepShare = 0.25;
+
+// A slow link moves work if steps are this much longer than they were, or than the computation in them.
+constexpr double kNetworkSlowdown = 2;
+constexpr double kCertainRelativeStepTime = 4;
 
 constexpr Step kNamingSteps = 3;
 constexpr Step kWindowSteps = 10;
@@ -44,6 +51,18 @@ double compute_unit_seconds(const PartitionTiming& timing) {
   return timing.expected_seconds > 0 ? timing.busy_seconds / timing.expected_seconds : 0;
 }
 
+double compute_spread(std::span<const PartitionTiming> timings) {
+  // A relieved or empty partition has too little work to compare.
+  std::vector<double> values;
+  for (const PartitionTiming& timing : timings) {
+    if (timing.planned_speed == 1 && compute_unit_seconds(timing) > 0) {
+      values.push_back(compute_unit_seconds(timing));
+    }
+  }
+  std::ranges::sort(values);
+  return values.empty() ? 1 : compute_median(values) / values[values.size() / 10];
+}
+
 }  // namespace
 
 void StragglerDetector::add_sample(Step step, Instant now, std::span<const PartitionTiming> timings) {
@@ -53,7 +72,7 @@ void StragglerDetector::add_sample(Step step, Instant now, std::span<const Parti
     return;
   }
   const double round_trip = compute_median_of(timings, &PartitionTiming::round_trip_seconds);
-  Sample sample{.step = step, .time = now, .median_busy_seconds = busy};
+  Sample sample{.step = step, .time = now, .median_busy_seconds = busy, .spread = compute_spread(timings)};
   lowest_slowdowns_.resize(timings.size(), kCertainSlowdown);
   for (const PartitionTiming& timing : timings) {
     const double step_seconds = timing.busy_seconds + timing.wait_seconds;
@@ -71,6 +90,8 @@ void StragglerDetector::add_sample(Step step, Instant now, std::span<const Parti
     lowest_slowdown = std::min(lowest_slowdown, observation.slowdown);
     sample.observations.push_back(observation);
   }
+  lowest_relative_step_time_ = std::min(
+      lowest_relative_step_time_, compute_median_of(sample.observations, &Observation::relative_step_time));
   samples_.push_back(std::move(sample));
   while (samples_.size() > 1 && is_window_full(samples_[1])) {
     samples_.pop_front();
@@ -95,15 +116,16 @@ SpeedEstimate StragglerDetector::estimate_speeds(bool is_oversubscribed) const {
     return {};
   }
   SpeedEstimate estimate{.typical_busy_seconds = compute_median_of(samples_, &Sample::median_busy_seconds)};
+  const double spread = compute_median_of(samples_, &Sample::spread);
   for (PartitionId partition = 0; partition < lowest_slowdowns_.size(); ++partition) {
-    const auto [speed, cause] = estimate_speed(partition, is_oversubscribed);
+    const auto [speed, cause] = estimate_speed(partition, spread, is_oversubscribed);
     estimate.speeds.push_back(speed);
     estimate.causes.push_back(cause);
   }
   return estimate;
 }
 
-std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId partition,
+std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId partition, double spread,
                                                                     bool is_oversubscribed) const {
   const auto is_sustained = [&](auto predicate) {
     return std::ranges::all_of(
@@ -114,24 +136,32 @@ std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId 
                              [&](const Sample& sample) { return sample.observations[partition].*member; });
   };
   const double planned_speed = samples_.back().observations[partition].planned_speed;
+  const double explicable_slowdown =
+      std::max(kStragglerSlowdown * lowest_slowdowns_[partition], std::pow(spread, kSpreadExponent));
   const double threshold =
-      is_oversubscribed ? kCertainSlowdown
-                        : std::min(kCertainSlowdown, kStragglerSlowdown * lowest_slowdowns_[partition]);
+      is_oversubscribed ? kCertainSlowdown : std::min(kCertainSlowdown, explicable_slowdown);
   if (is_sustained([&](const Observation& item) {
-        return planned_speed < 1 ? item.slowdown * planned_speed > kShrinkRatio
+        return planned_speed < 1 ? item.slowdown * planned_speed > kShrinkRatio * spread
                                  : item.cause == StragglerCause::kCompute && item.slowdown > threshold;
       })) {
     return {kSpeedMargin / compute_typical(&Observation::slowdown), StragglerCause::kCompute};
   }
   if (is_sustained([&](const Observation& item) {
-        return item.cause == StragglerCause::kNetwork && item.relative_step_time > kStragglerSlowdown;
+        return item.cause == StragglerCause::kNetwork &&
+               item.relative_step_time >
+                   std::min(kCertainRelativeStepTime, kNetworkSlowdown * lowest_relative_step_time_);
       })) {
     return {planned_speed / compute_typical(&Observation::relative_step_time), StragglerCause::kNetwork};
   }
-  if (planned_speed < 1 &&
-      is_sustained([&](const Observation& item) { return item.slowdown * planned_speed < kGrowRatio; })) {
+  if (planned_speed < 1) {
     const double speed = 1 / compute_typical(&Observation::slowdown);
-    return {speed > kRecoveredSpeed ? 1 : kSpeedMargin * speed, StragglerCause::kNone};
+    if (speed > kRecoveredSpeed) {
+      return {1, StragglerCause::kNone};
+    }
+    if (is_sustained(
+            [&](const Observation& item) { return item.slowdown * planned_speed < kGrowRatio / spread; })) {
+      return {kSpeedMargin * speed, StragglerCause::kNone};
+    }
   }
   return {planned_speed, StragglerCause::kNone};
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -60,15 +61,20 @@ class StragglerDetector {
     Step step = 0;
     Instant time;
     double median_busy_seconds = 0;
+    // The median time per unit of work over that of the fastest tenth. Stragglers do not raise it.
+    double spread = 1;
     std::vector<Observation> observations;
   };
 
   bool is_window_full(const Sample& first_sample) const;
-  std::pair<double, StragglerCause> estimate_speed(PartitionId partition, bool is_oversubscribed) const;
+  std::pair<double, StragglerCause> estimate_speed(PartitionId partition, double spread,
+                                                   bool is_oversubscribed) const;
 
   std::deque<Sample> samples_;
   // By partition. What a partition has always shown may be an error of expected_seconds, not a slow worker.
   std::vector<double> lowest_slowdowns_;
+  // Likewise, a job whose steps have always been mostly waiting may be bound by every link.
+  double lowest_relative_step_time_ = std::numeric_limits<double>::infinity();
 };
 
 // The seconds that each step saves if a map balanced for `planned_speeds` is replaced with one balanced for
