@@ -119,13 +119,12 @@ class Benchmark:
                     self.impose_slowdown(scenario, stack)
                 if step >= scenario.end_share * self.arguments.steps:
                     stack.close()
-                for partition in progress["partitions"]:
-                    if partition["worker"] != "worker-0":
-                        continue
-                    if onset_step is not None and partition["straggler"] and math.isnan(naming_steps):
-                        naming_steps = step - onset_step
-                    if step >= 0.75 * self.arguments.steps:
-                        late_step_seconds.append(partition["busy_seconds"] + partition["wait_seconds"])
+                partitions = progress["partitions"]
+                is_named = any(item["straggler"] and item["worker"] == "worker-0" for item in partitions)
+                if onset_step is not None and is_named and math.isnan(naming_steps):
+                    naming_steps = step - onset_step
+                if step >= 0.75 * self.arguments.steps:
+                    late_step_seconds += [item["busy_seconds"] + item["wait_seconds"] for item in partitions]
                 time.sleep(POLL_SECONDS)
         return {"naming_steps": naming_steps, "late_step_seconds": statistics.median(late_step_seconds)}
 
