@@ -1,0 +1,72 @@
+"""Prints the median seconds of a full-batch training step in PyTorch Geometric.
+
+Usage: python -m bench.models.peer_step GRAPH_DIRECTORY RUN_DIR [--threads T] [--steps N]
+
+The model is that of RUN_DIR. The peer gets its best form: nodes in reverse Cuthill-McKee order, GCN's
+normalization cached, and the faster of an edge list and a CSR adjacency.
+"""
+
+import argparse
+import json
+import statistics
+import time
+import warnings
+from pathlib import Path
+
+import numpy as np
+import scipy.sparse
+import scipy.sparse.csgraph
+import torch
+from halograph.torch_models import build_model
+from torch import Tensor
+from torch_geometric.utils import to_torch_csr_tensor
+
+
+class Graph:
+    def __init__(self, directory: Path) -> None:
+        edges = np.load(directory / "edge_index.npy")
+        labels = np.load(directory / "labels.npy")
+        matrix = scipy.sparse.csr_matrix((np.ones(edges.shape[1], bool), edges), (len(labels), len(labels)))
+        order = scipy.sparse.csgraph.reverse_cuthill_mckee(matrix).copy()
+        new_ids = np.argsort(order)
+        edges = new_ids[edges]
+        self.edge_index = torch.as_tensor(edges[:, np.lexsort(edges)]).contiguous()
+        self.adjacency = to_torch_csr_tensor(self.edge_index.flip(0), size=len(labels))
+        self.features = torch.as_tensor(np.load(directory / "features.npy")[order]).float()
+        self.train_index = torch.as_tensor(np.sort(new_ids[np.load(directory / "train_index.npy")]))
+        self.train_labels = torch.as_tensor(labels[order]).long()[self.train_index]
+
+
+def measure_step_seconds(run_directory: Path, graph: Graph, edges: Tensor, step_count: int) -> float:
+    description = json.loads((run_directory / "model.json").read_text())
+    if description["class"].endswith(".GCN"):
+        description["arguments"]["cached"] = True
+    model = build_model(description)
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.01, fused=True)
+    seconds = []
+    for _ in range(step_count + 1):
+        start = time.perf_counter()
+        optimizer.zero_grad()
+        scores = model(graph.features, edges)[graph.train_index]
+        torch.nn.functional.cross_entropy(scores, graph.train_labels).backward()  # type: ignore[no-untyped-call]
+        optimizer.step()
+        seconds.append(time.perf_counter() - start)
+    return statistics.median(seconds[1:])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("graph_directory", type=Path)
+    parser.add_argument("run_directory", type=Path)
+    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=3)
+    options = parser.parse_args()
+    warnings.simplefilter("ignore")
+    torch.set_num_threads(options.threads)
+    graph = Graph(options.graph_directory)
+    forms = (graph.edge_index, graph.adjacency)
+    print(min(measure_step_seconds(options.run_directory, graph, edges, options.steps) for edges in forms))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,80 @@
+"""Times a training step of each model against PyTorch Geometric, alternately and on the same cores.
+
+Usage: PYTHONPATH=python/src python -m bench.models.speed GRAPH_DIRECTORY [--cores 0-3] [job flags]
+
+GRAPH_DIRECTORY has the NumPy layout and class labels. The peer needs libjemalloc2.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from bench.models.accuracy import run_halograph
+
+MODEL_FLAGS = {"sage": [], "gcn": [], "gin": [], "gat": ["--heads", "4"]}
+# With the default allocator, the peer spends most of a step in page faults.
+PEER_ENVIRONMENT = {
+    "LD_PRELOAD": "libjemalloc.so.2",
+    "MALLOC_CONF": "thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1,oversize_threshold:0",
+}
+
+
+def measure_peer(graph: Path, run_directory: Path, thread_count: int, step_count: int) -> float:
+    command = [sys.executable, "-m", "bench.models.peer_step", str(graph), str(run_directory)]
+    command += [f"--threads={thread_count}", f"--steps={step_count}"]
+    return float(subprocess.check_output(command, env=os.environ | PEER_ENVIRONMENT))
+
+
+def measure_halograph(dataset: Path, run_directory: Path, *flags: object) -> float:
+    run_halograph("train", dataset, "--workers", 1, "--output", run_directory, *flags)
+    return float(json.loads((run_directory / "summary.json").read_text())["step_seconds_median"])
+
+
+def describe_seconds(seconds: list[float]) -> str:
+    return f"{1e3 * statistics.median(seconds):.4g} ({1e3 * min(seconds):.4g}-{1e3 * max(seconds):.4g})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("graph", type=Path)
+    parser.add_argument("--cores", default="0-0", help="the first and last core")
+    parser.add_argument("--models", nargs="+", choices=MODEL_FLAGS, default=list(MODEL_FLAGS))
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--peer-steps", type=int, default=3)
+    options, job_flags = parser.parse_known_args()
+    first_core, last_core = map(int, options.cores.split("-"))
+    thread_count = last_core - first_core + 1
+    with tempfile.TemporaryDirectory() as directory:
+        dataset = Path(directory) / "dataset"
+        run_halograph("prepare", options.graph, "--output", dataset)
+        os.sched_setaffinity(0, range(first_core, last_core + 1))
+        for model in options.models:
+            flags = [
+                "--model",
+                model,
+                *MODEL_FLAGS[model],
+                "--threads",
+                thread_count,
+                "--steps",
+                20,
+                *job_flags,
+            ]
+            seconds: dict[str, list[float]] = {"fp32": [], "bf16": [], "peer": []}
+            for round_index in range(options.rounds):
+                for precision in ("fp32", "bf16"):
+                    run = Path(directory) / f"{model}-{precision}-{round_index}"
+                    seconds[precision].append(
+                        measure_halograph(dataset, run, *flags, "--precision", precision)
+                    )
+                seconds["peer"].append(measure_peer(options.graph, run, thread_count, options.peer_steps))
+            figures = " ".join(f"{name} {describe_seconds(values)}" for name, values in seconds.items())
+            print(f"{options.graph.name} threads={thread_count} {model} ms: {figures}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
