@@ -8,6 +8,7 @@
 #include "kernels/rows.h"
 #include "model/aggregation.h"
 #include "model/architecture.h"
+#include "model/sparse_convolution.h"
 
 namespace halograph {
 namespace {
@@ -267,11 +268,18 @@ class ConvolutionFactory final : public LayerFactory {
       context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
         aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
       });
+      sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
+      if (sparse_inputs_) {
+        feature_aggregate_ = Matrix();
+      }
     }
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     const Aggregation& aggregation = options.computes_training_rows ? *training_aggregation_ : aggregation_;
+    if (options.index == 0 && sparse_inputs_) {
+      return make_sparse_convolution(context_, keys_, options, *sparse_inputs_);
+    }
     if (options.index == 0 && !context_.is_inference_only) {
       return std::make_unique<InputConvolution>(context_, keys_, options, aggregation, feature_aggregate_);
     }
@@ -307,6 +315,7 @@ class ConvolutionFactory final : public LayerFactory {
   std::optional<Aggregation> training_aggregation_;
   Aggregation aggregation_;
   Matrix feature_aggregate_;
+  std::optional<SparseConvolutionInputs> sparse_inputs_;
 };
 
 }  // namespace

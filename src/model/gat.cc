@@ -6,6 +6,7 @@
 #include "kernels/attention.h"
 #include "kernels/elementwise.h"
 #include "kernels/rows.h"
+#include "kernels/sparse_features.h"
 #include "model/architecture.h"
 #include "model/destinations.h"
 #include "model/edges.h"
@@ -48,6 +49,51 @@ struct ColumnMap {
   PackedWeights transpose;
 };
 
+// The product of a source tile's input rows and lin.weight.
+class MessageTransform {
+ public:
+  // `sparse_input` is null, or the first layer's input as a sparse matrix.
+  MessageTransform(const ModelContext& context, const LayerOptions& options, const CsrMatrix* sparse_input)
+      : input_(*options.input), sparse_input_(sparse_input) {
+    const std::string key = format_layer_key(options.index, "lin.weight");
+    if (sparse_input != nullptr) {
+      sparse_weight_ = &context.parameters.get_transposed(key);
+    } else {
+      weight_ = &context.parameters.get_linear(key, /*needs_input_gradient=*/options.index > 0);
+    }
+  }
+
+  void compute_messages(const Tile& tile, const MatrixView& messages) const {
+    if (sparse_input_ != nullptr) {
+      fill_with_zeros(messages);
+      add_sparse_product(*sparse_input_, tile.get_rows().begin, sparse_weight_->values.get_view(), messages);
+    } else {
+      multiply_rows(input_.get_rows(tile.get_rows()), weight_->forward, messages);
+    }
+  }
+
+  void propagate_gradient(Tile tile, const MatrixView& gradient,
+                          const std::optional<MatrixView>& input_gradient) {
+    if (sparse_input_ != nullptr) {
+      add_transposed_sparse_product(*sparse_input_, tile.get_rows().begin, gradient,
+                                    sparse_weight_->gradient.get_sums(tile.get_chunk_index()));
+      return;
+    }
+    const MatrixView converted_gradient = tile.convert_rows(gradient, input_.get_view().type);
+    const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
+    weight_->add_gradient(tile, Tile(tile).pack_operand(converted_gradient), input);
+    if (input_gradient) {
+      multiply_rows(converted_gradient, *weight_->backward, *input_gradient);
+    }
+  }
+
+ private:
+  const Matrix& input_;
+  const CsrMatrix* sparse_input_;
+  LinearParameter* weight_ = nullptr;
+  TransposedParameter* sparse_weight_ = nullptr;
+};
+
 struct AttentionEdges {
   CsrMatrix sources;       // of each destination
   CsrMatrix destinations;  // of each source
@@ -55,22 +101,22 @@ struct AttentionEdges {
 
 class AttentionLayer final : public Layer {
  public:
-  AttentionLayer(const ModelContext& context, const LayerOptions& options, const AttentionEdges& edges)
+  AttentionLayer(const ModelContext& context, const LayerOptions& options, const AttentionEdges& edges,
+                 const CsrMatrix* sparse_input)
       : context_(context),
         layer_index_(options.index),
-        input_(*options.input),
         edges_(edges),
         destinations_(context, options.computes_training_rows),
         heads_(context.spec.config.heads, get_head_width(context.spec, options.index)),
         width_(heads_.get_column_count()),
-        weight_(
-            context.parameters.get_linear(format_layer_key(options.index, "lin.weight"), options.index > 0)),
+        transform_(context, options, sparse_input),
         source_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_src"))),
         destination_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_dst"))),
         bias_(context.parameters.get_vector(format_layer_key(options.index, "bias"))),
         head_sums_(width_, heads_.count, 1, [&](size_t column) { return column / heads_.width; }),
-        messages_(context.element_type, input_.get_view().row_count, width_),
-        source_terms_(input_.get_view().row_count, heads_.count, AttentionTerms::kSourceTermCount),
+        messages_(context.element_type, context.owned_count + context.halo_count, width_),
+        source_terms_(context.owned_count + context.halo_count, heads_.count,
+                      AttentionTerms::kSourceTermCount),
         destination_terms_(destinations_.get_count(), heads_.count, AttentionTerms::kDestinationTermCount),
         aggregates_(context.element_type, destinations_.get_count(), width_),
         derivatives_(context.element_type, destinations_.get_count(), width_),
@@ -85,7 +131,7 @@ class AttentionLayer final : public Layer {
     const RowRange rows = tile.get_rows();
     const MatrixView messages = tile.allocate_rows(kFloat32, width_);
     tile.prefetch_next_rows(messages_);
-    multiply_rows(input_.get_rows(rows), weight_.forward, messages);
+    transform_.compute_messages(tile, messages);
     copy_rows(messages, messages_.get_rows(rows));
     const MatrixView scores = multiply_heads(tile, messages, repeat_row(source_vector_.values));
     source_terms_.store_term(AttentionTerms::kScore, rows.begin, scores);
@@ -135,12 +181,7 @@ class AttentionLayer final : public Layer {
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     const MatrixView message_gradient = tile.allocate_rows(kFloat32, width_);
     collect_message_gradient(tile, message_gradient);
-    const MatrixView converted_gradient = tile.convert_rows(message_gradient, context_.element_type);
-    const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
-    weight_.add_gradient(tile, Tile(tile).pack_operand(converted_gradient), input);
-    if (gradients.input) {
-      multiply_rows(converted_gradient, *weight_.backward, *gradients.input);
-    }
+    transform_.propagate_gradient(tile, message_gradient, gradients.input);
   }
 
  private:
@@ -202,12 +243,11 @@ class AttentionLayer final : public Layer {
 
   const ModelContext& context_;
   int layer_index_;
-  const Matrix& input_;
   const AttentionEdges& edges_;
   Destinations destinations_;
   AttentionHeads heads_;
   uint32_t width_;  // of a message
-  LinearParameter& weight_;
+  MessageTransform transform_;
   VectorParameter& source_vector_;
   VectorParameter& destination_vector_;
   VectorParameter& bias_;
@@ -224,9 +264,13 @@ class AttentionLayer final : public Layer {
 
 class AttentionFactory final : public LayerFactory {
  public:
-  AttentionFactory(const ModelContext& context, CsrMatrix in_edges) : context_(context) {
+  AttentionFactory(const ModelContext& context, CsrMatrix in_edges)
+      : context_(context), sparse_features_(compress_if_sparse(context.features.get_view())) {
     const uint32_t source_count = context.owned_count + context.halo_count;
     owned_edges_.sources = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
+    if (context.is_inference_only) {
+      return;
+    }
     if (context.spec.config.layers > 1) {
       owned_edges_.destinations = transpose_matrix(owned_edges_.sources, source_count);
     }
@@ -235,12 +279,14 @@ class AttentionFactory final : public LayerFactory {
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
-    return std::make_unique<AttentionLayer>(context_, options,
-                                            options.computes_training_rows ? training_edges_ : owned_edges_);
+    return std::make_unique<AttentionLayer>(
+        context_, options, options.computes_training_rows ? training_edges_ : owned_edges_,
+        options.index == 0 && sparse_features_ ? &*sparse_features_ : nullptr);
   }
 
  private:
   const ModelContext& context_;
+  std::optional<CsrMatrix> sparse_features_;
   AttentionEdges owned_edges_;
   AttentionEdges training_edges_;
 };

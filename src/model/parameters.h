@@ -17,7 +17,9 @@ namespace halograph {
 // The gradient of one tensor, as a padded matrix for each chunk.
 class GradientSums {
  public:
-  GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count);
+  // With `is_transposed`, the tensor is the transpose of the sums.
+  GradientSums(const TensorLayout& layout, uint32_t row_count, uint32_t chunk_count,
+               bool is_transposed = false);
 
   MatrixView get_sums(uint32_t chunk_index);
   // Adds the chunks in order and writes the tensor's part of `gradient`.
@@ -29,6 +31,7 @@ class GradientSums {
   uint32_t column_count_;
   uint32_t padded_row_count_;
   uint32_t chunk_count_;
+  bool is_transposed_;
   LargeVector<float> sums_;
 };
 
@@ -43,6 +46,13 @@ struct LinearParameter {
   PackedWeights forward;
   // Maps an output gradient to an input gradient. Present if any caller of get_linear asked for it.
   std::optional<PackedWeights> backward;
+  GradientSums gradient;
+};
+
+// The weight of a product with a sparse input (kernels/sparse_features.h): fp32, with one row per input.
+struct TransposedParameter {
+  TensorLayout layout;
+  Matrix values;
   GradientSums gradient;
 };
 
@@ -62,6 +72,8 @@ class ParameterStore {
   ParameterStore(const ModelSpec& spec, ElementType element_type, const TileScheduler& scheduler);
 
   LinearParameter& get_linear(const std::string& key, bool needs_input_gradient);
+  // Excludes get_linear for the same key.
+  TransposedParameter& get_transposed(const std::string& key);
   VectorParameter& get_vector(const std::string& key);
 
   // With `is_training`, also prepares the backward pass and zeroes the gradient sums.
@@ -76,6 +88,7 @@ class ParameterStore {
   ElementType element_type_;
   const TileScheduler& scheduler_;
   std::map<std::string, LinearParameter> linears_;
+  std::map<std::string, TransposedParameter> transposed_;
   std::map<std::string, VectorParameter> vectors_;
 };
 

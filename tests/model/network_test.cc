@@ -120,6 +120,7 @@ TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
 }
 
 const TestGraphOptions kWeightedGraph = {.has_edge_weights = true};
+const TestGraphOptions kSparseGraph = {.feature_count = 150, .has_sparse_features = true};
 const TestGraphOptions kMultilabelGraph = {.class_count = 19, .task = Task::kMultilabel};
 const TestGraphOptions kRegressionGraph = {.class_count = 1, .task = Task::kRegression};
 
@@ -151,6 +152,12 @@ const std::vector<NetworkCase> kCases = {
     {"GinWithEveryOption",
      {.model = "gin", .hidden = 20, .dropout = 0.25, .layer_norm = true, .residual = true},
      kWeightedGraph},
+    {"SageOnSparseFeatures", {.layers = 2, .hidden = 85, .dropout = 0.25}, kSparseGraph},
+    {"GcnOnSparseFeatures", {.model = "gcn", .layers = 2, .hidden = 16}, kSparseGraph},
+    {"GinOneLayerOnSparseFeatures", {.model = "gin", .layers = 1, .hidden = 24}, kSparseGraph},
+    {"GatOnSparseFeatures",
+     {.model = "gat", .layers = 2, .hidden = 24, .heads = 2, .residual = true},
+     kSparseGraph},
     {"GatOneHead", {.model = "gat", .hidden = 32}},
     {"GatFourHeads", {.model = "gat", .hidden = 32, .heads = 4, .dropout = 0.25}, kMultilabelGraph},
     {"GatOneLayer",

@@ -38,7 +38,8 @@ TestGraph make_test_graph(const TestGraphOptions& options) {
                                         ? -1
                                         : static_cast<int32_t>(draw_index(options.class_count)));
     for (uint32_t column = 0; column < options.feature_count; ++column) {
-      graph.features.push_back(4 * draw_fraction() - 2);
+      graph.features.push_back(options.has_sparse_features && draw_index(100) > 0 ? 0
+                                                                                  : 4 * draw_fraction() - 2);
     }
   }
   for (size_t index = 0;

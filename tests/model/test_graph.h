@@ -30,6 +30,8 @@ struct TestGraphOptions {
   float training_fraction = 0.3F;
   uint32_t mean_degree = 5;
   bool has_edge_weights = false;
+  // Whether about one feature in a hundred is nonzero.
+  bool has_sparse_features = false;
   // The other tasks have class_count outputs, and some unlabeled values.
   Task task = Task::kMulticlass;
 };
