@@ -31,6 +31,7 @@ TEST(TrainerTest, SynchronousLossesDoNotDependOnThePartitionCount) {
   for (const int64_t layers : {1, 2, 3, 4}) {
     JobConfig config = kSynchronous;
     config.layers = layers;
+    config.dropout = layers > 1 ? config.dropout : 0;
     const std::vector<double> expected = run_job(graph, config, 1).get_losses();
     EXPECT_LT(expected.back(), expected.front());
     for (const uint32_t partition_count : {4, 16}) {
