@@ -11,6 +11,8 @@ namespace {
 using nlohmann::json;
 using Version = std::pair<Step, Generation>;
 
+constexpr std::string_view kGenerationPieceName = "generation";
+
 Version get_version(const StoredPiece& stored) { return {stored.piece.step(), stored.piece.generation()}; }
 
 StoredPiece parse_piece(const std::string& job_id, const json& checkpoint, const json& entry) {
@@ -68,6 +70,7 @@ size_t DurabilityChecker::count_with_destroyed(std::set<std::string> machines,
 }
 
 void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const json& checkpoint) {
+  const AtomicSection atomic_section;
   const auto is_manifest_replicated = [&](const Version& minimum_version) {
     const auto is_selected = [&](const StoredPiece& stored) {
       return stored.job_id == job_id && stored.piece.name() == kManifestPieceName &&
@@ -92,6 +95,7 @@ void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const 
 }
 
 bool DurabilityChecker::is_repaired(const std::string& job_id, const json& checkpoint) {
+  const AtomicSection atomic_section;
   return std::ranges::all_of(checkpoint.at("pieces"), [&](const json& entry) {
     const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
     std::set<std::string> machines;
@@ -121,7 +125,7 @@ bool DurabilityChecker::permit_destruction(const std::vector<Node*>& victims,
                                            const std::vector<StoredPiece>& pieces) {
   const auto is_essential = [&](const StoredPiece& stored) {
     const bool is_rebuilt =
-        stored.piece.name() == "generation" || (may_lose_caches_ && is_cache_piece(stored));
+        stored.piece.name() == kGenerationPieceName || (may_lose_caches_ && is_cache_piece(stored));
     return !is_rebuilt && list_holding_machines(stored, victims).empty() &&
            count_with_destroyed(list_holding_machines(stored), match_piece(stored)) >= 2;
   };
@@ -136,6 +140,24 @@ bool DurabilityChecker::permit_destruction(const std::vector<Node*>& victims,
     }
   }
   return true;
+}
+
+std::string DurabilityChecker::find_surplus_file(const std::string& job_id, size_t checkpoint_count) {
+  std::map<Version, std::string> checkpoint_files;
+  for (Node* worker : cluster_.get_workers()) {
+    for (const std::string& name :
+         worker->disk.list_directory(kWorkerDirectory / get_job_directory(job_id))) {
+      std::string description = fmt::format("{} on {}", name, worker->name);
+      const std::optional<proto::Piece> piece = parse_piece_file_name(name);
+      if (!piece || checkpoint_count == 0) {
+        return description;
+      }
+      if (piece->name() != kManifestPieceName && piece->name() != kGenerationPieceName) {
+        checkpoint_files[{piece->step(), piece->generation()}] = description;
+      }
+    }
+  }
+  return checkpoint_files.size() > checkpoint_count ? checkpoint_files.begin()->second : "";
 }
 
 proto::ModelState DurabilityChecker::read_model_state(const std::string& job_id, const json& checkpoint) {

@@ -29,6 +29,9 @@ class DurabilityChecker {
   // last replica of several. If so, records their destruction.
   bool permit_destruction(const std::vector<Node*>& victims, const std::vector<StoredPiece>& pieces);
 
+  // A temporary file of the job, or one beyond its `checkpoint_count` latest checkpoints, or an empty string.
+  std::string find_surplus_file(const std::string& job_id, size_t checkpoint_count);
+
   proto::ModelState read_model_state(const std::string& job_id, const nlohmann::json& checkpoint);
 
  private:

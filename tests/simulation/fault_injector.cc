@@ -13,6 +13,16 @@ const std::vector<std::string> kTriggerEvents = {
     "directory sync", "commit sent", "commit applied", "election", "caches restored", "results"};
 
 constexpr int kMaxDrawCount = 10;
+constexpr Duration kLastingFaultTimeout = 10min;
+
+Duration get_max_brief_duration(const Scenario& scenario) { return scenario.failure_timeout * 7 / 10; }
+
+bool can_spare_a_machine(const Scenario& scenario) {
+  const int workers_per_machine =
+      (scenario.worker_count + scenario.machine_count - 1) / scenario.machine_count;
+  return scenario.machine_count >= 3 &&
+         scenario.jobs[0].worker_count + workers_per_machine <= scenario.worker_count;
+}
 
 std::string get_fault_event(const char* name) { return fmt::format("fault: {}", name); }
 
@@ -30,8 +40,11 @@ FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, Sim
   const double enabled_share = random_.draw_element<double>({0.15, 0.4, 1});
   while (enabled_kinds_.empty()) {
     for (const FaultKind& kind : get_fault_kinds()) {
-      enabled_kinds_.insert(enabled_kinds_.end(), random_.draw_chance(enabled_share) ? kind.weight : 0,
-                            &kind);
+      const bool is_in_mix =
+          scenario.fault_mix == FaultMix::kAny || std::ranges::count(kind.mixes, scenario.fault_mix) > 0;
+      if (is_in_mix && random_.draw_chance(enabled_share)) {
+        enabled_kinds_.insert(enabled_kinds_.end(), kind.weight, &kind);
+      }
     }
   }
   set_event_listener([this](const std::string& name) { handle_event(name); });
@@ -99,21 +112,49 @@ void FaultInjector::inject_fault(Node* suggested_node) {
   remaining_fault_count_ =
       std::min(remaining_fault_count_ - 1, workload_.have_all_jobs_succeeded() ? 2 : INT_MAX);
   if (remaining_fault_count_ > 0) {
-    schedule_next_fault();
+    const Duration delay =
+        scenario_.fault_mix == FaultMix::kBrief ? 2 * get_max_brief_duration(scenario_) : 0s;
+    scheduler_.schedule_action(delay, nullptr, [this] { schedule_next_fault(); });
   }
 }
 
-void FaultInjector::undo_later(std::function<void()> undo) {
+Duration FaultInjector::draw_fault_duration() {
   const Duration timeout = scenario_.failure_timeout;
-  const Duration delay = random_.draw_chance(0.5) ? random_.draw_duration(10ms, timeout)
-                                                  : random_.draw_duration(timeout / 2, 8 * timeout);
+  if (scenario_.fault_mix == FaultMix::kBrief) {
+    return random_.draw_duration(timeout / 20, get_max_brief_duration(scenario_));
+  }
+  return random_.draw_chance(0.5) ? random_.draw_duration(10ms, timeout)
+                                  : random_.draw_duration(timeout / 2, 8 * timeout);
+}
+
+void FaultInjector::undo_later(std::function<void()> undo) {
   ++pending_undo_count_;
-  scheduler_.schedule_action(delay, nullptr,
-                             [this, undo = std::move(undo), fault_number = remaining_fault_count_] {
-                               spdlog::warn("END OF FAULT {}", fault_number);
-                               undo();
-                               --pending_undo_count_;
-                             });
+  const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_] {
+    spdlog::warn("END OF FAULT {}", fault_number);
+    undo();
+    --pending_undo_count_;
+  };
+  if (scenario_.fault_mix == FaultMix::kLasting) {
+    end_lasting_fault_if_checked(scheduler_.get_time(), end_fault);
+  } else {
+    scheduler_.schedule_action(draw_fault_duration(), nullptr, end_fault);
+  }
+}
+
+void FaultInjector::end_lasting_fault_if_checked(Instant start_time, const std::function<void()>& undo) {
+  scheduler_.schedule_action(10 * scenario_.failure_timeout, nullptr, [=, this] {
+    if (workload_.have_all_jobs_succeeded() ||
+        (!can_spare_a_machine(scenario_) && workload_.is_any_job_stalled())) {
+      record_event(workload_.have_all_jobs_succeeded() ? "success despite a lasting fault"
+                                                       : "stall during a lasting fault");
+      undo();
+    } else if (scheduler_.get_time() > start_time + kLastingFaultTimeout) {
+      report_violation("completion", "no success or justified stall during a lasting fault: {}",
+                       workload_.describe_jobs());
+    } else {
+      end_lasting_fault_if_checked(start_time, undo);
+    }
+  });
 }
 
 }  // namespace halograph::simulation

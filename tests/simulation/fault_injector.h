@@ -28,6 +28,8 @@ class FaultInjector {
     const char* name;
     Injection inject;
     int weight;
+    // Besides FaultMix::kAny.
+    std::vector<FaultMix> mixes = {};
   };
 
   static const std::vector<FaultKind>& get_fault_kinds();
@@ -37,6 +39,8 @@ class FaultInjector {
   void inject_fault(Node* suggested_node);
   // Runs `undo` after a time that may be far below or above the failure timeout.
   void undo_later(std::function<void()> undo);
+  Duration draw_fault_duration();
+  void end_lasting_fault_if_checked(Instant start_time, const std::function<void()>& undo);
 
   Nodes get_machine_nodes(const std::string& machine);
   Nodes get_other_nodes(const Nodes& nodes);

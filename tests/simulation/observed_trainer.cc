@@ -30,6 +30,10 @@ class ObservedTrainer final : public Trainer {
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
     record_event("restore");
+    if (const FaultMix mix = observers_.scenario.fault_mix;
+        generation > 1 && (mix == FaultMix::kBrief || mix == FaultMix::kControlPlane)) {
+      report_violation("availability", "generation {} started although no worker had failed", generation);
+    }
     if (generation > 1 && has_defect(Defect::kStuckRecovery)) {
       node_.process->sleep_for(24h);
     }
@@ -51,6 +55,7 @@ class ObservedTrainer final : public Trainer {
 
   StepRequests run_step(StepRequests requests) override {
     record_event("step");
+    check_step_interval();
     spend_step_times(1);
     const StepRequests result = trainer_->run_step(requests);
     if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
@@ -77,6 +82,18 @@ class ObservedTrainer final : public Trainer {
 
  private:
   bool has_defect(Defect defect) const { return observers_.scenario.defect == defect; }
+
+  void check_step_interval() {
+    // A due checkpoint waits briefly for the previous one's commit, and some messages are slow.
+    constexpr Duration kSlack = 3s;
+    const Instant now = node_.process->get_time();
+    const Duration interval = now - std::exchange(last_step_time_, now).value_or(now);
+    if (observers_.scenario.fault_mix == FaultMix::kControlPlane &&
+        interval > 2 * observers_.scenario.step_time + kSlack) {
+      report_violation("availability", "a step took {:.1f} s although no worker had failed",
+                       convert_to_seconds(interval));
+    }
+  }
 
   void spend_step_times(double step_count) {
     const Duration time = convert_to_duration(convert_to_seconds(observers_.scenario.step_time) * step_count *
@@ -105,6 +122,7 @@ class ObservedTrainer final : public Trainer {
   const double node_share_;
   Step first_step_ = 0;
   bool has_started_ = false;
+  std::optional<Instant> last_step_time_;
   std::unique_ptr<Trainer> trainer_;
 };
 

@@ -30,8 +30,10 @@ void ProgressChecker::check_progress(const ReportedProgress& before, const json&
   require(position.second >= before.saved_step, "a step of at least the saved one");
   require(state != "failed", "no failure");
   require(state != "stalled" || progress.at("reason") != "", "a reason");
-  require(state == "succeeded" ? progress.at("saved_step") == config_.steps : !before.has_succeeded,
-          "a success that lasts and has saved the last step");
+  require(state != "succeeded" || progress.at("saved_step") == progress.at("total_steps"),
+          "a saved last step");
+  const bool has_succeeded = state == "succeeded" && progress.at("total_steps") == config_.steps;
+  require(has_succeeded || !before.has_succeeded, "a success that lasts");
   for (const json& partition : progress.at("partitions")) {
     if (partition.at("max_staleness") > config_.staleness) {
       report_violation("staleness", "a partition exceeds staleness={}: {}", config_.staleness,
@@ -39,7 +41,7 @@ void ProgressChecker::check_progress(const ReportedProgress& before, const json&
     }
   }
   std::tie(reported_.generation, reported_.step) = std::max(position, {reported_.generation, reported_.step});
-  reported_.has_succeeded |= state == "succeeded";
+  reported_.has_succeeded |= has_succeeded;
 }
 
 void ProgressChecker::check_checkpoint(const ReportedProgress& before, const json& checkpoint) {

@@ -9,7 +9,8 @@ namespace {
 
 JobConfig draw_job_config(Random& random) {
   return {.layers = random.draw_element<int>({2, 2, 3}),
-          .hidden = 8,
+          // The wide model's pieces span several chunks.
+          .hidden = random.draw_chance(0.02) ? 160 : 8,
           .dropout = random.draw_element<double>({0, 0.2}),
           .steps = random.draw_integer(20, 80),
           .seed = random.draw_integer(0, 1000),
@@ -23,6 +24,27 @@ JobConfig draw_job_config(Random& random) {
           .evaluation_interval = random.draw_integer(5, 30),
           .checkpoint_interval = random.draw_element<int>({0, 1, 3, 5, 5, 10, 10}),
           .keep_checkpoints = random.draw_element<int>({1, 1, 2})};
+}
+
+JobScenario draw_job(Random& random, int cluster_worker_count) {
+  JobScenario job{draw_job_config(random),
+                  random.draw_chance(0.1) ? 1 : random.draw_integer(2, cluster_worker_count)};
+  job.submitted_step_count = job.config.steps - (random.draw_chance(0.15) ? random.draw_integer(1, 15) : 0);
+  return job;
+}
+
+void restrict_faults(Scenario& scenario, FaultMix mix) {
+  scenario.fault_mix = mix;
+  scenario.jobs.resize(1);
+  JobScenario& job = scenario.jobs[0];
+  job.submitted_step_count = job.config.steps;
+  if (mix == FaultMix::kLasting) {
+    scenario.coordinator_count = 3;
+    scenario.fault_count = 1;
+  } else {
+    job.config.rebalance = false;
+    scenario.failure_timeout = 10s;
+  }
 }
 
 }  // namespace
@@ -40,16 +62,19 @@ Scenario draw_scenario(uint64_t seed) {
                     .preemption_probability = random.draw_element<double>({0, 0.01, 0.1}),
                     .fault_count = random.draw_integer(1, 20),
                     .may_lose_caches = random.draw_chance(0.3)};
-  scenario.worker_count = scenario.machine_count + random.draw_integer(0, 3);
+  // From about 10 partitions on, the collectives take other routes.
+  scenario.worker_count = scenario.machine_count + random.draw_integer(0, random.draw_chance(0.03) ? 14 : 3);
   scenario.jobs.resize(random.draw_element<int>({1, 1, 1, 2}));
   for (JobScenario& job : scenario.jobs) {
-    job.config = draw_job_config(random);
-    job.worker_count =
-        random.draw_chance(0.1) ? 1 : random.draw_integer(2, std::min(scenario.worker_count, 6));
+    job = draw_job(random, scenario.worker_count);
   }
   const JobScenario& job = scenario.jobs[0];
   const Duration job_time = scenario.step_time * job.config.steps / job.worker_count;
   scenario.max_fault_interval = random.draw_duration(job_time / 5, job_time);
+  if (random.draw_chance(0.25)) {
+    restrict_faults(scenario, random.draw_element<FaultMix>({FaultMix::kBrief, FaultMix::kControlPlane,
+                                                             FaultMix::kLasting, FaultMix::kLasting}));
+  }
   return scenario;
 }
 
@@ -59,7 +84,7 @@ std::string describe_scenario(const Scenario& scenario) {
       "faults",
       scenario.seed, scenario.coordinator_count, scenario.worker_count, scenario.machine_count,
       convert_to_seconds(scenario.failure_timeout), convert_to_seconds(scenario.step_time),
-      scenario.fault_count);
+      scenario.fault_count, fmt::underlying(scenario.fault_mix));
   for (const JobScenario& job : scenario.jobs) {
     text +=
         fmt::format("\n  a job on {} workers: {}", job.worker_count, format_job_config(job.config).dump());

@@ -22,9 +22,22 @@ enum class Defect : uint8_t {
 // What jobs call the dataset. Its real path differs between runs, and would change the manifests.
 constexpr const char* kDatasetLocation = "/simulated-datasets/graph";
 
+enum class FaultMix : uint8_t {
+  // Any faults, overlapping, for any time.
+  kAny,
+  // Pauses, cuts and disk errors, one at a time and shorter than the failure timeout. They cause no recovery.
+  kBrief,
+  // Faults of coordinators and of the store only. They cause no recovery and delay no step.
+  kControlPlane,
+  // One fault that does not end. The job finishes on spares or, without enough, is stalled with a reason.
+  kLasting,
+};
+
 struct JobScenario {
   JobConfig config;
   int worker_count = 0;
+  // If below config.steps, the job is submitted with this many and resumed once it has succeeded.
+  int64_t submitted_step_count = 0;
 };
 
 struct Scenario {
@@ -45,6 +58,7 @@ struct Scenario {
   Duration max_sync_time{};
   double preemption_probability = 0;
 
+  FaultMix fault_mix = FaultMix::kAny;
   int fault_count = 0;
   Duration max_fault_interval{};
   // Whether faults may destroy the last replica of a cache piece.

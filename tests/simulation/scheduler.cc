@@ -139,6 +139,10 @@ class SimulatedCondition final : public ConditionVariable {
 
 }  // namespace
 
+AtomicSection::AtomicSection() { SimulatedThread::get_blocking_thread().count_held_mutexes(1); }
+
+AtomicSection::~AtomicSection() { SimulatedThread::get_blocking_thread().count_held_mutexes(-1); }
+
 Duration Random::draw_duration(Duration minimum, Duration maximum) {
   const double ratio = convert_to_seconds(maximum) / convert_to_seconds(minimum);
   return convert_to_duration(convert_to_seconds(minimum) *

@@ -42,6 +42,14 @@ class Random {
   uint64_t draw_count_ = 0;
 };
 
+// While one exists, the calling thread is not preempted, so a checker sees a single instant.
+class AtomicSection {
+ public:
+  AtomicSection();
+  AtomicSection(const AtomicSection&) = delete;
+  ~AtomicSection();
+};
+
 class Process;
 
 class Scheduler {

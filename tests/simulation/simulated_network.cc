@@ -117,7 +117,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
 
   void transmit_segments() {
     if (!segments_.empty() && !fabric_.can_deliver(network_.address.host, remote_host_)) {
-      fabric_.blocked_endpoints_.push_back(shared_from_this());
+      fabric_.blocked_endpoints_.emplace_back(shared_from_this(), fabric_.scheduler_.get_time());
       return;
     }
     // A burst arrives together, so that latency does not limit throughput.
@@ -283,8 +283,9 @@ Duration Fabric::draw_latency() {
 
 void Fabric::retransmit_blocked_segments() {
   // TCP's retransmission timer has grown during the cut, so old segments can arrive long after new ones.
-  for (const std::shared_ptr<Endpoint>& endpoint : std::exchange(blocked_endpoints_, {})) {
-    endpoint->transmit_after(scheduler_.get_random().draw_duration(10ms, 5s));
+  for (const auto& [endpoint, block_time] : std::exchange(blocked_endpoints_, {})) {
+    const Duration max_delay = std::clamp<Duration>(scheduler_.get_time() - block_time, 200ms, 30s);
+    endpoint->transmit_after(scheduler_.get_random().draw_duration(max_delay / 20, max_delay));
   }
 }
 

@@ -47,7 +47,8 @@ class Fabric {
   std::vector<std::shared_ptr<HostNetwork>> all_networks_;
   std::set<std::string> unpowered_hosts_;
   std::multiset<std::pair<std::string, std::string>> cuts_;
-  std::vector<std::shared_ptr<Endpoint>> blocked_endpoints_;
+  // With the time since which each has been blocked.
+  std::vector<std::pair<std::shared_ptr<Endpoint>, Instant>> blocked_endpoints_;
 };
 
 }  // namespace halograph::simulation

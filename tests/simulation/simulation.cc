@@ -48,6 +48,16 @@ void check_completion(Scheduler& scheduler, const Workload& workload) {
   });
 }
 
+void check_cleanup(Scheduler& scheduler, Workload& workload) {
+  const Instant deadline = scheduler.get_time() + kStallTimeout;
+  for (std::string file; !(file = workload.find_surplus_file()).empty();) {
+    if (scheduler.get_time() > deadline) {
+      report_violation("cleanup", "{} is never deleted", file);
+    }
+    scheduler.run_until([&, time = scheduler.get_time() + 500ms] { return scheduler.get_time() >= time; });
+  }
+}
+
 }  // namespace
 
 void run_simulation(const Scenario& scenario) {
@@ -74,6 +84,9 @@ void run_simulation(const Scenario& scenario) {
     scheduler.run_until([&] { return fault_injector.is_finished(); });
     check_completion(scheduler, workload);
     workload.check_results(update_checker);
+    check_cleanup(scheduler, workload);
+    workload.delete_jobs();
+    check_cleanup(scheduler, workload);
   } catch (const std::exception& error) {
     report_violation("runtime", "{}", error.what());
   }

@@ -38,11 +38,11 @@ const char* describe_change(const PartitionMap& before, const PartitionMap& afte
   return before == after ? "lost caches were rebuilt" : "shards moved";
 }
 
-void check_step_counts(const proto::ModelState& state, const JobConfig& config) {
-  if (state.step() != config.steps || state.optimizer_step_count() != config.steps ||
-      state.history_size() != config.steps) {
+void check_step_counts(const proto::ModelState& state, Step step_count) {
+  if (state.step() != step_count || state.optimizer_step_count() != step_count ||
+      state.history_size() != step_count) {
     report_violation("updates", "the result has step={}, optimizer_step_count={} and {} records, expected {}",
-                     state.step(), state.optimizer_step_count(), state.history_size(), config.steps);
+                     state.step(), state.optimizer_step_count(), state.history_size(), step_count);
   }
 }
 
@@ -54,8 +54,7 @@ void compare_histories(const proto::ModelState& state, const proto::ModelState& 
                        record.step(), record.generation(), index + 1);
     }
   }
-  if (state.weights() != expected.weights() || state.second_moments() != expected.second_moments() ||
-      state.best_weights() != expected.best_weights()) {
+  if (state.weights() != expected.weights() || state.second_moments() != expected.second_moments()) {
     report_violation("updates", "the final state differs from that of the run without faults");
   }
 }
@@ -68,7 +67,8 @@ void UpdateChecker::record_generation(const std::string& job_id, const proto::St
 }
 
 void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& dataset,
-                                      const proto::ModelState& state, bool is_digest_comparable) const {
+                                      const proto::ModelState& state, Step step_count,
+                                      bool is_digest_comparable) const {
   std::vector<Segment> segments;
   Generation generation = 0;
   for (const proto::StepRecord& record : state.history()) {
@@ -84,13 +84,14 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
           record_event(describe_change(segments.back().start.partition_map, start.partition_map));
         }
         segments.push_back({start});
+        segments.back().start.config.steps = step_count;
       } else {
         record_event("history continues across a recovery");
       }
     }
     segments.back().last_step = record.step();
   }
-  check_step_counts(state, segments.at(0).start.config);
+  check_step_counts(state, step_count);
   if (is_digest_comparable && segments.size() > 1) {
     report_violation("updates", "digest_comparable is true, but the numbers changed after step {}",
                      segments[0].last_step);

@@ -26,7 +26,7 @@ class UpdateChecker {
   // run changes its partition map or rebuilds its caches only where the surviving history did.
   // `is_digest_comparable` is the job's own claim that it never did. Runs outside the simulation.
   void check_final_state(const std::string& job_id, const Dataset& dataset, const proto::ModelState& state,
-                         bool is_digest_comparable) const;
+                         Step step_count, bool is_digest_comparable) const;
 
  private:
   // By job, generation and digest. After a rollback of the store, a generation's number can recur.

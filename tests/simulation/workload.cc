@@ -41,7 +41,9 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
   for (Random& random = process.get_scheduler().get_random();;
        process.sleep_for(random.draw_duration(10ms, 1s))) {
     for (Job& job : jobs_) {
-      if (job.id.empty()) {
+      if (is_deleting_) {
+        send_request(coordinator, {"DELETE", get_job_path(job.id, "")});
+      } else if (job.id.empty()) {
         submit_job(coordinator, job);
       } else {
         poll_job(process, coordinator, job);
@@ -52,9 +54,11 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
 }
 
 void Workload::submit_job(Coordinator& coordinator, Job& job) {
+  JobConfig config = job.scenario.config;
+  config.steps = job.scenario.submitted_step_count;
   const json body = {{"dataset", kDatasetLocation},
                      {"workers", job.scenario.worker_count},
-                     {"config", format_job_config(job.scenario.config)}};
+                     {"config", format_job_config(config)}};
   const Response response = send_request(
       coordinator,
       {.method = "POST", .path = "/v1/jobs", .idempotency_key = job.idempotency_key, .body = body.dump()});
@@ -72,7 +76,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   const Instant start_time = process.get_time();
   const ReportedProgress before = job.progress_checker.get_reported();
   const auto [status, progress] = send_request(coordinator, {"GET", get_job_path(job.id, "/progress")});
-  if (status == 404) {
+  if (status == 404 && !is_deleting_) {
     handle_missing_job(job);
   }
   if (status != 200) {
@@ -98,7 +102,13 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
       !action.empty()) {
     send_request(coordinator, {.method = "POST", .path = get_job_path(job.id, "/" + action), .body = "{}"});
   }
-  if (state == "succeeded" && has_checkpoint && durability_checker_.is_repaired(job.id, job.checkpoint)) {
+  if (state == "succeeded" && progress.at("total_steps") < job.scenario.config.steps) {
+    record_event("finished job extended");
+    const json body = {{"steps", job.scenario.config.steps}};
+    send_request(coordinator,
+                 {.method = "POST", .path = get_job_path(job.id, "/resume"), .body = body.dump()});
+  } else if (state == "succeeded" && has_checkpoint &&
+             durability_checker_.is_repaired(job.id, job.checkpoint)) {
     if (const Response details = send_request(coordinator, {"GET", get_job_path(job.id, "")});
         details.status == 200) {
       job.is_digest_comparable = details.body.at("summary").at("digest_comparable");
@@ -110,10 +120,10 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
 bool Workload::poll_checkpoint(Coordinator& coordinator, Job& job) {
   const ReportedProgress before = job.progress_checker.get_reported();
   const auto [status, checkpoint] = send_request(coordinator, {"GET", get_job_path(job.id, "/checkpoint")});
-  if (status == 404 && before.saved_step >= 0) {
+  if (status == 404 && before.saved_step >= 0 && !is_deleting_) {
     report_violation("progress", "job {} has no checkpoint after saved_step={}", job.id, before.saved_step);
   }
-  if (status != 200) {
+  if (status != 200 || is_deleting_) {
     return false;
   }
   job.progress_checker.check_checkpoint(before, checkpoint);
@@ -165,6 +175,22 @@ bool Workload::have_all_jobs_succeeded() const {
       jobs_, [](const Job& job) { return job.progress_checker.get_reported().has_succeeded; });
 }
 
+bool Workload::is_any_job_stalled() const {
+  return std::ranges::any_of(jobs_, [](const Job& job) {
+    return job.progress.contains("state") && job.progress["state"] == "stalled";
+  });
+}
+
+std::string Workload::find_surplus_file() {
+  for (const Job& job : jobs_) {
+    const size_t checkpoint_count = is_deleting_ ? 0 : job.scenario.config.keep_checkpoints;
+    if (std::string file = durability_checker_.find_surplus_file(job.id, checkpoint_count); !file.empty()) {
+      return file;
+    }
+  }
+  return "";
+}
+
 bool Workload::is_complete_since(Instant time) const {
   return std::ranges::all_of(jobs_, [&](const Job& job) { return job.complete_time >= time; });
 }
@@ -184,7 +210,8 @@ void Workload::check_results(const UpdateChecker& update_checker) {
   const std::unique_ptr<Dataset> dataset = open_dataset(scenario_.dataset_directory);
   for (const Job& job : jobs_) {
     const proto::ModelState state = durability_checker_.read_model_state(job.id, job.checkpoint);
-    update_checker.check_final_state(job.id, *dataset, state, job.is_digest_comparable);
+    update_checker.check_final_state(job.id, *dataset, state, job.scenario.config.steps,
+                                     job.is_digest_comparable);
     job.progress_checker.check_final_history(state);
   }
 }

@@ -31,6 +31,7 @@ class Workload {
   // Whether a leader has reported every job since the latest rollback.
   bool has_recovered_from_rollback() const;
 
+  bool is_any_job_stalled() const;
   bool have_all_jobs_saved() const;
   bool have_all_jobs_succeeded() const;
   // Whether, since `time`, every job was seen to have succeeded with all its pieces on two machines.
@@ -40,6 +41,10 @@ class Workload {
   std::string describe_jobs() const;
 
   void check_results(const UpdateChecker& update_checker);
+
+  void delete_jobs() { is_deleting_ = true; }
+  // A file that the finished, or deleted, jobs do not need, or an empty string.
+  std::string find_surplus_file();
 
  private:
   struct Job {
@@ -68,6 +73,7 @@ class Workload {
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
   bool may_workers_be_hidden_ = false;
+  bool is_deleting_ = false;
   Instant last_progress_time_;
   std::string last_refusal_;
 };
