@@ -51,22 +51,53 @@ ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path direct
 
 void ReplicaStore::load_job(const std::string& job_id) {
   const std::filesystem::path directory = get_directory(job_id);
+  Job& job = jobs_[job_id];
+  // The previous process may have ended between a rename and its sync.
+  for (const proto::Piece& piece : list_piece_files(file_system_, directory)) {
+    job.unsynced_files.emplace(get_piece_file_name(piece), piece);
+    if (piece.name() == kGenerationPieceName) {
+      raise_generation(job_id, piece.generation());
+    }
+  }
   try {
     remove_temporary_files(file_system_, directory);
-    // The previous process may have ended between a rename and this sync.
-    file_system_.sync_directory(directory);
+    sync_files(job_id);
   } catch (const Error& error) {
     spdlog::warn("clean up the directory of job {}: {}", job_id, error.what());
   }
-  Job& job = jobs_[job_id];
-  for (const proto::Piece& piece : list_piece_files(file_system_, directory)) {
-    job.files.emplace(get_piece_file_name(piece), piece);
-    if (piece.name() == kGenerationPieceName) {
-      raise_generation(job_id, piece.generation());
-    } else if (piece.name() == kManifestPieceName) {
+}
+
+void ReplicaStore::sync_files(const std::string& job_id) {
+  std::unique_lock lock(mutex_);
+  const auto job = jobs_.find(job_id);
+  if (job == jobs_.end() || job->second.unsynced_files.empty()) {
+    return;
+  }
+  std::map<std::string, proto::Piece> files = std::exchange(job->second.unsynced_files, {});
+  lock.unlock();
+  try {
+    // A write may also have failed before its rename.
+    std::erase_if(files, [&](const auto& file) {
+      return !file_system_.get_file_size(get_directory(job_id) / file.first);
+    });
+    if (files.empty()) {
+      return;
+    }
+    file_system_.sync_directory(get_directory(job_id));
+  } catch (const Error&) {
+    lock.lock();
+    jobs_[job_id].unsynced_files.merge(files);
+    throw;
+  }
+  lock.lock();
+  jobs_[job_id].files.insert(files.begin(), files.end());
+  lock.unlock();
+  for (const auto& [file_name, piece] : files) {
+    if (piece.name() == kManifestPieceName) {
       load_manifest(job_id, piece);
     }
   }
+  publish_change();
 }
 
 void ReplicaStore::load_manifest(const std::string& job_id, const proto::Piece& piece) {
@@ -111,9 +142,15 @@ std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_
 }
 
 void ReplicaStore::commit_piece(const std::string& job_id, PieceWriter& writer) {
-  writer.commit_file();
   proto::Piece piece = writer.get_piece();
   piece.clear_replicas();
+  try {
+    writer.commit_file();
+  } catch (const Error&) {
+    const std::lock_guard lock(mutex_);
+    jobs_[job_id].unsynced_files.emplace(get_piece_file_name(piece), piece);
+    throw;
+  }
   {
     const std::lock_guard lock(mutex_);
     jobs_[job_id].files.insert_or_assign(get_piece_file_name(piece), piece);
@@ -242,6 +279,7 @@ void ReplicaStore::raise_generation(const std::string& job_id, Generation genera
 }
 
 void ReplicaStore::flush_metadata(const std::string& job_id) {
+  sync_files(job_id);
   std::vector<EncodedPiece> missing_pieces;
   {
     const std::lock_guard lock(mutex_);

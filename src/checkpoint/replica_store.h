@@ -44,7 +44,8 @@ class ReplicaStore {
   // Each ignores a value that is not higher than the current one. flush_metadata makes the values durable.
   void raise_manifest(const proto::Manifest& manifest);
   void raise_generation(const std::string& job_id, Generation generation);
-  // Writes the job's manifest and generation unless their files are in the inventory.
+  // Writes the job's manifest and generation unless their files are in the inventory, and repeats a sync of
+  // its directory that has failed.
   void flush_metadata(const std::string& job_id);
 
   // Deletes what `retention` allows. Ignores it if its saved_step is below the highest manifest's step, since
@@ -66,6 +67,8 @@ class ReplicaStore {
  private:
   struct Job {
     std::map<std::string, proto::Piece> files;  // by file name
+    // Files that may exist under a name that is not durable, because a sync of the directory failed.
+    std::map<std::string, proto::Piece> unsynced_files;
     bool has_durable_directory = false;
     Generation highest_generation = 0;
     std::shared_ptr<const proto::Manifest> manifest;
@@ -81,6 +84,8 @@ class ReplicaStore {
   };
 
   void load_job(const std::string& job_id);
+  // Adds the job's unsynced files to the inventory. Throws if the sync fails again.
+  void sync_files(const std::string& job_id);
   void load_manifest(const std::string& job_id, const proto::Piece& piece);
   std::filesystem::path get_directory(const std::string& job_id) const;
   void create_job_directory(const std::string& job_id);

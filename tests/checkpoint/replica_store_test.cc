@@ -47,7 +47,8 @@ class ReplicaStoreTest : public testing::Test {
     store_->flush_metadata(kJobId);
   }
 
-  static proto::Retention make_retention(Generation generation, Generation saved_generation, Step saved_step) {
+  static proto::Retention make_retention(Generation generation, Generation saved_generation,
+                                         Step saved_step) {
     proto::Retention retention;
     retention.set_job_id(kJobId);
     retention.set_generation(generation);
@@ -86,6 +87,26 @@ TEST_F(ReplicaStoreTest, DoesNotReportAPieceWhoseSyncFailed) {
   EXPECT_EQ(store_->read_payload(kJobId, model_.piece), model_.payload);
 }
 
+TEST_F(ReplicaStoreTest, ReportsARenamedFileOnlyAfterASyncOfItsDirectory) {
+  store_manifest(make_manifest(5));
+  file_system_.set_sync_failures(/*fails_file_syncs=*/false, /*fails_directory_syncs=*/true);
+  EXPECT_THROW(store_->store_piece(kJobId, model_), Error);
+  restart_store();
+  EXPECT_THAT(list_inventory(), IsEmpty());
+  const EncodedPiece cache = make_piece("cache-0", 10);
+  file_system_.set_sync_failures(/*fails_file_syncs=*/false, /*fails_directory_syncs=*/false);
+  store_->flush_metadata(kJobId);
+  store_manifest(make_manifest(6));
+  file_system_.set_sync_failures(/*fails_file_syncs=*/false, /*fails_directory_syncs=*/true);
+  EXPECT_THROW(store_->store_piece(kJobId, cache), Error);
+
+  file_system_.set_sync_failures(/*fails_file_syncs=*/false, /*fails_directory_syncs=*/false);
+  store_->flush_metadata(kJobId);
+  EXPECT_EQ(list_inventory().size(), 2);
+  lose_power();
+  EXPECT_EQ(list_inventory().size(), 2);
+}
+
 TEST_F(ReplicaStoreTest, RetriesTheSyncOfANewDirectory) {
   file_system_.set_sync_failures(false, true);
   EXPECT_THAT([&] { store_->store_piece(kJobId, model_); }, throws_error(ErrorCode::kIo, "fsync"));
@@ -97,7 +118,8 @@ TEST_F(ReplicaStoreTest, RetriesTheSyncOfANewDirectory) {
 
 TEST_F(ReplicaStoreTest, AFullDiskLeavesNoPartialFile) {
   file_system_.set_capacity(model_.piece.byte_count() - 1);
-  EXPECT_THAT([&] { store_->store_piece(kJobId, model_); }, throws_error(ErrorCode::kResourceExhausted, "space"));
+  EXPECT_THAT([&] { store_->store_piece(kJobId, model_); },
+              throws_error(ErrorCode::kResourceExhausted, "space"));
   EXPECT_THAT(list_files(), IsEmpty());
   EXPECT_THAT(list_inventory(), IsEmpty());
 }
@@ -113,7 +135,8 @@ TEST_F(ReplicaStoreTest, RemovesTemporaryFilesAtTheStart) {
 TEST_F(ReplicaStoreTest, DiscardsAPieceThatIsFlippedTruncatedOrDeleted) {
   Bytes flipped = get_file_contents(model_);
   flipped.back() ^= 1;
-  const auto expect_discard = [&](const std::function<void()>& damage_file, const std::function<void()>& read) {
+  const auto expect_discard = [&](const std::function<void()>& damage_file,
+                                  const std::function<void()>& read) {
     store_->store_piece(kJobId, model_);
     read();
     damage_file();
@@ -133,7 +156,8 @@ TEST_F(ReplicaStoreTest, ARequestWithAWrongSizeDoesNotDiscardThePiece) {
   store_->store_piece(kJobId, model_);
   proto::Piece request = model_.piece;
   request.set_byte_count(request.byte_count() + 1);
-  EXPECT_THAT([&] { store_->read_payload(kJobId, request); }, throws_error(ErrorCode::kNotFound, "not stored"));
+  EXPECT_THAT([&] { store_->read_payload(kJobId, request); },
+              throws_error(ErrorCode::kNotFound, "not stored"));
   EXPECT_THAT(list_inventory(), ElementsAre("model@1:10"));
 }
 
