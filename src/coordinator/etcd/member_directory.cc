@@ -137,13 +137,13 @@ void MemberDirectory::write_member_ids(const MemberIds& member_ids) const {
 }
 
 void MemberDirectory::discard_contents() const {
-  const fs::path parent_path = current_path_.parent_path();
-  if (fs::exists(current_path_) && !fs::is_empty(current_path_)) {
-    fs::remove_all(parent_path / "previous");
-    fs::rename(current_path_, parent_path / "previous");
-  }
+  const fs::path discarded_path = current_path_.parent_path() / "discarded";
+  fs::remove_all(discarded_path);
   fs::create_directories(current_path_);
-  sync_directory(parent_path);
+  fs::rename(current_path_, discarded_path);
+  fs::create_directory(current_path_);
+  sync_directory(current_path_.parent_path());
+  fs::remove_all(discarded_path);
 }
 
 }  // namespace halograph

@@ -47,7 +47,7 @@ class MemberDirectory {
   MemberIds read_member_ids() const;
   void write_member_ids(const MemberIds& member_ids) const;
 
-  // Empties the directory in one atomic step. The last discarded contents stay in "previous".
+  // Empties the directory in one atomic step.
   void discard_contents() const;
 
  private:

@@ -22,7 +22,7 @@ struct SupervisorStatus {
   uint64_t new_cluster_token = 0;
   // As of the start of the wait.
   MemberLog log;
-  // etcd repeatedly failed to start on the directory.
+  // The log is unreadable, or etcd repeatedly failed to start on the directory.
   bool is_damaged = false;
   // The member does not know of its promotion, so it cannot campaign.
   bool is_learner = false;

@@ -139,9 +139,14 @@ class Supervisor final : public EtcdSupervisor {
     start_member(cluster_.coordinators, new_cluster_token);
   }
 
+  // Such a directory must not pass for an empty one, from which a new cluster would be created.
+  bool is_log_unreadable(const MemberLog& log) const {
+    return !log.has_data() && !directory_.read_member_ids().empty();
+  }
+
   bool start_sole_member() {
     const MemberLog log = directory_.read_log();
-    if (!log.has_data() && !directory_.read_member_ids().empty()) {
+    if (is_log_unreadable(log)) {
       throw_error(ErrorCode::kCorruption, "the log in {} is unreadable; restore the directory, or empty it",
                   directory_.get_data_path().native());
     }
@@ -151,11 +156,12 @@ class Supervisor final : public EtcdSupervisor {
 
   // Returns whether the member has started.
   bool wait_for_safe_start() {
-    const SupervisorStatus status{.wait_id = generate_nonzero_id(),
-                                  .log = directory_.read_log(),
-                                  .is_damaged = failed_start_count_ >= kFailedStartsOfDamagedDirectory,
-                                  .is_learner = is_learner_,
-                                  .member_ids = directory_.read_member_ids()};
+    SupervisorStatus status{.wait_id = generate_nonzero_id(),
+                            .log = directory_.read_log(),
+                            .is_learner = is_learner_,
+                            .member_ids = directory_.read_member_ids()};
+    status.is_damaged =
+        failed_start_count_ >= kFailedStartsOfDamagedDirectory || is_log_unreadable(status.log);
     {
       const std::lock_guard lock(mutex_);
       status_ = status;
@@ -197,6 +203,10 @@ class Supervisor final : public EtcdSupervisor {
       if (!statuses.contains(coordinator.name)) {
         missing_names.push_back(coordinator.name);
       }
+    }
+    if (missing_names.empty() &&
+        std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_damaged; })) {
+      return "etcd has no quorum, and cannot start on a coordinator's directory; see the coordinators' logs";
     }
     if (missing_names.empty()) {
       return "etcd has no quorum yet; the coordinators are restarting it from the most advanced log";

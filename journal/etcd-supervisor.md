@@ -1,0 +1,32 @@
+# Restarting etcd members safely
+
+## Problem
+
+A coordinator restarts with the same command, and its directory may be empty or an old copy. Raft assumes that a member remembers what it acknowledged. `PlainEtcdRollsBackFrom20To10` shows the consequence with etcd 3.4.23: A and B commit saved=20 while C lags at 10, A goes down, B returns without the write and votes for C, and a linearizable read gives 10. It does so for both an empty and an old directory.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Recognize an old copy locally, by inode numbers or change times | A snapshot of a file system or virtual machine keeps them. |
+| Keep the member's ID, and have the other two commit a barrier before it starts | Safe, since both then hold all that it ever acknowledged, and needs no change of membership. But the member votes before it has caught up, the old leader makes it panic (`tocommit is out of range`) unless leadership moves, and two coordinators can never restart without the third. |
+| Without a quorum, `--force-new-cluster` on the most advanced log | It discards entries above the member's own commit index, which can trail what a client was told. |
+| A one-time bootstrap command | `cluster init` runs on another machine than the coordinators, and a batch allocation wipes all disks. With three empty directories there is nothing to protect anyway. |
+| **Never trust a stopped member: replace it through a learner, or compare all logs** | Chosen. |
+
+## Decisions
+
+- **The supervisor reads etcd's write-ahead log itself**, about 80 lines with the checksum. The alternative was to start each member in isolation and parse a log line, which needs a second set of ports and certificates that its peers reject.
+- **The most advanced member invites exactly one other.** With two, an old copy and a lagging member could elect each other. The invited member does vote before it has caught up, but only a complete log can win; no restart without a quorum can avoid that.
+- **A member that is down is removed.** With two voters, every committed entry is in both logs, so the pair can restart without the third even if one directory is old. To tell this case from an old copy that merely predates the third's return, each supervisor records the members in its directory, a learner is promoted only after both voters have recorded it, and only the record of the most advanced log counts. Removal is immediate when the port refuses connections, since such a member would be replaced anyway. It takes 30 s otherwise, since a paused member could still form a quorum later.
+- **A commit compares and raises a counter in the leader key.** A retry after a lost response is then applied once, so an election inside etcd does not end the coordinator's term.
+- **A follower revokes the lease of a leader whose port refuses connections.** Failover after SIGKILL took 0.08 to 0.20 s, against 4.55 s after SIGSTOP, where the 4 s lease must expire (five runs each, load average above 130). Writes are fenced by the comparison, so a wrong revocation costs only a term. An idle cluster kept one term for the 60 s that it was watched at that load.
+
+## Failures and wrong guesses
+
+- An empty member cannot join with `existing` before the cluster has had a leader (`incompatible with current running cluster`: no version is decided). The first two members therefore both start with `new` and a token that the first publishes.
+- All scripted cases passed, and then 4 of the first 8 runs of `EtcdRandomFaultsTest` never regained a quorum. A crash during a promotion left the learner with the most advanced log, and a learner cannot campaign. Learners are now passed over; 40 of 40 runs passed. No run of either version lost a write.
+- That leaves one hole. An entry can be committed by the leader and the just-promoted member before that member has stored its own promotion. If all three crash then and the leader's directory is lost too, the entry is lost. The workers' manifests cover saved steps in that case.
+- etcd derives a new member's ID from its URL and the current second, and refuses a removed ID with `member not found`. A second replacement within one second retries until the next.
