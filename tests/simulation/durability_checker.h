@@ -29,6 +29,8 @@ class DurabilityChecker {
   // last replica of several. If so, records their destruction.
   bool permit_destruction(const std::vector<Node*>& victims, const std::vector<StoredPiece>& pieces);
 
+  bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
+
   // A temporary file of the job, or one beyond its `checkpoint_count` latest checkpoints, or an empty string.
   std::string find_surplus_file(const std::string& job_id, size_t checkpoint_count);
 

@@ -51,6 +51,10 @@ FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, Sim
   schedule_next_fault();
 }
 
+bool FaultInjector::may_caches_be_rebuilt() const {
+  return durability_checker_.has_destroyed_pieces() || total_fault_time_ >= 2 * scenario_.failure_timeout;
+}
+
 std::vector<std::string> FaultInjector::list_fault_events() {
   std::vector<std::string> names;
   for (const FaultKind& kind : get_fault_kinds()) {
@@ -129,7 +133,9 @@ Duration FaultInjector::draw_fault_duration() {
 
 void FaultInjector::undo_later(std::function<void()> undo) {
   ++pending_undo_count_;
-  const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_] {
+  const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_,
+                          start_time = scheduler_.get_time()] {
+    total_fault_time_ += scheduler_.get_time() - start_time;
     spdlog::warn("END OF FAULT {}", fault_number);
     undo();
     --pending_undo_count_;

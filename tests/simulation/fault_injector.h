@@ -16,6 +16,10 @@ class FaultInjector {
   // Whether the last fault has been injected and every temporary one undone.
   bool is_finished() const { return remaining_fault_count_ == 0 && pending_undo_count_ == 0; }
 
+  // Whether a file was destroyed, or the faults lasted long enough for a leader to give up on absent
+  // replicas.
+  bool may_caches_be_rebuilt() const;
+
   // The names of the events that count each kind of fault.
   static std::vector<std::string> list_fault_events();
 
@@ -94,6 +98,7 @@ class FaultInjector {
   int pending_undo_count_ = 0;
   // The event at which the next fault is injected, if it happens soon enough.
   std::string awaited_event_;
+  Duration total_fault_time_{};
   bool has_destroyed_machine_ = false;
   std::map<std::string, MemoryFileSystem> backups_;  // by worker
 };

@@ -191,6 +191,7 @@ bool FaultInjector::destroy_machine(Node& worker) {
 
 bool FaultInjector::terminate_worker(Node& worker) {
   worker.is_shutdown_requested = true;
+  total_fault_time_ += kMaxTimeoutsUntilRestart * scenario_.failure_timeout;
   return worker.process != nullptr;
 }
 

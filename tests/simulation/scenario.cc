@@ -8,7 +8,8 @@ namespace halograph::simulation {
 namespace {
 
 JobConfig draw_job_config(Random& random) {
-  return {.layers = random.draw_element<int>({2, 2, 3}),
+  return {.model = random.draw_element<std::string>({"sage", "sage", "sage", "gcn", "gat", "gin"}),
+          .layers = random.draw_element<int>({2, 2, 3}),
           // The wide model's pieces span several chunks.
           .hidden = random.draw_chance(0.02) ? 160 : 8,
           .dropout = random.draw_element<double>({0, 0.2}),
@@ -17,9 +18,9 @@ JobConfig draw_job_config(Random& random) {
           .staleness = random.draw_element<int>({0, 2, 4, 4, 8, 8}),
           .wire_bits = random.draw_element<int>({0, 0, 0, 8, 32}),
           .correction = random.draw_chance(0.8),
-          .guard = random.draw_chance(0.3),
+          .guard = random.draw_chance(0.5),
           .rebalance = random.draw_chance(0.5),
-          .precision = "fp32",
+          .precision = random.draw_element<std::string>({"fp32", "bf16"}),
           .threads = 1,
           .evaluation_interval = random.draw_integer(5, 30),
           .checkpoint_interval = random.draw_element<int>({0, 1, 3, 5, 5, 10, 10}),

@@ -130,8 +130,9 @@ void SimulatedCluster::run_worker(Node& node, Process& process, Network& network
   }
   record_event("worker exited after SIGTERM");
   stop_node(node, /*loses_power=*/false);
-  scheduler_.schedule_action(scheduler_.get_random().draw_duration(100ms, 3 * scenario_.failure_timeout),
-                             nullptr, [this, &node] { release_node(node, /*has_lost_power=*/false); });
+  scheduler_.schedule_action(
+      scheduler_.get_random().draw_duration(100ms, kMaxTimeoutsUntilRestart * scenario_.failure_timeout),
+      nullptr, [this, &node] { release_node(node, /*has_lost_power=*/false); });
 }
 
 void SimulatedCluster::run_coordinator(Process& process, Network& network) {

@@ -16,6 +16,9 @@ namespace halograph::simulation {
 
 constexpr const char* kAdministratorToken = "administrator-token";
 
+// Of a worker that has exited after SIGTERM.
+constexpr int kMaxTimeoutsUntilRestart = 3;
+
 // A worker or coordinator, through all of its restarts.
 struct Node {
   std::string name;

@@ -35,7 +35,7 @@ const char* describe_change(const PartitionMap& before, const PartitionMap& afte
   if (before.partition_count != after.partition_count) {
     return after.partition_count < before.partition_count ? "job shrank" : "job grew";
   }
-  return before == after ? "lost caches were rebuilt" : "shards moved";
+  return before == after ? kCacheRebuildEvent : "shards moved";
 }
 
 void check_step_counts(const proto::ModelState& state, Step step_count) {

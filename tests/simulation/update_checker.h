@@ -9,6 +9,8 @@
 
 namespace halograph::simulation {
 
+constexpr const char* kCacheRebuildEvent = "lost caches were rebuilt";
+
 // How a generation began, as its trainers saw it.
 struct GenerationStart {
   JobConfig config;
