@@ -66,7 +66,7 @@ void Workload::submit_job(Coordinator& coordinator, Job& job) {
     last_refusal_ = response.body.dump();
     return;
   }
-  if (!job.id.empty() && job.id != response.body.at("job_id")) {
+  if (!job.id.empty() && response.body.at("job_id") != job.id) {
     report_violation("progress", "one submission made the jobs {} and {}", job.id, response.body.dump());
   }
   job.id = response.body.at("job_id");
@@ -86,7 +86,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   }
   job.progress_checker.check_progress(before, progress);
   const std::string state = progress.at("state");
-  if (job.progress.is_null() || state != job.progress.at("state")) {
+  if (job.progress.is_null() || progress.at("state") != job.progress.at("state")) {
     record_event("state " + state);
   }
   if (job.progress.is_null() || progress.at("step") != job.progress.at("step")) {

@@ -170,7 +170,6 @@ class BeastServer final : public HttpServer {
         asio::steady_timer timer(io_context_, kAcceptRetryInterval);
         co_await timer.async_wait(use_awaitable);
       } else if (reserve_connection_slot()) {
-        socket.set_option(tcp::no_delay(true), error);
         auto connection = std::make_shared<ClientConnection>(beast::tcp_stream(std::move(socket)));
         connection->idle_since = std::chrono::steady_clock::now();
         connections_.push_back(connection);
@@ -198,6 +197,7 @@ class BeastServer final : public HttpServer {
 
   // An exception, such as a timeout, closes the connection.
   awaitable<void> serve_connection(std::shared_ptr<ClientConnection> connection) {
+    connection->socket.socket().set_option(tcp::no_delay(true));
     connection->socket.expires_after(options_.transfer_timeout);
     if (tls_context_) {
       beast::ssl_stream<beast::tcp_stream&> stream(connection->socket, *tls_context_);
