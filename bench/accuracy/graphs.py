@@ -1,10 +1,8 @@
 """Writes synthetic graphs that stress stale exchange in different ways, in the NumPy layout.
 
-Usage: generate_graphs.py OUTPUT_DIRECTORY [NAME...]
 Each graph has a partition.npy with the assignment that it is meant to be trained under.
 """
 
-import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,14 +22,6 @@ class Graph:
     labels: Indices
     labeled_nodes: Indices
     partition: Indices
-
-
-def average_sources(values: Values, sources: Indices, destinations: Indices) -> Values:
-    """Returns each node's mean of `values` over its in-edges."""
-    sums = np.zeros_like(values)
-    np.add.at(sums, destinations, values[sources])
-    degrees = np.maximum(np.bincount(destinations, minlength=len(values)), 1)
-    return np.asarray(sums / degrees[:, None])
 
 
 def generate_critical_bridges(random: np.random.Generator) -> Graph:
@@ -54,7 +44,9 @@ def generate_critical_bridges(random: np.random.Generator) -> Graph:
     features[:, 0] = 0
     features[nodes[:, 0], 0] = 3
     labels = np.repeat(clique_class[partner], clique_size)
-    return Graph(sources, destinations, features, labels, nodes.ravel(), np.repeat(clique_partition, clique_size))
+    return Graph(
+        sources, destinations, features, labels, nodes.ravel(), np.repeat(clique_partition, clique_size)
+    )
 
 
 def generate_hub_citations(random: np.random.Generator) -> Graph:
@@ -69,7 +61,9 @@ def generate_hub_citations(random: np.random.Generator) -> Graph:
     for first_node in range(200, node_count, 100):
         block = slice((first_node - 200) * citation_count, (first_node - 100) * citation_count)
         votes = topics[sources[block]].reshape(-1, citation_count, class_count).sum(axis=1)
-        winners = (votes + 0.4 * random.standard_normal(votes.shape) - 4 * topics[:first_node].mean(0)).argmax(1)
+        winners = (
+            votes + 0.4 * random.standard_normal(votes.shape) - 4 * topics[:first_node].mean(0)
+        ).argmax(1)
         topics[first_node : first_node + 100] = np.eye(class_count)[winners]
     strength = 0.8 * np.exp(-np.arange(node_count) / 5_000)[:, None]
     features = strength * (topics @ random.standard_normal((class_count, 32)))
@@ -79,9 +73,57 @@ def generate_hub_citations(random: np.random.Generator) -> Graph:
     return Graph(sources, destinations, features, topics.argmax(1), labeled_nodes, partition)
 
 
+def generate_river_network(random: np.random.Generator) -> Graph:
+    """Directed trees that flow to 40 roots, labeled only on nodes with sources two hops upstream.
+
+    The label is the largest of six pollutants, summed over the nodes exactly two hops upstream.
+    """
+    node_count, root_count, class_count = 60_000, 40, 6
+    sources = np.arange(root_count, node_count)
+    destinations = (sources * random.uniform(0.3, 0.6, sources.size)).astype(np.int64)
+    features = random.exponential(size=(node_count, 12))
+    loads = features[:, :class_count]
+    for _ in range(2):
+        upstream_loads = np.zeros_like(loads)
+        np.add.at(upstream_loads, destinations, loads[sources])
+        loads = upstream_loads
+    labels = (loads * random.lognormal(0, 0.15, loads.shape)).argmax(axis=1)
+    partition = random.integers(0, 8, node_count)
+    follows_destination = random.random(node_count) < 0.6
+    for source, destination in zip(sources, destinations, strict=True):
+        if follows_destination[source]:
+            partition[source] = partition[destination]
+    return Graph(sources, destinations, features, labels, np.flatnonzero(loads.any(axis=1)), partition)
+
+
+def generate_purchases(random: np.random.Generator) -> Graph:
+    """An undirected bipartite graph with Zipf item degrees. Only customers have features, only items labels.
+
+    An item's label is the taste of most of its customers, and each customer shows its taste faintly.
+    """
+    customer_count, item_count, class_count, partition_count = 24_000, 8_000, 10, 12
+    tastes = random.integers(0, class_count, customer_count)
+    customers = np.repeat(np.arange(customer_count), 3)
+    is_typical = random.random(customers.size) < 0.8
+    categories = np.where(is_typical, tastes[customers], random.integers(0, class_count, customers.size))
+    popularity = 1 / np.arange(1, item_count // class_count + 1) ** 0.8
+    ranks = random.choice(popularity.size, customers.size, p=popularity / popularity.sum())
+    items = customer_count + ranks * class_count + categories
+    features = np.zeros((customer_count + item_count, 20))
+    features[:customer_count] = 0.3 * random.standard_normal((class_count, 20))[tastes]
+    features[:customer_count] += random.standard_normal((customer_count, 20))
+    labels = np.concatenate([tastes, np.arange(item_count) % class_count])
+    partition = random.integers(0, partition_count, labels.size)
+    partition[:customer_count] = partition[items[::3]]
+    sources, destinations = np.concatenate([customers, items]), np.concatenate([items, customers])
+    return Graph(sources, destinations, features, labels, np.unique(items), partition)
+
+
 GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "critical-bridges": generate_critical_bridges,
     "hub-citations": generate_hub_citations,
+    "river-network": generate_river_network,
+    "purchases": generate_purchases,
 }
 
 
@@ -89,7 +131,7 @@ def write_graph(name: str, output_directory: Path) -> None:
     random = np.random.default_rng(list(name.encode()))
     graph = GENERATORS[name](random)
     train_nodes, validation_nodes = np.array_split(random.permutation(graph.labeled_nodes), 2)
-    arrays = {
+    arrays: dict[str, NDArray[np.generic]] = {
         "edge_index": np.stack([graph.sources, graph.destinations]),
         "features": graph.features.astype(np.float32),
         "labels": graph.labels,
@@ -100,8 +142,3 @@ def write_graph(name: str, output_directory: Path) -> None:
     output_directory.mkdir(parents=True, exist_ok=True)
     for array_name, array in arrays.items():
         np.save(output_directory / f"{array_name}.npy", array)
-
-
-if __name__ == "__main__":
-    for graph_name in sys.argv[2:] or GENERATORS:
-        write_graph(graph_name, Path(sys.argv[1]) / graph_name)

@@ -1,0 +1,1 @@
+"""The accuracy matrix: default training against synchronous training."""

@@ -1,0 +1,58 @@
+"""Runs the accuracy matrix. Exits with status 1 if a cell is more than one point behind."""
+
+import argparse
+import os
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench.accuracy.cells import list_cells
+from bench.accuracy.report import describe_variant, format_report, plot_gaps, summarize_cell
+from bench.accuracy.runner import Runner
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/accuracy.sh", description=__doc__)
+    parser.add_argument("--output", type=Path, default=Path("build/accuracy"), help="keeps finished jobs")
+    parser.add_argument(
+        "--graphs", type=Path, help="external graphs: NAME/ in the NumPy layout, with partition.npy"
+    )
+    parser.add_argument("--build", type=Path, default=Path("build/release"), help="directory of the programs")
+    parser.add_argument("--cells", default="", help="regular expression for 'SECTION GRAPH CHANGE'")
+    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="concurrent jobs")
+    parser.add_argument(
+        "--report-only", action="store_true", help="summarize the finished cells and run nothing"
+    )
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    runner = Runner(arguments.build, arguments.output, arguments.graphs)
+    cells = [
+        cell
+        for cell in list_cells()
+        if re.search(arguments.cells, f"{cell.section} {cell.graph} {describe_variant(cell)}")
+    ]
+    for name in dict.fromkeys(cell.graph for cell in cells):
+        if not runner.prepare_graph(name):
+            print(f"Skipping graph {name}, which is not in --graphs.", file=sys.stderr)
+    cells = [cell for cell in cells if cell.graph in runner.graphs]
+    if not arguments.report_only:
+        jobs = list(
+            dict.fromkeys(job for cell in cells for pair in runner.list_job_pairs(cell) for job in pair)
+        )
+        with ThreadPoolExecutor(arguments.processes) as executor:
+            for index, outcome in enumerate(executor.map(runner.run_job, jobs)):
+                print(f"{index + 1}/{len(jobs)} {outcome['job']}", file=sys.stderr)
+    results = [result for cell in cells if (result := summarize_cell(runner, cell)) is not None]
+    plot_gaps(results, arguments.output / "accuracy.png")
+    print(format_report(results))
+    miss_count = sum(result.is_miss() for result in results)
+    print(f"{len(results)} of {len(cells)} cells finished; {miss_count} more than one point behind.")
+    return 1 if miss_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

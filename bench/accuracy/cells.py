@@ -1,0 +1,73 @@
+"""The cells of the accuracy matrix, cheapest and most important first."""
+
+from dataclasses import dataclass, field
+
+from bench.accuracy.graphs import GENERATORS
+
+Settings = dict[str, int | float | bool | str]
+
+STAND_IN = "road-sensor-1m"
+EXTERNAL_GRAPHS = (
+    *("far-signal", "far-signal-half", "highcut-small", "road-small", "road-scattered", "highcut", "road"),
+    *("cora", "minesweeper", "tolokers", "chameleon-regression", "amazon-computers"),
+)
+AXIS_GRAPHS = ("far-signal", "critical-bridges", "river-network", "purchases", "highcut-small", "road-small")
+# The settings that the synchronous twin of a job does not share.
+EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision"})
+
+
+@dataclass(frozen=True)
+class Cell:
+    section: str
+    graph: str
+    settings: Settings = field(default_factory=dict)
+    # 0 is the partition count of the graph's own assignment.
+    worker_count: int = 0
+
+    def get_synchronous_settings(self) -> Settings:
+        shared = {name: value for name, value in self.settings.items() if name not in EXCHANGE_SETTINGS}
+        return {**shared, "staleness": 0, "precision": "fp32"}
+
+
+def list_axis_cells() -> list[Cell]:
+    """Each cell changes the settings that it names, from the defaults with hidden 32."""
+    axes: dict[str, tuple[float, ...]] = {
+        "staleness": (1, 2, 4, 20),
+        "dropout": (0.2, 0.5),
+        "learning_rate": (0.003, 0.03),
+        "layers": (2, 4),
+        "steps": (150,),
+    }
+    variants: list[Settings] = [{name: value} for name, values in axes.items() for value in values]
+    variants = [{}, *variants, {"steps": 150, "dropout": 0.5}]
+    cells = [Cell("axes", graph, {"hidden": 32, **variant}) for variant in variants for graph in AXIS_GRAPHS]
+    cells += [Cell("axes", graph, {"hidden": 32}, count) for count in (4, 64) for graph in AXIS_GRAPHS]
+    return cells
+
+
+def list_expensive_cells() -> list[Cell]:
+    graphs = ("far-signal", "purchases", "road-small")
+    cells = [Cell("axes", graph, {"hidden": 32, "steps": 2000}) for graph in AXIS_GRAPHS]
+    cells += [Cell("axes", graph, {"hidden": 32}, 256) for graph in graphs]
+    return cells + [Cell("axes", graph, {"hidden": 256}) for graph in graphs]
+
+
+def list_ablation_cells() -> list[Cell]:
+    variants: list[Settings] = [
+        {"guard": False},
+        {"guard": False, "correction": False},
+        {"guard": False, "precision": "fp32"},
+        {"guard": False, "wire_bits": 32},
+    ]
+    graphs = ("far-signal", "far-signal-half", "highcut-small", "road-small")
+    return [Cell("ablations", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
+
+
+def list_cells() -> list[Cell]:
+    return [
+        *(Cell("defaults", graph) for graph in (*GENERATORS, *EXTERNAL_GRAPHS)),
+        Cell("defaults", STAND_IN, {"hidden": 32, "dropout": 0.1}, 64),
+        *list_ablation_cells(),
+        *list_axis_cells(),
+        *list_expensive_cells(),
+    ]

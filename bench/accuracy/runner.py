@@ -1,0 +1,118 @@
+"""Prepares graphs and trains jobs, keeping every outcome so that an interrupted matrix continues."""
+
+import json
+import subprocess
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from bench.accuracy.cells import STAND_IN, Cell, Settings
+from bench.accuracy.graphs import GENERATORS, write_graph
+
+Outcome = dict[str, Any]
+SMALL_GRAPH_NODES = 20_000
+
+
+@dataclass(frozen=True)
+class PreparedGraph:
+    dataset: Path
+    node_count: int
+    partition_count: int
+    # Of the validation targets of a regression; None for a classification.
+    target_variance: float | None
+
+    def get_score(self, outcome: Outcome) -> float:
+        """Returns validation accuracy in percent, or 100 times R squared for a regression."""
+        metrics: dict[str, float] = outcome["metrics"]
+        if self.target_variance is None:
+            return 100 * metrics["validation_accuracy"]
+        return 100 * (1 - metrics["validation_rmse"] ** 2 / self.target_variance)
+
+    def get_seeds(self) -> range:
+        return range(10 if self.node_count < SMALL_GRAPH_NODES else 3)
+
+
+def run_command(*arguments: object) -> str:
+    return subprocess.run(list(map(str, arguments)), stdout=subprocess.PIPE, check=True, text=True).stdout
+
+
+class Runner:
+    """Thread-safe, except for prepare_graph."""
+
+    def __init__(self, build_directory: Path, output_directory: Path, graph_directory: Path | None) -> None:
+        self._build_directory = build_directory
+        self._output_directory = output_directory
+        self._graph_directory = graph_directory
+        self._lock = threading.Lock()
+        self.graphs: dict[str, PreparedGraph] = {}
+        output_directory.mkdir(parents=True, exist_ok=True)
+        self._outcomes_path = output_directory / "outcomes.jsonl"
+        self._outcomes_path.touch()
+        lines = self._outcomes_path.read_text().splitlines()
+        self._outcomes: dict[str, Outcome] = {outcome["job"]: outcome for outcome in map(json.loads, lines)}
+
+    def _find_input(self, name: str) -> Path | None:
+        path = self._output_directory / "graphs" / name
+        if name != STAND_IN and name not in GENERATORS:
+            exists = self._graph_directory is not None and (self._graph_directory / name).is_dir()
+            return self._graph_directory / name if self._graph_directory and exists else None
+        if path.exists():
+            return path
+        if name == STAND_IN:
+            path.parent.mkdir(exist_ok=True)
+            program = self._build_directory / "halograph"
+            run_command(program, "generate", "road-sensor", "--nodes", 1_000_000, "--output", path)
+        else:
+            write_graph(name, path)
+        return path
+
+    def prepare_graph(self, name: str) -> bool:
+        """Adds the graph to `graphs`. Returns False if it is an external one that is absent."""
+        path = self._find_input(name)
+        if path is None:
+            return False
+        labels = np.load(path / "labels.npy")
+        is_regression = labels.dtype.kind == "f"
+        variance = float(labels[np.load(path / "valid_index.npy")].var()) if is_regression else None
+        flags: list[object] = ["--task", "regression" if is_regression else "multiclass"]
+        partition_count = 0
+        if (assignment := path / "partition.npy").exists():
+            flags += ["--assignment", assignment]
+            partition_count = int(np.load(assignment).max()) + 1
+        dataset = self._output_directory / "datasets" / name
+        if not dataset.exists():
+            dataset.parent.mkdir(exist_ok=True)
+            run_command(self._build_directory / "halograph", "prepare", path, "--output", dataset, *flags)
+        self.graphs[name] = PreparedGraph(dataset, len(labels), partition_count, variance)
+        return True
+
+    def format_job(self, cell: Cell, settings: Settings, seed: int) -> str:
+        worker_count = cell.worker_count or self.graphs[cell.graph].partition_count
+        return json.dumps([cell.graph, worker_count, {**settings, "seed": seed}], sort_keys=True)
+
+    def list_job_pairs(self, cell: Cell) -> list[tuple[str, str]]:
+        """Returns the cell's job and its synchronous twin for each seed."""
+        twin_settings = cell.get_synchronous_settings()
+        return [
+            (self.format_job(cell, cell.settings, seed), self.format_job(cell, twin_settings, seed))
+            for seed in self.graphs[cell.graph].get_seeds()
+        ]
+
+    def get_outcome(self, job: str) -> Outcome | None:
+        with self._lock:
+            return self._outcomes.get(job)
+
+    def run_job(self, job: str) -> Outcome:
+        if (saved_outcome := self.get_outcome(job)) is not None:
+            return saved_outcome
+        name, worker_count, settings = json.loads(job)
+        flags = ["--workers", worker_count, "--config", json.dumps(settings)]
+        output = run_command(self._build_directory / "training_accuracy", self.graphs[name].dataset, *flags)
+        outcome: Outcome = {"job": job, **json.loads(output)}
+        with self._lock, self._outcomes_path.open("a") as outcomes_file:
+            print(json.dumps(outcome), file=outcomes_file)
+            self._outcomes[job] = outcome
+        return outcome
