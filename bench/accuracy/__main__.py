@@ -1,4 +1,4 @@
-"""Runs the accuracy matrix. Exits with status 1 if a cell is more than one point behind."""
+"""Runs the accuracy matrix, one job per core. Exits with status 1 if a cell is more than one point behind."""
 
 import argparse
 import os
@@ -20,7 +20,6 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--build", type=Path, default=Path("build/release"), help="directory of the programs")
     parser.add_argument("--cells", default="", help="regular expression for 'SECTION GRAPH CHANGE'")
-    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="concurrent jobs")
     parser.add_argument(
         "--report-only", action="store_true", help="summarize the finished cells and run nothing"
     )
@@ -43,7 +42,11 @@ def main() -> int:
         jobs = list(
             dict.fromkeys(job for cell in cells for pair in runner.list_job_pairs(cell) for job in pair)
         )
-        with ThreadPoolExecutor(arguments.processes) as executor:
+        # A job's threads wake each other often, which is cheapest on one core. Children inherit the affinity.
+        cores = list(os.sched_getaffinity(0))
+        with ThreadPoolExecutor(
+            len(cores), initializer=lambda: os.sched_setaffinity(0, [cores.pop()])
+        ) as executor:
             for index, outcome in enumerate(executor.map(runner.run_job, jobs)):
                 print(f"{index + 1}/{len(jobs)} {outcome['job']}", file=sys.stderr)
     results = [result for cell in cells if (result := summarize_cell(runner, cell)) is not None]

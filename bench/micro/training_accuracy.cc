@@ -1,49 +1,124 @@
 // Runs one job on the real trainer, with one thread per partition, and prints its outcome as a JSON line.
-// bench/accuracy/run_matrix.py calls it for every cell of the accuracy matrix.
+// bench/accuracy.sh calls it for every cell of the accuracy matrix.
 #include <CLI/CLI.hpp>
-#include <chrono>
+#include <ctime>
 #include <iostream>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "collective/all_reduce.h"
 #include "dataset/partition_map.h"
+#include "exchange/partition_builder.h"
+#include "exchange/static_exchange.h"
 #include "model/metrics.h"
+#include "model/model.h"
 #include "net/memory_transport.h"
+#include "training/model_state.h"
 #include "training/trainer.h"
 
 namespace halograph {
 namespace {
 
+struct PartitionOutcome {
+  proto::ModelState state;
+  std::vector<double> step_seconds;  // CPU time of the partition's thread
+};
+
 struct JobOutcome {
   proto::ModelState state;
   TrafficCounts sent_bytes = {};
-  double training_seconds = 0;
+  double step_seconds = 0;  // the sum of the partitions' medians
 };
 
-JobOutcome run_job(const Dataset& dataset, const TrainerOptions& options) {
+template <typename Body>
+double measure_thread_seconds(const Body& body) {
+  const auto read_clock = [] {
+    timespec time = {};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  };
+  const double start_seconds = read_clock();
+  body();
+  return read_clock() - start_seconds;
+}
+
+PartitionOutcome run_trainer(const TrainerOptions& options, const DatasetInfo& dataset, ShardData shards,
+                             Transport& transport, ThreadPool& pool) {
+  const auto trainer = make_trainer(options, dataset, std::move(shards), transport, pool);
+  trainer->start_generation(transport, 1, {}, {});
+  std::vector<double> step_seconds;
+  while (!trainer->is_finished()) {
+    step_seconds.push_back(measure_thread_seconds([&] { trainer->run_step({}); }));
+  }
+  trainer->compute_results();
+  return {trainer->get_model_state(), std::move(step_seconds)};
+}
+
+// Asks the model for the work of a stale pass, but delivers zeros and sends nothing.
+class ZeroBoundary final : public Boundary {
+ public:
+  explicit ZeroBoundary(const HaloLayout& layout) : layout_(layout) {}
+
+  RowForm get_row_form() const override { return RowForm::kHidden; }
+  void write_embeddings(int, const RowTile&, int) override {}
+  void send_embeddings(int) override {}
+  void wait_for_embeddings(int) override {}
+  void read_halo_embeddings(int, const RowTile& tile, int) override {
+    std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0);
+  }
+  RowRange get_required_gradient_rows(int) const override {
+    return {layout_.owned_count, layout_.owned_count + layout_.halo_groups.get_phase_slots({0, 1}).end};
+  }
+  void write_halo_gradients(int, const RowTile&, int) override {}
+  void send_gradients(int) override {}
+  void wait_for_gradients(int) override {}
+  void add_remote_gradients(int, const RowTile&, int) override {}
+
+ private:
+  const HaloLayout& layout_;
+};
+
+// Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
+PartitionOutcome run_without_exchange(const TrainerOptions& options, const DatasetInfo& dataset,
+                                      ShardData shards, Transport& transport, ThreadPool& pool) {
+  const ModelSpec spec = make_model_spec(options.config, dataset);
+  Partition partition =
+      build_partition(spec.config, dataset, options.partition_map, std::move(shards), transport, pool);
+  TransportStaticExchange static_exchange(partition.layout, transport);
+  const auto model = make_model(spec, std::move(partition.graph), static_exchange, pool);
+  ZeroBoundary boundary(partition.layout);
+  Parameters parameters = load_parameters(spec, parse_model_state(spec, {}));
+  std::vector<float> gradient(parameters.weights.size());
+  PartitionOutcome outcome;
+  for (Step step = 0; step < spec.config.steps; ++step) {
+    outcome.step_seconds.push_back(measure_thread_seconds(
+        [&] { model->compute_gradient(parameters.weights, step, boundary, gradient); }));
+    all_reduce(transport, gradient, TrafficClass::kAllReduce);
+    apply_update(spec.config, gradient, parameters.optimizer, parameters.weights);
+  }
+  std::vector<double> sums = model->evaluate_nodes(parameters.weights, boundary, nullptr);
+  all_reduce(transport, sums, TrafficClass::kEvaluation);
+  const Metrics metrics = compute_metrics(spec, sums);
+  *outcome.state.mutable_final_metrics() = {metrics.begin(), metrics.end()};
+  return outcome;
+}
+
+JobOutcome run_job(const Dataset& dataset, const TrainerOptions& options, bool ignores_cut_edges) {
   JobOutcome outcome;
   std::mutex mutex;
   run_partitions_in_memory(options.partition_map.partition_count, [&](Transport& transport) {
     ThreadPool pool(static_cast<int>(options.config.threads));
-    const std::vector<ShardId> shards =
-        get_partition_shards(options.partition_map, transport.get_partition());
-    const auto trainer =
-        make_trainer(options, dataset.get_info(), dataset.read_shards(shards, pool), transport, pool);
-    trainer->start_generation(transport, 1, {}, {});
-    const auto start_time = std::chrono::steady_clock::now();
-    while (!trainer->is_finished()) {
-      trainer->run_step({});
-    }
-    trainer->compute_results();
-    const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
+    ShardData shards =
+        dataset.read_shards(get_partition_shards(options.partition_map, transport.get_partition()), pool);
+    auto [state, step_seconds] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
+        options, dataset.get_info(), std::move(shards), transport, pool);
+    std::ranges::sort(step_seconds);
 
     const std::scoped_lock lock(mutex);
     std::ranges::transform(outcome.sent_bytes, transport.get_sent_byte_counts(), outcome.sent_bytes.begin(),
                            std::plus());
-    if (transport.get_partition() == 0) {
-      outcome.state = trainer->get_model_state();
-      outcome.training_seconds = duration.count();
-    }
+    outcome.step_seconds += step_seconds.empty() ? 0 : step_seconds[step_seconds.size() / 2];
+    outcome.state = std::move(state);
   });
   return outcome;
 }
@@ -58,7 +133,7 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"discarded_step_count", outcome.state.discarded_step_count()},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
-      {"training_seconds", outcome.training_seconds},
+      {"step_cpu_seconds", outcome.step_seconds},
       {"guard_decisions", nlohmann::json::array()}};
   for (const proto::StepRecord& record : outcome.state.history()) {
     if (!record.guard_decision().empty()) {
@@ -83,17 +158,20 @@ int main(int argument_count, char** arguments) {
   std::string location;
   uint32_t partition_count = 0;
   std::string config = "{}";
+  bool ignores_cut_edges = false;
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
   application.add_option("--config", config, "Job settings as a JSON object");
+  application.add_flag("--ignore-cut-edges", ignores_cut_edges,
+                       "Use zeros for the halo rows of the hidden layers");
   CLI11_PARSE(application, argument_count, arguments);
   try {
     const auto dataset = open_dataset(location);
     const TrainerOptions options = {
         resolve_job_config(parse_job_config(nlohmann::json::parse(config)), is_bf16_faster(), 1),
         compute_partition_map(*dataset, partition_count)};
-    std::cout << describe_outcome(run_job(*dataset, options)) << '\n';
+    std::cout << describe_outcome(run_job(*dataset, options, ignores_cut_edges)) << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;

@@ -62,6 +62,30 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   }
 }
 
+void BoundaryExchange::start_evaluation_pass(Step step, BoundaryExchange& training) {
+  has_rows_ = false;
+  start_pass(step, nullptr);
+  if (!has_state()) {
+    return;
+  }
+  // Only the first point qualifies: later caches hold the noise of dropout, or wider rows.
+  const bool builds_on_caches = training.settings_.staleness_bound > 0 && training.has_rows_ &&
+                                training.settings_.wire_bits < plan_.wire_bits &&
+                                training.settings_.widths[0] == settings_.widths[0];
+  for (Channel* channel : std::span(channels_).subspan(builds_on_caches ? 1 : 0)) {
+    std::ranges::fill(channel->sender.get_references().get_bytes(), std::byte{0});
+    std::ranges::fill(channel->cache.get_rows().get_bytes(), std::byte{0});
+  }
+  if (builds_on_caches) {
+    training.apply_pending_frames();
+    Channel& channel = get_embedding_channel(0);
+    Channel& training_channel = training.get_embedding_channel(0);
+    channel.sender.get_references().assign_rectified_rows(training_channel.sender.get_references());
+    channel.cache.get_rows().assign_rectified_rows(training_channel.cache.get_rows());
+    channel.sender.start_pass({.phases = plan_.phases, .wire_bits = training.settings_.wire_bits});
+  }
+}
+
 void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile, int /*thread_index*/) {
   RowSender& sender = get_embedding_channel(point).sender;
   const SlotIndex& index =
@@ -154,6 +178,7 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   all_to_all_.start_sparse_round(
       tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation);
   pending_rounds_.push_back({tag, channels, plan_});
+  pending_rounds_.back().plan.wire_bits = channels.front()->sender.get_wire_bits();
 }
 
 void BoundaryExchange::apply_oldest_round() {

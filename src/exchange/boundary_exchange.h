@@ -38,6 +38,10 @@ class BoundaryExchange final : public Boundary {
   // Precedes each pass of the model. Passes have consecutive steps. `trace` may be null.
   void start_pass(Step step, const RowTrace* trace);
 
+  // Replaces start_pass for a forward pass that depends on no earlier pass of this exchange. If `training` is
+  // a stale exchange, the first point's rows travel with its bits, as differences from its caches.
+  void start_evaluation_pass(Step step, BoundaryExchange& training);
+
   bool is_fresh_pass() const { return plan_.is_fresh; }
 
   // The largest age among the rows that this pass has used, from their version stamps.

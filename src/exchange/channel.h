@@ -31,6 +31,7 @@ class RowSender {
   // plan.wire_bits has the same stored format as the constructor's.
   void start_pass(const PassPlan& plan);
 
+  uint32_t get_wire_bits() const { return format_.wire_bits; }
   RowRange get_sent_slots() const { return sent_slots_; }
 
   // Called once per pass for each of get_sent_slots(), concurrently for different slots.
@@ -69,6 +70,7 @@ class RowCache {
 
   const SlotGroups& get_groups() const { return groups_; }
   const SlotRows& get_rows() const { return rows_; }
+  SlotRows& get_rows() { return rows_; }
 
   // Applies what write_section wrote under `plan`, and stamps the rows with `version`. Calls for different
   // neighbors may run concurrently.

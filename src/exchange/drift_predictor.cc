@@ -46,7 +46,7 @@ std::span<std::byte> get_matrix_bytes(const MatrixView& matrix) {
 
 DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, bool is_enabled,
                                ThreadPool& pool)
-    : groups_(layout.halo_groups), cache_(cache), is_enabled_(is_enabled), pool_(pool) {
+    : groups_(layout.halo_groups), cache_(cache), pool_(pool) {
   const MatrixView cached_rows = cache.get_rows().get_view();
   const uint32_t width = cached_rows.column_count;
   for (Matrix* matrix : {&held_rows_, &forecast_drifts_, &arrived_rows_}) {
@@ -59,6 +59,7 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
     return;
   }
   sampled_rows_ = Matrix(ElementType::kBfloat16, sample_rows.size(), width);
+  regression_.emplace(groups_.phase_count + 1, sample_rows.size(), width);
   phase_samples_.resize(groups_.phase_count);
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
     maps_.push_back({PackedWeights(cached_rows.type, width, width), std::vector<float>(width)});
@@ -77,26 +78,31 @@ void DriftPredictor::sample_owned_rows(const RowTile& owned_tile) {
 }
 
 void DriftPredictor::fit_maps(const PassPlan& plan) {
-  if (!is_enabled_) {
+  if (!regression_) {
     return;
   }
-  latest_sample_ = std::make_shared<const RowSample>(sampled_rows_.get_view());
+  // There is one sample more than there are phases, so one is unused.
+  for (latest_sample_ = 0; std::ranges::count(phase_samples_, latest_sample_) > 0;) {
+    ++latest_sample_;
+  }
+  regression_->set_sample(latest_sample_, sampled_rows_.get_view());
   if (plan.is_fresh) {
     std::ranges::fill(phase_samples_, latest_sample_);
     return;
   }
   const double least_squares_gain = scores_.forecast_times_drift / scores_.forecast_squared;
   gain_ = least_squares_gain > kMinGain ? static_cast<float>(std::min(least_squares_gain, 1.0)) : kMinGain;
+  regression_->set_gain(gain_);
   pool_.run_tasks(maps_.size(), [&](size_t phase, int thread_index) {
     const MatrixView transition = transitions_[thread_index].get_view();
-    phase_samples_[phase]->fit_drift(*latest_sample_, gain_, transition, maps_[phase].bias.data());
+    regression_->fit_drift(phase_samples_[phase], transition, maps_[phase].bias.data());
     maps_[phase].transition.assign_values(transition.get_row(0), transition.stride, 1);
   });
 }
 
 void DriftPredictor::add_phase_drift(uint32_t phase, const MatrixView& cached_rows,
                                      const MatrixView& output) const {
-  if (is_enabled_ && cached_rows.row_count > 0) {
+  if (regression_ && cached_rows.row_count > 0) {
     multiply_rows(cached_rows, maps_[phase].transition, output,
                   {.bias = maps_[phase].bias.data(), .accumulate = true});
   }
@@ -142,23 +148,24 @@ void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error
       drift_squared - 2 * scores.forecast_times_drift + scores.forecast_squared;
   scores_ = {kScoreDecay * scores_.forecast_times_drift + scores.forecast_times_drift / gain_,
              kScoreDecay * scores_.forecast_squared + scores.forecast_squared / gain_ / gain_};
-  if (is_enabled_) {
+  if (regression_) {
     phase_samples_[plan.phases.begin] = latest_sample_;
   }
 }
 
 void DriftPredictor::save_state(ByteWriter& writer) const {
   writer.write_value(scores_);
-  for (const auto& sample : phase_samples_) {
-    writer.write_sized(get_matrix_bytes(sample->get_rows()));
+  for (const size_t sample : phase_samples_) {
+    writer.write_sized(get_matrix_bytes(regression_->get_sample_rows(sample)));
   }
 }
 
 void DriftPredictor::restore_state(ByteReader& reader) {
   scores_ = reader.read_value<Scores>();
-  for (auto& sample : phase_samples_) {
+  for (size_t phase = 0; phase < phase_samples_.size(); ++phase) {
     reader.read_sized_into(get_matrix_bytes(sampled_rows_.get_view()));
-    sample = std::make_shared<const RowSample>(sampled_rows_.get_view());
+    regression_->set_sample(phase, sampled_rows_.get_view());
+    phase_samples_[phase] = phase;
   }
 }
 

@@ -5,7 +5,7 @@
 // phase scores the forecast made for it, and least squares on the scores sets the gain of the maps.
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/bytes.h"
@@ -56,13 +56,13 @@ class DriftPredictor {
 
   const SlotGroups& groups_;
   const RowCache& cache_;
-  bool is_enabled_;
   ThreadPool& pool_;
 
   SlotIndex sample_index_;
   Matrix sampled_rows_;
-  std::shared_ptr<const RowSample> latest_sample_;
-  std::vector<std::shared_ptr<const RowSample>> phase_samples_;  // of the step that sent each cached phase
+  std::optional<DriftRegression> regression_;  // absent unless the predictor is enabled
+  size_t latest_sample_ = 0;
+  std::vector<size_t> phase_samples_;  // the sample of the step that sent each cached phase
 
   Scores scores_;
   float gain_ = 1;                   // contained in maps_

@@ -11,106 +11,103 @@ namespace {
 constexpr float kRidge = 0.01F;
 constexpr ElementType kFloat32 = ElementType::kFloat32;
 
-PackedMatrix pack_matrix(const Matrix& matrix, LargeVector<uint32_t>& buffer) {
-  const MatrixView& view = matrix.get_view();
-  buffer.resize(get_packed_word_count(view.type, view.row_count, view.column_count));
-  return pack_rows(view, buffer);
-}
-
-void scale_matrix(const MatrixView& matrix, float factor) {
-  const std::vector<float> scales(matrix.row_count, factor);
-  copy_rows(matrix, matrix, {.row_scales = scales.data()});
-}
-
-// Adds factors[i] * `row` to row i of `matrix`.
-void add_outer_product(const std::vector<float>& factors, const std::vector<float>& row,
-                       const MatrixView& matrix) {
-  MatrixView repeated_row = view_matrix(row.data(), matrix.row_count, matrix.column_count);
-  repeated_row.stride = 0;
-  copy_rows(repeated_row, matrix, {.row_scales = factors.data(), .accumulate = true});
-}
-
-// Gauss-Jordan elimination in place. A positive definite matrix needs no pivoting.
-void invert_matrix(const MatrixView& matrix) {
-  std::vector<float> pivot_row(matrix.column_count);
-  std::vector<float> factors(matrix.row_count);
-  for (uint32_t pivot = 0; pivot < matrix.row_count; ++pivot) {
-    const float inverse_pivot = 1 / matrix.get_row(pivot)[pivot];
-    for (uint32_t row = 0; row < matrix.row_count; ++row) {
-      factors[row] = -std::exchange(matrix.get_row(row)[pivot], 0) * inverse_pivot;
-    }
-    factors[pivot] = inverse_pivot;
-    std::copy_n(matrix.get_row(pivot), matrix.column_count, pivot_row.begin());
-    std::fill_n(matrix.get_row(pivot), matrix.column_count, 0);
-    pivot_row[pivot] = 1;
-    add_outer_product(factors, pivot_row, matrix);
-  }
-}
-
-// Returns zeros if the rows do not vary, so that only their mean drift is predicted.
-Matrix invert_regularized_gram(const PackedMatrix& centered_rows) {
-  const uint32_t width = centered_rows.column_count;
-  Matrix matrix(kFloat32, width, width);
-  const MatrixView gram = matrix.get_view();
-  fill_with_zeros(gram);
-  add_transposed_product(centered_rows, centered_rows, gram);
-  float penalty = 0;
-  for (uint32_t column = 0; column < width; ++column) {
-    penalty += gram.get_row(column)[column] * (kRidge / width);
-  }
-  if (!(penalty > 1e-30F && std::isfinite(penalty))) {
-    fill_with_zeros(gram);
-    return matrix;
-  }
-  for (uint32_t column = 0; column < width; ++column) {
-    gram.get_row(column)[column] += penalty;
-  }
-  invert_matrix(gram);
-  return matrix;
+// A matrix of the same shape as `shape`, each of whose rows is `row`.
+MatrixView repeat_row(const float* row, const MatrixView& shape) {
+  MatrixView view = view_matrix(row, shape.row_count, shape.column_count);
+  view.stride = 0;
+  return view;
 }
 
 }  // namespace
 
-RowSample::RowSample(const MatrixView& rows)
-    : rows_(rows.type, rows.row_count, rows.column_count),
-      means_(rows.column_count),
-      centered_rows_(kFloat32, rows.row_count, rows.column_count),
-      projection_(kFloat32, rows.row_count, rows.column_count),
-      negated_self_coefficients_(kFloat32, rows.column_count, rows.column_count) {
-  copy_rows(rows, rows_.get_view());
-  const MatrixView centered = centered_rows_.get_view();
-  copy_rows(rows, centered);
-  add_column_sums(centered, means_.data());
-  for (float& mean : means_) {
-    mean /= rows.row_count;
+DriftRegression::Operand::Operand(uint32_t row_count, uint32_t width)
+    : values(kFloat32, row_count, width), buffer(get_packed_word_count(kFloat32, row_count, width)) {}
+
+DriftRegression::DriftRegression(size_t sample_count, uint32_t row_count, uint32_t width)
+    : centered_target_(row_count, width),
+      gains_(width),
+      gram_(kFloat32, width, width),
+      inverse_gram_(kFloat32, width, width),
+      pivot_row_(width),
+      row_factors_(width) {
+  for (size_t index = 0; index < sample_count; ++index) {
+    samples_.push_back({Matrix(ElementType::kBfloat16, row_count, width), std::vector<float>(width),
+                        Operand(row_count, width), Matrix(kFloat32, width, width)});
   }
-  add_outer_product(std::vector<float>(rows.row_count, -1), means_, centered);
-  packed_centered_rows_ = pack_matrix(centered_rows_, centered_buffer_);
-
-  const Matrix inverse = invert_regularized_gram(packed_centered_rows_);
-  PackedWeights packed_inverse(kFloat32, rows.column_count, rows.column_count);
-  packed_inverse.assign_values(inverse.get_view().get_row(0), inverse.get_view().stride, 1);
-  multiply_rows(centered, packed_inverse, projection_.get_view());
-  packed_projection_ = pack_matrix(projection_, projection_buffer_);
-
-  fill_with_zeros(negated_self_coefficients_.get_view());
-  add_transposed_product(packed_projection_, packed_centered_rows_, negated_self_coefficients_.get_view());
-  scale_matrix(negated_self_coefficients_.get_view(), -1);
 }
 
-void RowSample::fit_drift(const RowSample& later, float gain, const MatrixView& transition,
-                          float* bias) const {
-  copy_rows(negated_self_coefficients_.get_view(), transition);
-  add_transposed_product(packed_projection_, later.packed_centered_rows_, transition);
-  scale_matrix(transition, gain);
-  std::vector<float> negated_means(means_.size());
-  for (size_t column = 0; column < means_.size(); ++column) {
-    bias[column] = gain * (later.means_[column] - means_[column]);
-    negated_means[column] = -means_[column];
+// Gauss-Jordan elimination in place. A positive definite matrix needs no pivoting.
+void DriftRegression::invert_matrix(const MatrixView& matrix) {
+  for (uint32_t pivot = 0; pivot < matrix.row_count; ++pivot) {
+    const float inverse_pivot = 1 / matrix.get_row(pivot)[pivot];
+    for (uint32_t row = 0; row < matrix.row_count; ++row) {
+      row_factors_[row] = -std::exchange(matrix.get_row(row)[pivot], 0) * inverse_pivot;
+    }
+    row_factors_[pivot] = inverse_pivot;
+    std::copy_n(matrix.get_row(pivot), matrix.column_count, pivot_row_.begin());
+    std::fill_n(matrix.get_row(pivot), matrix.column_count, 0);
+    pivot_row_[pivot] = 1;
+    copy_rows(repeat_row(pivot_row_.data(), matrix), matrix,
+              {.row_scales = row_factors_.data(), .accumulate = true});
   }
-  MatrixView repeated_bias = view_matrix(bias, transition.row_count, transition.column_count);
-  repeated_bias.stride = 0;
-  copy_rows(transition, repeated_bias, {.row_scales = negated_means.data(), .accumulate = true});
+}
+
+// Gives zeros if the rows do not vary, so that only their mean drift is predicted.
+void DriftRegression::invert_regularized_gram() {
+  const MatrixView gram = gram_.get_view();
+  fill_with_zeros(gram);
+  add_transposed_product(centered_target_.packed, centered_target_.packed, gram);
+  float penalty = 0;
+  for (uint32_t column = 0; column < gram.column_count; ++column) {
+    penalty += gram.get_row(column)[column] * (kRidge / gram.column_count);
+  }
+  if (penalty > 1e-30F && std::isfinite(penalty)) {
+    for (uint32_t column = 0; column < gram.column_count; ++column) {
+      gram.get_row(column)[column] += penalty;
+    }
+    invert_matrix(gram);
+  } else {
+    fill_with_zeros(gram);
+  }
+  inverse_gram_.assign_values(gram.get_row(0), gram.stride, 1);
+}
+
+void DriftRegression::set_sample(size_t sample_index, const MatrixView& rows) {
+  target_index_ = sample_index;
+  Sample& sample = samples_[sample_index];
+  const MatrixView centered = centered_target_.values.get_view();
+  copy_rows(rows, sample.rows.get_view());
+  copy_rows(rows, centered);
+  std::ranges::fill(sample.negated_means, 0);
+  add_column_sums(centered, sample.negated_means.data());
+  for (float& mean : sample.negated_means) {
+    mean /= -static_cast<float>(rows.row_count);
+  }
+  copy_rows(repeat_row(sample.negated_means.data(), centered), centered, {.accumulate = true});
+  centered_target_.pack_values();
+
+  invert_regularized_gram();
+  multiply_rows(centered, inverse_gram_, sample.projection.values.get_view());
+  sample.projection.pack_values();
+
+  const MatrixView coefficients = sample.negated_self_coefficients.get_view();
+  fill_with_zeros(coefficients);
+  add_transposed_product(sample.projection.packed, centered_target_.packed, coefficients);
+  std::ranges::fill(row_factors_, -1);
+  copy_rows(coefficients, coefficients, {.row_scales = row_factors_.data()});
+}
+
+void DriftRegression::fit_drift(size_t sample_index, const MatrixView& transition, float* bias) const {
+  const Sample& sample = samples_[sample_index];
+  copy_rows(sample.negated_self_coefficients.get_view(), transition);
+  add_transposed_product(sample.projection.packed, centered_target_.packed, transition);
+  copy_rows(transition, transition, {.row_scales = gains_.data()});
+  for (size_t column = 0; column < gains_.size(); ++column) {
+    bias[column] =
+        gains_[column] * (sample.negated_means[column] - samples_[target_index_].negated_means[column]);
+  }
+  copy_rows(transition, repeat_row(bias, transition),
+            {.row_scales = sample.negated_means.data(), .accumulate = true});
 }
 
 }  // namespace halograph

@@ -10,31 +10,61 @@
 
 namespace halograph {
 
-// The sampled rows of one step, in the forms that a regression reads. It is the regression's target in that
-// step and its input in the following ones, so the normal equations are solved once per step, not per age.
-class RowSample {
+// Holds the values of the same rows at several steps. A sample is the regression's target in its own step
+// and its input in the following ones, so the normal equations are solved once per step, not once per age.
+// Only the constructor allocates.
+class DriftRegression {
  public:
-  // `rows` is bf16.
-  explicit RowSample(const MatrixView& rows);
+  // `width` is padded.
+  DriftRegression(size_t sample_count, uint32_t row_count, uint32_t width);
 
-  const MatrixView& get_rows() const { return rows_.get_view(); }
+  // Replaces a sample with the bf16 `rows`, and makes it the target.
+  void set_sample(size_t sample_index, const MatrixView& rows);
 
-  // Writes the affine map from a row of this sample to its drift until `later`, multiplied by `gain`.
-  // `transition` is square, and `bias` has as many values as it has columns.
-  void fit_drift(const RowSample& later, float gain, const MatrixView& transition, float* bias) const;
+  const MatrixView& get_sample_rows(size_t sample_index) const {
+    return samples_[sample_index].rows.get_view();
+  }
+
+  // Multiplies every later fit.
+  void set_gain(float gain) { std::ranges::fill(gains_, gain); }
+
+  // Writes the affine map from a row of a sample to its drift until the target. `transition` is square, and
+  // `bias` has as many values as it has columns. Thread-safe.
+  void fit_drift(size_t sample_index, const MatrixView& transition, float* bias) const;
 
  private:
-  Matrix rows_;
-  std::vector<float> means_;
-  Matrix centered_rows_;
-  LargeVector<uint32_t> centered_buffer_;
-  PackedMatrix packed_centered_rows_;
-  // The centered rows times the inverse of their regularized Gram matrix.
-  Matrix projection_;
-  LargeVector<uint32_t> projection_buffer_;
-  PackedMatrix packed_projection_;
-  // The negated coefficients of the regression of the sample on itself.
-  Matrix negated_self_coefficients_;
+  // An fp32 operand of add_transposed_product.
+  struct Operand {
+    Operand(uint32_t row_count, uint32_t width);
+    void pack_values() { packed = pack_rows(values.get_view(), buffer); }
+
+    Matrix values;
+    LargeVector<uint32_t> buffer;
+    PackedMatrix packed;
+  };
+
+  struct Sample {
+    Matrix rows;
+    std::vector<float> negated_means;
+    // The centered rows times the inverse of their regularized Gram matrix.
+    Operand projection;
+    // The negated coefficients of the regression of the sample on itself.
+    Matrix negated_self_coefficients;
+  };
+
+  void invert_regularized_gram();
+  void invert_matrix(const MatrixView& matrix);
+
+  std::vector<Sample> samples_;
+  size_t target_index_ = 0;
+  Operand centered_target_;
+  std::vector<float> gains_;  // one per column, all equal
+
+  // Scratch space.
+  Matrix gram_;
+  PackedWeights inverse_gram_;
+  std::vector<float> pivot_row_;
+  std::vector<float> row_factors_;
 };
 
 }  // namespace halograph

@@ -1,5 +1,8 @@
 #include "exchange/slot_rows.h"
 
+#include <array>
+#include <cstring>
+
 #include "common/checksum.h"
 
 namespace halograph {
@@ -17,6 +20,20 @@ MatrixView SlotRows::view_sample(PhaseRange phases, uint32_t max_row_count, Step
   sample.row_count = divide_rounding_up(sample.row_count, interval);
   sample.stride *= interval;
   return sample;
+}
+
+void SlotRows::assign_rectified_rows(const SlotRows& source) {
+  check_invariant(format_.get_stored_type() == ElementType::kBfloat16 && source.row_bytes_ == row_bytes_ &&
+                      source.bytes_.size() == bytes_.size(),
+                  "source has bf16 rows of the same shape");
+  std::array<int16_t, kColumnAlignment> block;
+  for (size_t offset = 0; offset < bytes_.size(); offset += sizeof(block)) {
+    std::memcpy(block.data(), &source.bytes_[offset], sizeof(block));
+    for (int16_t& bits : block) {
+      bits = std::max<int16_t>(bits, 0);
+    }
+    std::memcpy(&bytes_[offset], block.data(), sizeof(block));
+  }
 }
 
 uint64_t SlotRows::hash_neighbor_rows(uint32_t neighbor, uint64_t seed) const {

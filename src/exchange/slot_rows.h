@@ -51,6 +51,9 @@ class SlotRows {
     }
   }
 
+  // Copies bf16 rows of the same shape, with zeros for their negative values.
+  void assign_rectified_rows(const SlotRows& source);
+
   // These three cover the slots of one neighbor in every phase.
   uint64_t hash_neighbor_rows(uint32_t neighbor, uint64_t seed) const;
   void write_neighbor_rows(uint32_t neighbor, Bytes& output) const;

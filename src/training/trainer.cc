@@ -57,6 +57,7 @@ class PartitionTrainer final : public Trainer {
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
     exchange_.reset();
+    evaluation_exchange_.reset();
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
@@ -249,21 +250,24 @@ class PartitionTrainer final : public Trainer {
       return final_results_->metrics;
     }
     if (step % spec_.config.evaluation_interval == 0) {
-      return evaluate_weights(step, ExchangePurpose::kEvaluation, nullptr);
+      if (!evaluation_exchange_) {
+        evaluation_exchange_ = make_exchange(ExchangePurpose::kEvaluation);
+      }
+      return evaluate_weights(step, *evaluation_exchange_, nullptr);
     }
     return std::nullopt;
   }
 
   void evaluate_exactly(Step step) {
     NodeOutputs outputs = {.include_embeddings = spec_.config.output_embeddings};
-    Metrics metrics = evaluate_weights(step, ExchangePurpose::kExactEvaluation, &outputs);
+    evaluation_exchange_.reset();
+    Metrics metrics = evaluate_weights(step, *make_exchange(ExchangePurpose::kExactEvaluation), &outputs);
     final_results_ = {std::move(metrics), encode_node_results(spec_, input_node_ids_, outputs)};
   }
 
-  Metrics evaluate_weights(Step step, ExchangePurpose purpose, NodeOutputs* outputs) {
-    const std::unique_ptr<BoundaryExchange> exchange = make_exchange(purpose);
-    exchange->start_pass(step, nullptr);
-    std::vector<double> sums = model_->evaluate_nodes(parameters_.weights, *exchange, outputs);
+  Metrics evaluate_weights(Step step, BoundaryExchange& exchange, NodeOutputs* outputs) {
+    exchange.start_evaluation_pass(step, *exchange_);
+    std::vector<double> sums = model_->evaluate_nodes(parameters_.weights, exchange, outputs);
     all_reduce(*transport_, sums, TrafficClass::kEvaluation);
     Metrics metrics = compute_metrics(spec_, sums);
     if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {
@@ -285,6 +289,7 @@ class PartitionTrainer final : public Trainer {
   std::optional<RowTrace> trace_;
   std::unique_ptr<AllToAll> all_to_all_;
   std::unique_ptr<BoundaryExchange> exchange_;
+  std::unique_ptr<BoundaryExchange> evaluation_exchange_;  // kept, because new pages are slow to touch
 
   proto::ModelState state_;
   Parameters parameters_;

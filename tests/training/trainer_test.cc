@@ -113,6 +113,17 @@ TEST(TrainerTest, PredictionsGiveTheReportedAccuracy) {
   }
 }
 
+TEST(TrainerTest, EvaluationsDuringTrainingAreCloseToExactOnes) {
+  const MemoryGraph graph = make_memory_graph(1000);
+  for (JobConfig config :
+       {kStale, JobConfig{.layers = 2, .steps = 30}, JobConfig{.steps = 30, .staleness = 1}}) {
+    config.evaluation_interval = 5;
+    const double loss = run_job(graph, config, 4).state.history(24).metrics().at("validation_loss");
+    config.steps = 25;
+    EXPECT_NEAR(loss, run_job(graph, config, 4).state.final_metrics().at("validation_loss"), 0.005 * loss);
+  }
+}
+
 TEST(TrainerTest, StopsEarlyAndKeepsTheBestWeights) {
   const JobConfig config = {.steps = 2000, .early_stopping_evaluations = 3, .evaluation_interval = 5};
   const proto::ModelState state = run_job(make_memory_graph(300), config, 2).state;
