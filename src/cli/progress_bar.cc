@@ -12,8 +12,7 @@
 namespace halograph {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 // From the second line of the bar: move to the start of the first, and erase all below.
 constexpr const char* kEraseLines = "\r\x1b[A\x1b[J";
