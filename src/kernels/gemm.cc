@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <vector>
 
 #include "common/error.h"
@@ -127,7 +128,7 @@ HWY_NOINLINE void compute_column_blocks(const Product& shared_product, uint32_t 
   }
   if constexpr (kRowCount > 1) {
     if (row < product.output.row_count) {
-      compute_column_blocks<Format, (kRowCount > 4 ? 4 : kRowCount / 2), kVectorCount>(product, row, column);
+      compute_column_blocks<Format, std::bit_floor(kRowCount - 1), kVectorCount>(product, row, column);
     }
   }
 }
@@ -139,7 +140,9 @@ void compute_product(ElementType type, const Product& product) {
       check_invariant(false, "packed operands have the product type of the current instruction set");
     } else {
       visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
-        compute_column_blocks<Format, (kHas32Registers ? 8 : 6), kVectorCount>(product, 0, column);
+        // At least 12 independent sums hide the latency of the multiply-add.
+        constexpr uint32_t kRowCount = kVectorCount == 1 ? 12 : kHas32Registers ? 8 : 6;
+        compute_column_blocks<Format, kRowCount, kVectorCount>(product, 0, column);
       });
     }
   });

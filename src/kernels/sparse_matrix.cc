@@ -18,7 +18,7 @@ constexpr EdgeIndex kSliceCost = 32;
 constexpr uint32_t kCachedTileCount = 8;
 // Tiles with more uncached rows per kSlotCount entries prefetch every entry, this many entries ahead.
 constexpr uint32_t kMaxListedPrefetchRate = 5;
-constexpr size_t kPrefetchDistance = 128;
+constexpr size_t kPrefetchDistance = 384;
 
 // Calls add_slice(slice) for slices that cover each of `rows` once.
 template <typename AddSlice>
