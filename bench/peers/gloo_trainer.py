@@ -65,6 +65,16 @@ def multiply_transposed(left: Tensor, right: Tensor) -> Tensor:
     return product.flatten(1).float() + left[split:].T @ right[split:]
 
 
+def sum_over_ranks(values: Tensor) -> Tensor:
+    """An all-reduce of two hops. Each of the many hops of Gloo's ring would queue behind the boundary rows."""
+    rank_count = distributed.get_world_size()
+    padded = functional.pad(values, (0, -len(values) % rank_count))
+    received = torch.empty_like(padded)
+    distributed.all_to_all_single(received, padded)
+    distributed.all_to_all_single(padded, received.view(rank_count, -1).sum(0).repeat(rank_count))
+    return padded[: len(values)]
+
+
 class PartitionTrainer:
     def __init__(self, arguments: argparse.Namespace, groups: list[Any]) -> None:
         with np.load(arguments.partitions / f"partition-{arguments.rank}.npz") as file:
@@ -187,8 +197,7 @@ class PartitionTrainer:
             *upper_gradients,
         ]
 
-        flat = torch.cat([tensor.flatten() for tensor in gradients]).div_(self.train_count)
-        distributed.all_reduce(flat)
+        flat = sum_over_ranks(torch.cat([tensor.flatten() for tensor in gradients]).div_(self.train_count))
         parts = torch.split(flat, [tensor.numel() for tensor in gradients])
         for weight, part in zip(self.weights.values(), parts, strict=True):
             weight.grad = part.view_as(weight)
@@ -197,8 +206,7 @@ class PartitionTrainer:
     def evaluate_model(self) -> tuple[Tensor, float]:
         predictions = self.run_forward_pass(self.cast_weights(0), False)[-1].argmax(1)
         correct_count = (predictions == self.arrays["labels"])[self.arrays["valid"]].sum()
-        distributed.all_reduce(correct_count)
-        return predictions, correct_count.item() / self.validation_count
+        return predictions, sum_over_ranks(correct_count[None]).item() / self.validation_count
 
 
 def parse_arguments() -> argparse.Namespace:
