@@ -140,9 +140,7 @@ void compute_product(ElementType type, const Product& product) {
       check_invariant(false, "packed operands have the product type of the current instruction set");
     } else {
       visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
-        // At least 12 independent sums hide the latency of the multiply-add.
-        constexpr uint32_t kRowCount = kVectorCount == 1 ? 12 : kHas32Registers ? 8 : 6;
-        compute_column_blocks<Format, kRowCount, kVectorCount>(product, 0, column);
+        compute_column_blocks<Format, (kHas32Registers ? 8 : 6), kVectorCount>(product, 0, column);
       });
     }
   });
