@@ -149,12 +149,17 @@ void run_benchmark(const BenchmarkOptions& options) {
     model->evaluate_nodes(weights, boundary, nullptr);
     evaluation_seconds.push_back(get_seconds() - start);
   }
+  const double final_start = get_seconds();
+  NodeOutputs outputs;
+  model->evaluate_nodes(weights, boundary, &outputs);
+  const double final_seconds = get_seconds() - final_start;
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print(
-      "\nloss={:.4f} peak_rss_mib={} ns per node: setup={:.0f} evaluation={:.1f} step_min={:.1f} "
+      "\nloss={:.4f} peak_rss_mib={} ns per node: setup={:.0f} final_evaluation={:.0f} evaluation={:.1f} "
+      "step_min={:.1f} "
       "step={:.1f}\n",
-      loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node,
+      loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node, final_seconds * to_ns_per_node,
       get_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
       get_median(step_seconds) * to_ns_per_node);
 }
