@@ -23,8 +23,8 @@ class StragglerDetectorTest : public testing::Test {
     }
   }
 
-  std::vector<double> get_speeds(bool is_oversubscribed = false) const {
-    return detector_.estimate_speeds(is_oversubscribed).speeds;
+  std::vector<double> get_speeds(double threads_per_core = 1) const {
+    return detector_.estimate_speeds(threads_per_core).speeds;
   }
 
   StragglerDetector detector_;
@@ -89,8 +89,22 @@ TEST_F(StragglerDetectorTest, SharingACoreIsNoSlowdownOnAnOversubscribedHost) {
   run_steps(20);
   timings_[1].busy_seconds *= 2;
   run_steps(20);
-  EXPECT_THAT(get_speeds(/*is_oversubscribed=*/true), Each(1));
+  EXPECT_THAT(get_speeds(/*threads_per_core=*/1.25), Each(1));
   EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.45, 1e-9), 1, 1));
+}
+
+TEST_F(StragglerDetectorTest, NoSlowdownCountsWithMoreThanTwoThreadsPerCore) {
+  timings_[1].busy_seconds *= 20;
+  run_steps(20);
+  EXPECT_LT(get_speeds(/*threads_per_core=*/2)[1], 1);
+  EXPECT_THAT(get_speeds(/*threads_per_core=*/2.5), Each(1));
+}
+
+TEST_F(StragglerDetectorTest, WorkerThatMostlyWaitsIsNoStraggler) {
+  timings_[1] = {.busy_seconds = 3 * kBusySeconds, .wait_seconds = 10 * kBusySeconds};
+  run_steps(20);
+  EXPECT_EQ(detector_.get_cause(1), StragglerCause::kNone);
+  EXPECT_THAT(get_speeds(), Each(1));
 }
 
 TEST_F(StragglerDetectorTest, SlowLinkIsNamedOnlyBehindIt) {
@@ -100,7 +114,7 @@ TEST_F(StragglerDetectorTest, SlowLinkIsNamedOnlyBehindIt) {
   timings_[3].round_trip_seconds = 0.3;
   run_steps(20);
   using enum StragglerCause;
-  EXPECT_THAT(detector_.estimate_speeds(false).causes, ElementsAre(kNone, kNone, kNone, kNetwork));
+  EXPECT_THAT(detector_.estimate_speeds(1).causes, ElementsAre(kNone, kNone, kNone, kNetwork));
   EXPECT_EQ(detector_.get_cause(3), kNetwork);
 }
 
@@ -155,7 +169,7 @@ std::optional<std::pair<Step, size_t>> find_first_move_on_noisy_machines(uint32_
                                     (index == 0 && step >= kOnsetStep ? slowdown : 1);
     }
     detector.add_sample(step, Instant() + convert_to_duration(0.3 * static_cast<double>(step)), timings);
-    const std::vector<double> speeds = detector.estimate_speeds(false).speeds;
+    const std::vector<double> speeds = detector.estimate_speeds(1).speeds;
     if (const auto changed = std::ranges::find_if(speeds, [](double speed) { return speed != 1; });
         changed != speeds.end()) {
       return std::pair(step - kOnsetStep, static_cast<size_t>(changed - speeds.begin()));

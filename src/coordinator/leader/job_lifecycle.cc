@@ -126,8 +126,8 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
   return is_cache_lost ? RestorePlan{} : plan;
 }
 
-void start_generation(ClusterState& state, Job& job, std::vector<std::string> workers, proto::Layout layout,
-                      bool restores_caches, const std::string& cause) {
+void start_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
+                      proto::Layout layout, bool restores_caches, const std::string& cause) {
   check_invariant(workers.size() == layout.partition_map().partition_count(), "one worker per partition");
   job.generation.is_inherited = false;  // The generation rises below, so the step may fall.
   end_generation(state, job);

@@ -21,9 +21,9 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
 
 // Raises the generation and gives partition p of `layout` to workers[p], which is live and either idle or
 // the job's own. The same transaction fixes the manifest to restore, because receipts of the previous
-// generation are refused from here on.
-void start_generation(ClusterState& state, Job& job, std::vector<std::string> workers, proto::Layout layout,
-                      bool restores_caches, const std::string& cause);
+// generation are refused from here on. It destroys the job's move, so `workers` must not be that move's.
+void start_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
+                      proto::Layout layout, bool restores_caches, const std::string& cause);
 
 // Frees the job's workers. The reported step stays where it was.
 void end_generation(ClusterState& state, Job& job);

@@ -84,7 +84,7 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
   return workers;
 }
 
-void restart_generation(ClusterState& state, Job& job, std::vector<std::string> workers,
+void restart_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
                         proto::Layout layout) {
   const Outage outage = *job.generation.outage;
   const RestorePlan plan = plan_restore(state, job, layout, state.now < outage.grace_deadline);
@@ -104,7 +104,7 @@ void restart_generation(ClusterState& state, Job& job, std::vector<std::string> 
       ++worker->fault_count;
     }
   }
-  start_generation(state, job, std::move(workers), std::move(layout), plan.restores_caches, outage.cause);
+  start_generation(state, job, workers, std::move(layout), plan.restores_caches, outage.cause);
 }
 
 // Two stalled jobs must not each hold workers that would let the other run.
@@ -151,7 +151,7 @@ void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   if (job.generation.move && !are_move_workers_available(state, job)) {
     cancel_move(state, job);
   }
-  if (const std::optional<Move>& move = job.generation.move) {
+  if (const std::optional<Move> move = job.generation.move) {
     if (move->phase != Move::Phase::kPlanning) {
       restart_generation(state, job, move->workers, move->layout);
     }

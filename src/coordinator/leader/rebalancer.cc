@@ -47,19 +47,21 @@ std::vector<double> list_planned_speeds(const Job& job) {
   return {job.record.layout().relative_speeds().begin(), job.record.layout().relative_speeds().end()};
 }
 
-// Where jobs run more threads than a host has cores, the scheduler alone makes some workers slower for
-// seconds.
-bool is_any_host_oversubscribed(const ClusterState& state, const Job& job) {
+// The highest, over the members, of the training threads of all jobs per core that they share.
+double compute_threads_per_core(const ClusterState& state, const Job& job) {
   std::map<CoreSet, int64_t> thread_counts;
   for (const auto& [name, worker] : state.workers) {
     if (worker.partition) {
       thread_counts[get_core_set(worker)] += state.jobs.at(worker.job_id).config.threads;
     }
   }
-  return std::ranges::any_of(list_members(job), [&](const std::string& name) {
+  double threads_per_core = 0;
+  for (const std::string& name : list_members(job)) {
     const Worker& worker = state.workers.at(name);
-    return thread_counts[get_core_set(worker)] > worker.info.core_count();
-  });
+    threads_per_core = std::max(threads_per_core, static_cast<double>(thread_counts[get_core_set(worker)]) /
+                                                      std::max(worker.info.core_count(), 1U));
+  }
+  return threads_per_core;
 }
 
 bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
@@ -237,7 +239,7 @@ void consider_rebalance(ClusterState& state, Job& job) {
     return;
   }
   const SpeedEstimate estimate =
-      job.generation.straggler_detector.estimate_speeds(is_any_host_oversubscribed(state, job));
+      job.generation.straggler_detector.estimate_speeds(compute_threads_per_core(state, job));
   if (!estimate.speeds.empty() && !consider_growth(state, job, estimate)) {
     consider_stragglers(state, job, estimate);
   }

@@ -63,7 +63,7 @@ size_t count_idle_workers(const ClusterState& state) {
 }
 
 bool try_start_job(ClusterState& state, Job& job) {
-  std::vector<std::string> workers = select_idle_workers(state, job, get_partition_count(job));
+  const std::vector<std::string> workers = select_idle_workers(state, job, get_partition_count(job));
   if (workers.size() < get_partition_count(job)) {
     return false;
   }
@@ -71,8 +71,8 @@ bool try_start_job(ClusterState& state, Job& job) {
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + (is_recovery ? 1 : 0));
   job.record.set_start_sequence_number(take_sequence_number(state));
-  start_generation(state, job, std::move(workers), job.record.layout(),
-                   plan_queued_restore(state, job).restores_caches, is_recovery ? "recovery" : "scheduled");
+  start_generation(state, job, workers, job.record.layout(), plan_queued_restore(state, job).restores_caches,
+                   is_recovery ? "recovery" : "scheduled");
   return true;
 }
 

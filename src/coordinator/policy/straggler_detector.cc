@@ -11,12 +11,16 @@ namespace halograph {
 namespace {
 
 constexpr double kStragglerSlowdown = 1.6;
-// Neither the scheduler of an oversubscribed host nor an error in the expected work explains this much.
+// Above this, busy times show the order in which the scheduler runs the workers, not their speed.
+constexpr double kMaxThreadsPerCore = 2;
+// Neither the scheduler below that limit nor an error in the expected work explains this much.
 constexpr double kCertainSlowdown = 2.4;
 // If noise is log-normal, the spread to this power is five standard deviations above the median.
 constexpr double kSpreadExponent = 4;
 // Smaller differences are within the jitter of the operating system's scheduler.
 constexpr double kMinimumDelaySeconds = 0.002;
+// A worker that mostly waits does not set the pace.
+constexpr double kBusyStepShare = 0.4;
 constexpr double kRoundTripRatio = 8;
 constexpr double kRoundTripStepShare = 0.25;
 
@@ -80,7 +84,7 @@ void StragglerDetector::add_sample(Step step, Instant now, std::span<const Parti
                             .relative_step_time = step_seconds / busy,
                             .planned_speed = timing.planned_speed};
     if (observation.slowdown > kStragglerSlowdown && timing.busy_seconds > kStragglerSlowdown * busy &&
-        timing.busy_seconds > busy + kMinimumDelaySeconds) {
+        timing.busy_seconds > std::max(busy + kMinimumDelaySeconds, kBusyStepShare * step_seconds)) {
       observation.cause = StragglerCause::kCompute;
     } else if (timing.round_trip_seconds > std::max({kRoundTripRatio * round_trip, kMinimumDelaySeconds,
                                                      kRoundTripStepShare * step_seconds})) {
@@ -111,14 +115,14 @@ StragglerCause StragglerDetector::get_cause(PartitionId partition) const {
   return StragglerCause::kNone;
 }
 
-SpeedEstimate StragglerDetector::estimate_speeds(bool is_oversubscribed) const {
+SpeedEstimate StragglerDetector::estimate_speeds(double threads_per_core) const {
   if (samples_.empty() || !is_window_full(samples_.front())) {
     return {};
   }
   SpeedEstimate estimate{.typical_busy_seconds = compute_median_of(samples_, &Sample::median_busy_seconds)};
   const double spread = compute_median_of(samples_, &Sample::spread);
   for (PartitionId partition = 0; partition < lowest_slowdowns_.size(); ++partition) {
-    const auto [speed, cause] = estimate_speed(partition, spread, is_oversubscribed);
+    const auto [speed, cause] = estimate_speed(partition, spread, threads_per_core);
     estimate.speeds.push_back(speed);
     estimate.causes.push_back(cause);
   }
@@ -126,7 +130,7 @@ SpeedEstimate StragglerDetector::estimate_speeds(bool is_oversubscribed) const {
 }
 
 std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId partition, double spread,
-                                                                    bool is_oversubscribed) const {
+                                                                    double threads_per_core) const {
   const auto is_sustained = [&](auto predicate) {
     return std::ranges::all_of(
         samples_, [&](const Sample& sample) { return predicate(sample.observations[partition]); });
@@ -136,10 +140,13 @@ std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId 
                              [&](const Sample& sample) { return sample.observations[partition].*member; });
   };
   const double planned_speed = samples_.back().observations[partition].planned_speed;
+  if (threads_per_core > kMaxThreadsPerCore) {
+    return {planned_speed, StragglerCause::kNone};
+  }
   const double explicable_slowdown =
       std::max(kStragglerSlowdown * lowest_slowdowns_[partition], std::pow(spread, kSpreadExponent));
   const double threshold =
-      is_oversubscribed ? kCertainSlowdown : std::min(kCertainSlowdown, explicable_slowdown);
+      threads_per_core > 1 ? kCertainSlowdown : std::min(kCertainSlowdown, explicable_slowdown);
   if (is_sustained([&](const Observation& item) {
         return planned_speed < 1 ? item.slowdown * planned_speed > kShrinkRatio * spread
                                  : item.cause == StragglerCause::kCompute && item.slowdown > threshold;

@@ -43,9 +43,9 @@ class StragglerDetector {
 
   StragglerCause get_cause(PartitionId partition) const;
 
-  // Empty until the window is full. With `is_oversubscribed`, workers compete for cores, so only a larger
-  // slowdown counts.
-  SpeedEstimate estimate_speeds(bool is_oversubscribed) const;
+  // Empty until the window is full. `threads_per_core` is that of the job's most crowded host: workers that
+  // compete for cores differ in speed for seconds.
+  SpeedEstimate estimate_speeds(double threads_per_core) const;
 
  private:
   struct Observation {
@@ -68,7 +68,7 @@ class StragglerDetector {
 
   bool is_window_full(const Sample& first_sample) const;
   std::pair<double, StragglerCause> estimate_speed(PartitionId partition, double spread,
-                                                   bool is_oversubscribed) const;
+                                                   double threads_per_core) const;
 
   std::deque<Sample> samples_;
   // By partition. What a partition has always shown may be an error of expected_seconds, not a slow worker.
