@@ -24,7 +24,8 @@ The forward pass stores the difference `q`, not its two terms: they cancel where
 and subtracting after rounding to bf16 would leave only noise.
 
 Lanes are heads, and a permutation spreads them over the columns, so any head count and width work without padding
-each head. Sums over a head's columns, and the mean over heads, are products with constant matrices in the GEMM kernel.
+each head. Sums over a head's columns are products with a constant matrix in the GEMM kernel. The mean over heads was
+one too at first, but that matrix grows with the square of the class count.
 
 Attention dropout hashes the two endpoints' node IDs, so both passes and every partitioning derive the same mask.
 Duplicate edges therefore share a mask, unlike in PyTorch; telling them apart would need an ID per edge.

@@ -39,7 +39,7 @@ job then exposes the whole gradient's direction for comparison with autograd, wi
 
 ## Cora's published GraphSAGE score
 
-Twelve GraphSAGE settings (2 to 4 layers, hidden 64 to 256, dropout 0.5 to 0.9, weight decay 0.0005 to 0.06, with and
+Eleven GraphSAGE settings (2 to 4 layers, hidden 64 to 256, dropout 0.5 to 0.9, weight decay 0.0005 to 0.06, with and
 without row-normalized features) gave mean test accuracies of 79.1 to 81.3, against a published 83.3. That figure comes
 from DGL's `examples/pytorch/graphsage/train_full.py`, which uses the `gcn` aggregator (no separate self weight) and
 dropout on the input. Input dropout was not added: it would end the precomputation of the first aggregate.

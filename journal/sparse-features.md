@@ -25,7 +25,8 @@ inspected, so the main job is unaffected.
 | | GIN | 6,588 | 2,987 | 3,798 | 2,306 |
 | | GAT, 4 heads | 7,853 | 2,178 | 4,391 | 2,027 |
 
-DENSITY
+The features are 1.3% and 0.7% nonzero, and their aggregates 4.7% and 9.5%. The limit of one in six is an estimate from
+these rows: at 9.5%, bf16 still gains 1.2 to 1.9 times. No graph near the limit was timed.
 
 ## Not built
 

@@ -88,7 +88,7 @@ HWY_EXPORT(gather_feature_rows);
 HWY_EXPORT(scatter_node_rows);
 
 std::optional<CsrMatrix> compress_if_sparse(const MatrixView& rows) {
-  // journal/sparse-features.md measures the share of nonzero values at which the products cost the same.
+  // journal/sparse-features.md estimates the share of nonzero values at which both kinds cost the same.
   constexpr size_t kMinValuesPerEntry = 6;
   // Narrower rows gain nothing, and their padding would count as zeros.
   constexpr uint32_t kMinColumnCount = 128;

@@ -1,6 +1,7 @@
 // GAT. Per head, with messages z = lin(x): the sum over the in-neighbors j and the node i itself of
 // softmax_j(LeakyReLU(att_src . z_j + att_dst . z_i)) * z_j. Hidden layers concatenate their heads, and an
 // output layer averages them. kernels/attention.h derives the backward pass.
+#include <algorithm>
 #include <optional>
 
 #include "kernels/attention.h"
@@ -30,24 +31,38 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
           {format_layer_key(layer_index, "bias"), {get_output_width(spec, layer_index)}}};
 }
 
-// A constant linear map that adds each input column, times `scale`, to one output column.
-struct ColumnMap {
-  template <typename GetOutputColumn>
-  ColumnMap(uint32_t input_count, uint32_t output_count, float scale,
-            const GetOutputColumn& get_output_column)
-      : forward(kFloat32, input_count, output_count),
-        transpose(kFloat32, /*input_count=*/output_count, /*output_count=*/input_count) {
-    std::vector<float> values(size_t{input_count} * output_count);
-    for (size_t column = 0; column < input_count; ++column) {
-      values[column * output_count + get_output_column(column)] = scale;
+// The constant linear map that adds up the columns of each head, and its transpose.
+struct HeadSums {
+  explicit HeadSums(const AttentionHeads& heads)
+      : forward(kFloat32, heads.get_column_count(), heads.count),
+        transpose(kFloat32, heads.count, heads.get_column_count()) {
+    std::vector<float> values(size_t{heads.get_column_count()} * heads.count);
+    for (size_t column = 0; column < heads.get_column_count(); ++column) {
+      values[column * heads.count + heads.column_heads[column]] = 1;
     }
-    forward.assign_values(values.data(), output_count, 1);
-    transpose.assign_values(values.data(), 1, output_count);
+    forward.assign_values(values.data(), heads.count, 1);
+    transpose.assign_values(values.data(), 1, heads.count);
   }
 
   PackedWeights forward;
   PackedWeights transpose;
 };
+
+// Overwrites `output` with the mean of the heads of `rows` or, with `is_transposed`, applies the transpose of
+// that map.
+void average_heads(const AttentionHeads& heads, const MatrixView& rows, const MatrixView& output,
+                   bool is_transposed) {
+  const float scale = 1 / static_cast<float>(heads.count);
+  fill_with_zeros(output);
+  for (size_t head = 0; head < heads.count; ++head) {
+    for (uint32_t row = 0; row < rows.row_count; ++row) {
+      const float* values = rows.get_row(row) + (is_transposed ? 0 : head * heads.width);
+      float* sums = output.get_row(row) + (is_transposed ? head * heads.width : 0);
+      std::transform(values, values + heads.width, sums, sums,
+                     [&](float value, float sum) { return sum + scale * value; });
+    }
+  }
+}
 
 // The product of a source tile's input rows and lin.weight.
 class MessageTransform {
@@ -113,19 +128,15 @@ class AttentionLayer final : public Layer {
         source_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_src"))),
         destination_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_dst"))),
         bias_(context.parameters.get_vector(format_layer_key(options.index, "bias"))),
-        head_sums_(width_, heads_.count, 1, [&](size_t column) { return column / heads_.width; }),
+        head_sums_(heads_),
+        averages_heads_(bias_.layout.element_count != width_),
         messages_(context.element_type, context.owned_count + context.halo_count, width_),
         source_terms_(context.owned_count + context.halo_count, heads_.count,
                       AttentionTerms::kSourceTermCount),
         destination_terms_(destinations_.get_count(), heads_.count, AttentionTerms::kDestinationTermCount),
         aggregates_(context.element_type, destinations_.get_count(), width_),
         derivatives_(context.element_type, destinations_.get_count(), width_),
-        score_gradients_(kFloat32, destinations_.get_count(), heads_.count) {
-    if (bias_.layout.element_count != width_) {
-      head_mean_.emplace(width_, heads_.width, 1.0F / static_cast<float>(heads_.count),
-                         [&](size_t column) { return column % heads_.width; });
-    }
-  }
+        score_gradients_(kFloat32, destinations_.get_count(), heads_.count) {}
 
   void compute_messages(Tile tile) override {
     const RowRange rows = tile.get_rows();
@@ -142,7 +153,7 @@ class AttentionLayer final : public Layer {
   void compute_output(Tile tile, const MatrixView& output) override {
     const RowRange rows = tile.get_rows();
     store_destination_terms(tile);
-    const MatrixView aggregates = head_mean_ ? tile.allocate_rows(kFloat32, width_) : output;
+    const MatrixView aggregates = averages_heads_ ? tile.allocate_rows(kFloat32, width_) : output;
     std::optional<MatrixView> derivatives;
     if (context_.training_step) {
       derivatives = tile.allocate_rows(kFloat32, width_);
@@ -152,11 +163,10 @@ class AttentionLayer final : public Layer {
       copy_rows(aggregates, aggregates_.get_rows(rows));
       copy_rows(*derivatives, derivatives_.get_rows(rows));
     }
-    if (head_mean_) {
-      multiply_rows(aggregates, head_mean_->forward, output, {.bias = bias_.values.data()});
-    } else {
-      multiply_rows({}, output, {.bias = bias_.values.data(), .accumulate = true});
+    if (averages_heads_) {
+      average_heads(heads_, aggregates, output, /*is_transposed=*/false);
     }
+    multiply_rows({}, output, {.bias = bias_.values.data(), .accumulate = true});
   }
 
   // Replaces the stored aggregates with their gradients.
@@ -166,9 +176,9 @@ class AttentionLayer final : public Layer {
     tile.prefetch_next_rows(derivatives_);
     add_column_sums(output_gradient, bias_.get_gradient(tile));
     MatrixView gradient = output_gradient;
-    if (head_mean_) {
+    if (averages_heads_) {
       gradient = tile.allocate_rows(kFloat32, width_);
-      multiply_rows(output_gradient, head_mean_->transpose, gradient);
+      average_heads(heads_, output_gradient, gradient, /*is_transposed=*/true);
     }
     const auto multiply_by_gradient = [&](const Matrix& saved) {
       return multiply_heads(tile, gradient, tile.convert_rows(saved.get_rows(rows), kFloat32));
@@ -251,8 +261,8 @@ class AttentionLayer final : public Layer {
   VectorParameter& source_vector_;
   VectorParameter& destination_vector_;
   VectorParameter& bias_;
-  ColumnMap head_sums_;
-  std::optional<ColumnMap> head_mean_;
+  HeadSums head_sums_;
+  bool averages_heads_;
   Matrix messages_;
   AttentionTerms source_terms_;
   // The others have one row per destination.

@@ -6,7 +6,14 @@ import json
 
 import numpy as np
 import pytest
-from e2e_support import RunDirectory, make_community_graph, prepare_graph, run_halograph, train_graph
+from e2e_support import (
+    EndlessJob,
+    RunDirectory,
+    make_community_graph,
+    prepare_graph,
+    run_halograph,
+    train_graph,
+)
 
 torch = pytest.importorskip("torch")
 safetensors = pytest.importorskip("safetensors.torch")
@@ -319,6 +326,36 @@ def test_a_setting_that_would_be_ignored_is_refused(task, flags, message, datase
         "submit", datasets[task][1], "--workers", 2, *flags.split(), exit_status=1
     )
     assert message in result.stderr
+
+
+def test_early_stopping_without_validation_nodes_is_refused(shared_cluster, tmp_path):
+    dataset = prepare_graph(dataclasses.replace(make_graph("multiclass"), valid_index=None), tmp_path)
+
+    result = shared_cluster.run_command(
+        "submit", dataset, "--workers", 2, "--early-stopping-evaluations", 2, exit_status=1
+    )
+
+    assert "no validation nodes" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("model_name", "task"), [("gcn", "multiclass"), ("gat", "multilabel"), ("gin", "regression")]
+)
+def test_a_crash_changes_no_weight(model_name, task, datasets, start_cluster, tmp_path):
+    cluster = start_cluster(machines=3)
+    flags = (*get_default_flags(model_name), "--dropout", 0.2, "--layer-norm", "on", "--residual", "on")
+    job = EndlessJob(cluster, datasets[task][1], 2, *flags, "--hidden", 16)
+    job.advance_steps(20)
+    job.save_checkpoint()
+
+    worker = job.get_workers()[1]
+    generation = job.wait_for_fields(state="running")["generation"]
+    cluster.kill_process(worker)
+    cluster.restart_process(worker)
+    cluster.wait_for_progress(job.job_id, lambda progress: progress["generation"] > generation)
+    job.advance_steps(20)
+
+    job.assert_matches_undisturbed_run(tmp_path)
 
 
 def test_gin_learns_one_regression_target_and_refuses_it_without_the_head(datasets, run_job, tmp_path):

@@ -8,7 +8,7 @@
 namespace halograph {
 namespace {
 
-// Keeps only the settings that define the forward pass.
+// Keeps only the settings that define the forward pass and its metrics.
 JobConfig make_inference_config(const JobConfig& training, const ResultSelection& selection) {
   return {.model = training.model,
           .layers = training.layers,
@@ -19,6 +19,7 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
           .linear_head = training.linear_head,
           .edge_weights = training.edge_weights,
           .steps = 0,
+          .metric = training.metric,
           .staleness = 0,
           .output_scores = selection.has_scores,
           .output_embeddings = selection.has_embeddings};

@@ -90,6 +90,11 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
     throw_error(ErrorCode::kInvalidArgument,
                 "the dataset has no training nodes; prepare it with labels, or use `halograph predict`");
   }
+  if (config.early_stopping_evaluations > 0 && dataset.validation_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "early_stopping_evaluations is {}, but the dataset has no validation nodes",
+                config.early_stopping_evaluations);
+  }
   if (config.model == "gcn" && config.edge_weights && dataset.has_negative_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the dataset has negative edge weights, which gcn cannot normalize; set --edge-weights off");
