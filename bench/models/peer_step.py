@@ -37,20 +37,21 @@ class Graph:
         self.train_labels = torch.as_tensor(labels[order]).long()[self.train_index]
 
 
-def measure_step_seconds(run_directory: Path, graph: Graph, edges: Tensor, step_count: int) -> float:
-    description = json.loads((run_directory / "model.json").read_text())
+def measure_step_seconds(options: argparse.Namespace, graph: Graph, edges: Tensor) -> float:
+    read_clock = time.process_time if options.clock == "cpu" else time.perf_counter
+    description = json.loads((options.run_directory / "model.json").read_text())
     if description["class"].endswith(".GCN"):
         description["arguments"]["cached"] = True
     model = build_model(description)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.01, fused=True)
     seconds = []
-    for _ in range(step_count + 1):
-        start = time.perf_counter()
+    for _ in range(options.steps + 1):
+        start = read_clock()
         optimizer.zero_grad()
         scores = model(graph.features, edges)[graph.train_index]
         torch.nn.functional.cross_entropy(scores, graph.train_labels).backward()  # type: ignore[no-untyped-call]
         optimizer.step()
-        seconds.append(time.perf_counter() - start)
+        seconds.append(read_clock() - start)
     return statistics.median(seconds[1:])
 
 
@@ -60,12 +61,13 @@ def main() -> None:
     parser.add_argument("run_directory", type=Path)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--steps", type=int, default=3)
+    parser.add_argument("--clock", choices=["wall", "cpu"], default="wall")
     options = parser.parse_args()
     warnings.simplefilter("ignore")
     torch.set_num_threads(options.threads)
     graph = Graph(options.graph_directory)
     forms = (graph.edge_index, graph.adjacency)
-    print(min(measure_step_seconds(options.run_directory, graph, edges, options.steps) for edges in forms))
+    print(min(measure_step_seconds(options, graph, edges) for edges in forms))
 
 
 if __name__ == "__main__":

@@ -24,15 +24,29 @@ PEER_ENVIRONMENT = {
 }
 
 
-def measure_peer(graph: Path, run_directory: Path, thread_count: int, step_count: int) -> float:
-    command = [sys.executable, "-m", "bench.models.peer_step", str(graph), str(run_directory)]
-    command += [f"--threads={thread_count}", f"--steps={step_count}"]
+def measure_peer(options: argparse.Namespace, run_directory: Path, thread_count: int) -> float:
+    command = [sys.executable, "-m", "bench.models.peer_step", str(options.graph), str(run_directory)]
+    command += [f"--threads={thread_count}", f"--steps={options.peer_steps}", f"--clock={options.clock}"]
     return float(subprocess.check_output(command, env=os.environ | PEER_ENVIRONMENT))
 
 
-def measure_halograph(dataset: Path, run_directory: Path, *flags: object) -> float:
-    run_halograph("train", dataset, "--workers", 1, "--output", run_directory, *flags)
-    return float(json.loads((run_directory / "summary.json").read_text())["step_seconds_median"])
+def measure_cpu_seconds(*arguments: object) -> float:
+    """Runs halograph, and returns the CPU time of all of its processes."""
+    start = os.times()
+    run_halograph(*arguments)
+    end = os.times()
+    return end.children_user + end.children_system - start.children_user - start.children_system
+
+
+def measure_halograph(
+    options: argparse.Namespace, dataset: Path, run_directory: Path, *flags: object
+) -> float:
+    command = ["train", dataset, "--workers", 1, "--evaluation-interval", options.steps, *flags]
+    cpu_seconds = measure_cpu_seconds(*command, "--output", run_directory, "--steps", options.steps)
+    if options.clock == "wall":
+        return float(json.loads((run_directory / "summary.json").read_text())["step_seconds_median"])
+    fixed_seconds = measure_cpu_seconds(*command, "--output", f"{run_directory}-one-step", "--steps", 1)
+    return (cpu_seconds - fixed_seconds) / int(options.steps - 1)
 
 
 def describe_seconds(seconds: list[float]) -> str:
@@ -45,6 +59,10 @@ def main() -> None:
     parser.add_argument("--cores", default="0-0", help="the first and last core")
     parser.add_argument("--models", nargs="+", choices=MODEL_FLAGS, default=list(MODEL_FLAGS))
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument(
+        "--clock", choices=["wall", "cpu"], default="wall", help="cpu suits one core of a busy machine"
+    )
+    parser.add_argument("--steps", type=int, default=20)
     parser.add_argument("--peer-steps", type=int, default=3)
     options, job_flags = parser.parse_known_args()
     first_core, last_core = map(int, options.cores.split("-"))
@@ -54,24 +72,15 @@ def main() -> None:
         run_halograph("prepare", options.graph, "--output", dataset)
         os.sched_setaffinity(0, range(first_core, last_core + 1))
         for model in options.models:
-            flags = [
-                "--model",
-                model,
-                *MODEL_FLAGS[model],
-                "--threads",
-                thread_count,
-                "--steps",
-                20,
-                *job_flags,
-            ]
+            flags = ["--model", model, *MODEL_FLAGS[model], "--threads", thread_count, *job_flags]
             seconds: dict[str, list[float]] = {"fp32": [], "bf16": [], "peer": []}
             for round_index in range(options.rounds):
                 for precision in ("fp32", "bf16"):
                     run = Path(directory) / f"{model}-{precision}-{round_index}"
                     seconds[precision].append(
-                        measure_halograph(dataset, run, *flags, "--precision", precision)
+                        measure_halograph(options, dataset, run, *flags, "--precision", precision)
                     )
-                seconds["peer"].append(measure_peer(options.graph, run, thread_count, options.peer_steps))
+                seconds["peer"].append(measure_peer(options, run, thread_count))
             figures = " ".join(f"{name} {describe_seconds(values)}" for name, values in seconds.items())
             print(f"{options.graph.name} threads={thread_count} {model} ms: {figures}", flush=True)
 
