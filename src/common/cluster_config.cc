@@ -15,7 +15,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfig, coordinator_urls,
 ClusterConfig read_cluster_config(const std::filesystem::path& path) {
   ClusterConfig config;
   try {
-    config = nlohmann::json::parse(read_file(path)).get<ClusterConfig>();
+    const nlohmann::json object = nlohmann::json::parse(read_file(path));
+    config = object.get<ClusterConfig>();
+    const nlohmann::json known_members = config;
+    for (const auto& member : object.items()) {
+      // The launcher of a local cluster adds two keys of its own.
+      if (!known_members.contains(member.key()) && member.key() != "processes" && member.key() != "layout") {
+        throw_error(ErrorCode::kInvalidArgument, "{} has the unknown key '{}'", path.native(), member.key());
+      }
+    }
   } catch (const nlohmann::json::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "{} is not a cluster file: {}", path.native(), error.what());
   }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/checksum.h"
+#include "common/cluster_config.h"
 #include "common/files.h"
 #include "common/job_config.h"
 #include "common/large_vector.h"
@@ -77,6 +78,17 @@ TEST(JobConfigTest, SynchronousJobsDefaultToExactArithmetic) {
   EXPECT_EQ(stale.precision, "bf16");
   EXPECT_EQ(stale.wire_bits, 4);
   EXPECT_EQ(stale.threads, 4);
+}
+
+TEST(ClusterConfigTest, ResolvesPathsAndRefusesAMisspelledKey) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "cluster.json";
+  write_file_atomically(
+      path, R"({"coordinator_urls": ["http://127.0.0.1:1"], "token_file": "token", "processes": []})");
+  EXPECT_EQ(read_cluster_config(path).token_file, directory.get_path() / "token");
+  write_file_atomically(path, R"({"coordinator_urls": ["http://127.0.0.1:1"], "failure_timeout": 60})");
+  EXPECT_THAT([&] { read_cluster_config(path); },
+              throws_error(ErrorCode::kInvalidArgument, "'failure_timeout'"));
 }
 
 TEST(ThreadPoolTest, RunsEachTaskOnceWithAnExclusiveThreadIndex) {
