@@ -1,0 +1,140 @@
+"""Compares the checkpoints that the API reported with the files that the auditors saw."""
+
+from dataclasses import dataclass
+
+from ..evidence import Evidence, JobEvidence
+from ..records import Record
+from ..report import Promise, Report
+from .holdings import Holding, Holdings
+from .replies import get_saved_step
+
+
+@dataclass
+class SavedCheckpoint:
+    """It was saved before `first_time`, and was still the latest saved one after `last_time`."""
+
+    job_id: str
+    manifests: list[Record]
+    first_time: float
+    last_time: float
+
+    @property
+    def step(self) -> int:
+        return int(self.manifests[0]["step"])
+
+    def get_listed_workers(self, name: str) -> dict[str, str]:
+        """Maps each worker that a manifest names as a replica to its machine. Any may hold "manifest"."""
+        return {
+            replica["worker"]: replica["machine"]
+            for manifest in self.manifests
+            for piece in manifest["pieces"]
+            for replica in piece["replicas"]
+            if name in (piece["name"], "manifest")
+        }
+
+
+def find_checkpoints(job: JobEvidence, tolerance: float) -> list[SavedCheckpoint]:
+    checkpoints: dict[int, SavedCheckpoint] = {}
+    for reply in job.get_replies("checkpoint"):
+        step = get_saved_step(reply)
+        checkpoints.setdefault(step, SavedCheckpoint(job.job_id, [], float("inf"), 0))
+        checkpoints[step].manifests.append(reply["body"])
+    for reply in job.get_replies("checkpoint") + job.get_replies("progress"):
+        if checkpoint := checkpoints.get(get_saved_step(reply)):
+            checkpoint.first_time = min(checkpoint.first_time, reply["reply_time"] + tolerance)
+            checkpoint.last_time = max(checkpoint.last_time, reply["request_time"] - tolerance)
+    return list(checkpoints.values())
+
+
+def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
+    contents = {
+        (manifest["generation"], *sorted((p["name"], p["step"], p["checksum"]) for p in manifest["pieces"]))
+        for manifest in checkpoint.manifests
+    }
+    pieces = checkpoint.manifests[0]["pieces"]
+    names = {piece["name"] for piece in pieces}
+    expected_names = {"model"}
+    for kind in ("cache", "results"):
+        expected_names |= {f"{kind}-{index}" for index in range(sum(n.startswith(kind) for n in names))}
+    report.check_promise(
+        Promise.CONSISTENT_MANIFEST,
+        len(contents) == 1
+        and names == expected_names
+        and checkpoint.manifests[0]["is_final"] == ("results-0" in names)
+        and all(piece["step"] == checkpoint.step for piece in pieces),
+        f"{checkpoint.job_id} has these manifests of step {checkpoint.step}: {contents}",
+    )
+
+
+class ReplicaChecker:
+    def __init__(self, evidence: Evidence, holdings: Holdings, report: Report) -> None:
+        self._evidence = evidence
+        self._holdings = holdings
+        self._report = report
+
+    def check_checkpoint(self, checkpoint: SavedCheckpoint) -> None:
+        manifest = checkpoint.manifests[0]
+        holdings = self._holdings.by_job_and_step[checkpoint.job_id, checkpoint.step]
+        for piece in manifest["pieces"]:
+            copies = [h for h in holdings if (h.name, h.checksum) == (piece["name"], piece["checksum"])]
+            self._check_replica_count(checkpoint, piece["name"], copies)
+            self._check_retention(checkpoint, piece["name"], copies)
+        self._check_replica_count(checkpoint, "manifest", [h for h in holdings if h.name == "manifest"])
+
+    def _find_unobserved_machines(
+        self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]
+    ) -> set[str]:
+        """Listed machines that may have held the piece although no auditor saw it there in time."""
+        late_machines = {copy.machine for copy in copies}
+        return {
+            machine
+            for worker, machine in checkpoint.get_listed_workers(name).items()
+            if self._evidence.is_disk_damaged(machine, checkpoint.first_time - 60, checkpoint.last_time + 1)
+            or (
+                machine not in late_machines
+                and not self._holdings.was_scanned(worker, checkpoint.first_time, checkpoint.last_time)
+            )
+        }
+
+    def _check_replica_count(self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]) -> None:
+        machines = {copy.machine for copy in copies if copy.stored_time <= checkpoint.first_time}
+        if len(machines) < 2 <= len(machines | self._find_unobserved_machines(checkpoint, name, copies)):
+            self._report.undecided_counts[Promise.TWO_REPLICAS] += 1
+            return
+        self._report.check_promise(
+            Promise.TWO_REPLICAS,
+            len(machines) >= 2,
+            f"{checkpoint.job_id} reported step {checkpoint.step} as saved by {checkpoint.first_time:.3f}, "
+            f"but {name} was stored at {[(copy.machine, round(copy.stored_time, 3)) for copy in copies]}",
+        )
+
+    def _check_retention(self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]) -> None:
+        """Only an injected fault may reduce a piece of the latest saved step to fewer than two machines."""
+        deleted_copies = [
+            copy
+            for copy in copies
+            if copy.loss_time < checkpoint.last_time
+            and not self._evidence.is_disk_damaged(copy.machine, copy.stored_time, copy.loss_time)
+        ]
+        machines = {copy.machine for copy in copies if copy not in deleted_copies}
+        self._report.check_promise(
+            Promise.REPLICAS_RETAINED,
+            not deleted_copies or len(machines) >= 2,
+            f"{checkpoint.job_id} still had saved step {checkpoint.step} at {checkpoint.last_time:.3f}, "
+            f"but {name} was left on {machines} after the loss of {deleted_copies}",
+        )
+
+
+def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) -> None:
+    replica_checker = ReplicaChecker(evidence, holdings, report)
+    for job in evidence.jobs.values():
+        for checkpoint in find_checkpoints(job, evidence.clock_tolerance):
+            check_manifests(checkpoint, report)
+            if job.submission["role"] == "disturbed":
+                replica_checker.check_checkpoint(checkpoint)
+    for audit, piece in holdings.damaged_pieces:
+        report.check_promise(
+            Promise.REPLICAS_RETAINED,
+            evidence.is_disk_damaged(audit["machine"], 0, audit["time"]),
+            f"{audit['worker']} has a piece that contradicts its name, without an injected fault: {piece}",
+        )

@@ -1,0 +1,114 @@
+"""Promises that the API's replies decide alone."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from ..evidence import Evidence, JobEvidence
+from ..records import Record
+from ..report import Promise, Report
+
+WAITING_STATES = ("queued", "recovering", "stalled", "failed", "cancelled")
+
+
+def get_saved_step(reply: Record) -> int:
+    """Of a progress or a checkpoint reply; -1 before the first checkpoint."""
+    step = reply["body"]["saved_step" if reply["path"].endswith("/progress") else "step"]
+    return -1 if step is None else int(step)
+
+
+def get_position(reply: Record) -> tuple[int, int]:
+    return reply["body"]["generation"], reply["body"]["step"]
+
+
+def describe_reply(reply: Record) -> str:
+    fields = {key: reply["body"].get(key) for key in ("state", "generation", "step", "saved_step", "error")}
+    return f"{reply['url']}{reply['path']} at {reply['request_time']:.3f}-{reply['reply_time']:.3f} {fields}"
+
+
+def pair_with_earlier_maximum(
+    replies: list[Record], get_key: Callable[[Record], Any]
+) -> Iterator[tuple[Record, Record]]:
+    """Yields each reply, with the greatest of those that had arrived before its request was sent."""
+    arrivals = sorted(replies, key=lambda reply: reply["reply_time"], reverse=True)
+    maximum = None
+    for reply in sorted(replies, key=lambda reply: reply["request_time"]):
+        while arrivals and arrivals[-1]["reply_time"] < reply["request_time"]:
+            arrival = arrivals.pop()
+            maximum = arrival if maximum is None else max(maximum, arrival, key=get_key)
+        if maximum is not None:
+            yield reply, maximum
+
+
+def check_real_time_order(job: JobEvidence, report: Report) -> None:
+    def check_pair(promise: Promise, is_kept: bool, reply: Record, earlier: Record) -> None:
+        report.check_promise(promise, is_kept, f"{describe_reply(reply)} follows {describe_reply(earlier)}")
+
+    progress = job.get_replies("progress")
+    for reply, earlier in pair_with_earlier_maximum(progress + job.get_replies("checkpoint"), get_saved_step):
+        saved_step = get_saved_step(earlier)
+        check_pair(Promise.SAVED_STEP_NEVER_FALLS, get_saved_step(reply) >= saved_step, reply, earlier)
+        check_pair(Promise.STEP_ORDER, reply["body"]["step"] >= saved_step, reply, earlier)
+    for reply, earlier in pair_with_earlier_maximum(progress, get_position):
+        check_pair(Promise.STEP_ORDER, get_position(reply) >= get_position(earlier), reply, earlier)
+    for reply, earlier in pair_with_earlier_maximum(progress, lambda r: r["body"]["state"] == "succeeded"):
+        if earlier["body"]["state"] == "succeeded":
+            check_pair(Promise.API_CONTRACT, reply["body"]["state"] == "succeeded", reply, earlier)
+
+
+def check_progress(job: JobEvidence, reply: Record, report: Report) -> None:
+    progress = reply["body"]
+    text = describe_reply(reply)
+    staleness = [partition["max_staleness"] for partition in progress["partitions"]]
+    report.check_promise(
+        Promise.REPORTED_STALENESS,
+        progress["staleness_bound"] == job.staleness_bound >= max(staleness, default=0),
+        f"{text} has max_staleness {staleness} with S = {job.staleness_bound}",
+    )
+    report.check_promise(Promise.STEP_ORDER, progress["step"] >= get_saved_step(reply), text)
+    if progress["state"] in WAITING_STATES:
+        report.check_promise(Promise.REASON_GIVEN, progress["reason"], text)
+    if progress["state"] == "running":
+        indexes = [entry["partition"] for entry in progress["partitions"] if isinstance(entry["step"], int)]
+        report.check_promise(
+            Promise.PARTITIONS_REPORTED,
+            indexes == list(range(progress["workers"])),
+            f"{text} lists {indexes}",
+        )
+
+
+def check_statuses(job: JobEvidence, report: Report) -> None:
+    """The recorder sends nothing but repeated deletions after it deletes a job."""
+    first_save_time = min(
+        (reply["reply_time"] for reply in job.get_replies("progress") if get_saved_step(reply) >= 0),
+        default=float("inf"),
+    )
+    for request in job.requests:
+        may_be_absent = request["method"] == "DELETE" or (
+            request["path"].endswith("/checkpoint") and request["request_time"] < first_save_time
+        )
+        report.check_promise(
+            Promise.API_CONTRACT,
+            request["status"] in (0, 200, 503) or (request["status"] == 404 and may_be_absent),
+            f"{describe_reply(request)} has status {request['status']}",
+        )
+
+
+def check_idempotency(evidence: Evidence, report: Report) -> None:
+    job_ids = defaultdict(set)
+    for request in evidence.records["request"]:
+        if request["idempotency_key"] and request["status"] not in (0, 503):
+            job_ids[request["idempotency_key"]].add(request["body"].get("job_id"))
+    for key, ids in job_ids.items():
+        report.check_promise(
+            Promise.API_CONTRACT, len(ids) == 1, f"idempotency key {key} gave the jobs {ids}"
+        )
+
+
+def check_replies(evidence: Evidence, report: Report) -> None:
+    check_idempotency(evidence, report)
+    for job in evidence.jobs.values():
+        check_statuses(job, report)
+        check_real_time_order(job, report)
+        for reply in job.get_replies("progress"):
+            check_progress(job, reply, report)

@@ -1,0 +1,41 @@
+"""Compares each process's peak resource use in the two halves of a long run."""
+
+from collections import defaultdict
+
+from ..evidence import Evidence
+from ..report import Promise, Report
+
+MEBIBYTE = 1 << 20
+MAX_GROWTH_FACTOR = 1.1
+# Growth that is allowed beyond that factor: a constant, and an amount per step for the history, which a
+# worker keeps in memory and in each model piece. etcd's are its compaction threshold and two log files.
+ALLOWANCES = {
+    "memory_bytes": (16 * MEBIBYTE, 400),
+    "descriptor_count": (16, 0),
+    "thread_count": (8, 0),
+    "disk_bytes": (4 * MEBIBYTE, 200),
+    "etcd_memory_bytes": (32 * MEBIBYTE, 0),
+    "etcd_database_bytes": (16 * MEBIBYTE, 0),
+    "etcd_disk_bytes": (128 * MEBIBYTE, 0),
+}
+
+
+def check_resources(evidence: Evidence, report: Report) -> None:
+    samples = evidence.records["resources"]
+    if not samples:
+        return
+    middle = samples[len(samples) // 2]
+    added_step_count = samples[-1]["step"] - middle["step"]
+    peaks: dict[tuple[str, str], list[int]] = defaultdict(lambda: [0, 0])
+    for sample in samples:
+        half = sample["time"] >= middle["time"]
+        for node, values in sample["nodes"].items():
+            for metric, value in values.items():
+                peaks[node, metric][half] = max(peaks[node, metric][half], value)
+    for (node, metric), (first_peak, second_peak) in sorted(peaks.items()):
+        constant, per_step = ALLOWANCES[metric]
+        step_allowance = per_step * added_step_count if node.startswith("worker") else 0
+        message = f"{node} {metric}: peak {first_peak} in the first half, {second_peak} in the second"
+        report.notes.append(message)
+        is_flat = second_peak <= first_peak * MAX_GROWTH_FACTOR + constant + step_allowance
+        report.check_promise(Promise.FLAT_RESOURCES, is_flat, message)

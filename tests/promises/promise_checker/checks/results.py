@@ -1,0 +1,129 @@
+"""Checks each job's exported result, and compares it with the undisturbed and synchronous runs."""
+
+import math
+
+from ..evidence import Evidence, JobEvidence
+from ..records import Record
+from ..report import Promise, Report
+from .holdings import Holdings
+from .replies import get_saved_step
+
+MAX_ACCURACY_GAP = 0.01
+
+
+def check_history(job: JobEvidence, result: Record, report: Report) -> None:
+    history, summary = result["history"], result["summary"]
+    step_count = job.submission["config"].get("steps", 400) if summary["is_finished"] else summary["steps"]
+    generations = [entry["generation"] for entry in history]
+    report.check_promise(
+        Promise.EACH_STEP_ONCE,
+        [entry["step"] for entry in history] == list(range(1, step_count + 1))
+        and generations == sorted(generations)
+        and summary["optimizer_step_count"] == step_count
+        and history[-1]["weights_digest"] == summary["weights_digest"] == result["model_digest"],
+        f"{job.job_id} should have {step_count} steps, and has {len(history)} history entries, "
+        f"optimizer_step_count {summary['optimizer_step_count']} and the digests {history[-1:]}, "
+        f"{summary['weights_digest']} (summary), {result['model_digest']} (model)",
+    )
+    staleness = max(entry["max_staleness"] for entry in history)
+    message = f"the history of {job.job_id} has max_staleness {staleness} with S = {job.staleness_bound}"
+    report.check_promise(Promise.REPORTED_STALENESS, staleness <= job.staleness_bound, message)
+    for reply in job.get_replies("progress") + job.get_replies("checkpoint"):
+        step, generation = get_saved_step(reply), reply["body"]["generation"]
+        if step > 0:
+            report.check_promise(
+                Promise.RESUMES_FROM_SAVED_STEP,
+                step <= len(history) and generations[step - 1] <= generation,
+                f"{job.job_id} had saved step {step} in generation {generation}, "
+                f"but its history has {history[step - 1 : step]}",
+            )
+
+
+def may_map_have_changed(job: JobEvidence, generation: int) -> bool:
+    """False without rebalancing, or if replies show the first map in each generation up to `generation`."""
+    if not job.submission["config"].get("rebalance", True):
+        return False
+    first_map = [1] * job.submission["workers"]
+    unchanged_generations = {
+        reply["body"]["generation"]
+        for reply in job.get_replies("progress")
+        if reply["body"]["state"] == "running"
+        and [partition["work_share"] for partition in reply["body"]["partitions"]] == first_map
+    }
+    return not unchanged_generations >= set(range(2, generation + 1))
+
+
+def was_cache_lost(evidence: Evidence, holdings: Holdings, job: JobEvidence, step: int) -> bool:
+    """Whether every holder of some cache of `step` lost its disk, or was away for the grace period."""
+    later_replies = (reply for reply in job.get_replies("progress") if get_saved_step(reply) > step)
+    end_time = next((reply["reply_time"] for reply in later_replies), math.inf)
+    # The grace period is three failure timeouts, of which a slow restart may take one.
+    min_outage_seconds = 2 * job.submission["failure_timeout"]
+    is_lost_by_piece: dict[tuple[str, int], bool] = {}
+    for holding in holdings.by_job_and_step[job.job_id, step]:
+        if holding.name.startswith("cache-"):
+            is_lost = any(
+                fault["damages_disk"] or fault["end_time"] - fault["start_time"] >= min_outage_seconds
+                for fault in evidence.find_faults(holding.machine, holding.stored_time, end_time)
+            )
+            key = (holding.name, holding.generation)
+            is_lost_by_piece[key] = is_lost_by_piece.get(key, True) and is_lost
+    return any(is_lost_by_piece.values())
+
+
+def check_digests(
+    evidence: Evidence, holdings: Holdings, job: JobEvidence, result: Record, report: Report
+) -> None:
+    reference = evidence.find_result(job.submission["label"], "undisturbed")
+    history, summary = result["history"], result["summary"]
+    if reference is None or len(reference["history"]) < len(history):
+        report.check_promise(Promise.SAME_DIGEST, False, f"no undisturbed run has all steps of {job.job_id}")
+        return
+    pairs = zip(history, reference["history"], strict=False)
+    first = next(
+        (entry for entry, other in pairs if entry["weights_digest"] != other["weights_digest"]), None
+    )
+    report.confirmed_counts[Promise.SAME_DIGEST] += first["step"] - 1 if first else len(history)
+    if first is None:
+        return
+    counts = {key: summary[key] for key in ("digest_comparable", "rebalance_count", "cache_rebuild_count")}
+    message = f"{job.job_id} first differs from the undisturbed run at {first}, with {counts}"
+    restored_step = sum(entry["generation"] < first["generation"] for entry in history)
+    is_rebuilt = summary["cache_rebuild_count"] > 0
+    if summary["digest_comparable"]:
+        report.check_promise(Promise.SAME_DIGEST, False, message)
+    elif summary["rebalance_count"] > 0 and may_map_have_changed(job, first["generation"]):
+        report.confirmed_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
+    elif is_rebuilt and not evidence.records["fault"]:
+        report.undecided_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
+        report.notes.append(f"{message}; without fault records, the rebuild cannot be checked")
+    else:
+        is_justified = is_rebuilt and was_cache_lost(evidence, holdings, job, restored_step)
+        report.check_promise(Promise.JUSTIFIED_DIVERGENCE, is_justified, message)
+
+
+def check_accuracy(evidence: Evidence, job: JobEvidence, summary: Record, report: Report) -> None:
+    reference = evidence.find_result(job.submission["label"], "synchronous")
+    if reference is None or not summary["is_finished"]:
+        report.undecided_counts[Promise.ACCURACY] += 1
+        return
+    accuracy, expected = summary["validation_accuracy"], reference["summary"]["validation_accuracy"]
+    message = f"{job.job_id} has validation accuracy {accuracy}, and synchronous training {expected}"
+    report.check_promise(Promise.ACCURACY, accuracy >= expected - MAX_ACCURACY_GAP, message)
+
+
+def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> None:
+    for incident in evidence.records["incident"]:
+        report.check_promise(Promise.JOBS_FINISH, False, incident["message"])
+    for job in evidence.jobs.values():
+        last_progress = [reply["body"] for reply in job.get_replies("progress")[-1:]]
+        report.check_promise(
+            Promise.JOBS_FINISH,
+            job.result and (job.result["summary"]["is_finished"] or job.get_replies("cancel")),
+            f"{job.job_id} has no result; its last progress is {last_progress}",
+        )
+        if job.result:
+            check_history(job, job.result, report)
+        if job.result and job.submission["role"] == "disturbed":
+            check_digests(evidence, holdings, job, job.result, report)
+            check_accuracy(evidence, job, job.result["summary"], report)

@@ -1,0 +1,108 @@
+"""Matches the --trace-rows logs of senders and readers."""
+
+import json
+import re
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from ..evidence import Evidence, JobEvidence
+from ..records import Record
+from ..report import Promise, Report
+
+TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-(\d+)\.jsonl")
+Frame = tuple[object, ...]
+
+
+@dataclass
+class TraceSummary:
+    """Of one partition in one generation. Frames are listed by peer."""
+
+    sent_frames: dict[int, set[Frame]] = field(default_factory=lambda: defaultdict(set))
+    received_frames: dict[int, list[Frame]] = field(default_factory=lambda: defaultdict(list))
+    staleness_by_step: dict[int, int] = field(default_factory=dict)
+
+
+def get_frame(event: Record) -> Frame:
+    return event["version"], *event["channels"], *event["phases"], event["byte_count"], event["checksum"]
+
+
+def check_reader(job: JobEvidence, name: str, events: list[Record], report: Report) -> TraceSummary:
+    """Rows older than the generation's first step come from its checkpoint, and have no frame in the log."""
+    summary = TraceSummary()
+    first_step = next((event["step"] for event in events if event["event"] == "use"), 0)
+    received_rows = set()
+    for event in events:
+        if event["event"] == "send":
+            summary.sent_frames[event["peer"]].add(get_frame(event))
+        elif event["event"] == "receive":
+            if event["version"] >= first_step:
+                summary.received_frames[event["peer"]].append(get_frame(event))
+            received_rows |= {
+                (event["peer"], channel, phase, event["version"])
+                for channel in event["channels"]
+                for phase in event["phases"]
+            }
+        elif event["event"] == "use":
+            step = event["step"]
+            rows = {
+                (int(peer), event["channel"], phase, version)
+                for peer, versions in event["versions"].items()
+                for phase, version in enumerate(versions)
+                if version is not None
+            }
+            ages = [step - row[3] for row in rows] or [0]
+            is_within_bound = min(ages) >= 0 and max(ages) <= job.staleness_bound
+            report.check_promise(Promise.TRACED_STALENESS, is_within_bound, f"{name}: {event}")
+            missing_rows = [row for row in rows - received_rows if row[3] >= first_step]
+            message = (
+                f"{name} uses (peer, channel, phase, version) {missing_rows} at step {step} without a frame"
+            )
+            report.check_promise(Promise.TRACE_MATCHES, not missing_rows, message)
+            summary.staleness_by_step[step] = max(summary.staleness_by_step.get(step, 0), *ages)
+    return summary
+
+
+def check_frames(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary], report: Report) -> None:
+    """A crash loses the end of a log, so frames after the sender's last logged step are undecided."""
+    for (generation, reader), summary in summaries.items():
+        for sender, frames in summary.received_frames.items():
+            sender_summary = summaries.get((generation, sender), TraceSummary())
+            last_logged_step = next(reversed(sender_summary.staleness_by_step), -1)
+            for frame in frames:
+                is_sent = frame in sender_summary.sent_frames[reader]
+                if not is_sent and frame >= (last_logged_step,):
+                    report.undecided_counts[Promise.TRACE_MATCHES] += 1
+                    continue
+                message = f"{job.job_id} generation {generation}: {sender} never sent {frame} to {reader}"
+                report.check_promise(Promise.TRACE_MATCHES, is_sent, message)
+
+
+def check_history_staleness(
+    job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary], report: Report
+) -> None:
+    """History entry t + 1 describes step t. The guard's trials repeat steps, so its logs are ambiguous."""
+    if not job.result or job.submission["config"].get("guard", True):
+        return
+    history = job.result["history"]
+    for (generation, partition), summary in summaries.items():
+        for step, staleness in summary.staleness_by_step.items():
+            if step < len(history) and history[step]["generation"] == generation:
+                message = (
+                    f"{job.job_id}: partition {partition} used rows of age {staleness} in {history[step]}"
+                )
+                report.check_promise(
+                    Promise.REPORTED_STALENESS, staleness <= history[step]["max_staleness"], message
+                )
+
+
+def check_traces(evidence: Evidence, report: Report) -> None:
+    for job in evidence.jobs.values():
+        summaries = {}
+        for (worker, path), chunks in job.traces.items():
+            if match := TRACE_NAME.search(path):
+                events = [json.loads(line) for line in "".join(chunks).splitlines()]
+                summaries[int(match[1]), int(match[2])] = check_reader(
+                    job, f"{worker} {path}", events, report
+                )
+        check_frames(job, summaries, report)
+        check_history_staleness(job, summaries, report)

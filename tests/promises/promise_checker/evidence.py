@@ -1,0 +1,70 @@
+"""Groups the records of one run by what they describe."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .records import Record, read_records
+
+
+@dataclass
+class JobEvidence:
+    """`submission` is the recorder's "job" record, and `traces` the chunks of each log by worker and path."""
+
+    job_id: str
+    submission: Record
+    result: Record | None = None
+    requests: list[Record] = field(default_factory=list)
+    traces: dict[tuple[str, str], list[str]] = field(default_factory=lambda: defaultdict(list))
+
+    @property
+    def staleness_bound(self) -> int:
+        return int(self.submission["config"].get("staleness", 8))
+
+    def get_replies(self, route: str) -> list[Record]:
+        """The successful requests to /v1/jobs/{id}/`route`, by reply time."""
+        path = f"/v1/jobs/{self.job_id}/{route}"
+        replies = [
+            request for request in self.requests if request["path"] == path and request["status"] == 200
+        ]
+        return sorted(replies, key=lambda request: request["reply_time"])
+
+
+class Evidence:
+    """Times from two machines differ by at most `clock_tolerance` seconds."""
+
+    def __init__(self, directory: Path, clock_tolerance: float) -> None:
+        self.clock_tolerance = clock_tolerance
+        self.records: dict[str, list[Record]] = defaultdict(list)
+        for record in read_records(directory):
+            self.records[record["type"]].append(record)
+        self.jobs = {
+            record["job_id"]: JobEvidence(record["job_id"], record) for record in self.records["job"]
+        }
+        for record in self.records["result"]:
+            self.jobs[record["job_id"]].result = record
+        for record in self.records["request"]:
+            if job := self.jobs.get(record["path"].removeprefix("/v1/jobs/").split("/")[0]):
+                job.requests.append(record)
+        for record in self.records["trace"]:
+            if job := self.jobs.get(record["path"].split("/")[0]):
+                job.traces[record["worker"], record["path"]].append(record["text"])
+
+    def find_result(self, label: str, role: str) -> Record | None:
+        for job in self.jobs.values():
+            if (job.submission["label"], job.submission["role"]) == (label, role) and job.result:
+                return job.result
+        return None
+
+    def find_faults(self, machine: str, start_time: float, end_time: float) -> list[Record]:
+        """The faults that affected `machine` at some time in the interval."""
+        return [
+            fault
+            for fault in self.records["fault"]
+            if machine in fault["machines"]
+            and fault["start_time"] <= end_time + self.clock_tolerance
+            and fault["end_time"] >= start_time - self.clock_tolerance
+        ]
+
+    def is_disk_damaged(self, machine: str, start_time: float, end_time: float) -> bool:
+        return any(fault["damages_disk"] for fault in self.find_faults(machine, start_time, end_time))

@@ -1,0 +1,155 @@
+"""Five machines' processes, deployed as docs/operations.md describes, each worker with an auditor."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from e2e_support import BINARY, run_halograph
+
+from ..api_client import ApiClient, ClusterAccess
+from ..records import RecordWriter
+from .network import CHILD_PREFIX, Network
+
+MACHINES = [f"machine-{index}" for index in range(5)]
+# Two workers share a machine, so that two replicas on two workers are not always on two machines.
+WORKER_MACHINES = [*MACHINES, MACHINES[3]]
+COORDINATOR_MACHINES = MACHINES[:3]
+FIRST_WORKER_PORT = 7500
+FAILURE_TIMEOUT = 3
+DISK_SIZE = "1g"
+
+
+@dataclass
+class Node:
+    name: str
+    machine: str
+    directory: Path
+    command: list[str]
+    process: subprocess.Popen[bytes] | None = None
+
+    def get_pids(self) -> list[int]:
+        """The node's own, then that of a coordinator's etcd member. Empty while the node is stopped."""
+        if self.process is None or self.process.poll() is not None:
+            return []
+        pids = [self.process.pid]
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                pids += map(int, path.read_text().split())
+        return pids
+
+
+def send_signal(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+class Cluster:
+    """Runs until `stack` closes. With namespaces, each worker has a tmpfs and each machine an interface."""
+
+    def __init__(
+        self, directory: Path, records_directory: Path, has_namespaces: bool, stack: contextlib.ExitStack
+    ) -> None:
+        self._directory = directory
+        self._records_directory = records_directory
+        self._stack = stack
+        self.writer = RecordWriter(records_directory, "driver")
+        self.network = Network(MACHINES, stack) if has_namespaces else None
+        # A random loopback subnet keeps concurrent runs from sharing a port.
+        subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        addresses = {machine: f"{subnet}.{index + 1}" for index, machine in enumerate(MACHINES)}
+        self._addresses = self.network.addresses if self.network else addresses
+        hosts = ",".join(self._addresses[machine] for machine in COORDINATOR_MACHINES)
+        flags = [
+            "--coordinator",
+            hosts,
+            "--failure-timeout",
+            FAILURE_TIMEOUT,
+            "--dataset-root",
+            directory.parent,
+        ]
+        run_halograph("cluster", "init", "--directory", directory, *flags)
+        (directory / "logs").mkdir()
+        stack.callback(shutil.rmtree, directory / "disks")
+        self.access = ClusterAccess(directory / "cluster.json")
+        self.client = ApiClient(self.access, self.writer)
+        self.coordinators = [
+            self._make_node("coordinator", index, machine)
+            for index, machine in enumerate(COORDINATOR_MACHINES)
+        ]
+        self.workers = [self._make_worker(index, machine) for index, machine in enumerate(WORKER_MACHINES)]
+        self.nodes = self.coordinators + self.workers
+        stack.callback(self.stop_nodes, self.nodes)
+        self.start_nodes(self.nodes)
+
+    def _make_node(self, role: str, index: int, machine: str) -> Node:
+        name = f"{role}-{index}"
+        directory = self._directory / "disks" / name / "state"
+        directory.parent.mkdir(parents=True)
+        command = [*CHILD_PREFIX, *(self.network.get_command_prefix(machine) if self.network else [])]
+        command += [str(BINARY), role, "--cluster", str(self.access.cluster_file)]
+        command += ["--name", name, "--machine", machine, "--directory", str(directory)]
+        return Node(name, machine, directory, command)
+
+    def _make_worker(self, index: int, machine: str) -> Node:
+        node = self._make_node("worker", index, machine)
+        node.command += ["--listen", f"{self._addresses[machine]}:{FIRST_WORKER_PORT + index}"]
+        node.command += ["--shutdown-timeout", str(FAILURE_TIMEOUT)]
+        if self.network:
+            disk = node.directory.parent
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", disk], check=True)
+            self._stack.callback(lambda: subprocess.run(["umount", disk], check=True))
+        return node
+
+    def start_auditors(self) -> None:
+        for node in self.workers:
+            command = [*CHILD_PREFIX, sys.executable, str(Path(__file__).parents[2]), "audit"]
+            command += ["--directory", str(node.directory), "--output", str(self._records_directory)]
+            command += ["--worker", node.name, "--machine", node.machine]
+            auditor = self._stack.enter_context(subprocess.Popen(command))
+            self._stack.callback(auditor.terminate)
+
+    def start_nodes(self, nodes: list[Node]) -> None:
+        """Skips those that run."""
+        for node in nodes:
+            self._record_unexpected_exit(node)
+            if node.process is None:
+                with (self._directory / "logs" / f"{node.name}.log").open("ab") as log:
+                    node.process = subprocess.Popen(
+                        node.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                    )
+
+    def stop_nodes(self, nodes: list[Node], signal_number: int = signal.SIGKILL) -> None:
+        """Signals all of them first, and returns when all have exited."""
+        for node in nodes:
+            self._record_unexpected_exit(node)
+        for node in nodes:
+            send_signal(node.get_pids()[:1], signal_number)
+            send_signal(node.get_pids(), signal.SIGCONT)
+        for node in nodes:
+            if node.process:
+                node.process.wait(timeout=120)
+                node.process = None
+
+    def _record_unexpected_exit(self, node: Node) -> None:
+        if node.process and node.process.poll() is not None:
+            message = f"{node.name} exited by itself with status {node.process.returncode}"
+            self.writer.write_record("incident", message=message)
+            node.process = None
+
+    def find_leader(self) -> Node:
+        """The first coordinator if none knows a leader."""
+        for url in self.access.urls:
+            reply = self.client.send_request(url, "GET", "/v1/health")
+            if reply.status == 200:
+                return next(node for node in self.coordinators if node.name == reply.body["leader"])
+        return self.coordinators[0]
+
+    def get_live_worker_count(self) -> int:
+        return int(self.client.retry_request("GET", "/v1/health").body["worker_count"])

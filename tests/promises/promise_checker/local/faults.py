@@ -1,0 +1,269 @@
+"""The faults. Each is a generator that injects it, yields the affected nodes, and then undoes it."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, MACHINES, Cluster, Node, send_signal
+from .network import Network
+
+Injection = Iterator[list[Node]]
+SHORT = (0.0, FAILURE_TIMEOUT / 2)
+LONG = (FAILURE_TIMEOUT * 1.7, FAILURE_TIMEOUT * 2.7)
+BEYOND_GRACE_PERIOD = (FAILURE_TIMEOUT * 3.5, FAILURE_TIMEOUT * 5.0)
+ANY = (0.0, FAILURE_TIMEOUT * 2.0)
+
+
+class Targets:
+    """Draws the nodes that a fault hits. Those on `protected_machines` are never stopped."""
+
+    def __init__(self, cluster: Cluster, generator: random.Random, protected_machines: list[str]) -> None:
+        self.cluster = cluster
+        self.random = generator
+        self._protected_machines = protected_machines
+        # Only one coordinator's directory may be lost at a time, and the API does not say when it is rebuilt.
+        self.unreliable_coordinator = generator.choice(self.exclude_protected(cluster.coordinators))
+
+    @property
+    def network(self) -> Network:
+        assert self.cluster.network, "this fault needs namespaces"
+        return self.cluster.network
+
+    def exclude_protected(self, nodes: list[Node]) -> list[Node]:
+        return [node for node in nodes if node.machine not in self._protected_machines]
+
+    def get_nodes(self, *machines: str) -> list[Node]:
+        return [node for node in self.cluster.nodes if node.machine in machines]
+
+    def draw_worker(self) -> Node:
+        return self.random.choice(self.cluster.workers)
+
+    def draw_machine(self) -> list[Node]:
+        return self.get_nodes(self.random.choice(MACHINES))
+
+    def draw_stoppable_workers(self) -> list[Node]:
+        """All workers of one machine."""
+        machine = self.random.choice(self.exclude_protected(self.cluster.workers)).machine
+        return [node for node in self.cluster.workers if node.machine == machine]
+
+
+def stop_nodes(targets: Targets, nodes: list[Node], signal_number: int = signal.SIGKILL) -> Injection:
+    nodes = targets.exclude_protected(nodes)
+    targets.cluster.stop_nodes(nodes, signal_number)
+    yield nodes
+    targets.cluster.start_nodes(nodes)
+
+
+def pause_nodes(nodes: list[Node], includes_etcd: bool = True) -> Injection:
+    pids = [pid for node in nodes for pid in node.get_pids()[: None if includes_etcd else 1]]
+    send_signal(pids, signal.SIGSTOP)
+    yield nodes
+    for node in nodes:
+        send_signal(node.get_pids(), signal.SIGCONT)
+
+
+def slow_worker(targets: Targets) -> Injection:
+    """The worker runs a quarter of the time."""
+    node = targets.draw_worker()
+    stop_request = threading.Event()
+
+    def throttle_process() -> None:
+        while not stop_request.wait(0.01):
+            for _ in pause_nodes([node]):
+                time.sleep(0.03)
+
+    thread = threading.Thread(target=throttle_process, daemon=True)
+    thread.start()
+    yield [node]
+    stop_request.set()
+    thread.join()
+
+
+def replace_directories(targets: Targets, nodes: list[Node], with_old_copy: bool) -> Injection:
+    if with_old_copy:
+        for node in nodes:
+            for _ in pause_nodes([node]):
+                # A file may vanish while the signal takes effect; the copy is then merely a damaged one.
+                command = ["cp", "-a", "--sparse=always", str(node.directory), f"{node.directory}.old"]
+                subprocess.run(command, capture_output=True)
+        time.sleep(targets.random.uniform(1, FAILURE_TIMEOUT))
+    for stopped_nodes in stop_nodes(targets, nodes):
+        for node in stopped_nodes:
+            node.directory.mkdir(exist_ok=True)
+            discarded_directory = node.directory.rename(f"{node.directory}.discarded")
+            if with_old_copy:
+                Path(f"{node.directory}.old").rename(node.directory)
+            shutil.rmtree(discarded_directory)
+        yield stopped_nodes
+
+
+def roll_back_quorum(targets: Targets) -> Injection:
+    """All coordinators die. The one with an old directory returns with one other, and the third later."""
+    old = targets.unreliable_coordinator
+    others = [node for node in targets.cluster.coordinators if node is not old]
+    targets.random.shuffle(others)
+    for _ in replace_directories(targets, [old], with_old_copy=True):
+        targets.cluster.stop_nodes(others)
+    targets.cluster.start_nodes(others[:1])
+    yield []
+    targets.cluster.start_nodes(others)
+
+
+def damage_pieces(targets: Targets, damage_file: Callable[[int, int], object]) -> Injection:
+    """Damages every piece of one machine. Then a worker dies, so that a recovery reads them."""
+    nodes = targets.draw_stoppable_workers()
+    for _ in pause_nodes(nodes):
+        for path in [path for node in nodes for path in node.directory.glob("jobs/*/*.piece")]:
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                if size := os.fstat(file.fileno()).st_size:
+                    damage_file(file.fileno(), random.Random(path.name).randrange(size))
+    for _ in stop_nodes(targets, [targets.draw_worker()]):
+        pass
+    yield nodes
+
+
+def flip_bit(descriptor: int, offset: int) -> None:
+    os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 4]), offset)
+
+
+def lose_cache(targets: Targets) -> Injection:
+    for nodes in stop_nodes(targets, targets.cluster.workers):
+        for node in nodes:
+            for path in node.directory.glob("jobs/*/cache-0.*"):
+                path.unlink()
+        yield nodes
+
+
+def fill_disk(targets: Targets) -> Injection:
+    """Shrinks the worker's tmpfs to what it holds. The remount fails if the worker wrote more meanwhile."""
+    node = targets.draw_worker()
+    disk = node.directory.parent
+
+    def resize_disk(size: object) -> bool:
+        command = ["mount", "-o", f"remount,size={size}", str(disk)]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    for _ in pause_nodes([node]):
+        while not resize_disk(max(shutil.disk_usage(disk).used, 1)):
+            time.sleep(0.01)
+    yield [node]
+    assert resize_disk(DISK_SIZE)
+
+
+def isolate_machines(targets: Targets, machines: list[str], directions: str = "in out") -> Injection:
+    others = [machine for machine in MACHINES if machine not in machines]
+    with contextlib.ExitStack() as stack:
+        if "in" in directions:
+            stack.enter_context(targets.network.drop_packets(others, machines))
+        if "out" in directions:
+            stack.enter_context(targets.network.drop_packets(machines, others))
+        yield targets.get_nodes(*machines)
+
+
+def cut_worker_link(targets: Targets) -> Injection:
+    """Cuts the workers of two machines from each other, preferably two that share a job."""
+    workers = targets.cluster.client.retry_request("GET", "/v1/workers").body["workers"]
+    pairs = [(a, b) for a in workers for b in workers if a["machine"] != b["machine"]]
+    busy_pairs = [(a, b) for a, b in pairs if a["job_id"] and a["job_id"] == b["job_id"]]
+    first, second = ([worker["machine"]] for worker in targets.random.choice(busy_pairs or pairs))
+    match = f"tcp dport {FIRST_WORKER_PORT}-{FIRST_WORKER_PORT + len(workers)}"
+    with (
+        targets.network.drop_packets(first, second, match),
+        targets.network.drop_packets(second, first, match),
+    ):
+        yield targets.get_nodes(*first, *second)
+
+
+def limit_bandwidth(targets: Targets) -> Injection:
+    node = targets.draw_worker()
+    with targets.network.limit_bandwidth(node.machine, 20):
+        yield [node]
+
+
+def drain_machine(targets: Targets) -> Injection:
+    path = f"/v1/machines/{targets.random.choice(MACHINES)}/drain"
+    targets.cluster.client.retry_request("POST", path)
+    yield []
+    targets.cluster.client.retry_request("DELETE", path)
+
+
+@dataclass(frozen=True)
+class Fault:
+    inject: Callable[[Targets], Injection]
+    # The range of its duration, in seconds.
+    durations: tuple[float, float] = ANY
+    damages_disk: bool = False
+    needs_namespaces: bool = False
+    # Whether it may start while another fault lasts. Such a fault needs no reply from the cluster.
+    can_overlap: bool = False
+    # Whether it may take both replicas of a cache away, which ends the comparison of digests.
+    may_lose_cache: bool = False
+
+
+FAULTS = {
+    "kill_worker": Fault(lambda t: stop_nodes(t, [t.draw_worker()]), can_overlap=True),
+    "terminate_worker": Fault(lambda t: stop_nodes(t, [t.draw_worker()], signal.SIGTERM), SHORT),
+    "kill_leader": Fault(lambda t: stop_nodes(t, [t.cluster.find_leader()]), can_overlap=True),
+    "kill_coordinators": Fault(lambda t: stop_nodes(t, t.cluster.coordinators), can_overlap=True),
+    "kill_machine": Fault(lambda t: stop_nodes(t, t.draw_machine()), can_overlap=True),
+    "kill_everything": Fault(lambda t: stop_nodes(t, t.cluster.nodes), SHORT, can_overlap=True),
+    "leave_one_machine": Fault(
+        lambda t: stop_nodes(t, [node for node in t.cluster.workers if node.machine != MACHINES[3]]),
+        BEYOND_GRACE_PERIOD,
+        may_lose_cache=True,
+    ),
+    "kill_more_workers_than_spares": Fault(
+        lambda t: stop_nodes(t, t.get_nodes(MACHINES[3])), BEYOND_GRACE_PERIOD
+    ),
+    "pause_worker_briefly": Fault(lambda t: pause_nodes([t.draw_worker()]), SHORT, can_overlap=True),
+    "pause_worker": Fault(lambda t: pause_nodes([t.draw_worker()]), LONG, can_overlap=True),
+    "pause_leader_briefly": Fault(lambda t: pause_nodes([t.cluster.find_leader()]), SHORT, can_overlap=True),
+    "pause_leader": Fault(
+        lambda t: pause_nodes([t.cluster.find_leader()], t.random.random() < 0.5), LONG, can_overlap=True
+    ),
+    "pause_machine": Fault(lambda t: pause_nodes(t.draw_machine()), can_overlap=True),
+    "slow_worker": Fault(slow_worker, LONG),
+    "drain_machine": Fault(drain_machine),
+    "empty_worker_directory": Fault(
+        lambda t: replace_directories(t, t.draw_stoppable_workers(), False), damages_disk=True
+    ),
+    "old_worker_directory": Fault(
+        lambda t: replace_directories(t, t.draw_stoppable_workers(), True), SHORT, damages_disk=True
+    ),
+    "empty_coordinator_directory": Fault(lambda t: replace_directories(t, [t.unreliable_coordinator], False)),
+    "old_coordinator_directory": Fault(
+        lambda t: replace_directories(t, [t.unreliable_coordinator], True), SHORT
+    ),
+    "roll_back_quorum": Fault(roll_back_quorum),
+    "truncate_pieces": Fault(lambda t: damage_pieces(t, os.ftruncate), SHORT, damages_disk=True),
+    "flip_bits": Fault(lambda t: damage_pieces(t, flip_bit), SHORT, damages_disk=True),
+    "lose_cache": Fault(lose_cache, SHORT, damages_disk=True, may_lose_cache=True),
+    "fill_disk": Fault(fill_disk, needs_namespaces=True),
+    "isolate_machine": Fault(
+        lambda t: isolate_machines(t, [t.random.choice(MACHINES)]), needs_namespaces=True, can_overlap=True
+    ),
+    "isolate_leader": Fault(
+        lambda t: isolate_machines(t, [t.cluster.find_leader().machine]), LONG, needs_namespaces=True
+    ),
+    "isolate_minority_with_leader": Fault(
+        lambda t: isolate_machines(t, [t.cluster.find_leader().machine, t.random.choice(MACHINES[3:])]),
+        LONG,
+        needs_namespaces=True,
+        may_lose_cache=True,
+    ),
+    "cut_one_way": Fault(
+        lambda t: isolate_machines(t, [t.random.choice(MACHINES)], t.random.choice(["in", "out"])),
+        needs_namespaces=True,
+        can_overlap=True,
+    ),
+    "cut_worker_link": Fault(cut_worker_link, LONG, needs_namespaces=True),
+    "limit_bandwidth": Fault(limit_bandwidth, LONG, needs_namespaces=True),
+}

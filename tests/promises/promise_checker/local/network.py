@@ -1,0 +1,104 @@
+"""One network namespace per machine, on a bridge that exists only in this process's own namespace."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+
+from e2e_support import wait_until
+
+UNSHARE_COMMAND = ["unshare", "--net", "--mount"]
+NAMESPACE_VARIABLE = "HALOGRAPH_PROMISES_HAS_NAMESPACES"
+# The kernel ends such a child with the thread that started it, even after a SIGKILL.
+CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
+SUBNET = "10.77.0"
+
+
+def can_create_namespaces() -> bool:
+    if not all(map(shutil.which, ("unshare", "nsenter", "ip", "nft", "tc"))):
+        return False
+    probe = "ip link add name switch type bridge && nft add table ip probe && mount -t tmpfs tmpfs /tmp"
+    return subprocess.run([*UNSHARE_COMMAND, "sh", "-c", probe], capture_output=True).returncode == 0
+
+
+def enter_namespaces() -> bool:
+    """Executes this program again in new namespaces. Returns False without the privilege."""
+    if NAMESPACE_VARIABLE in os.environ:
+        return True
+    if not can_create_namespaces():
+        print("Namespaces are unavailable: network cuts and full disks are skipped.")
+        return False
+    os.execvpe("unshare", [*UNSHARE_COMMAND, *sys.orig_argv], os.environ | {NAMESPACE_VARIABLE: "1"})
+
+
+def run_ip_commands(prefix: list[str], *commands: str) -> None:
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+class Network:
+    """This process reaches every machine, whatever is cut between them."""
+
+    def __init__(self, machines: list[str], stack: contextlib.ExitStack) -> None:
+        self.addresses = {machine: f"{SUBNET}.{index + 1}" for index, machine in enumerate(machines)}
+        self._pids: dict[str, int] = {}
+        self._table_count = 0
+        run_ip_commands(
+            [],
+            "link set lo up",
+            "link add name switch type bridge",
+            f"address add {SUBNET}.254/24 dev switch",
+            "link set switch up",
+        )
+        for machine in machines:
+            self._add_machine(machine, stack)
+
+    def _add_machine(self, machine: str, stack: contextlib.ExitStack) -> None:
+        holder = stack.enter_context(
+            subprocess.Popen([*CHILD_PREFIX, "unshare", "--net", "sleep", "infinity"])
+        )
+        stack.callback(holder.kill)
+        self._pids[machine] = holder.pid
+        own_namespace = os.readlink("/proc/self/ns/net")
+        wait_until(
+            lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != own_namespace, f"{machine}'s namespace"
+        )
+        run_ip_commands(
+            [],
+            f"link add name {machine} type veth peer name eth0 netns {holder.pid}",
+            f"link set {machine} master switch up",
+        )
+        run_ip_commands(
+            self.get_command_prefix(machine),
+            "link set lo up",
+            f"address add {self.addresses[machine]}/24 dev eth0",
+            "link set eth0 up",
+        )
+
+    def get_command_prefix(self, machine: str) -> list[str]:
+        return ["nsenter", "--net", "--target", str(self._pids[machine])]
+
+    def _run_command(self, machine: str, *command: str) -> None:
+        subprocess.run([*self.get_command_prefix(machine), *command], check=True)
+
+    @contextlib.contextmanager
+    def drop_packets(self, sources: list[str], destinations: list[str], match: str = "") -> Iterator[None]:
+        """Silently drops one direction. `match` is an nftables expression that narrows the rule."""
+        self._table_count += 1
+        table = f"table ip cut{self._table_count}"
+        addresses = ", ".join(self.addresses[source] for source in sources)
+        chain = f"type filter hook input priority 0; ip saddr {{ {addresses} }} {match} drop;"
+        for machine in destinations:
+            self._run_command(machine, "nft", f"{table} {{ chain input {{ {chain} }}; }}")
+        yield
+        for machine in destinations:
+            self._run_command(machine, "nft", f"delete {table}")
+
+    @contextlib.contextmanager
+    def limit_bandwidth(self, machine: str, megabits_per_second: int) -> Iterator[None]:
+        """Limits what `machine` receives, so that replicas arrive long after the local copy is written."""
+        limit = ["tbf", "rate", f"{megabits_per_second}mbit", "burst", "16kb", "latency", "400ms"]
+        subprocess.run(["tc", "qdisc", "add", "dev", machine, "root", *limit], check=True)
+        yield
+        subprocess.run(["tc", "qdisc", "delete", "dev", machine, "root"], check=True)

@@ -1,0 +1,175 @@
+"""Submits jobs, polls every coordinator about them from several clients, and records their results."""
+
+import hashlib
+import json
+import subprocess
+import tempfile
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+from .api_client import ApiClient, ClusterAccess
+from .records import RecordWriter
+
+ROLE_SETTINGS: dict[str, dict[str, Any]] = {
+    "disturbed": {},
+    "undisturbed": {"rebalance": False, "trace_rows": False},
+    "synchronous": {"rebalance": False, "trace_rows": False, "staleness": 0, "wire_bits": 32},
+}
+TERMINAL_STATES = ("succeeded", "failed", "cancelled")
+CLIENTS_PER_COORDINATOR = 2
+
+
+@dataclass(frozen=True)
+class Workload:
+    """Runs with the same `label` are compared with each other. `config` is that of POST /v1/jobs."""
+
+    label: str
+    dataset: str
+    workers: int
+    config: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class RecorderOptions:
+    binary: Path
+    poll_interval: float = 0.1
+    # A job that saves no step for this long is cancelled, and counts as a violation.
+    progress_timeout: float = 300
+
+
+def compute_weights_digest(path: Path) -> str:
+    content = path.read_bytes()
+    data_offset = 8 + int.from_bytes(content[:8], "little")
+    header = json.loads(content[8:data_offset])
+    ranges = [header[key]["data_offsets"] for key in sorted(header) if key != "__metadata__"]
+    tensors = (content[data_offset + begin : data_offset + end] for begin, end in ranges)
+    return hashlib.sha256(b"".join(tensors)).hexdigest()
+
+
+class JobRecorder:
+    """Runs one workload, one job at a time."""
+
+    def __init__(
+        self, access: ClusterAccess, output_directory: Path, workload: Workload, options: RecorderOptions
+    ) -> None:
+        self._access = access
+        self._workload = workload
+        self._options = options
+        self._writer = RecordWriter(output_directory, f"client-{workload.label}")
+        self._client = ApiClient(access, self._writer)
+        self._has_job_ended = threading.Event()
+        self._saved_step = -1
+        self._save_time = 0.0
+        # How often a higher saved step was seen, over all jobs.
+        self.save_count = 0
+        self.latest_progress: dict[str, Any] = {}
+        # Once set, the current job is cancelled and its latest saved step is exported.
+        self.cancel_request = threading.Event()
+
+    def repeat_job(self, stop_request: threading.Event) -> None:
+        while not stop_request.is_set() and self.record_job("disturbed"):
+            pass
+
+    def record_job(self, role: str) -> bool:
+        """Runs a job to its end, exports it and deletes it. Returns whether it has a result."""
+        job_id = self._submit_job(role)
+        self._has_job_ended.clear()
+        self._saved_step = -1
+        self._save_time = time.monotonic()
+        urls = self._access.urls * CLIENTS_PER_COORDINATOR
+        with ThreadPoolExecutor(len(urls)) as executor:
+            polls = [executor.submit(self._poll_job, url, job_id) for url in urls]
+            try:
+                self._wait_for_end(job_id)
+            finally:
+                self._has_job_ended.set()
+            for poll in polls:
+                poll.result()
+        self._client.retry_request("GET", f"/v1/jobs/{job_id}/checkpoint")
+        self._client.retry_request("GET", f"/v1/jobs/{job_id}/logs")
+        has_result = self._export_job(job_id)
+        state = self._client.retry_request("GET", f"/v1/jobs/{job_id}/progress").body.get("state")
+        if has_result and state == "succeeded":
+            self._client.retry_request("DELETE", f"/v1/jobs/{job_id}")
+        return has_result and state == "succeeded"
+
+    def _submit_job(self, role: str) -> str:
+        """Repeats the submission, so that the records show whether the idempotency key held."""
+        workload = self._workload
+        body = {
+            "dataset": workload.dataset,
+            "workers": workload.workers,
+            "name": f"{workload.label}, {role}",
+            "config": workload.config | ROLE_SETTINGS[role],
+        }
+        key = str(uuid.uuid4())
+        reply = self._client.retry_request("POST", "/v1/jobs", body, key)
+        if "job_id" not in reply.body:
+            raise RuntimeError(f"POST /v1/jobs with {body} returned {reply}")
+        job_id: str = reply.body["job_id"]
+        self._writer.write_record(
+            "job",
+            job_id=job_id,
+            role=role,
+            failure_timeout=self._access.failure_timeout,
+            **asdict(workload) | {"config": body["config"]},
+        )
+        self._client.send_request(self._access.urls[-1], "POST", "/v1/jobs", body, key)
+        return job_id
+
+    def _poll_job(self, url: str, job_id: str) -> None:
+        client = ApiClient(self._access, self._writer)
+        manifest_step = None
+        while not self._has_job_ended.wait(self._options.poll_interval):
+            reply = client.send_request(url, "GET", f"/v1/jobs/{job_id}/progress")
+            if reply.status != 200:
+                continue
+            self.latest_progress = progress = reply.body
+            if progress["saved_step"] != manifest_step:
+                manifest_step = client.send_request(url, "GET", f"/v1/jobs/{job_id}/checkpoint").body.get(
+                    "step"
+                )
+            if progress["saved_step"] is not None and progress["saved_step"] > self._saved_step:
+                self._saved_step = progress["saved_step"]
+                self._save_time = time.monotonic()
+                self.save_count += 1
+            if progress["state"] in TERMINAL_STATES:
+                self._has_job_ended.set()
+        client.close_connections()
+
+    def _wait_for_end(self, job_id: str) -> None:
+        while not self._has_job_ended.wait(0.2):
+            is_stuck = time.monotonic() - self._save_time > self._options.progress_timeout
+            if is_stuck:
+                message = f"{job_id} saved no step for {self._options.progress_timeout} s"
+                self._writer.write_record("incident", message=f"{message}: {self.latest_progress}")
+            if is_stuck or self.cancel_request.is_set():
+                self._client.retry_request("POST", f"/v1/jobs/{job_id}/cancel")
+                return
+
+    def _export_job(self, job_id: str) -> bool:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            run_directory = Path(temporary_directory) / "run"
+            command = [str(self._options.binary), "export", job_id, "--output", str(run_directory)]
+            command += ["--cluster", str(self._access.cluster_file)]
+            command += ["--retry-timeout", str(self._options.progress_timeout)]
+            export = subprocess.run(command, capture_output=True, text=True)
+            if export.returncode != 0:
+                message = f"the export of {job_id} exited with {export.returncode}: {export.stderr}"
+                self._writer.write_record("incident", message=message)
+                return False
+            lines = (run_directory / "history.jsonl").read_text().splitlines()
+            keys = ("step", "generation", "max_staleness", "weights_digest")
+            self._writer.write_record(
+                "result",
+                job_id=job_id,
+                summary=json.loads((run_directory / "summary.json").read_text()),
+                history=[{key: entry[key] for key in keys} for entry in map(json.loads, lines)],
+                model_digest=compute_weights_digest(run_directory / "model.safetensors"),
+            )
+            return True

@@ -1,0 +1,35 @@
+"""Record files: gzip-compressed JSON lines that stay readable if their writer is killed."""
+
+import gzip
+import json
+import threading
+import time
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+Record = dict[str, Any]
+RECORD_SUFFIX = ".records.gz"
+
+
+class RecordWriter:
+    """Writes a new file whose name starts with `prefix`. Thread-safe."""
+
+    def __init__(self, output_directory: Path, prefix: str) -> None:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        self._file = gzip.GzipFile(output_directory / f"{prefix}.{time.time_ns()}{RECORD_SUFFIX}", "xb", 6)
+        self._lock = threading.Lock()
+
+    def write_record(self, record_type: str, **fields: object) -> None:
+        line = json.dumps({"type": record_type, **fields}, separators=(",", ":")) + "\n"
+        with self._lock:
+            self._file.write(line.encode())
+            self._file.flush()
+
+
+def read_records(directory: Path, prefix: str = "") -> Iterator[Record]:
+    """Yields the complete lines of every record file below `directory`, each file in order."""
+    for path in sorted(directory.rglob(f"{prefix}*{RECORD_SUFFIX}"), key=lambda path: path.name):
+        text = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(path.read_bytes())
+        yield from map(json.loads, text.split(b"\n")[:-1])

@@ -1,0 +1,55 @@
+"""The promises, and how often each was confirmed or violated."""
+
+import enum
+from collections import Counter, defaultdict
+
+PRINTED_VIOLATIONS_PER_PROMISE = 5
+
+
+class Promise(enum.Enum):
+    REPORTED_STALENESS = "reported staleness is at most S"
+    TRACED_STALENESS = "every row in use is at most S steps old"
+    TRACE_MATCHES = "every row in use was received, and every received frame was sent"
+    CONSISTENT_MANIFEST = "a manifest is complete, of one step, and never changes"
+    TWO_REPLICAS = "each piece is on two machines when its step is reported as saved"
+    REPLICAS_RETAINED = "the latest saved step's replicas stay, and no piece file is torn"
+    RESUMES_FROM_SAVED_STEP = "no saved step is computed again"
+    EACH_STEP_ONCE = "the history has each step once"
+    SAME_DIGEST = "each step's digest equals the undisturbed run's"
+    JUSTIFIED_DIVERGENCE = (
+        "digests differ only after a new partition map or the loss of all replicas of a cache"
+    )
+    SAVED_STEP_NEVER_FALLS = "saved_step never falls"
+    STEP_ORDER = "step falls only with a higher generation, and never below a saved step"
+    PARTITIONS_REPORTED = "a running job reports each partition"
+    REASON_GIVEN = "a job that waits says why"
+    API_CONTRACT = "statuses are as documented, and an idempotency key gives one job"
+    ACCURACY = "validation accuracy is within one point of synchronous training"
+    JOBS_FINISH = "jobs continue by themselves, and no node exits"
+    FLAT_RESOURCES = "memory, disk, descriptors and etcd's size stay flat"
+
+
+class Report:
+    def __init__(self) -> None:
+        self.confirmed_counts: Counter[Promise] = Counter()
+        # Cases that the records can neither confirm nor refute, such as a time at which an auditor was down.
+        self.undecided_counts: Counter[Promise] = Counter()
+        self.violations: dict[Promise, list[str]] = defaultdict(list)
+        self.notes: list[str] = []
+
+    def check_promise(self, promise: Promise, is_kept: object, violation_message: str) -> None:
+        if is_kept:
+            self.confirmed_counts[promise] += 1
+        else:
+            self.violations[promise].append(violation_message)
+
+    def format_text(self) -> str:
+        lines = [*self.notes, f"{'confirmed':>10} {'undecided':>10} {'violated':>9}"]
+        for promise in Promise:
+            counts = f"{self.confirmed_counts[promise]:10} {self.undecided_counts[promise]:10}"
+            lines.append(f"{counts} {len(self.violations.get(promise, [])):9}  {promise.value}")
+        for promise, messages in self.violations.items():
+            lines += [
+                f"VIOLATION {promise.name}: {text}" for text in messages[:PRINTED_VIOLATIONS_PER_PROMISE]
+            ]
+        return "\n".join([*lines, "FAILED" if self.violations else "PASSED"])
