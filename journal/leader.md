@@ -1,0 +1,87 @@
+# The structure of the leader
+
+## The problem
+
+The leader must never show a change that the store may not have, whether in a reply or in a directive. It must answer
+any request the same way after a failover, and run unchanged in a seeded simulation.
+
+| Option | Consequence |
+|---|---|
+| A mutex, with each operation writing to etcd itself | A write takes 2 ms to seconds and no mutex may be held across it, so every operation needs a second state for "being written" |
+| Write first, then apply to memory | The same second state, and every decision must be checked again after its write |
+| **One control thread changes memory, marks records, commits the batch, and only then sends** | Decisions are plain functions of one struct. A failed commit ends the term and discards the struct |
+
+The cost is that a slow etcd delays every directive. It stops no step, because workers act on their last directive.
+Datasets are opened on request and planner threads, which pass their results to the control thread.
+
+All decisions are level-triggered: a job is examined when a heartbeat changes more than its step, and ten times a
+second. No path from submission to the first step or from the last step to `succeeded` waits for that timer. In a
+four-worker job on a loaded host, generation 1 started 3 ms after the submission was accepted, and `succeeded` followed
+the last saved step by 2 ms.
+
+## Replicas come from inventories, not from receipts
+
+A receipt says where a worker wrote its piece. By the time that the last receipt arrives, that holder may have crashed
+or lost its disk. The leader therefore indexes the inventories of live workers, and commits only when each piece is
+in two machines' inventories. The same index drives re-replication, restore sources and downloads, so a replica that
+is lost before its commit is repaired like any other. Without that, a spare that died while holding one uncommitted
+replica would block every later checkpoint.
+
+An upload takes the ID of its future job and goes straight to two workers, where it becomes an ordinary manifest.
+Staging it on the leader was rejected: it would need the disk for every cache of the job, and a failover would lose it.
+
+## `step` across failovers
+
+Storing each reported step would cost one etcd write per request. Workers' steps never fall within a generation, so the
+lowest partition's step is safe to report without a write: any later leader sees at least that. Two gaps remained.
+
+- A new leader that has heard only some partitions may report one step more than the next leader hears from the
+  others. Only that partial value is stored. Waiting for every partition instead would give 503 for a whole failure
+  timeout whenever a machine takes the leader and a worker down together.
+- A heartbeat may have been on its way since before the last leader's reply. Reports count only once the worker echoes
+  this leader's term.
+
+## The generation rises at the restart, not at the loss
+
+Raising it at the loss looks safer, but it fences a paused worker even when nothing can replace it. With the rise
+delayed until a new set of workers exists, a worker that wakes up without a spare continues, and no step is lost. One
+transaction still raises the generation and fixes the manifest, because one thread does both.
+
+## When a new leader may answer
+
+A saved manifest is on two machines, so hearing all machines but one reveals any rollback of etcd.
+
+| Option | Consequence |
+|---|---|
+| Always wait for all but one | If a rack takes the leader and two machines down, the job waits for a person although spares exist |
+| Trust etcd when this process watched the previous leader | Two coordinator directories can be replaced while the third runs |
+| **Always ask. After a cold start, wait without limit; after a watched failover, for one timeout** | A failover normally waits only for the workers to connect. Any later evidence starts the wait again |
+
+Uncovered: two of three coordinator directories roll back while the third process runs, and both machines that hold the
+manifest stay down for longer than the timeout.
+
+The simulation found four faults here: a crash on a finished job's stale reports after its manifest was adopted; 404
+instead of 503 from a store that was empty; a "verified" flag that itself came from the old copy, which let
+`saved_step` fall from 46 to 15 and is now a term; and a requeued job that never shrank.
+
+## Cost at 1,000 workers
+
+One coordinator and 1,000 worker processes on one loaded host (26 cores), 1 million nodes, 999 partitions, a failure
+timeout of 30 s. CPU time of the coordinator process, without etcd, from one run:
+
+| Phase | Cores |
+|---|---|
+| Idle | 0.17 |
+| Submission to the second step | 0.24 |
+| Training, at 2 steps a second | 0.20 |
+| A checkpoint (manifest of 152 kB) | 0.19 |
+
+The peak resident size was 147 MB. A heartbeat costs constant time. An assignment lists only the two pieces that its
+partition reads, a manifest goes to three workers, and an unchanged directive is replaced by a keep-alive of a few bytes.
+
+## The queue
+
+Ordering users by their running workers starves the large job of anyone who has a long job running. Strict
+first-come order idles the cluster for days behind one large job. Backfilling by deadline needs run times, which a
+staleness guard and early stopping make unknown. Users therefore take turns, and a waiting job may be overtaken four
+times. The number four was not tuned.
