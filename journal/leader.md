@@ -15,9 +15,9 @@ The cost is that a slow etcd delays every directive. It stops no step, because w
 Datasets are opened on request and planner threads, which pass their results to the control thread.
 
 All decisions are level-triggered: a job is examined when a heartbeat changes more than its step, and ten times a
-second. No path from submission to the first step or from the last step to `succeeded` waits for that timer. In a
-four-worker job on a loaded host, generation 1 started 3 ms after the submission was accepted, and `succeeded` followed
-the last saved step by 2 ms.
+second. No path from submission to the first step or from the last step to `succeeded` waits for that timer. On a
+loaded host, generation 1 of a 999-worker job started 3 ms after the submission was accepted, and `succeeded` of a
+four-worker job followed its last saved step by 2 ms.
 
 ## Replicas come from inventories, not from receipts
 

@@ -80,9 +80,23 @@ TEST_F(StragglerDetectorTest, LargerPartitionIsNoStraggler) {
 
 TEST_F(StragglerDetectorTest, PartitionThatWasAlwaysSlowNeedsALargerSlowdown) {
   timings_[1].busy_seconds *= 2;
-  timings_[3].busy_seconds *= 3;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
+  timings_[1].busy_seconds *= 1.5;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.3, 1e-9), 1, 1));
+}
+
+TEST_F(StragglerDetectorTest, StragglerMustBeMuchSlowerThanTheNextSlowestWorker) {
+  run_steps(20);
+  timings_[1].busy_seconds *= 1.5;
+  timings_[3].busy_seconds *= 2;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
+  timings_[3].busy_seconds *= 1.5;
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.3, 1e-9)));
+  EXPECT_DOUBLE_EQ(detector_.estimate_speeds(1).healthy_pace_seconds, 1.5 * kBusySeconds);
 }
 
 TEST_F(StragglerDetectorTest, SharingACoreIsNoSlowdownOnAnOversubscribedHost) {
@@ -186,7 +200,7 @@ TEST(NoisyMachinesTest, NoiseRarelyMovesWorkAndASlowWorkerUsuallyDoesAtOnce) {
     false_move_count += find_first_move_on_noisy_machines(seed, 1) ? 1 : 0;
     const auto move = find_first_move_on_noisy_machines(seed, 3);
     move_count += move && move->second == 0 ? 1 : 0;
-    prompt_move_count += move && move->second == 0 && move->first <= 20 ? 1 : 0;
+    prompt_move_count += move && move->second == 0 && move->first <= 30 ? 1 : 0;
   }
   EXPECT_LE(false_move_count, 2);
   EXPECT_GE(prompt_move_count, 80);
@@ -196,10 +210,12 @@ TEST(NoisyMachinesTest, NoiseRarelyMovesWorkAndASlowWorkerUsuallyDoesAtOnce) {
 TEST(StepGainTest, FollowsTheSlowestWorkerAndTheTotalSpeed) {
   const std::vector<double> equal = {1, 1, 1, 1};
   const std::vector<double> one_slow = {1, 1, 1, 0.2};
-  EXPECT_NEAR(estimate_step_gain(1, equal, one_slow, one_slow), 5 - 4 / 3.2, 1e-9);
-  EXPECT_NEAR(estimate_step_gain(1, equal, one_slow, equal), 4, 1e-9);
-  EXPECT_NEAR(estimate_step_gain(1, one_slow, equal, equal), 1 - 3.2 / 4, 1e-9);
-  EXPECT_EQ(estimate_step_gain(1, equal, equal, equal), 0);
+  const SpeedEstimate slow{.pace_seconds = 5, .healthy_pace_seconds = 1.2};
+  const SpeedEstimate healthy{.pace_seconds = 1, .healthy_pace_seconds = 1};
+  EXPECT_NEAR(estimate_step_gain(slow, equal, one_slow), 5 - 1.2 * 4 / 3.2, 1e-9);
+  EXPECT_NEAR(estimate_step_gain(slow, equal, equal), 3.8, 1e-9);
+  EXPECT_NEAR(estimate_step_gain(healthy, one_slow, equal), 1 - 3.2 / 4, 1e-9);
+  EXPECT_EQ(estimate_step_gain(healthy, equal, equal), 0);
 }
 
 }  // namespace

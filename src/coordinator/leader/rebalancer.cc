@@ -17,6 +17,9 @@ constexpr double kMinimumUsefulSpeed = 0.05;
 // A straggler that left a job counts as this many losses, which delays its return.
 constexpr uint32_t kStragglerFaultCount = 4;
 
+// The predicted gain must be this many times the cost, because a slowdown may end.
+constexpr double kGainMargin = 2;
+
 constexpr int kQuietTimeouts = 60;
 constexpr uint32_t kMaxBackoffExponent = 8;
 
@@ -65,11 +68,11 @@ double compute_threads_per_core(const ClusterState& state, const Job& job) {
 }
 
 bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
-  const double step_gain = estimate_step_gain(estimate.typical_busy_seconds, list_planned_speeds(job),
-                                              estimate.speeds, new_speeds);
-  // The pause covers a checkpoint and the setup of a generation, whose loading overlaps with training.
-  const double cost_seconds = 1 + 1.5 * job.record.totals().startup_seconds();
-  return step_gain * static_cast<double>(job.config.steps - compute_leading_step(job)) > cost_seconds;
+  const double step_gain = estimate_step_gain(estimate, list_planned_speeds(job), new_speeds);
+  // A checkpoint, the setup and the rebuilding step together take about twice a generation's start.
+  const double cost_seconds = 1 + 2 * job.record.totals().startup_seconds();
+  return step_gain * static_cast<double>(job.config.steps - compute_leading_step(job)) >
+         kGainMargin * cost_seconds;
 }
 
 // Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.

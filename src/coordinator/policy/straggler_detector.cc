@@ -17,6 +17,9 @@ constexpr double kMaxThreadsPerCore = 2;
 constexpr double kCertainSlowdown = 2.4;
 // If noise is log-normal, the spread to this power is five standard deviations above the median.
 constexpr double kSpreadExponent = 4;
+constexpr double kSpreadSmoothing = 0.1;
+// After a move, the slowest healthy worker sets the pace, so a straggler must be this much slower than it.
+constexpr double kPaceRatio = 1.5;
 // Smaller differences are within the jitter of the operating system's scheduler.
 constexpr double kMinimumDelaySeconds = 0.002;
 // A worker that mostly waits does not set the pace.
@@ -29,11 +32,12 @@ constexpr double kNetworkSlowdown = 2;
 constexpr double kCertainRelativeStepTime = 4;
 
 constexpr Step kNamingSteps = 3;
-constexpr Step kWindowSteps = 10;
+// On noisy machines the window is up to twice as long.
+constexpr double kWindowSteps = 10;
 constexpr Duration kWindowDuration = std::chrono::seconds(3);
 
-// For a worker whose share is already reduced: the busy time, relative to the others', above which the share
-// shrinks further, and below which it grows.
+// For a worker whose share is already reduced: the busy time, relative to the others' pace, above which the
+// share shrinks further, and below which it grows.
 constexpr double kShrinkRatio = 1.2;
 constexpr double kGrowRatio = 0.7;
 constexpr double kRecoveredSpeed = 0.7;
@@ -76,11 +80,14 @@ void StragglerDetector::add_sample(Step step, Instant now, std::span<const Parti
     return;
   }
   const double round_trip = compute_median_of(timings, &PartitionTiming::round_trip_seconds);
-  Sample sample{.step = step, .time = now, .median_busy_seconds = busy, .spread = compute_spread(timings)};
+  Sample sample{.step = step, .time = now};
+  spread_ += (samples_.empty() ? 1 : kSpreadSmoothing) * (compute_spread(timings) - spread_);
   lowest_slowdowns_.resize(timings.size(), kCertainSlowdown);
   for (const PartitionTiming& timing : timings) {
     const double step_seconds = timing.busy_seconds + timing.wait_seconds;
     Observation observation{.slowdown = compute_unit_seconds(timing) / unit_seconds,
+                            .busy_seconds = timing.busy_seconds,
+                            .step_seconds = step_seconds,
                             .relative_step_time = step_seconds / busy,
                             .planned_speed = timing.planned_speed};
     if (observation.slowdown > kStragglerSlowdown && timing.busy_seconds > kStragglerSlowdown * busy &&
@@ -119,74 +126,105 @@ SpeedEstimate StragglerDetector::estimate_speeds(double threads_per_core) const 
   if (samples_.empty() || !is_window_full(samples_.front())) {
     return {};
   }
-  SpeedEstimate estimate{.typical_busy_seconds = compute_median_of(samples_, &Sample::median_busy_seconds)};
-  const double spread = compute_median_of(samples_, &Sample::spread);
-  for (PartitionId partition = 0; partition < lowest_slowdowns_.size(); ++partition) {
-    const auto [speed, cause] = estimate_speed(partition, spread, threads_per_core);
-    estimate.speeds.push_back(speed);
-    estimate.causes.push_back(cause);
+  SpeedEstimate estimate;
+  const size_t partition_count = lowest_slowdowns_.size();
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    estimate.causes.push_back(find_sustained_cause(partition, threads_per_core));
+  }
+  dismiss_minor_stragglers(estimate);
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    const StragglerCause cause = estimate.causes[partition];
+    estimate.speeds.push_back(estimate_speed(partition, cause));
+    estimate.pace_seconds =
+        std::max(estimate.pace_seconds,
+                 compute_typical(partition, cause == StragglerCause::kNetwork ? &Observation::step_seconds
+                                                                              : &Observation::busy_seconds));
   }
   return estimate;
 }
 
-std::pair<double, StragglerCause> StragglerDetector::estimate_speed(PartitionId partition, double spread,
-                                                                    double threads_per_core) const {
-  const auto is_sustained = [&](auto predicate) {
-    return std::ranges::all_of(
-        samples_, [&](const Sample& sample) { return predicate(sample.observations[partition]); });
-  };
-  const auto compute_typical = [&](double Observation::* member) {
-    return compute_median_of(samples_,
-                             [&](const Sample& sample) { return sample.observations[partition].*member; });
-  };
-  const double planned_speed = samples_.back().observations[partition].planned_speed;
-  if (threads_per_core > kMaxThreadsPerCore) {
-    return {planned_speed, StragglerCause::kNone};
-  }
-  const double explicable_slowdown =
-      std::max(kStragglerSlowdown * lowest_slowdowns_[partition], std::pow(spread, kSpreadExponent));
-  const double threshold =
-      threads_per_core > 1 ? kCertainSlowdown : std::min(kCertainSlowdown, explicable_slowdown);
-  if (is_sustained([&](const Observation& item) {
-        return planned_speed < 1 ? item.slowdown * planned_speed > kShrinkRatio * spread
-                                 : item.cause == StragglerCause::kCompute && item.slowdown > threshold;
-      })) {
-    return {kSpeedMargin / compute_typical(&Observation::slowdown), StragglerCause::kCompute};
-  }
-  if (is_sustained([&](const Observation& item) {
-        return item.cause == StragglerCause::kNetwork &&
-               item.relative_step_time >
-                   std::min(kCertainRelativeStepTime, kNetworkSlowdown * lowest_relative_step_time_);
-      })) {
-    return {planned_speed / compute_typical(&Observation::relative_step_time), StragglerCause::kNetwork};
-  }
-  if (planned_speed < 1) {
-    const double speed = 1 / compute_typical(&Observation::slowdown);
-    if (speed > kRecoveredSpeed) {
-      return {1, StragglerCause::kNone};
-    }
-    if (is_sustained(
-            [&](const Observation& item) { return item.slowdown * planned_speed < kGrowRatio / spread; })) {
-      return {kSpeedMargin * speed, StragglerCause::kNone};
-    }
-  }
-  return {planned_speed, StragglerCause::kNone};
-}
-
 bool StragglerDetector::is_window_full(const Sample& first_sample) const {
-  return samples_.back().step - first_sample.step >= kWindowSteps &&
+  const Step step_count = std::lround(kWindowSteps * std::min(2.0, spread_ * spread_));
+  return samples_.back().step - first_sample.step >= step_count &&
          samples_.back().time - first_sample.time >= kWindowDuration;
 }
 
-double estimate_step_gain(double typical_busy_seconds, std::span<const double> planned_speeds,
-                          std::span<const double> actual_speeds, std::span<const double> new_speeds) {
-  double highest_overload = 1;
-  for (size_t partition = 0; partition < planned_speeds.size(); ++partition) {
-    highest_overload = std::max(highest_overload, planned_speeds[partition] / actual_speeds[partition]);
+template <typename Predicate>
+bool StragglerDetector::is_sustained(PartitionId partition, Predicate predicate) const {
+  return std::ranges::all_of(samples_,
+                             [&](const Sample& sample) { return predicate(sample.observations[partition]); });
+}
+
+double StragglerDetector::compute_typical(PartitionId partition, double Observation::* member) const {
+  return compute_median_of(samples_,
+                           [&](const Sample& sample) { return sample.observations[partition].*member; });
+}
+
+StragglerCause StragglerDetector::find_sustained_cause(PartitionId partition, double threads_per_core) const {
+  if (threads_per_core > kMaxThreadsPerCore) {
+    return StragglerCause::kNone;
   }
+  const double explicable_slowdown =
+      std::max(kStragglerSlowdown * lowest_slowdowns_[partition], std::pow(spread_, kSpreadExponent));
+  const double threshold =
+      threads_per_core > 1 ? kCertainSlowdown : std::min(kCertainSlowdown, explicable_slowdown);
+  if (is_sustained(partition, [&](const Observation& item) {
+        return item.planned_speed < 1 ? item.slowdown * item.planned_speed > kShrinkRatio * spread_
+                                      : item.cause == StragglerCause::kCompute && item.slowdown > threshold;
+      })) {
+    return StragglerCause::kCompute;
+  }
+  const double step_threshold =
+      std::min(kCertainRelativeStepTime, kNetworkSlowdown * lowest_relative_step_time_);
+  const bool has_slow_network = is_sustained(partition, [&](const Observation& item) {
+    return item.cause == StragglerCause::kNetwork && item.relative_step_time > step_threshold;
+  });
+  return has_slow_network ? StragglerCause::kNetwork : StragglerCause::kNone;
+}
+
+// Also sets the healthy pace, which each dismissed straggler raises.
+void StragglerDetector::dismiss_minor_stragglers(SpeedEstimate& estimate) const {
+  std::vector<std::tuple<bool, double, PartitionId>> partitions;
+  for (PartitionId partition = 0; partition < estimate.causes.size(); ++partition) {
+    if (estimate.causes[partition] != StragglerCause::kNetwork) {
+      partitions.emplace_back(estimate.causes[partition] == StragglerCause::kCompute,
+                              compute_typical(partition, &Observation::busy_seconds), partition);
+    }
+  }
+  std::ranges::sort(partitions);
+  for (const auto& [is_straggler, busy_seconds, partition] : partitions) {
+    const double ratio =
+        samples_.back().observations[partition].planned_speed < 1 ? kShrinkRatio : kPaceRatio;
+    if (!is_straggler || busy_seconds < ratio * estimate.healthy_pace_seconds) {
+      estimate.causes[partition] = StragglerCause::kNone;
+      estimate.healthy_pace_seconds = std::max(estimate.healthy_pace_seconds, busy_seconds);
+    }
+  }
+}
+
+double StragglerDetector::estimate_speed(PartitionId partition, StragglerCause cause) const {
+  const double planned_speed = samples_.back().observations[partition].planned_speed;
+  if (cause == StragglerCause::kNetwork) {
+    return planned_speed / compute_typical(partition, &Observation::relative_step_time);
+  }
+  const double speed = 1 / compute_typical(partition, &Observation::slowdown);
+  if (cause == StragglerCause::kCompute) {
+    return kSpeedMargin * speed;
+  }
+  if (planned_speed == 1 || speed > kRecoveredSpeed) {
+    return 1;
+  }
+  const bool has_time_left = is_sustained(partition, [&](const Observation& item) {
+    return item.slowdown * planned_speed < kGrowRatio / spread_;
+  });
+  return has_time_left ? kSpeedMargin * speed : planned_speed;
+}
+
+double estimate_step_gain(const SpeedEstimate& estimate, std::span<const double> planned_speeds,
+                          std::span<const double> new_speeds) {
   const double planned_capacity = std::accumulate(planned_speeds.begin(), planned_speeds.end(), 0.0);
   const double new_capacity = std::accumulate(new_speeds.begin(), new_speeds.end(), 0.0);
-  return typical_busy_seconds * (highest_overload - planned_capacity / new_capacity);
+  return estimate.pace_seconds - estimate.healthy_pace_seconds * planned_capacity / new_capacity;
 }
 
 }  // namespace halograph

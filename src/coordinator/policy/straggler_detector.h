@@ -30,8 +30,9 @@ struct SpeedEstimate {
   // By partition. A speed differs from the planned one only if the evidence is sustained.
   std::vector<double> speeds;
   std::vector<StragglerCause> causes;
-  // Of a partition that is not slow.
-  double typical_busy_seconds = 0;
+  // What sets the pace now, and the busy time of the slowest partition that is no straggler.
+  double pace_seconds = 0;
+  double healthy_pace_seconds = 0;
 };
 
 // A straggler is named after a few steps, which may be noise. Speeds, which lead to moves, change only after
@@ -51,6 +52,8 @@ class StragglerDetector {
   struct Observation {
     // Seconds per unit of work, relative to the median partition.
     double slowdown = 1;
+    double busy_seconds = 0;
+    double step_seconds = 0;
     // The time of a step, relative to the median partition's busy time.
     double relative_step_time = 1;
     double planned_speed = 1;
@@ -60,17 +63,20 @@ class StragglerDetector {
   struct Sample {
     Step step = 0;
     Instant time;
-    double median_busy_seconds = 0;
-    // The median time per unit of work over that of the fastest tenth. Stragglers do not raise it.
-    double spread = 1;
     std::vector<Observation> observations;
   };
 
   bool is_window_full(const Sample& first_sample) const;
-  std::pair<double, StragglerCause> estimate_speed(PartitionId partition, double spread,
-                                                   double threads_per_core) const;
+  template <typename Predicate>
+  bool is_sustained(PartitionId partition, Predicate predicate) const;
+  double compute_typical(PartitionId partition, double Observation::* member) const;
+  StragglerCause find_sustained_cause(PartitionId partition, double threads_per_core) const;
+  void dismiss_minor_stragglers(SpeedEstimate& estimate) const;
+  double estimate_speed(PartitionId partition, StragglerCause cause) const;
 
   std::deque<Sample> samples_;
+  // The median time per unit of work over that of the fastest tenth, smoothed. Stragglers do not raise it.
+  double spread_ = 1;
   // By partition. What a partition has always shown may be an error of expected_seconds, not a slow worker.
   std::vector<double> lowest_slowdowns_;
   // Likewise, a job whose steps have always been mostly waiting may be bound by every link.
@@ -78,8 +84,8 @@ class StragglerDetector {
 };
 
 // The seconds that each step saves if a map balanced for `planned_speeds` is replaced with one balanced for
-// `new_speeds`, of any length. The present workers run at `actual_speeds`.
-double estimate_step_gain(double typical_busy_seconds, std::span<const double> planned_speeds,
-                          std::span<const double> actual_speeds, std::span<const double> new_speeds);
+// `new_speeds`, of any length.
+double estimate_step_gain(const SpeedEstimate& estimate, std::span<const double> planned_speeds,
+                          std::span<const double> new_speeds);
 
 }  // namespace halograph
