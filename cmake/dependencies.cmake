@@ -1,3 +1,7 @@
+# An active conda environment puts its own protoc, fmt and others on PATH, and they do not match the system's
+# libraries. CMAKE_PREFIX_PATH still selects another installation.
+set(CMAKE_FIND_USE_SYSTEM_ENVIRONMENT_PATH OFF)
+
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(Protobuf REQUIRED)
