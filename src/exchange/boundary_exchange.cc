@@ -90,9 +90,8 @@ void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile, in
   RowSender& sender = get_embedding_channel(point).sender;
   const SlotIndex& index =
       plan_.is_fresh ? layout_.boundary_index : layout_.phase_indices[plan_.phases.begin];
-  const std::span<const SlotEntry> entries = index.find_entries(owned_tile.rows);
-  sender.get_references().prefetch_next_rows(index, entries);
-  for (const SlotEntry entry : entries) {
+  sender.get_references().prefetch_next_tile(index, owned_tile.rows);
+  for (const SlotEntry entry : index.find_entries(owned_tile.rows)) {
     sender.encode_slot(entry.slot,
                        owned_tile.values + (entry.row - owned_tile.rows.begin) * owned_tile.stride);
   }
@@ -131,9 +130,10 @@ void BoundaryExchange::wait_for_embeddings(int point) {
 void BoundaryExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); }
 
 void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile, int /*thread_index*/) {
-  const RowRange slots = {halo_tile.rows.begin - layout_.owned_count,
-                          halo_tile.rows.end - layout_.owned_count};
-  const MatrixView cached_rows = get_embedding_channel(point).cache.get_rows().get_view().get_rows(slots);
+  const RowRange slots = get_halo_slots(halo_tile);
+  const SlotRows& cache_rows = get_embedding_channel(point).cache.get_rows();
+  cache_rows.prefetch_next_slots(slots);
+  const MatrixView cached_rows = cache_rows.get_view().get_rows(slots);
   const MatrixView tile = view_matrix(halo_tile.values, slots.get_row_count(), halo_tile.stride);
   if (tile.column_count > cached_rows.column_count) {
     fill_with_zeros(tile);
@@ -152,19 +152,20 @@ RowRange BoundaryExchange::get_required_gradient_rows(int point) const {
 
 void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile, int /*thread_index*/) {
   RowSender& sender = get_gradient_channel(point).sender;
-  const RowRange required_rows = get_required_gradient_rows(point);
-  const LocalRowId end_row = std::min(halo_tile.rows.end, required_rows.end);
-  for (LocalRowId row = std::max(halo_tile.rows.begin, required_rows.begin); row < end_row; ++row) {
-    sender.encode_slot(row - layout_.owned_count,
-                       halo_tile.values + (row - halo_tile.rows.begin) * halo_tile.stride);
+  const RowRange slots = get_halo_slots(halo_tile);
+  check_invariant(slots.begin >= sender.get_sent_slots().begin && slots.end <= sender.get_sent_slots().end,
+                  "halo_tile holds required gradient rows only");
+  sender.get_references().prefetch_next_slots(slots);
+  for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
+    sender.encode_slot(slot, halo_tile.values + (slot - slots.begin) * halo_tile.stride);
   }
 }
 
 void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile, int /*thread_index*/) {
   const RowCache& cache = get_gradient_channel(point).cache;
-  const std::span<const SlotEntry> entries = layout_.boundary_index.find_entries(owned_tile.rows);
-  cache.get_rows().prefetch_next_rows(layout_.boundary_index, entries);
-  add_slot_rows(cache.get_rows().get_view(), entries, owned_tile);
+  cache.get_rows().prefetch_next_tile(layout_.boundary_index, owned_tile.rows);
+  add_slot_rows(cache.get_rows().get_view(), layout_.boundary_index.find_entries(owned_tile.rows),
+                owned_tile);
 }
 
 void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {

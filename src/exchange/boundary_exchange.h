@@ -89,6 +89,9 @@ class BoundaryExchange final : public Boundary {
 
   Channel& get_embedding_channel(int point) const { return *channels_[point]; }
   Channel& get_gradient_channel(int point) const { return *channels_[settings_.widths.size() + point]; }
+  RowRange get_halo_slots(const RowTile& tile) const {
+    return {tile.rows.begin - layout_.owned_count, tile.rows.end - layout_.owned_count};
+  }
 
   void start_round(uint8_t tag, std::span<Channel* const> channels);
   void apply_oldest_round();

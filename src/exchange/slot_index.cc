@@ -7,7 +7,7 @@
 namespace halograph {
 
 SlotIndex::SlotIndex(std::span<const LocalRowId> slot_rows, SlotId first_slot, LocalRowId row_count)
-    : entries_(slot_rows.size()), block_offsets_(row_count / kBlockRows + 2) {
+    : row_count_(row_count), entries_(slot_rows.size()), block_offsets_(row_count / kBlockRows + 2) {
   for (const LocalRowId row : slot_rows) {
     ++block_offsets_[row / kBlockRows + 1];
   }

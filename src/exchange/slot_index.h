@@ -25,10 +25,9 @@ class SlotIndex {
   // Slot `first_slot + i` belongs to slot_rows[i], which is below `row_count`.
   SlotIndex(std::span<const LocalRowId> slot_rows, SlotId first_slot, LocalRowId row_count);
 
-  // Ordered by row, then by slot.
-  std::span<const SlotEntry> get_entries() const { return entries_; }
+  LocalRowId get_row_count() const { return row_count_; }
 
-  // The part of get_entries() whose rows are in `rows`.
+  // Ordered by row, then by slot.
   std::span<const SlotEntry> find_entries(RowRange rows) const {
     return {find_first_entry(rows.begin), find_first_entry(rows.end)};
   }
@@ -44,6 +43,7 @@ class SlotIndex {
     return entries_.data() + index;
   }
 
+  LocalRowId row_count_ = 0;
   std::vector<SlotEntry> entries_;
   std::vector<uint32_t> block_offsets_;  // the first entry of every kBlockRows rows
 };

@@ -1,9 +1,11 @@
 #include "exchange/slot_rows.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
 #include "common/checksum.h"
+#include "kernels/prefetch.h"
 
 namespace halograph {
 
@@ -20,6 +22,24 @@ MatrixView SlotRows::view_sample(PhaseRange phases, uint32_t max_row_count, Step
   sample.row_count = divide_rounding_up(sample.row_count, interval);
   sample.stride *= interval;
   return sample;
+}
+
+void SlotRows::prefetch_next_tile(const SlotIndex& index, RowRange tile_rows) const {
+  const LocalRowId end_row = std::min(tile_rows.end + tile_rows.get_row_count(), index.get_row_count());
+  for (const SlotEntry entry : index.find_entries({tile_rows.end, end_row})) {
+    for (size_t offset = 0; offset < row_bytes_; offset += kCacheLineBytes) {
+      __builtin_prefetch(get_row(entry.slot) + offset, 0, kLevel2Locality);
+      // GCC deletes a loop whose only effect is a prefetch.
+      asm volatile("");
+    }
+  }
+}
+
+void SlotRows::prefetch_next_slots(RowRange slots) const {
+  const SlotId end_slot = std::min(slots.end + slots.get_row_count(), groups_.get_slot_count());
+  if (slots.end < end_slot && row_bytes_ > 0) {
+    get_prefetch_queue().add_rows(get_view().get_rows({slots.end, end_slot}));
+  }
 }
 
 void SlotRows::assign_rectified_rows(const SlotRows& source) {

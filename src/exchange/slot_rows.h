@@ -1,7 +1,6 @@
 // The stored rows of one end of a channel.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 
 #include "common/bytes.h"
@@ -39,17 +38,12 @@ class SlotRows {
   std::span<std::byte> get_bytes() { return bytes_; }
   std::span<const std::byte> get_bytes() const { return bytes_; }
 
-  // Starts loading the rows of as many entries of `index` as follow `entries`. The model's next tile usually
-  // needs them, and slots that are adjacent by row are far apart in memory.
-  void prefetch_next_rows(const SlotIndex& index, std::span<const SlotEntry> entries) const {
-    constexpr size_t kCacheLineBytes = 64;
-    const std::span next_entries(entries.data() + entries.size(), std::to_address(index.get_entries().end()));
-    for (const SlotEntry entry : next_entries.first(std::min(next_entries.size(), entries.size() + 2))) {
-      for (size_t offset = 0; offset < std::min(row_bytes_, 2 * kCacheLineBytes); offset += kCacheLineBytes) {
-        __builtin_prefetch(get_row(entry.slot) + offset);
-      }
-    }
-  }
+  // Starts loading the slots of the tile after `tile_rows`, because slots that are adjacent by row are far
+  // apart in memory.
+  void prefetch_next_tile(const SlotIndex& index, RowRange tile_rows) const;
+
+  // The same for a tile whose rows are `slots`. The model's next matrix products do the loading.
+  void prefetch_next_slots(RowRange slots) const;
 
   // Copies bf16 rows of the same shape, with zeros for their negative values.
   void assign_rectified_rows(const SlotRows& source);
