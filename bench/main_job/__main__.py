@@ -28,6 +28,7 @@ HALOGRAPH_VARIANTS = {
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}
 DEFAULT_VARIANTS = ["main", "synchronous", "fresh", "no-checkpoints", *GLOO_VARIANTS]
+PHASES = ("load", "setup", "restore", "steps", "evaluation", "snapshot")
 MAX_ACCURACY_GAP = 0.01
 
 Summary = dict[str, Any]
@@ -169,10 +170,24 @@ def print_table(summaries: dict[str, list[Summary]]) -> None:
         )
 
 
+def print_phases(summaries: dict[str, list[Summary]]) -> None:
+    """Prints median seconds. `other` is mostly the replication and commit of the final checkpoint."""
+    print(f"{'variant':17}", *(f"{name:>10}" for name in (*PHASES, "other")), sep="")
+    for variant in filter(HALOGRAPH_VARIANTS.__contains__, summaries):
+        rows = [
+            [run["phase_seconds"].get(name, 0) for name in PHASES]
+            + [run["job_seconds"] - sum(run["phase_seconds"].values())]
+            for run in summaries[variant]
+        ]
+        medians = map(statistics.median, zip(*rows, strict=True))
+        print(f"{variant:17}", *(f"{seconds:10.2f}" for seconds in medians), sep="")
+
+
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     arguments = parse_arguments()
     summaries = Benchmark(arguments).run_variants()
+    print_phases(summaries)
     print_table(summaries)
     reference_accuracy = (
         summaries["synchronous"][0]["checked_accuracy"]
