@@ -66,7 +66,7 @@ def multiply_transposed(left: Tensor, right: Tensor) -> Tensor:
 
 
 def sum_over_ranks(values: Tensor) -> Tensor:
-    """An all-reduce of two hops. Each of the many hops of Gloo's ring would queue behind the boundary rows."""
+    """An all-reduce of two hops. Each of the many hops of Gloo's ring would queue behind boundary rows."""
     rank_count = distributed.get_world_size()
     padded = functional.pad(values, (0, -len(values) % rank_count))
     received = torch.empty_like(padded)
