@@ -30,7 +30,7 @@ const std::vector<std::string> kRequiredEvents = {
     "saved step survived a rollback",
     "stall during a lasting fault",
     "success despite a lasting fault",
-    "state cancelled",
+    "cancelled job resumed",
     "state recovering",
     "state stalled",
     "worker exited after SIGTERM",

@@ -31,7 +31,9 @@ std::string get_job_path(const std::string& job_id, std::string_view suffix) {
 }  // namespace
 
 Workload::Workload(const Scenario& scenario, DurabilityChecker& durability_checker)
-    : scenario_(scenario), durability_checker_(durability_checker) {
+    : scenario_(scenario),
+      durability_checker_(durability_checker),
+      remaining_worker_count_(scenario.worker_count) {
   for (const JobScenario& job : scenario.jobs) {
     jobs_.push_back({job, ProgressChecker(job.config), fmt::format("key-{}", jobs_.size())});
   }
@@ -98,22 +100,39 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
     record_event("saved step survived a rollback");
   }
   const bool has_checkpoint = poll_checkpoint(coordinator, job);
-  if (const std::string action = state == "cancelled" ? "resume" : std::exchange(job.action, "");
-      !action.empty()) {
-    send_request(coordinator, {.method = "POST", .path = get_job_path(job.id, "/" + action), .body = "{}"});
-  }
-  if (state == "succeeded" && progress.at("total_steps") < job.scenario.config.steps) {
-    record_event("finished job extended");
-    const json body = {{"steps", job.scenario.config.steps}};
-    send_request(coordinator,
-                 {.method = "POST", .path = get_job_path(job.id, "/resume"), .body = body.dump()});
-  } else if (state == "succeeded" && has_checkpoint &&
-             durability_checker_.is_repaired(job.id, job.checkpoint)) {
+  send_job_action(process, coordinator, job, progress);
+  if (progress.at("total_steps") == job.scenario.config.steps && state == "succeeded" && has_checkpoint &&
+      durability_checker_.is_repaired(job.id, job.checkpoint)) {
     if (const Response details = send_request(coordinator, {"GET", get_job_path(job.id, "")});
         details.status == 200) {
       job.is_digest_comparable = details.body.at("summary").at("digest_comparable");
       job.complete_time = start_time;
     }
+  }
+}
+
+void Workload::send_job_action(Process& process, Coordinator& coordinator, Job& job, const json& progress) {
+  const auto post_action = [&](const std::string& action, const json& body) {
+    send_request(coordinator,
+                 {.method = "POST", .path = get_job_path(job.id, "/" + action), .body = body.dump()});
+  };
+  const bool is_extended =
+      progress.at("state") == "succeeded" && progress.at("total_steps") < job.scenario.config.steps;
+  if (is_extended || progress.at("state") == "cancelled") {
+    record_event(is_extended ? "finished job extended" : "cancelled job resumed");
+    Random& random = process.get_scheduler().get_random();
+    const int max_worker_count = std::min(job.scenario.worker_count, remaining_worker_count_);
+    job.resumed_generations.insert(progress.at("generation").get<Generation>());
+    post_action("resume", {{"steps", job.scenario.config.steps},
+                           {"workers", random.draw_chance(0.3) ? random.draw_integer(1, max_worker_count)
+                                                               : max_worker_count}});
+  } else if (job.resumed_generations.contains(progress.at("generation")) &&
+             progress.at("workers") > remaining_worker_count_) {
+    // Like a submission, a resumption waits for the workers that it asked for, so the user must ask for
+    // fewer.
+    post_action("cancel", json::object());
+  } else if (!job.action.empty()) {
+    post_action(std::exchange(job.action, ""), json::object());
   }
 }
 

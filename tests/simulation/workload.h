@@ -24,6 +24,7 @@ class Workload {
   }
   void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
 
+  void handle_permanent_loss(int worker_count) { remaining_worker_count_ -= worker_count; }
   void handle_store_rollback();
   // A leader whose store has lost a job learns of it only from the workers, so it may deny the job for as
   // long as a fault hides them. It must never report a lower step, though.
@@ -53,6 +54,8 @@ class Workload {
     std::string idempotency_key;
     std::string id;
     std::string action;
+    // Those in which the job was when it was resumed.
+    std::set<Generation> resumed_generations;
     bool is_unseen_since_rollback = false;
     bool is_digest_comparable = false;
     Instant complete_time;
@@ -63,6 +66,7 @@ class Workload {
 
   void submit_job(Coordinator& coordinator, Job& job);
   void poll_job(Process& process, Coordinator& coordinator, Job& job);
+  void send_job_action(Process& process, Coordinator& coordinator, Job& job, const nlohmann::json& progress);
   // Returns whether the coordinator reported one.
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void handle_missing_job(Job& job);
@@ -70,6 +74,7 @@ class Workload {
 
   const Scenario& scenario_;
   DurabilityChecker& durability_checker_;
+  int remaining_worker_count_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
   bool may_workers_be_hidden_ = false;
