@@ -51,6 +51,7 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   saved.DeleteSubrange(0, std::max(0, saved.size() - static_cast<int>(job.config.keep_checkpoints)));
   job.previous_manifest.reset();
   job.is_manifest_inherited = false;
+  job.record.set_is_saved_step_unknown(false);
   if (job.manifest->generation() > 0) {
     add_job_event(state, job, fmt::format("saved step {}", job.manifest->step()));
   }

@@ -8,6 +8,7 @@
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/reconciler.h"
+#include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -120,6 +121,11 @@ void Leader::load_state() {
   const bool is_continuous = first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
   state_.guard.trust = is_continuous ? StoreTrust::kContinuous : StoreTrust::kUnknown;
   state_.guard.store_term = term_;
+  if (!is_continuous) {
+    for (auto& [job_id, job] : state_.jobs) {
+      distrust_saved_step(state_, job);
+    }
+  }
   state_.guard.start_time = state_.now;
   state_.guard.previous_leader_term = state_.record.leader_term();
   state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));

@@ -73,6 +73,7 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   job.previous_manifest.reset();
   job.is_manifest_changed = true;
   initialize_job_from_record(state, job);
+  distrust_saved_step(state, job);
   for (const proto::Piece& piece : manifest.pieces()) {
     for (const proto::Replica& replica : piece.replicas()) {
       state.guard.unlisted_machines.insert(replica.machine());
@@ -189,9 +190,17 @@ bool may_job_be_adopted(const ClusterState& state, const std::string& job_id) {
          std::regex_match(job_id, job_id_pattern);
 }
 
+void distrust_saved_step(ClusterState& state, Job& job) {
+  if (job.is_manifest_inherited) {
+    job.record.set_is_saved_step_unknown(true);
+    mark_job_changed(state, job);
+  }
+}
+
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job) {
-  return job.is_manifest_inherited && (state.guard.trust != StoreTrust::kContinuous ||
-                                       state.now - state.guard.start_time < get_failure_timeout(state));
+  return job.is_manifest_inherited &&
+         (job.record.is_saved_step_unknown() || state.guard.trust != StoreTrust::kContinuous ||
+          state.now - state.guard.start_time < get_failure_timeout(state));
 }
 
 }  // namespace halograph

@@ -22,6 +22,9 @@ std::set<std::string> list_missing_machines(const ClusterState& state);
 // Ends the guard once a rollback is excluded or repaired.
 void update_rollback_guard(ClusterState& state);
 
+// Records, also for later leaders, that the store may have lost the mark that the job's manifest was saved.
+void distrust_saved_step(ClusterState& state, Job& job);
+
 // Whether an earlier leader may have reported a higher saved step of `job` than this one can confirm.
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job);
 
