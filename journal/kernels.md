@@ -1,0 +1,118 @@
+# Kernels
+
+## Problem
+
+The model's step is most of the main job. A hand-written AVX-512 prototype without halo rows took 298 ns per node and step in bf16, against an estimated limit of 160. The product needs to be faster than that, with halo rows, any width, several layer types and run-time dispatch.
+
+## Method
+
+`model_step` with its defaults: 312,000 owned rows, 117,055 halo rows in shuffled order, 5.66 million edges, 20% training rows, widths 32/32/32/16, dropout 0.1, bf16, one thread. Figures are ns per owned node and step.
+
+- **Zen 5** is a 32-vCPU VM that other builds kept at a load of 10 to 700. Its clock was about 3.4 GHz, and a busy SMT sibling made a step up to 1.6 times slower. Versions ran alternately, at least 4 times each, and a figure is the fastest step unless it says otherwise. Compare only figures in one table row; differences below 3% are noise.
+- **Zen 3** is an otherwise idle 32-vCPU VM with AVX2 and no bf16 instructions. Figures are medians of steps, over 3 runs.
+
+No hardware counters were available; profiles are timer samples.
+
+## Roofline
+
+| Per node | Amount | Limit on Zen 5 at 3.46 GHz |
+|---|---|---|
+| Dense products | 11,300 multiply-adds, 64 per cycle | 51 ns |
+| Aggregation | 43 rows, one per cycle | 12 ns |
+| Activation, masks, packing, conversion (estimate) | about 45 cycles | 13 ns |
+| Sum of the arithmetic | | 76 ns |
+| Memory traffic, write-backs included (counted, not measured) | 1,390 bytes | 56 ns at 25 GB/s, if overlapped |
+
+The step takes 135 to 150 ns on Zen 5 (medians of 140 to 230, depending on the neighbors). A partition of 10,000 rows, which stays in the cache, takes 120. The products run within about 10% of their limit. The rest of the gap is in aggregation (about 35 ns, a fifth of it waiting to issue prefetches) and in the short passes between kernels. With 16 busy cores the traffic would exceed the machine's 90 GB/s, so such a host should be bound by memory; that was not measured on Zen 5.
+
+At width 256 the products take 74% of the step and run at the limit, 10,750 cycles. On Zen 3 the limit of the narrow products alone is about 230 ns, of 455.
+
+## Design
+
+These choices were made from counts before any code, so they have no measurement of their own.
+
+- **Small kernels over a tile, not one fused loop per pass.** An extra trip through the level 1 cache costs about 2 cycles per row, and in return every layer type and width uses the same kernels.
+- **The output layer runs on the destination side** when few nodes train: aggregate first, for training rows only, and aggregate finished input gradients backward. Its products shrink from about 3,100 to 600 multiply-adds per node. A cost model selects the other order when most nodes train, and a fresh exchange forces it to get narrower rows.
+- **Hidden layers derive weight gradients on the source side**, from `[G, A'G]`. That needs `A'G` for every halo row, not only for the eighth that is sent (6 ns). Storing `AH` instead would add 256 bytes of traffic, about 12 ns.
+- **Sliced ELLPACK** has one unpredictable branch per 8 rows and 16 independent sums. A row whose degree is far from its neighbors' is spread over the 8 slots instead of padding them.
+- **Gradients overwrite activations**, and the sign of zero is the mask.
+- **No flush-to-zero mode.** The exchange's codec runs inside the model's passes and must round identically at both ends. Softmax zeroes probabilities below e^-40 instead, which removes the source of subnormal values.
+
+## Changes, each by itself
+
+| Change | Before | After |
+|---|---|---|
+| First version | | 214 |
+| Aggregation prefetches, per tile, a list of the rows that the last 8 tiles did not read (every entry where there is no locality) | 214 | 157 |
+| Products and aggregation prefetch the next tile's dense rows from a queue | 170 | 153 |
+| Convert and interleave 32 bf16 columns per instruction instead of 16 | 161 | 152 |
+| Keep the aggregation's sums in registers (GCC zeroed an array of structs through the stack) | 152 | 147 |
+| Add bf16 rows with two `vdpbf16ps` instead of shift, mask and two adds | 147 | 143 |
+| Prefetch aggregated rows into level 2 instead of level 1 (pass 2 alone) | 32 | 29 |
+| Softmax in stages across 16 rows, shorter exponential, vector argmax (evaluation) | 135 | 90 |
+| Prefetch 384 entries ahead instead of 128 (power-law graph, mean of medians, +-8) | 343 | 330 |
+| Tiles of 128 rows instead of 64 (Zen 3) | 578 | 560 |
+| AVX2: widen bf16 operands once instead of emulating the dot product (Zen 5) | 441 | 377 |
+| AVX2: round computed values with 3 instructions, prefetch once per cache line (Zen 5) | 388 | 375 |
+| Vectorize the optimizer (2,708 nodes with 1,433 features; share of the step) | 7.6% | 2.0% |
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Non-temporal stores of activations, 13% less traffic | Means of medians with 6 processes: 208 to 197 with 128-row tiles, 198 to 200 with 64 (+-4). Zen 3: 560 to 562. Not kept. |
+| One `vdpbf16ps`, one mask and one add per row | 145 against 143 |
+| Tiles of 32 rows | 151 against 149 |
+| Tiles of 64 rows on Zen 5 | 143 against 143; 206 against 210 (+-3) with busy siblings |
+| 8 prefetches per block instead of 16 | Pass 1 rose from 16 to 20 |
+| Prefetching edge lists from the queue, during products | 152 against 151 |
+| Padding 512-byte rows against cache set conflicts | 4,268 against 4,315 at width 256, for 10% more memory |
+| Blocks of 12 rows for a 16-column remainder | 381 against 376 at width 48 |
+
+16-bit column indices were not built. They save 85 bytes of 1,390, but need a copy of each tile's distinct rows, and the larger saving above gained nothing.
+
+## Precision
+
+The guess was that bf16 pays only with bf16 instructions. On Zen 3 it ties on one core and wins once the cores share the memory bandwidth, so it is automatic from AVX2 on.
+
+| Zen 3, median process | fp32 | bf16 |
+|---|---|---|
+| 1 process | 472 to 616 | 458 to 498 |
+| 16 processes | 570 to 738 | 471 to 536 |
+| 32 processes | 891 to 1,070 | 531 to 777 |
+
+On Zen 5, fp32 takes 250 and bf16 135. On a road-sensor graph of 1 million nodes, one worker reached a validation accuracy of 94.25% in fp32 and 94.03% in bf16 (400 steps, one seed, still rising).
+
+A bf16 final evaluation changed about one prediction in 1,000 against the exported weights, so that pass is fp32. Reading the shards again would hold no memory, but was estimated at 2.5% of the main job and needs the dataset to be reachable days after the start. The model instead keeps fp32 features and its edges, frees the bf16 layers, and builds fp32 layers without transposes or a stored first aggregate. That takes 360 ns per node, and raised the peak of the default partition from 195 to 274 MiB.
+
+## Other shapes
+
+Zen 5, bf16, one thread unless stated.
+
+| Shape | Step | Peak memory |
+|---|---|---|
+| Default; set-up 490 to 650, evaluation 90 to 100 | 135 to 150 | 274 MiB |
+| Fresh exchange, every halo gradient | 165 | |
+| 2 layers; 4 layers | 68; 288 | |
+| 100 features, hidden 48, 47 classes | 500 (376 with 50,000 rows) | 535 MiB |
+| Power-law graph without locality | 196 to 304 | |
+| 256 features, hidden 256, 62,500 rows | 4,260 | |
+| 20,000 rows | | 28 MiB |
+| 4.7 million rows, 85 million edges, 256 wide, 6 threads (median) | 1,137, or 5.3 s | 20.1 GiB |
+
+## Against tuned PyTorch
+
+The peer precomputes the first aggregate, transforms the last layer first, aggregates with `embedding_bag`, and runs with jemalloc, huge pages and a METIS row order. Both sides read the same graph, with dropout 0.2 and no halo. Three alternating runs each; medians of steps.
+
+| Zen 5, 100,000 nodes, one thread, bf16 | PyTorch | Halograph | Ratio of the medians |
+|---|---|---|---|
+| road-sensor, 20% training, width 32 | 664, 848, 927 | 137, 163, 170 | 5.2 |
+| 20 nearest neighbors, all training, width 32 | 801, 909, 1,033 | 187, 245, 269 | 3.7 |
+| road-sensor, width 256 | 7,327, 7,617, 10,530 | 4,391, 5,624, 5,706 | 1.35 |
+| 20 nearest neighbors, width 256 | 7,317, 8,195, 8,830 | 4,968, 6,058, 6,762 | 1.35 |
+
+The load was 700 during these runs. The ratios of the fastest steps are 4.9, 3.4, 1.6 and 1.5.
+
+## A bug worth remembering
+
+When halo rows began to travel before the ReLU, a halo element that was both dropped and inactive in its stale copy was stored as +0, and its gradient reached the owner without the mask. Exact exchange hides this, because the owner's ReLU is then inactive too, so every comparison with the reference passed. `ZeroPriority` separates the two uses, and `HaloGradientTest` feeds a halo row that disagrees with its owner.
