@@ -25,6 +25,7 @@ void time_job_start(const std::string& location, uint32_t worker_count) {
   const PartitionMap map = run_timed("map", [&] { return compute_partition_map(*dataset, worker_count); });
   run_timed("sizes", [&] { return estimate_partition_sizes(*dataset, map); });
   std::vector<PartitionTarget> targets;
+  targets.reserve(worker_count);
   for (uint32_t partition = 0; partition < worker_count; ++partition) {
     targets.push_back({partition, partition == 0 ? 1.0 / 3 : 1});
   }

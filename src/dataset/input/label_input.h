@@ -25,7 +25,7 @@ class LabelInput {
   Task get_task() const { return task_; }
   uint32_t get_output_count() const { return output_count_; }
   const std::vector<std::string>& get_label_names() const { return label_names_; }
-  // Whether the node has a value for every output.
+  // Whether the node has a value for at least one output.
   bool is_labeled(uint32_t node) const { return is_labeled_[node]; }
 
   // The targets of `row_count` nodes as nodes.bin stores them. Thread-safe.
