@@ -1,6 +1,7 @@
 #include "exchange/boundary_exchange.h"
 
 #include <algorithm>
+#include <array>
 
 #include "exchange/frame.h"
 #include "exchange/round_tags.h"
@@ -91,10 +92,7 @@ void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile, in
   const SlotIndex& index =
       plan_.is_fresh ? layout_.boundary_index : layout_.phase_indices[plan_.phases.begin];
   sender.get_references().prefetch_next_tile(index, owned_tile.rows);
-  for (const SlotEntry entry : index.find_entries(owned_tile.rows)) {
-    sender.encode_slot(entry.slot,
-                       owned_tile.values + (entry.row - owned_tile.rows.begin) * owned_tile.stride);
-  }
+  sender.encode_slots(owned_tile, index.find_entries(owned_tile.rows));
   if (!predictors_.empty()) {
     predictors_[point].sample_owned_rows(owned_tile);
   }
@@ -156,9 +154,11 @@ void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile,
   check_invariant(slots.begin >= sender.get_sent_slots().begin && slots.end <= sender.get_sent_slots().end,
                   "halo_tile holds required gradient rows only");
   sender.get_references().prefetch_next_slots(slots);
-  for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
-    sender.encode_slot(slot, halo_tile.values + (slot - slots.begin) * halo_tile.stride);
+  std::array<SlotEntry, kMaxTileRows> entries;
+  for (uint32_t index = 0; index < slots.get_row_count(); ++index) {
+    entries.at(index) = {halo_tile.rows.begin + index, slots.begin + index};
   }
+  sender.encode_slots(halo_tile, std::span(entries).first(slots.get_row_count()));
 }
 
 void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile, int /*thread_index*/) {

@@ -34,11 +34,11 @@ class RowSender {
   uint32_t get_wire_bits() const { return format_.wire_bits; }
   RowRange get_sent_slots() const { return sent_slots_; }
 
-  // Called once per pass for each of get_sent_slots(), concurrently for different slots.
-  void encode_slot(SlotId slot, const float* values) {
-    const size_t index = slot - sent_slots_.begin;
-    scales_[index] = encode_row(format_, values, keeps_references_ ? references_.get_row(slot) : nullptr,
-                                wire_rows_.data() + index * format_.get_wire_bytes());
+  // Covers each of get_sent_slots() once per pass. Calls for different slots may run concurrently.
+  void encode_slots(const RowTile& tile, std::span<const SlotEntry> entries) {
+    encode_rows(format_, tile, entries,
+                {keeps_references_ ? references_.get_row(0) : nullptr, sent_slots_.begin, wire_rows_.data(),
+                 scales_.data()});
   }
 
   size_t count_sent_rows(uint32_t neighbor) const { return groups_.count_neighbor_slots(phases_, neighbor); }

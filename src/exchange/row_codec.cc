@@ -17,6 +17,7 @@ namespace {
 // Columns are coded in blocks of 16. With 4 bits, byte i of a block holds its columns i and i + 8.
 constexpr size_t kBlockColumns = 16;
 constexpr int kScaleShift = 21;
+constexpr ScaleCode kUnitScale = 127 << 2;
 constexpr ScaleCode kNonFiniteScale = 255 << 2;
 constexpr uint16_t kBf16Nan = 0x7fc0;
 // Smaller differences are not sent, which keeps denormals and their CPU modes out of the reconstruction.
@@ -84,21 +85,30 @@ HWY_INLINE void unpack_block(const std::byte* wire, uint8_t* codes) {
   }
 }
 
-template <typename Format, int kBits>
-ScaleCode encode_delta(const float* values, size_t stride, uint16_t* reference, std::byte* wire) {
-  const float max_difference = find_max_difference(values, reference, stride);
+// The scale is rounded up, so every multiple rounds to less than kZeroCode.
+template <int kBits>
+HWY_INLINE ScaleCode choose_scale(float max_difference) {
+  constexpr float kScalePerDifference = 1 / (kZeroCode<kBits> - 0.51F);
   if (!(max_difference < kMaxDifference)) [[unlikely]] {
-    std::fill_n(reference, stride, kBf16Nan);
-    std::memset(wire, 0, stride * kBits / 8);
     return kNonFiniteScale;
   }
-  // The scale is rounded up, so every multiple rounds to less than kZeroCode.
-  constexpr float kScalePerDifference = 1 / (kZeroCode<kBits> - 0.51F);
-  const bool is_unchanged = max_difference < kMinDifference;
   const ScaleCode scale_code =
-      is_unchanged ? 0 : (std::bit_cast<uint32_t>(max_difference * kScalePerDifference) >> kScaleShift) + 1;
+      (std::bit_cast<uint32_t>(max_difference * kScalePerDifference) >> kScaleShift) + 1;
+  return scale_code * (max_difference >= kMinDifference ? 1 : 0);
+}
+
+template <typename Format, int kBits>
+HWY_INLINE void encode_delta(const float* values, size_t stride, ScaleCode scale_code, uint16_t* reference,
+                             std::byte* wire) {
+  if (scale_code == kNonFiniteScale) [[unlikely]] {
+    std::fill_n(reference, stride, kBf16Nan);
+    std::memset(wire, 0, stride * kBits / 8);
+    return;
+  }
   const FloatVector scale = hn::Set(kFloats, decode_scale(scale_code));
-  const FloatVector inverse_scale = hn::Set(kFloats, is_unchanged ? 0 : 1 / decode_scale(scale_code));
+  // The differences of a row with a zero scale are far below 1, so they round to zero.
+  const FloatVector inverse_scale =
+      hn::Set(kFloats, 1 / decode_scale(scale_code == 0 ? kUnitScale : scale_code));
   for (size_t block = 0; block < stride; block += kBlockColumns) {
     uint8_t block_codes[kBlockColumns];
     for (size_t column = block; column < block + kBlockColumns; column += kLaneCount) {
@@ -110,7 +120,28 @@ ScaleCode encode_delta(const float* values, size_t stride, uint16_t* reference, 
     }
     pack_block<kBits>(block_codes, wire + block * kBits / 8);
   }
-  return scale_code;
+}
+
+HWY_INLINE float* get_tile_row(const RowTile& tile, LocalRowId row) {
+  return tile.values + (row - tile.rows.begin) * tile.stride;
+}
+
+// Finding a scale is one long dependency chain, and so is using it. Separate loops let the processor overlap
+// the chains and the cache misses of many rows.
+template <typename Format, int kBits>
+HWY_NOINLINE void encode_deltas(size_t stride, RowTile tile, std::span<const SlotEntry> entries,
+                                EncoderOutput output) {
+  auto* references = reinterpret_cast<uint16_t*>(output.references);
+  for (const SlotEntry entry : entries) {
+    output.scales[entry.slot - output.first_slot] = choose_scale<kBits>(
+        find_max_difference(get_tile_row(tile, entry.row), references + entry.slot * stride, stride));
+  }
+  for (const SlotEntry entry : entries) {
+    const size_t index = entry.slot - output.first_slot;
+    encode_delta<Format, kBits>(get_tile_row(tile, entry.row), stride, output.scales[index],
+                                references + entry.slot * stride,
+                                output.wire_rows + index * stride * kBits / 8);
+  }
 }
 
 template <typename Format, int kBits>
@@ -149,24 +180,43 @@ void encode_values(const float* values, size_t width, std::byte* wire) {
   }
 }
 
+// The views are passed by value, so that stores to the tile cannot alias them.
+template <typename Format>
+HWY_NOINLINE void add_typed_slot_rows(MatrixView stored, std::span<const SlotEntry> entries, RowTile tile) {
+  for (const SlotEntry entry : entries) {
+    const auto* row = stored.get_row<typename Format::Element>(entry.slot);
+    float* values = get_tile_row(tile, entry.row);
+    visit_column_groups(stored.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      Vectors<kCount> sums = load_vectors<Format, kCount>(row + column);
+      HALOGRAPH_UNROLL
+      for (uint32_t part = 0; part < kCount; ++part) {
+        sums.parts[part] += Float32Format::load_values(values + column + part * kLaneCount);
+      }
+      store_vectors<Float32Format>(sums, values + column);
+    });
+  }
+}
+
 }  // namespace
 
-ScaleCode encode_row(RowFormat format, const float* values, std::byte* reference, std::byte* wire) {
-  ScaleCode scale = 0;
+void encode_rows(RowFormat format, const RowTile& tile, std::span<const SlotEntry> entries,
+                 const EncoderOutput& output) {
   visit_format(format.get_stored_type(), [&]<typename Format>(Format) {
     if constexpr (std::is_same_v<typename Format::Element, uint16_t>) {
       if (format.is_delta_coded()) {
-        const auto encode = format.wire_bits == 4 ? encode_delta<Format, 4> : encode_delta<Format, 8>;
-        scale = encode(values, format.get_stride(), reinterpret_cast<uint16_t*>(reference), wire);
-        return;
+        const auto encode = format.wire_bits == 4 ? encode_deltas<Format, 4> : encode_deltas<Format, 8>;
+        return encode(format.get_stride(), tile, entries, output);
       }
     }
-    encode_values<Format>(values, format.width, wire);
-    if (reference != nullptr) {
-      std::memcpy(reference, wire, format.get_wire_bytes());
+    const size_t wire_bytes = format.get_wire_bytes();
+    for (const SlotEntry entry : entries) {
+      std::byte* wire = output.wire_rows + (entry.slot - output.first_slot) * wire_bytes;
+      encode_values<Format>(get_tile_row(tile, entry.row), format.width, wire);
+      if (output.references != nullptr) {
+        std::memcpy(output.references + entry.slot * format.get_stored_bytes(), wire, wire_bytes);
+      }
     }
   });
-  return scale;
 }
 
 void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scales, size_t row_count,
@@ -187,16 +237,8 @@ void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scale
 }
 
 void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile) {
-  visit_format(stored.type, [&]<typename Format>(Format) {
-    for (const SlotEntry entry : entries) {
-      const auto* row = stored.get_row<typename Format::Element>(entry.slot);
-      float* values = tile.values + (entry.row - tile.rows.begin) * tile.stride;
-      for (size_t column = 0; column < stored.column_count; column += kLaneCount) {
-        Float32Format::store_values(
-            Float32Format::load_values(values + column) + Format::load_values(row + column), values + column);
-      }
-    }
-  });
+  visit_format(stored.type,
+               [&]<typename Format>(Format) { add_typed_slot_rows<Format>(stored, entries, tile); });
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -210,14 +252,15 @@ namespace {
 // header announces two-byte scales instead.
 constexpr uint8_t kWideScalesHeader = 255;
 
-HWY_EXPORT(encode_row);
+HWY_EXPORT(encode_rows);
 HWY_EXPORT(decode_rows);
 HWY_EXPORT(add_slot_rows);
 
 }  // namespace
 
-ScaleCode encode_row(RowFormat format, const float* values, std::byte* reference, std::byte* wire) {
-  return HALOGRAPH_DISPATCH(encode_row)(format, values, reference, wire);
+void encode_rows(RowFormat format, const RowTile& tile, std::span<const SlotEntry> entries,
+                 const EncoderOutput& output) {
+  HALOGRAPH_DISPATCH(encode_rows)(format, tile, entries, output);
 }
 
 void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scales, size_t row_count,

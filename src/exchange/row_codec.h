@@ -35,9 +35,18 @@ struct RowFormat {
 // a row with a non-finite value, which decodes to NaN in every column.
 using ScaleCode = uint16_t;
 
-// Writes the wire bytes of get_stride() `values`, updates `reference` to what decode_rows will produce, and
-// returns the scale. `reference` may be null unless the format is delta coded.
-ScaleCode encode_row(RowFormat format, const float* values, std::byte* reference, std::byte* wire);
+// The arrays that encode_rows writes, with one row per slot.
+struct EncoderOutput {
+  std::byte* references = nullptr;  // from slot 0; may be null unless the format is delta coded
+  SlotId first_slot = 0;            // of the next two
+  std::byte* wire_rows = nullptr;
+  ScaleCode* scales = nullptr;
+};
+
+// Encodes row entry.row of `tile` into entry.slot for each entry, and updates the slot's reference to what
+// decode_rows will produce. The slots are distinct.
+void encode_rows(RowFormat format, const RowTile& tile, std::span<const SlotEntry> entries,
+                 const EncoderOutput& output);
 
 // Applies `row_count` consecutive wire rows to consecutive stored rows. `scales` is read only if the format
 // is delta coded.

@@ -256,9 +256,9 @@ TEST(FrameTest, RefusesEveryTruncationTrailingBytesAndAnotherStep) {
   const std::array channels = {&channel};
   PassPlan plan = {.step = 300, .phases = {0, 1}, .wire_bits = 4};
   channel.sender.start_pass(plan);
-  for (SlotId slot = 0; slot < 3; ++slot) {
-    channel.sender.encode_slot(slot, std::vector<float>(kWidth, 1).data());
-  }
+  std::vector<float> values(kWidth, 1);
+  channel.sender.encode_slots({{0, 1}, values.data(), kWidth},
+                              std::array{SlotEntry{0, 0}, SlotEntry{0, 1}, SlotEntry{0, 2}});
   const Bytes frame = write_frame(channels, plan, 0);
   EXPECT_EQ(frame.size(), 2 + 1 + 3 * (1 + kWidth / 2));
   apply_frame(channels, plan, 0, frame);

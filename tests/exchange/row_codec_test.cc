@@ -20,9 +20,11 @@ class CodedRow {
       : format_(format), reference_(format.get_stored_bytes()), cache_(format.get_stored_bytes()) {}
 
   // Returns the scale and the wire bytes.
-  Bytes send_values(const std::vector<float>& values) {
+  Bytes send_values(std::vector<float> values) {
     std::vector<std::byte> wire(format_.get_wire_bytes());
-    const ScaleCode scale = encode_row(format_, values.data(), reference_.data(), wire.data());
+    ScaleCode scale = 0;
+    encode_rows(format_, {{0, 1}, values.data(), values.size()}, std::array{SlotEntry{0, 0}},
+                {reference_.data(), 0, wire.data(), &scale});
     decode_rows(format_, wire.data(), &scale, 1, cache_.data());
     EXPECT_EQ(reference_, cache_);
     return fmt::format("{}{}", scale, view_bytes(wire));
