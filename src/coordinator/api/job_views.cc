@@ -35,7 +35,15 @@ std::string get_job_reason(const Job& job) {
   if (job.generation.move) {
     return "moving: " + job.generation.move->cause;
   }
-  return job.generation.outage ? job.generation.outage->cause : "";
+  if (job.generation.outage) {
+    return job.generation.outage->cause;
+  }
+  if (get_job_state_name(job) != "recovering") {
+    return "";
+  }
+  const std::string& cause = job.generation.start_cause;
+  return fmt::format("{}{}generation {} is starting from step {}", cause, cause.empty() ? "" : "; ",
+                     job.record.generation(), get_committed_step(job));
 }
 
 // The lowest of some partitions' steps may exceed what the others report to the next leader.

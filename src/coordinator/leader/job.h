@@ -63,6 +63,8 @@ struct GenerationStatus {
   // Started by an earlier leader, which may have reported steps that this one has not seen.
   bool is_inherited = false;
   Instant start_time;
+  // Empty if the generation is inherited.
+  std::string start_cause;
   bool has_trained = false;
   std::vector<PartitionStatus> partitions;
   CommitTracker commit_tracker;

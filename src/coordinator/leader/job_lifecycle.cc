@@ -136,6 +136,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   assign_members(state, job, workers);
   raise_generation(job);
   reset_generation_status(state, job, workers.size());
+  job.generation.start_cause = cause;
   *job.record.mutable_layout() = std::move(layout);
   job.record.set_state(proto::JobRecord::ACTIVE);
   job.record.set_is_generation_running(true);
