@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from .records import Record, RecordWriter, read_records
+from .rename_watcher import RenameWatcher
 
 PIECE_HEADER = struct.Struct("<8sIIqQQ")
 SCAN_INTERVAL_SECONDS = 0.04
@@ -34,6 +35,8 @@ class Auditor:
         self._hash_bytes.restype = Hash128
         self._identities: dict[str, tuple[int, ...]] = {}
         self._is_first_scan = True
+        self._rename_watcher = RenameWatcher()
+        self._previous_start_time = 0.0
         self._trace_files: dict[str, BinaryIO] = {}
         self._trace_offsets = {
             record["path"]: record["end_offset"]
@@ -47,8 +50,17 @@ class Auditor:
         intervals = []
         for _ in range(scan_count):
             start_time = time.time()
+            new_paths = self._rename_watcher.read_paths() - self._identities.keys()
             paths = self._list_files()
+            for job_id in {os.path.dirname(path) for path in paths}:
+                self._rename_watcher.watch_directory(self._jobs_directory / job_id)
             self._record_pieces({path for path in paths if path.endswith(".piece")})
+            for path in new_paths - self._identities.keys():
+                # The file came and went between two scans, as a manifest does that is revised at once.
+                self._writer.write_record(
+                    "transient_piece", **self._source, path=path, earliest_time=self._previous_start_time
+                )
+            self._previous_start_time = start_time
             intervals.append((round(start_time, 3), round(time.time(), 3)))
             self._open_traces({path for path in paths if path.endswith(".jsonl")})
             time.sleep(SCAN_INTERVAL_SECONDS)

@@ -10,6 +10,7 @@ from .checks.resources import check_resources
 from .checks.results import check_results
 from .checks.traces import check_traces
 from .evidence import Evidence
+from .records import read_records
 from .report import Promise, Report
 
 
@@ -45,4 +46,4 @@ def check_evidence(evidence: Evidence) -> Report:
 
 
 def check_directory(directory: Path, clock_tolerance: float) -> Report:
-    return check_evidence(Evidence(directory, clock_tolerance))
+    return check_evidence(Evidence(read_records(directory), clock_tolerance))

@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import shutil
 import socket
 import time
 from pathlib import Path
@@ -67,7 +68,11 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     output_directory = arguments.output.resolve()
     output_directory.mkdir(parents=True)
     run_scenario(output_directory, arguments.seed, arguments.duration, arguments.faults, has_namespaces)
-    return print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE)
+    exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE)
+    if exit_status == 0:
+        for disks_directory in output_directory.glob("*/disks"):
+            shutil.rmtree(disks_directory)
+    return exit_status
 
 
 def add_record_arguments(command: argparse.ArgumentParser) -> None:

@@ -1,10 +1,10 @@
 """Groups the records of one run by what they describe."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from pathlib import Path
 
-from .records import Record, read_records
+from .records import Record
 
 
 @dataclass
@@ -33,10 +33,10 @@ class JobEvidence:
 class Evidence:
     """Times from two machines differ by at most `clock_tolerance` seconds."""
 
-    def __init__(self, directory: Path, clock_tolerance: float) -> None:
+    def __init__(self, records: Iterable[Record], clock_tolerance: float) -> None:
         self.clock_tolerance = clock_tolerance
         self.records: dict[str, list[Record]] = defaultdict(list)
-        for record in read_records(directory):
+        for record in records:
             self.records[record["type"]].append(record)
         self.jobs = {
             record["job_id"]: JobEvidence(record["job_id"], record) for record in self.records["job"]

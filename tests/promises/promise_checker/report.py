@@ -37,11 +37,12 @@ class Report:
         self.violations: dict[Promise, list[str]] = defaultdict(list)
         self.notes: list[str] = []
 
-    def check_promise(self, promise: Promise, is_kept: object, violation_message: str) -> None:
+    def check_promise(self, promise: Promise, is_kept: object, *message_parts: object) -> None:
+        """The parts are formatted only for a violation."""
         if is_kept:
             self.confirmed_counts[promise] += 1
         else:
-            self.violations[promise].append(violation_message)
+            self.violations[promise].append(" ".join(map(str, message_parts)))
 
     def format_text(self) -> str:
         lines = [*self.notes, f"{'confirmed':>10} {'undecided':>10} {'violated':>9}"]

@@ -84,9 +84,14 @@ class ReplicaChecker:
     def _find_unobserved_machines(
         self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]
     ) -> set[str]:
-        """Listed machines that may have held the piece although no auditor saw it there in time."""
+        """Machines that may have held the piece in time, although no auditor could verify it there."""
         late_machines = {copy.machine for copy in copies}
+        transient_copies = self._holdings.transient_by_job_and_step[checkpoint.job_id, checkpoint.step]
         return {
+            copy.machine
+            for copy in transient_copies
+            if copy.name == name and copy.stored_time <= checkpoint.first_time
+        } | {
             machine
             for worker, machine in checkpoint.get_listed_workers(name).items()
             if self._evidence.is_disk_damaged(machine, checkpoint.first_time - 60, checkpoint.last_time + 1)

@@ -29,6 +29,14 @@ class Holdings:
         self.by_job_and_step: dict[tuple[str, int], list[Holding]] = defaultdict(list)
         # Pairs of an audit record and a piece in it that contradicts its own file name.
         self.damaged_pieces: list[tuple[Record, Record]] = []
+        # Files that an auditor could not read in time, with the earliest time at which each was stored.
+        self.transient_by_job_and_step: dict[tuple[str, int], list[Holding]] = defaultdict(list)
+        for record in evidence.records["transient_piece"]:
+            if match := PIECE_PATH.fullmatch(record["path"]):
+                holding = Holding(
+                    record["machine"], match[2], int(match[4]), match[5], record["earliest_time"]
+                )
+                self.transient_by_job_and_step[match[1], int(match[3])].append(holding)
         self._scans: dict[str, list[tuple[float, float]]] = defaultdict(list)
         for record in evidence.records["scans"]:
             self._scans[record["worker"]] += map(tuple, record["intervals"])

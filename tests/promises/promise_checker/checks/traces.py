@@ -30,34 +30,33 @@ def check_reader(job: JobEvidence, name: str, events: list[Record], report: Repo
     """Rows older than the generation's first step come from its checkpoint, and have no frame in the log."""
     summary = TraceSummary()
     first_step = next((event["step"] for event in events if event["event"] == "use"), 0)
-    received_rows = set()
+    received_versions: dict[tuple[int, str, int], int] = {}
     for event in events:
         if event["event"] == "send":
             summary.sent_frames[event["peer"]].add(get_frame(event))
         elif event["event"] == "receive":
-            if event["version"] >= first_step:
-                summary.received_frames[event["peer"]].append(get_frame(event))
-            received_rows |= {
-                (event["peer"], channel, phase, event["version"])
+            summary.received_frames[event["peer"]].append(get_frame(event))
+            received_versions |= {
+                (event["peer"], channel, phase): event["version"]
                 for channel in event["channels"]
                 for phase in event["phases"]
             }
         elif event["event"] == "use":
             step = event["step"]
-            rows = {
-                (int(peer), event["channel"], phase, version)
+            used_versions = {
+                (int(peer), event["channel"], phase): version
                 for peer, versions in event["versions"].items()
                 for phase, version in enumerate(versions)
                 if version is not None
             }
-            ages = [step - row[3] for row in rows] or [0]
+            ages = [step - version for version in used_versions.values()] or [0]
             is_within_bound = min(ages) >= 0 and max(ages) <= job.staleness_bound
-            report.check_promise(Promise.TRACED_STALENESS, is_within_bound, f"{name}: {event}")
-            missing_rows = [row for row in rows - received_rows if row[3] >= first_step]
-            message = (
-                f"{name} uses (peer, channel, phase, version) {missing_rows} at step {step} without a frame"
+            report.check_promise(Promise.TRACED_STALENESS, is_within_bound, name, event)
+            is_received = all(
+                version == received_versions[rows] if rows in received_versions else version < first_step
+                for rows, version in used_versions.items()
             )
-            report.check_promise(Promise.TRACE_MATCHES, not missing_rows, message)
+            report.check_promise(Promise.TRACE_MATCHES, is_received, name, "received no frame for", event)
             summary.staleness_by_step[step] = max(summary.staleness_by_step.get(step, 0), *ages)
     return summary
 
@@ -67,31 +66,33 @@ def check_frames(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary
     for (generation, reader), summary in summaries.items():
         for sender, frames in summary.received_frames.items():
             sender_summary = summaries.get((generation, sender), TraceSummary())
-            last_logged_step = next(reversed(sender_summary.staleness_by_step), -1)
+            last_logged_step = max(sender_summary.staleness_by_step, default=-1)
+            message = f"{job.job_id} generation {generation}: {reader} received, but {sender} never sent,"
             for frame in frames:
                 is_sent = frame in sender_summary.sent_frames[reader]
                 if not is_sent and frame >= (last_logged_step,):
                     report.undecided_counts[Promise.TRACE_MATCHES] += 1
                     continue
-                message = f"{job.job_id} generation {generation}: {sender} never sent {frame} to {reader}"
-                report.check_promise(Promise.TRACE_MATCHES, is_sent, message)
+                report.check_promise(Promise.TRACE_MATCHES, is_sent, message, frame)
 
 
 def check_history_staleness(
     job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary], report: Report
 ) -> None:
-    """History entry t + 1 describes step t. The guard's trials repeat steps, so its logs are ambiguous."""
-    if not job.result or job.submission["config"].get("guard", True):
+    """History entry t + 1 describes step t."""
+    if not job.result:
         return
     history = job.result["history"]
     for (generation, partition), summary in summaries.items():
+        message = f"{job.job_id}: partition {partition} used older rows than its history says:"
         for step, staleness in summary.staleness_by_step.items():
             if step < len(history) and history[step]["generation"] == generation:
-                message = (
-                    f"{job.job_id}: partition {partition} used rows of age {staleness} in {history[step]}"
-                )
                 report.check_promise(
-                    Promise.REPORTED_STALENESS, staleness <= history[step]["max_staleness"], message
+                    Promise.REPORTED_STALENESS,
+                    staleness <= history[step]["max_staleness"],
+                    message,
+                    staleness,
+                    history[step],
                 )
 
 

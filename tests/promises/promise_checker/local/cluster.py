@@ -3,7 +3,6 @@
 import contextlib
 import os
 import random
-import shutil
 import signal
 import subprocess
 import sys
@@ -17,8 +16,8 @@ from ..records import RecordWriter
 from .network import CHILD_PREFIX, Network
 
 MACHINES = [f"machine-{index}" for index in range(5)]
-# Two workers share a machine, so that two replicas on two workers are not always on two machines.
-WORKER_MACHINES = [*MACHINES, MACHINES[3]]
+# Some workers share a machine, so that two replicas on two workers are not always on two machines.
+WORKER_MACHINES = [*MACHINES, *MACHINES[3:]]
 COORDINATOR_MACHINES = MACHINES[:3]
 FIRST_WORKER_PORT = 7500
 FAILURE_TIMEOUT = 3
@@ -76,7 +75,6 @@ class Cluster:
         ]
         run_halograph("cluster", "init", "--directory", directory, *flags)
         (directory / "logs").mkdir()
-        stack.callback(shutil.rmtree, directory / "disks")
         self.access = ClusterAccess(directory / "cluster.json")
         self.client = ApiClient(self.access, self.writer)
         self.coordinators = [

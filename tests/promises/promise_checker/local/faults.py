@@ -70,9 +70,8 @@ def pause_nodes(nodes: list[Node], includes_etcd: bool = True) -> Injection:
         send_signal(node.get_pids(), signal.SIGCONT)
 
 
-def slow_worker(targets: Targets) -> Injection:
+def slow_worker(node: Node) -> Injection:
     """The worker runs a quarter of the time."""
-    node = targets.draw_worker()
     stop_request = threading.Event()
 
     def throttle_process() -> None:
@@ -103,6 +102,15 @@ def replace_directories(targets: Targets, nodes: list[Node], with_old_copy: bool
                 Path(f"{node.directory}.old").rename(node.directory)
             shutil.rmtree(discarded_directory)
         yield stopped_nodes
+
+
+def kill_coordinators_in_turn(targets: Targets) -> Injection:
+    """The later ones die while they react to the death of the first."""
+    nodes = targets.exclude_protected(targets.cluster.coordinators)
+    targets.random.shuffle(nodes)
+    targets.cluster.stop_nodes(nodes[:1])
+    time.sleep(targets.random.uniform(0, 0.25))
+    yield from stop_nodes(targets, nodes)
 
 
 def roll_back_quorum(targets: Targets) -> Injection:
@@ -188,8 +196,21 @@ def limit_bandwidth(targets: Targets) -> Injection:
         yield [node]
 
 
-def drain_machine(targets: Targets) -> Injection:
-    path = f"/v1/machines/{targets.random.choice(MACHINES)}/drain"
+def stop_spare(targets: Targets, inject_fault: Callable[[Node], Injection]) -> Injection:
+    """Kills the spare, then injects a fault into the elastic job, which can only respond by moving shards."""
+    workers = targets.cluster.client.retry_request("GET", "/v1/workers").body["workers"]
+    jobs = targets.cluster.client.retry_request("GET", "/v1/jobs").body["jobs"]
+    elastic_job_ids = {job["job_id"] for job in jobs if job["name"].startswith("elastic")}
+    nodes = {node.name: node for node in targets.cluster.workers}
+    spares = [nodes[worker["name"]] for worker in workers if worker["state"] == "idle"]
+    members = [nodes[worker["name"]] for worker in workers if worker["job_id"] in elastic_job_ids]
+    for stopped_nodes in stop_nodes(targets, spares[:1]):
+        for affected_nodes in inject_fault(targets.random.choice(members or targets.cluster.workers)):
+            yield stopped_nodes + affected_nodes
+
+
+def drain_machine(targets: Targets, machine: str) -> Injection:
+    path = f"/v1/machines/{machine}/drain"
     targets.cluster.client.retry_request("POST", path)
     yield []
     targets.cluster.client.retry_request("DELETE", path)
@@ -213,6 +234,7 @@ FAULTS = {
     "terminate_worker": Fault(lambda t: stop_nodes(t, [t.draw_worker()], signal.SIGTERM), SHORT),
     "kill_leader": Fault(lambda t: stop_nodes(t, [t.cluster.find_leader()]), can_overlap=True),
     "kill_coordinators": Fault(lambda t: stop_nodes(t, t.cluster.coordinators), can_overlap=True),
+    "kill_coordinators_in_turn": Fault(kill_coordinators_in_turn, SHORT, can_overlap=True),
     "kill_machine": Fault(lambda t: stop_nodes(t, t.draw_machine()), can_overlap=True),
     "kill_everything": Fault(lambda t: stop_nodes(t, t.cluster.nodes), SHORT, can_overlap=True),
     "leave_one_machine": Fault(
@@ -230,8 +252,10 @@ FAULTS = {
         lambda t: pause_nodes([t.cluster.find_leader()], t.random.random() < 0.5), LONG, can_overlap=True
     ),
     "pause_machine": Fault(lambda t: pause_nodes(t.draw_machine()), can_overlap=True),
-    "slow_worker": Fault(slow_worker, LONG),
-    "drain_machine": Fault(drain_machine),
+    "slow_worker": Fault(lambda t: slow_worker(t.draw_worker()), LONG),
+    "slow_worker_without_spare": Fault(lambda t: stop_spare(t, slow_worker), LONG),
+    "drain_machine": Fault(lambda t: drain_machine(t, t.random.choice(MACHINES))),
+    "drain_without_spare": Fault(lambda t: stop_spare(t, lambda node: drain_machine(t, node.machine))),
     "empty_worker_directory": Fault(
         lambda t: replace_directories(t, t.draw_stoppable_workers(), False), damages_disk=True
     ),
@@ -243,6 +267,9 @@ FAULTS = {
         lambda t: replace_directories(t, [t.unreliable_coordinator], True), SHORT
     ),
     "roll_back_quorum": Fault(roll_back_quorum),
+    "roll_back_all_coordinators": Fault(
+        lambda t: replace_directories(t, t.cluster.coordinators, True), SHORT
+    ),
     "truncate_pieces": Fault(lambda t: damage_pieces(t, os.ftruncate), SHORT, damages_disk=True),
     "flip_bits": Fault(lambda t: damage_pieces(t, flip_bit), SHORT, damages_disk=True),
     "lose_cache": Fault(lose_cache, SHORT, damages_disk=True, may_lose_cache=True),
@@ -267,3 +294,5 @@ FAULTS = {
     "cut_worker_link": Fault(cut_worker_link, LONG, needs_namespaces=True),
     "limit_bandwidth": Fault(limit_bandwidth, LONG, needs_namespaces=True),
 }
+# A rollback of every coordinator loses jobs that have no saved step, so it suits only a single long job.
+REPEATED_JOB_FAULTS = [name for name in FAULTS if name != "roll_back_all_coordinators"]

@@ -13,7 +13,7 @@ UNSHARE_COMMAND = ["unshare", "--net", "--mount"]
 NAMESPACE_VARIABLE = "HALOGRAPH_PROMISES_HAS_NAMESPACES"
 # The kernel ends such a child with the thread that started it, even after a SIGKILL.
 CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
-SUBNET = "10.77.0"
+SUBNET = "10.213.0"
 
 
 def can_create_namespaces() -> bool:

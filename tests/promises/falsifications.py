@@ -1,0 +1,154 @@
+"""Edits of a correct run's records, each of which the checker must report as a violation of one promise."""
+
+import json
+
+from promise_checker.report import Promise
+
+FALSIFICATIONS = []
+
+
+def expect_violation(promise):
+    return lambda function: FALSIFICATIONS.append((promise, function))
+
+
+def append_progress(job, **fields):
+    """Adds a reply that follows all others in real time."""
+    last = job.get_replies("progress")[-1]
+    time = last["reply_time"] + 1
+    job.requests.append(last | {"request_time": time, "reply_time": time, "body": last["body"] | fields})
+
+
+def edit_trace_events(job, event_name, edit_event):
+    for chunks in job.traces.values():
+        events = [json.loads(line) for line in "".join(chunks).splitlines()]
+        for event in events:
+            if event["event"] == event_name:
+                edit_event(event)
+        chunks[:] = ["\n".join(map(json.dumps, events))]
+
+
+def list_audited_pieces(evidence, job, name):
+    prefix = f"{job.job_id}/{name}."
+    audits = evidence.records["audit"]
+    return [
+        (audit, piece) for audit in audits for piece in audit["pieces"] if piece["path"].startswith(prefix)
+    ]
+
+
+@expect_violation(Promise.REPORTED_STALENESS)
+def report_excess_staleness(evidence, job):
+    append_progress(job, partitions=[{"partition": 0, "step": 1, "max_staleness": job.staleness_bound + 1}])
+
+
+@expect_violation(Promise.TRACED_STALENESS)
+def use_rows_one_step_later(evidence, job):
+    edit_trace_events(job, "use", lambda event: event.update(step=event["step"] + 1))
+
+
+@expect_violation(Promise.TRACE_MATCHES)
+def send_other_frames(evidence, job):
+    edit_trace_events(job, "send", lambda event: event["version"] == 7 and event.update(checksum="0"))
+
+
+@expect_violation(Promise.TRACE_MATCHES)
+def use_rows_without_frame(evidence, job):
+    edit_trace_events(job, "receive", lambda event: event["version"] == 7 and event.update(event="none"))
+
+
+@expect_violation(Promise.CONSISTENT_MANIFEST)
+def mix_steps_in_manifest(evidence, job):
+    for reply in job.get_replies("checkpoint"):
+        reply["body"]["pieces"][0]["step"] -= 1
+
+
+@expect_violation(Promise.TWO_REPLICAS)
+def store_replicas_after_report(evidence, job):
+    for _, piece in list_audited_pieces(evidence, job, "cache-1"):
+        piece["stored_time"] += 1000
+
+
+@expect_violation(Promise.TWO_REPLICAS)
+def store_replicas_on_one_machine(evidence, job):
+    for audit in evidence.records["audit"]:
+        audit["machine"] = "machine-0"
+    for reply in job.get_replies("checkpoint"):
+        for piece in reply["body"]["pieces"]:
+            for replica in piece["replicas"]:
+                replica["machine"] = "machine-0"
+
+
+@expect_violation(Promise.REPLICAS_RETAINED)
+def tear_piece(evidence, job):
+    list_audited_pieces(evidence, job, "model")[0][1]["checksum"] = "0" * 32
+
+
+@expect_violation(Promise.REPLICAS_RETAINED)
+def report_deleted_checkpoint(evidence, job):
+    append_progress(job, saved_step=job.get_replies("checkpoint")[0]["body"]["step"])
+    job.requests[-1]["request_time"] += 1000
+
+
+@expect_violation(Promise.RESUMES_FROM_SAVED_STEP)
+def recompute_saved_steps(evidence, job):
+    for entry in job.result["history"]:
+        entry["generation"] += 1000
+
+
+@expect_violation(Promise.EACH_STEP_ONCE)
+def repeat_step(evidence, job):
+    job.result["history"][10] = job.result["history"][9]
+
+
+@expect_violation(Promise.SAME_DIGEST)
+def change_one_digest(evidence, job):
+    job.result["history"][10]["weights_digest"] = "0"
+
+
+@expect_violation(Promise.JUSTIFIED_DIVERGENCE)
+def rebuild_caches_without_loss(evidence, job):
+    job.result["history"][10]["weights_digest"] = "0"
+    job.result["summary"] |= {"digest_comparable": False, "cache_rebuild_count": 1}
+
+
+@expect_violation(Promise.SAVED_STEP_NEVER_FALLS)
+def lower_saved_step(evidence, job):
+    append_progress(job, saved_step=399)
+
+
+@expect_violation(Promise.STEP_ORDER)
+def lower_step(evidence, job):
+    append_progress(job, step=399, saved_step=399)
+
+
+@expect_violation(Promise.PARTITIONS_REPORTED)
+def omit_partitions(evidence, job):
+    append_progress(job, state="running", partitions=[])
+
+
+@expect_violation(Promise.REASON_GIVEN)
+def stall_without_reason(evidence, job):
+    append_progress(job, state="stalled", reason="")
+
+
+@expect_violation(Promise.API_CONTRACT)
+def forget_job(evidence, job):
+    job.get_replies("progress")[-1]["status"] = 404
+
+
+@expect_violation(Promise.ACCURACY)
+def lower_accuracy(evidence, job):
+    expected = evidence.find_result("fixed", "synchronous")["summary"]["validation_accuracy"]
+    job.result["summary"]["validation_accuracy"] = expected - 0.011
+
+
+@expect_violation(Promise.JOBS_FINISH)
+def drop_result(evidence, job):
+    job.result = None
+
+
+@expect_violation(Promise.FLAT_RESOURCES)
+def leak_descriptors(evidence, job):
+    evidence.records["resources"] = [
+        {"time": index, "step": index, "nodes": {"worker-0": {"descriptor_count": index}}}
+        for index in range(99)
+    ]

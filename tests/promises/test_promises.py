@@ -1,0 +1,51 @@
+"""Injects every fault once, in runs that can proceed in parallel, and checks every promise."""
+
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from falsifications import FALSIFICATIONS
+from promise_checker.checker import check_evidence
+from promise_checker.evidence import Evidence
+from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
+from promise_checker.local.network import can_create_namespaces
+from promise_checker.records import read_records
+
+PROCESS_FAULTS = [name for name in REPEATED_JOB_FAULTS if not FAULTS[name].needs_namespaces]
+NAMESPACE_FAULTS = [name for name in REPEATED_JOB_FAULTS if FAULTS[name].needs_namespaces]
+
+
+def run_checker(output_directory, *flags):
+    """pytest shows the faults and the report if this fails."""
+    command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
+    assert subprocess.run(command).returncode == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_promises_hold_under_process_and_disk_faults(tmp_path, seed):
+    run_checker(tmp_path / "run", "--seed", seed, "--no-namespaces", "--faults", *PROCESS_FAULTS[seed::3])
+
+
+def test_promises_hold_under_network_cuts_and_full_disks(tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("needs the privilege to create network and mount namespaces, and ip, tc and nft")
+    run_checker(tmp_path / "run", "--seed", 3, "--faults", *NAMESPACE_FAULTS)
+
+
+def test_checker_reports_each_falsified_record(tmp_path):
+    run_checker(tmp_path / "run", "--no-namespaces", "--faults", "pause_worker_briefly")
+    records = list(read_records(tmp_path / "run/records"))
+    # One disturbed job and its references are enough, and keep each check short.
+    jobs = [record for record in records if record["type"] == "job" and record["label"] == "fixed"]
+    kept_jobs = jobs[:3]
+    assert [job["role"] for job in kept_jobs] == ["undisturbed", "synchronous", "disturbed"]
+    job_ids = [job["job_id"] for job in kept_jobs]
+    records = [record for record in records if record.get("job_id", job_ids[0]) in job_ids]
+    assert not check_evidence(Evidence(records, 0.001)).violations
+
+    for promise, falsify_evidence in FALSIFICATIONS:
+        evidence = Evidence(copy.deepcopy(records), 0.001)
+        falsify_evidence(evidence, evidence.jobs[job_ids[-1]])
+        assert promise in check_evidence(evidence).violations, falsify_evidence.__name__
