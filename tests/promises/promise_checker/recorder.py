@@ -7,7 +7,7 @@ import tempfile
 import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -40,6 +40,13 @@ class RecorderOptions:
     poll_interval: float = 0.1
     # A job that saves no step for this long is cancelled, and counts as a violation.
     progress_timeout: float = 300
+
+
+def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
+    """An exception in `function` is printed, and leaves a job without a result, which the checker reports."""
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
 
 
 def compute_weights_digest(path: Path) -> str:
@@ -82,14 +89,11 @@ class JobRecorder:
         self._saved_step = -1
         self._save_time = time.monotonic()
         urls = self._access.urls * CLIENTS_PER_COORDINATOR
-        with ThreadPoolExecutor(len(urls)) as executor:
-            polls = [executor.submit(self._poll_job, url, job_id) for url in urls]
-            try:
-                self._wait_for_end(job_id)
-            finally:
-                self._has_job_ended.set()
-            for poll in polls:
-                poll.result()
+        threads = [start_thread(self._poll_job, url, job_id) for url in urls]
+        self._wait_for_end(job_id)
+        self._has_job_ended.set()
+        for thread in threads:
+            thread.join()
         self._client.retry_request("GET", f"/v1/jobs/{job_id}/checkpoint")
         self._client.retry_request("GET", f"/v1/jobs/{job_id}/logs")
         has_result = self._export_job(job_id)

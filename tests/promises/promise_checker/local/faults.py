@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from ..recorder import start_thread
 from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, MACHINES, Cluster, Node, send_signal
 from .network import Network
 
@@ -79,8 +80,7 @@ def slow_worker(node: Node) -> Injection:
             for _ in pause_nodes([node]):
                 time.sleep(0.03)
 
-    thread = threading.Thread(target=throttle_process, daemon=True)
-    thread.start()
+    thread = start_thread(throttle_process)
     yield [node]
     stop_request.set()
     thread.join()

@@ -3,13 +3,12 @@
 import contextlib
 import random
 import threading
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from e2e_support import BINARY, make_community_graph, prepare_graph, wait_until
 
-from ..recorder import JobRecorder, RecorderOptions, Workload
+from ..recorder import JobRecorder, RecorderOptions, Workload, start_thread
 from .cluster import MACHINES, Cluster
 from .driver import FaultDriver
 from .faults import FAULTS, REPEATED_JOB_FAULTS, Targets
@@ -47,13 +46,6 @@ def start_cluster(directory: Path, name: str, has_namespaces: bool, stack: conte
     cluster = Cluster(directory / name, directory / "records", has_namespaces, stack)
     wait_until(lambda: cluster.get_live_worker_count() == len(cluster.workers), "all workers to join")
     return cluster
-
-
-def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
-    """An exception in `function` is printed, and leaves a job without a result, which the checker reports."""
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
-    thread.start()
-    return thread
 
 
 def run_faults(directory: Path, seed: int, duration: float, names: list[str], has_namespaces: bool) -> None:
