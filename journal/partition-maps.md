@@ -23,6 +23,9 @@ nodes, 4 workers, hidden 32, bf16, busy machine), split by function, gave about 
 which roughly 29 at the reader and the rest at the owner. So a halo row now costs 24, which moved no cut on a graph of
 100,000 nodes or more by over 3%. The owner's part is not modelled, and wide models weigh nodes more than this.
 
+With that weight, the 20M graph's imbalance is 1.007 at 64 workers, 1.012 at 256, 1.02 at 512 and 1.37 at 1,000, where
+the busiest hub alone, with 55,000 halo rows, outweighs a worker's share. Only splitting a node would remove that.
+
 ## Time
 
 Processor time on a busy machine and share of cut edges, for the 5M graph (40,000 shards):
