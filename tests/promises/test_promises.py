@@ -1,11 +1,14 @@
 """Injects every fault once, in runs that can proceed in parallel, and checks every promise."""
 
+import contextlib
 import copy
+import json
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from e2e_support import LocalCluster, make_community_graph, prepare_graph, wait_until
 from falsifications import FALSIFICATIONS
 from promise_checker.checker import check_evidence
 from promise_checker.evidence import Evidence
@@ -49,3 +52,51 @@ def test_checker_reports_each_falsified_record(tmp_path):
         evidence = Evidence(copy.deepcopy(records), 0.001)
         falsify_evidence(evidence, evidence.jobs[job_ids[-1]])
         assert promise in check_evidence(evidence).violations, falsify_evidence.__name__
+
+
+def test_separate_commands_survive_a_killed_auditor(tmp_path):
+    """The procedure for real machines. -S hides NumPy, which those machines may lack."""
+    records = tmp_path / "records"
+    program = [sys.executable, "-S", Path(__file__).parent]
+    dataset = prepare_graph(make_community_graph(node_count=12_000), tmp_path)
+    cluster = LocalCluster(tmp_path / "cluster", machines=3)
+    with contextlib.ExitStack() as stack:
+
+        def start_command(*arguments):
+            process = stack.enter_context(subprocess.Popen([*program, *arguments, "--output", records]))
+            stack.callback(process.kill)
+            return process
+
+        def start_auditor(name):
+            node = cluster.processes[name]
+            return start_command(
+                "audit", "--directory", node["directory"], "--worker", name, "--machine", node["machine"]
+            )
+
+        def start_recorder(role):
+            config = {"steps": 1000, "hidden": 16, "threads": 1, "checkpoint_interval": 50}
+            config |= {"rebalance": False, "trace_rows": True}
+            flags = ["--cluster", cluster.cluster_file, "--dataset", dataset, "--workers", "2"]
+            flags += ["--config", json.dumps(config), "--poll-interval", "0.05"]
+            return start_command("record", "--role", role, *flags)
+
+        stack.callback(cluster.stop_cluster, "--timeout", 0)
+        cluster.start_cluster()
+        auditors = {name: start_auditor(name) for name in cluster.get_process_names("worker")}
+        assert start_recorder("undisturbed").wait() == 0
+        recorder = start_recorder("disturbed")
+        name = "worker-0"
+        directory = Path(cluster.processes[name]["directory"])
+        wait_until(
+            lambda: any(directory.glob("jobs/*/trace.*")) or recorder.poll() is not None, "the job's start"
+        )
+        auditors[name].kill()
+        cluster.kill_process(name)
+        cluster.restart_process(name)
+        auditors[name] = start_auditor(name)
+        assert start_command("note-fault", "--kind", "crash", "--machines", "machine-0").wait() == 0
+        assert recorder.wait() == 0
+        for auditor in auditors.values():
+            auditor.terminate()
+            auditor.wait()
+    assert subprocess.run([*program, "check", records]).returncode == 0
