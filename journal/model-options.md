@@ -43,3 +43,9 @@ Eleven GraphSAGE settings (2 to 4 layers, hidden 64 to 256, dropout 0.5 to 0.9, 
 without row-normalized features) gave mean test accuracies of 79.1 to 81.3, against a published 83.3. That figure comes
 from DGL's `examples/pytorch/graphsage/train_full.py`, which uses the `gcn` aggregator (no separate self weight) and
 dropout on the input. Input dropout was not added: it would end the precomputation of the first aggregate.
+
+## Staleness
+
+On the road-sensor graph (200,000 nodes, 8 workers, 2 seeds) GAT ends at 89.0 synchronously, at 87.3 with `--guard off`
+and at 88.7 with the guard, which makes 338 of 400 steps fresh. The cause was not isolated. GIN with normalization ends at
+95.6 with or without the guard, against 96.1, so its 226 fresh steps gained nothing.
