@@ -2,39 +2,23 @@
 
 #include <utility>
 
-#include "kernels/rows.h"
 #include "model/architecture.h"
 
 namespace halograph {
-namespace {
-
-Matrix convert_matrix(const Matrix& source, ElementType type, TileScheduler& scheduler) {
-  Matrix converted(type, source.get_view().row_count, source.get_view().column_count);
-  scheduler.run_tiles({0, source.get_view().row_count}, [&](const Tile& tile) {
-    copy_rows(source.get_rows(tile.get_rows()), converted.get_rows(tile.get_rows()));
-  });
-  return converted;
-}
-
-}  // namespace
 
 LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges,
-                       ElementType element_type, bool is_inference_only, TileScheduler& scheduler,
-                       StaticExchange& exchange)
+                       bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
       interior_begin_(rows.interior_begin),
-      parameters_(spec, element_type, scheduler),
-      converted_features_(element_type == ElementType::kFloat32
-                              ? Matrix()
-                              : convert_matrix(rows.features, element_type, scheduler)),
+      parameters_(spec, rows.features.get_matrix().get_view().type, scheduler),
       context_{.spec = spec,
-               .element_type = element_type,
+               .element_type = rows.features.get_matrix().get_view().type,
                .is_inference_only = is_inference_only,
                .owned_count = rows.owned_count,
                .halo_count = rows.halo_count,
                .input_node_ids = rows.input_node_ids,
                .training_rows = rows.training_rows,
-               .features = element_type == ElementType::kFloat32 ? rows.features : converted_features_,
+               .features = rows.features.get_matrix(),
                .training_step = training_step_,
                .scheduler = scheduler,
                .parameters = parameters_},

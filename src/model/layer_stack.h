@@ -10,6 +10,7 @@
 #include "kernels/sparse_matrix.h"
 #include "model/boundary.h"
 #include "model/exchange_point.h"
+#include "model/feature_store.h"
 #include "model/layer.h"
 
 namespace halograph {
@@ -21,14 +22,15 @@ struct PartitionRows {
   LocalRowId interior_begin = 0;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
-  Matrix features;  // fp32, of the owned and halo rows
+  FeatureStore features;
 };
 
 class LayerStack {
  public:
-  // A collective call. `spec`, `rows` and `scheduler` must outlive the stack.
-  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, ElementType element_type,
-             bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange);
+  // A collective call. `spec`, `rows` and `scheduler` must outlive the stack, which computes in the element
+  // type of rows.features.
+  LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges, bool is_inference_only,
+             TileScheduler& scheduler, StaticExchange& exchange);
   LayerStack(const LayerStack&) = delete;
   LayerStack& operator=(const LayerStack&) = delete;
 
@@ -54,7 +56,6 @@ class LayerStack {
   int last_index_;
   LocalRowId interior_begin_;
   ParameterStore parameters_;
-  Matrix converted_features_;
   std::optional<Step> training_step_;
   ModelContext context_;
   std::vector<Matrix> activations_;  // of each hidden layer, after dropout

@@ -56,7 +56,7 @@ class TiledModel final : public Model {
               graph.interior_begin,
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
-              load_features(graph, exchange, scheduler_)},
+              FeatureStore(load_features(graph, exchange, scheduler_))},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
@@ -120,9 +120,10 @@ class TiledModel final : public Model {
   LayerStack& select_layers(ElementType type) {
     if (!layers_ || layers_->get_element_type() != type) {
       layers_.reset();
+      rows_.features.convert_values(type, scheduler_);
       CsrMatrix in_edges =
           training_type_ == kFloat32 ? CsrMatrix(std::move(in_edges_)) : CsrMatrix(in_edges_);
-      layers_.emplace(spec_, rows_, std::move(in_edges), type, /*is_inference_only=*/type != training_type_,
+      layers_.emplace(spec_, rows_, std::move(in_edges), /*is_inference_only=*/type != training_type_,
                       scheduler_, exchange_);
       exchange_.start_replay();
     }
