@@ -28,7 +28,7 @@ HALOGRAPH_VARIANTS = {
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}
 DEFAULT_VARIANTS = ["main", "synchronous", "fresh", "no-checkpoints", *GLOO_VARIANTS]
-PHASES = ("load", "setup", "restore", "steps", "evaluation", "snapshot")
+PHASES = ("load", "setup", "restore", "steps", "evaluation", "snapshot", "results")
 MAX_ACCURACY_GAP = 0.01
 
 Summary = dict[str, Any]
@@ -172,7 +172,7 @@ def print_table(summaries: dict[str, list[Summary]]) -> None:
 
 def print_phases(summaries: dict[str, list[Summary]]) -> None:
     """Prints median seconds. `other` is mostly the replication and commit of the final checkpoint."""
-    print(f"{'variant':17}", *(f"{name:>10}" for name in (*PHASES, "other")), sep="")
+    print(f"{'variant':17}", *(f"{name:>11}" for name in (*PHASES, "other")), sep="")
     for variant in filter(HALOGRAPH_VARIANTS.__contains__, summaries):
         rows = [
             [run["phase_seconds"].get(name, 0) for name in PHASES]
@@ -180,7 +180,7 @@ def print_phases(summaries: dict[str, list[Summary]]) -> None:
             for run in summaries[variant]
         ]
         medians = map(statistics.median, zip(*rows, strict=True))
-        print(f"{variant:17}", *(f"{seconds:10.2f}" for seconds in medians), sep="")
+        print(f"{variant:17}", *(f"{seconds:11.2f}" for seconds in medians), sep="")
 
 
 def main() -> None:

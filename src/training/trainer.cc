@@ -61,7 +61,6 @@ class PartitionTrainer final : public Trainer {
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
-    final_results_.reset();
     load_model_state(model_state);
     if (write_trace_line_) {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
@@ -100,12 +99,16 @@ class PartitionTrainer final : public Trainer {
 
   Bytes compute_results() override {
     exchange_->apply_pending_frames();
-    if (!final_results_) {
-      evaluate_exactly(state_.step());
+    exchange_.reset();
+    evaluation_exchange_.reset();
+    NodeOutputs outputs = {.include_embeddings = spec_.config.output_embeddings};
+    const Metrics metrics = evaluate_exactly(outputs);
+    // A job that stopped early, or was restored after its last step, has recorded that step's evaluation.
+    if (!state_.history().empty() && state_.history().rbegin()->metrics().empty()) {
+      record_evaluation(spec_, metrics, state_);
     }
-    FinalResults results = *std::exchange(final_results_, std::nullopt);
-    *state_.mutable_final_metrics() = {results.metrics.begin(), results.metrics.end()};
-    return std::move(results.node_results);
+    *state_.mutable_final_metrics() = {metrics.begin(), metrics.end()};
+    return encode_node_results(spec_, input_node_ids_, outputs);
   }
 
   bool is_finished() const override { return state_.step() >= spec_.config.steps || state_.stopped_early(); }
@@ -115,11 +118,6 @@ class PartitionTrainer final : public Trainer {
   int64_t get_max_staleness() const override { return max_staleness_; }
 
  private:
-  struct FinalResults {
-    Metrics metrics;
-    Bytes node_results;
-  };
-
   // The format version, the step and the layout's fingerprint.
   using CacheHeader = std::array<uint64_t, 3>;
 
@@ -242,31 +240,26 @@ class PartitionTrainer final : public Trainer {
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
   }
 
-  // The last step's evaluation is the exact one, whose outputs compute_results returns.
+  // The last step's evaluation is the exact one of compute_results.
   std::optional<Metrics> evaluate_if_due(Step step) {
-    final_results_.reset();
-    if (step == spec_.config.steps) {
-      evaluate_exactly(step);
-      return final_results_->metrics;
+    if (step == spec_.config.steps || step % spec_.config.evaluation_interval != 0) {
+      return std::nullopt;
     }
-    if (step % spec_.config.evaluation_interval == 0) {
-      if (!evaluation_exchange_) {
-        evaluation_exchange_ = make_exchange(ExchangePurpose::kEvaluation);
-      }
-      return evaluate_weights(step, *evaluation_exchange_, nullptr);
+    if (!evaluation_exchange_) {
+      evaluation_exchange_ = make_exchange(ExchangePurpose::kEvaluation);
     }
-    return std::nullopt;
+    evaluation_exchange_->start_evaluation_pass(step, *exchange_);
+    return evaluate_weights(step, *evaluation_exchange_, nullptr);
   }
 
-  void evaluate_exactly(Step step) {
-    NodeOutputs outputs = {.include_embeddings = spec_.config.output_embeddings};
-    evaluation_exchange_.reset();
-    Metrics metrics = evaluate_weights(step, *make_exchange(ExchangePurpose::kExactEvaluation), &outputs);
-    final_results_ = {std::move(metrics), encode_node_results(spec_, input_node_ids_, outputs)};
+  Metrics evaluate_exactly(NodeOutputs& outputs) {
+    const std::unique_ptr<BoundaryExchange> exchange = make_exchange(ExchangePurpose::kExactEvaluation);
+    exchange->start_pass(state_.step(), nullptr);
+    return evaluate_weights(state_.step(), *exchange, &outputs);
   }
 
+  // Runs the pass that `exchange` has started.
   Metrics evaluate_weights(Step step, BoundaryExchange& exchange, NodeOutputs* outputs) {
-    exchange.start_evaluation_pass(step, *exchange_);
     std::vector<double> sums = model_->evaluate_nodes(parameters_.weights, exchange, outputs);
     all_reduce(*transport_, sums, TrafficClass::kEvaluation);
     Metrics metrics = compute_metrics(spec_, sums);
@@ -297,7 +290,6 @@ class PartitionTrainer final : public Trainer {
   std::optional<StepReduction> reduction_;
   std::optional<Guard> guard_;  // present if it may change the exchange mode
   int64_t max_staleness_ = 0;
-  std::optional<FinalResults> final_results_;
 };
 
 }  // namespace

@@ -58,7 +58,8 @@ class Trainer {
                                 ByteView cache_state) = 0;
 
   // Applies exactly one update and appends it to the history. Evaluations and guard trials that are due run
-  // inside the call. Returns the union of all partitions' requests.
+  // inside the call, except the last step's evaluation, which compute_results adds. Returns the union of all
+  // partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
   // Waits for the frames in flight and copies the state. It does not change any later step.
@@ -68,7 +69,8 @@ class Trainer {
   virtual Bytes serialize_model_state() const = 0;
 
   // Runs the exact forward pass of the finished job and records its metrics in the model state. Returns
-  // this partition's serialized proto::NodeResults.
+  // this partition's serialized proto::NodeResults. It frees the caches, so a snapshot must precede it, and
+  // the next collective call is start_generation.
   virtual Bytes compute_results() = 0;
 
   // True after config.steps updates, or after early stopping.

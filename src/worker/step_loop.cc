@@ -168,6 +168,9 @@ void StepLoop::save_final_checkpoint() {
   payloads.push_back(make_model_payload(context_.trainer.serialize_model_state()));
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_phase(proto::RunReport::FINISHED);
+    if (const auto& state = context_.trainer.get_model_state(); partition == 0 && !state.history().empty()) {
+      update_summary(*report.mutable_summary(), get_last_record(state));
+    }
     statistics.add_phase_time("snapshot", results_start_time - start_time);
     statistics.add_phase_time("results", context_.runtime.get_time() - results_start_time);
   });
