@@ -45,8 +45,15 @@ class Case:
 ROAD_GRAPH = Graph("road-sensor", 2_000_000)
 CASES = {
     **{f"workers-{count}": Case(Graph("road-sensor", 20_000_000), count) for count in (32, 64, 256, 1000)},
-    # Each partition has 94 million edges. The checker would need more memory than the job.
-    "real-size": Case(Graph("road-sensor", 10_700_000, 256), 2, "--hidden 256", 8, 16, checks_accuracy=False),
+    # The checker would need more memory than the job.
+    "real-size": Case(
+        Graph("denser-road-sensor", 9_400_000, 256),
+        worker_count=2,
+        flags="--hidden 256 --evaluation-interval 4 --checkpoint-interval 5",
+        step_count=12,
+        thread_count=16,
+        checks_accuracy=False,
+    ),
     "wide": Case(Graph("road-sensor", 1_000_000, 256), flags="--hidden 256", step_count=50),
     "3-layers": Case(ROAD_GRAPH),
     "2-layers": Case(ROAD_GRAPH, flags="--hidden 32 --layers 2"),
@@ -83,6 +90,19 @@ def write_power_law_graph(graph: Graph, directory: Path) -> None:
         np.save(directory / f"{name}.npy", array)
 
 
+def add_edges(graph: Graph, directory: Path) -> None:
+    """Gives each of 2 partitions 20 edges per node, and the halo that one of 64 partitions has."""
+    random = np.random.default_rng(0)
+    edges = np.load(directory / "edge_index.npy")
+    long_edges = random.integers(graph.node_count, size=(2, graph.node_count // 2), dtype=edges.dtype)
+    # Consecutive edges of the generator lie in one district.
+    positions = random.integers(
+        edges.shape[1] - 1, size=20 * graph.node_count - edges.shape[1] - long_edges.shape[1]
+    )
+    short_edges = np.stack([edges[0, positions], edges[1, positions + 1]])
+    np.save(directory / "edge_index.npy", np.hstack([edges, long_edges, short_edges]))
+
+
 def read_available_bytes() -> int:
     fields = Path("/proc/meminfo").read_text().split()
     return int(fields[fields.index("MemAvailable:") + 1]) << 10
@@ -112,27 +132,31 @@ class Benchmark:
     def make_command(self, *arguments: object) -> list[str]:
         return [str(self.binary), *map(str, arguments)]
 
+    def run_command(self, *arguments: object) -> bytes:
+        return subprocess.check_output(self.make_command(*arguments))
+
     def prepare_graph(self, graph: Graph) -> Path:
         directory = self.directory / f"{graph.kind}-{graph.node_count}-{graph.feature_count}"
         if (directory / "dataset").exists():
             return directory
         directory.mkdir(parents=True, exist_ok=True)
-        commands: list[list[object]] = [["prepare", directory / "graph", "--output", directory / "dataset"]]
         if graph.kind == "power-law":
             write_power_law_graph(graph, directory / "graph")
         else:
             sizes = ["--nodes", graph.node_count, "--features", graph.feature_count]
-            commands.insert(0, ["generate", graph.kind, *sizes, "--output", directory / "graph"])
-        for command in commands:
-            subprocess.run(self.make_command(*command), check=True, stdout=subprocess.DEVNULL)
+            self.run_command("generate", "road-sensor", *sizes, "--output", directory / "graph")
+        if graph.kind == "denser-road-sensor":
+            add_edges(graph, directory / "graph")
+        self.run_command("prepare", directory / "graph", "--output", directory / "dataset")
         return directory
 
     def run_case(self, case: Case, extra_flags: list[str]) -> dict[str, Any]:
         directory = self.prepare_graph(case.graph)
         flags = [directory / "dataset", "--workers", case.worker_count, "--threads", case.thread_count]
-        flags += ["--steps", case.step_count, "--dropout", 0.1, "--checkpoint-interval", 100]
+        flags += ["--steps", case.step_count, "--dropout", 0.1]
+        flags += [] if "--checkpoint-interval" in case.flags else ["--checkpoint-interval", 100]
         flags += [*case.flags.split(), *extra_flags]
-        plan = json.loads(subprocess.check_output(self.make_command("plan", *flags, "--json")))
+        plan = json.loads(self.run_command("plan", *flags, "--json"))
         with tempfile.TemporaryDirectory(dir=self.directory) as scratch:
             start_time = time.monotonic()
             host_bytes = measure_host_memory(self.make_command("train", *flags, "--output", scratch))
