@@ -21,7 +21,8 @@ class WorkerControlTest : public WorkerFixture {
 
   // Returns the step of the members' first receipts above `step`.
   Step wait_for_receipt_after(Step step) const {
-    EXPECT_TRUE(wait_for_reports([&](const proto::RunReport& report) { return report.receipt().step() > step; }));
+    EXPECT_TRUE(
+        wait_for_reports([&](const proto::RunReport& report) { return report.receipt().step() > step; }));
     return get_heartbeat(0).run().receipt().step();
   }
 
@@ -43,8 +44,9 @@ TEST_F(WorkerControlTest, TheFinalReceiptListsEveryPieceAndCompleteStatistics) {
   const proto::RunReport report = get_heartbeat(0).run();
   EXPECT_EQ(report.phase(), proto::RunReport::FINISHED);
   EXPECT_EQ(report.summary().metrics_step(), config_.steps);
-  // Steps 25 and 40 evaluate.
-  EXPECT_EQ(report.statistics().stale_step_count() + report.statistics().fresh_step_count(), config_.steps - 2);
+  // Step 25 evaluates. The evaluation of step 40 belongs to the results.
+  EXPECT_EQ(report.statistics().stale_step_count() + report.statistics().fresh_step_count(),
+            config_.steps - 1);
   EXPECT_THAT(report.statistics().sent_byte_counts(), testing::Each(testing::Gt(0)));
   EXPECT_GT(nodes_[2].file_system.get_file_size(get_job_path() / "trace.generation-1.partition-2.jsonl"), 0);
 }
