@@ -4,11 +4,12 @@
 
 #include "exchange/row_codec.h"
 #include "exchange/schedule.h"
+#include "model/architecture.h"
 
 namespace halograph {
 namespace {
 
-// Fitted to GraphSAGE on one core of an AMD Zen 5 with AVX-512. journal/exchange-speed.md has the runs.
+// For GraphSAGE on one core of an AMD Zen 5 with AVX-512, after the step times in journal/kernels.md.
 constexpr double kSecondsPerBf16MultiplyAdd = 4.8e-12;
 constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
@@ -28,6 +29,7 @@ struct JobShape {
         features(pad_column_count(spec.feature_count)),
         hidden(pad_column_count(spec.config.hidden)),
         outputs(pad_column_count(spec.output_count)),
+        message_width(std::min<double>(spec.config.hidden, spec.output_count)),
         points(static_cast<double>(spec.config.layers - 1)),
         value_bytes(spec.config.precision == "bf16" ? 2 : 4),
         is_stale(has_stale_schedule(spec.config) && partition_count > 1),
@@ -49,7 +51,10 @@ struct JobShape {
 
   double get_boundary_bytes() const {
     const double scale_bytes = format.is_delta_coded() ? points : 0;
-    return 2 * halo_rows * (get_training_columns() * format.wire_bits / 8 + scale_bytes) / phases;
+    const bool omits_padding = !format.is_delta_coded() && !is_stale && points > 0;
+    const double columns =
+        get_training_columns() - (omits_padding ? std::min(hidden, outputs) - message_width : 0);
+    return 2 * halo_rows * (columns * format.wire_bits / 8 + scale_bytes) / phases;
   }
 
   double owned_rows;
@@ -59,6 +64,7 @@ struct JobShape {
   double features;
   double hidden;
   double outputs;
+  double message_width;  // of the last point in a fresh pass, without padding
   double points;
   double value_bytes;
   bool is_stale;
@@ -66,8 +72,33 @@ struct JobShape {
   RowFormat format;
 };
 
+// What other layer types and options store beyond GraphSAGE in training.
+double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
+  const double value_bytes = job.value_bytes;
+  const JobConfig& config = spec.config;
+  const double layers = job.points + 1;
+  const double rows = job.owned_rows + job.halo_rows;
+  const double matrix_bytes = job.owned_rows * job.hidden * value_bytes;
+  const bool is_gin = config.model == "gin";
+  const bool has_edge_weights =
+      config.model == "gcn" || (config.edge_weights && spec.dataset_has_edge_weights);
+  const double matrix_count = (is_gin ? layers : 0) + (config.layer_norm ? layers * (is_gin ? 2 : 1) : 0) +
+                              (config.residual ? job.points : 0) + (has_linear_head(spec) ? 1 : 0);
+  const auto heads = static_cast<double>(config.heads);
+  const double attention_bytes =
+      layers * (rows * (job.hidden * value_bytes + 16 * heads + 40) + matrix_bytes) +
+      3 * rows * heads * job.outputs * value_bytes;
+  return matrix_count * matrix_bytes + (has_edge_weights ? 12 * job.edges : 0) +
+         (config.model == "gat" ? attention_bytes : 0);
+}
+
+// The step time relative to GraphSAGE's.
+double get_relative_step_time(const JobConfig& config) {
+  return config.model == "gat" ? 5.5 : config.model == "gin" ? 1.4 : config.model == "gcn" ? 0.8 : 1;
+}
+
 // The model's peak is at set-up, in training, or in the final pass, which is always fp32.
-double estimate_memory_bytes(const JobShape& job) {
+double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double rows = job.owned_rows + job.halo_rows;
   const double input_bytes = 4 * rows * job.features + 30 * job.owned_rows;
   const double bf16_input_bytes = job.value_bytes == 2 ? 2 * rows * job.features + 4 * job.edges : 0;
@@ -75,16 +106,17 @@ double estimate_memory_bytes(const JobShape& job) {
   const double activation_bytes =
       job.value_bytes *
       (job.owned_rows * (job.features + 2 * kTrainingShare * job.hidden) + rows * job.hidden * job.points);
-  const double training_bytes = bf16_input_bytes + edge_list_bytes + activation_bytes;
+  const double training_bytes =
+      bf16_input_bytes + edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job);
   const double setup_bytes =
       bf16_input_bytes + std::max(4 * job.owned_rows * job.features, edge_list_bytes + 8 * job.edges);
   const double final_pass_bytes = 4 * (rows * job.hidden * job.points + job.owned_rows * job.outputs) +
-                                  13 * job.edges + 16 * job.halo_rows * job.get_fresh_columns();
+                                  13 * job.edges + 12 * job.halo_rows * job.get_fresh_columns();
   const double evaluation_bytes =
       (job.format.wire_bits == 32 ? 16 : 7) * job.halo_rows * job.get_fresh_columns();
-  // The references, a snapshot, a replica of another worker's snapshot, and each frame at three stages.
+  // The references, the caches and their snapshot, and each frame at three stages.
   const double exchange_bytes =
-      job.get_cache_bytes() + 3 * job.get_saved_cache_bytes() + 3 * job.get_boundary_bytes();
+      job.get_cache_bytes() + 2 * job.get_saved_cache_bytes() + 3 * job.get_boundary_bytes();
   return kProcessBytes + 64 * job.weights + input_bytes +
          std::max(setup_bytes,
                   exchange_bytes + std::max(training_bytes + evaluation_bytes, final_pass_bytes));
@@ -114,11 +146,12 @@ ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& 
   const double speedup = std::max(1.0, kParallelEfficiency * static_cast<double>(spec.config.threads));
   // The weights, both moments and the best weights.
   const double model_state_bytes = 16 * job.weights;
-  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(job)),
+  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(spec, job)),
           .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_cache_bytes()),
           .boundary_bytes_per_step = static_cast<uint64_t>(job.get_boundary_bytes()),
           .all_reduce_bytes_per_step = 8 * get_weight_count(spec) * (partition_count - 1) / partition_count,
-          .compute_seconds_per_step = estimate_core_seconds(job, spec.config.correction) / speedup};
+          .compute_seconds_per_step = estimate_core_seconds(job, spec.config.correction) *
+                                      get_relative_step_time(spec.config) / speedup};
 }
 
 }  // namespace halograph

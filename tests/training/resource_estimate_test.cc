@@ -1,0 +1,46 @@
+#include "training/resource_estimate.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/training/training_job.h"
+
+namespace halograph {
+namespace {
+
+// The halo is large, so that frame headers and the predictor's samples are a small part of the bytes.
+TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
+  const MemoryGraph graph = make_memory_graph(40'000);
+  const PartitionMap map = graph.make_partition_map(2);
+  std::set<GlobalNodeId> halo_nodes;
+  for (const GlobalNodeId source : graph.read_partition(map, 0).edge_sources) {
+    if (map.shard_partitions[source / MemoryGraph::kShardNodes] != 0) {
+      halo_nodes.insert(source);
+    }
+  }
+  for (const int64_t staleness : {0, 1, 8}) {
+    const JobConfig config =
+        resolve_job_config({.hidden = 48, .steps = 3, .staleness = staleness, .guard = false}, true, 1);
+    const ResourceEstimate estimate =
+        estimate_resources(make_model_spec(config, graph.get_info()),
+                           {.node_count = 20'000, .halo_row_count = halo_nodes.size()}, 2);
+    run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
+      const auto get_boundary_bytes = [&] {
+        return static_cast<double>(
+            transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)]);
+      };
+      trainer.run_step({});
+      const double previous_bytes = get_boundary_bytes();
+      trainer.run_step({});
+      EXPECT_NEAR((get_boundary_bytes() - previous_bytes) / estimate.boundary_bytes_per_step, 1, 0.05);
+      const Snapshot snapshot = trainer.take_snapshot();
+      const auto snapshot_bytes =
+          static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
+      EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.3);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace halograph
