@@ -75,8 +75,9 @@ HWY_INLINE void set_to_zero(Vectors<kCount> (&sums)[kArraySize]) {
   }
 }
 
-// Computes kCount * kLaneCount columns of one tile, from `column` on.
-template <typename Source, typename Output, bool kIsWeighted, uint32_t kCount>
+// Computes kCount * kLaneCount columns of one tile, from `column` on. With kPrefetchNextLine it also loads
+// the level 1 cache for the following columns.
+template <typename Source, typename Output, bool kIsWeighted, uint32_t kCount, bool kPrefetchNextLine>
 HWY_NOINLINE void multiply_columns(const SparseMatrix::TileEntries& tile, MatrixView source,
                                    const float* row_scales, MatrixView output, size_t column) {
   using Sums = ColumnSums<Source, kCount>;
@@ -119,8 +120,15 @@ HWY_NOINLINE void multiply_columns(const SparseMatrix::TileEntries& tile, Matrix
         prefetch_next_rows();
         HALOGRAPH_UNROLL
         for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-          Sums::template add_row<kIsWeighted>(first_row + entries[entry + slot] * stride_bytes,
-                                              kIsWeighted ? weights + entry + slot : nullptr, sums[slot]);
+          const char* address = first_row + entries[entry + slot] * stride_bytes;
+          if constexpr (kPrefetchNextLine) {
+            HALOGRAPH_UNROLL
+            for (size_t offset = 0; offset < kRowBytes; offset += kCacheLineBytes) {
+              __builtin_prefetch(address + std::max(kRowBytes, kCacheLineBytes) + offset);
+            }
+          }
+          Sums::template add_row<kIsWeighted>(address, kIsWeighted ? weights + entry + slot : nullptr,
+                                              sums[slot]);
         }
       }
       if (slice.is_single_row) [[unlikely]] {
@@ -149,10 +157,21 @@ void multiply_entries(const SparseMatrix::TileEntries& tile, const MatrixView& s
   visit_format(source.type, [&]<typename Source>(Source) {
     visit_format<FastBfloat16Format>(output.type, [&]<typename Output>(Output) {
       visit_column_groups(output.column_count, [&]<uint32_t kCount>(size_t column) {
-        if (tile.weights != nullptr) {
-          multiply_columns<Source, Output, true, kCount>(tile, source, row_scales, output, column);
+        const auto multiply_group = [&]<bool kPrefetchNextLine>() {
+          if (tile.weights != nullptr) {
+            multiply_columns<Source, Output, true, kCount, kPrefetchNextLine>(tile, source, row_scales,
+                                                                              output, column);
+          } else {
+            multiply_columns<Source, Output, false, kCount, kPrefetchNextLine>(tile, source, row_scales,
+                                                                               output, column);
+          }
+        };
+        constexpr size_t kLineColumnCount = kCacheLineBytes / sizeof(typename Source::Element);
+        if (kCount == 2 && column % kLineColumnCount == 0 &&
+            column + std::max<size_t>(kLineColumnCount, kCount * kLaneCount) < output.column_count) {
+          multiply_group.template operator()<kCount == 2>();
         } else {
-          multiply_columns<Source, Output, false, kCount>(tile, source, row_scales, output, column);
+          multiply_group.template operator()<false>();
         }
       });
     });
