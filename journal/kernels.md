@@ -8,7 +8,7 @@ The model's step is most of the main job. A hand-written AVX-512 prototype witho
 
 `model_step` with its defaults: 312,000 owned rows, 117,055 halo rows in shuffled order, 5.66 million edges, 20% training rows, widths 32/32/32/16, dropout 0.1, bf16, one thread. Figures are ns per owned node and step.
 
-- **Zen 5** is a 32-vCPU VM that other builds kept at a load of 10 to 700. Its clock was about 3.4 GHz, and a busy SMT sibling made a step up to 1.6 times slower. Versions ran alternately, at least 4 times each, and a figure is the fastest step unless it says otherwise. Compare only figures in one table row; differences below 3% are noise.
+- **Zen 5** is a 32-vCPU VM that other builds kept at a load of 10 to 700. Its clock was about 3.4 GHz, and a busy SMT sibling made a step up to 1.6 times slower. Versions ran alternately or side by side, usually 4 or more times each, and a figure is the fastest step unless it says otherwise. Compare only figures in one table row; differences below 3% are noise.
 - **Zen 3** is an otherwise idle 32-vCPU VM with AVX2 and no bf16 instructions. Figures are medians of steps, over 3 runs.
 
 No hardware counters were available; profiles are timer samples.
@@ -49,7 +49,9 @@ These choices were made from counts before any code, so they have no measurement
 | Keep the aggregation's sums in registers (GCC zeroed an array of structs through the stack) | 152 | 147 |
 | Add bf16 rows with two `vdpbf16ps` instead of shift, mask and two adds | 147 | 143 |
 | Prefetch aggregated rows into level 2 instead of level 1 (pass 2 alone) | 32 | 29 |
-| Softmax in stages across 16 rows, shorter exponential, vector argmax (evaluation) | 135 | 90 |
+| Softmax in stages across 16 rows, with a shorter exponential (evaluation) | 135 | 121 |
+| Vector argmax instead of `std::max_element` (evaluation) | 121 | 90 |
+| Rows wider than a cache line prefetch their next line into level 1 (width 256; aggregation fell from 14% to 8% of the samples, but medians only from 5,732 to 5,683, +-160) | 4,396 | 4,290 |
 | Prefetch 384 entries ahead instead of 128 (power-law graph, mean of medians, +-8) | 343 | 330 |
 | Tiles of 128 rows instead of 64 (Zen 3) | 578 | 560 |
 | AVX2: widen bf16 operands once instead of emulating the dot product (Zen 5) | 441 | 377 |
@@ -68,6 +70,7 @@ These choices were made from counts before any code, so they have no measurement
 | Prefetching edge lists from the queue, during products | 152 against 151 |
 | Padding 512-byte rows against cache set conflicts | 4,268 against 4,315 at width 256, for 10% more memory |
 | Blocks of 12 rows for a 16-column remainder | 381 against 376 at width 48 |
+| Level 1 prefetches at width 32: the tile's uncached rows in one burst; every entry, 64 ahead | Aggregation time unchanged; 40% longer |
 
 16-bit column indices were not built. They save 85 bytes of 1,390, but need a copy of each tile's distinct rows, and the larger saving above gained nothing.
 
@@ -96,7 +99,7 @@ Zen 5, bf16, one thread unless stated.
 | 2 layers; 4 layers | 68; 288 | |
 | 100 features, hidden 48, 47 classes | 500 (376 with 50,000 rows) | 535 MiB |
 | Power-law graph without locality | 196 to 304 | |
-| 256 features, hidden 256, 62,500 rows | 4,260 | |
+| 256 features, hidden 256, 62,500 rows | 4,290 | |
 | 20,000 rows | | 28 MiB |
 | 4.7 million rows, 85 million edges, 256 wide, 6 threads (median) | 1,137, or 5.3 s | 20.1 GiB |
 
@@ -104,14 +107,16 @@ Zen 5, bf16, one thread unless stated.
 
 The peer precomputes the first aggregate, transforms the last layer first, aggregates with `embedding_bag`, and runs with jemalloc, huge pages and a METIS row order. Both sides read the same graph, with dropout 0.2 and no halo. Three alternating runs each; medians of steps.
 
-| Zen 5, 100,000 nodes, one thread, bf16 | PyTorch | Halograph | Ratio of the medians |
-|---|---|---|---|
-| road-sensor, 20% training, width 32 | 664, 848, 927 | 137, 163, 170 | 5.2 |
-| 20 nearest neighbors, all training, width 32 | 801, 909, 1,033 | 187, 245, 269 | 3.7 |
-| road-sensor, width 256 | 7,327, 7,617, 10,530 | 4,391, 5,624, 5,706 | 1.35 |
-| 20 nearest neighbors, width 256 | 7,317, 8,195, 8,830 | 4,968, 6,058, 6,762 | 1.35 |
+| Zen 5, 100,000 nodes, bf16 | Threads | PyTorch | Halograph | Ratio of the medians |
+|---|---|---|---|---|
+| road-sensor, 20% training, width 32 | 1 | 655, 998, 1,134 | 174, 192, 227 | 5.2 |
+| 20 nearest neighbors, all training, width 32 | 1 | 911, 1,119, 1,154 | 187, 270, 283 | 4.1 |
+| road-sensor, width 256 | 1 | 8,175, 8,864, 9,441 | 4,420, 5,113, 5,299 | 1.7 |
+| 20 nearest neighbors, width 256 | 1 | 6,934, 7,049, 7,077 | 4,117, 4,153, 4,689 | 1.7 |
+| road-sensor, width 32 | 6 | 362, 384, 402 | 46, 47, 49 | 8.2 |
+| road-sensor, width 256 | 6 | 3,501, 3,735, 4,127 | 1,064, 1,143, 1,226 | 3.3 |
 
-The load was 700 during these runs. The ratios of the fastest steps are 4.9, 3.4, 1.6 and 1.5.
+The load was above 500 during these runs, which may favor dynamic scheduling at 6 threads. Before the prefetch of wide rows, the first four ratios were 5.2, 3.7, 1.35 and 1.35. PyTorch was not timed at 16 threads; Halograph took 40 to 46 there on Zen 3 (1 million nodes, width 32).
 
 ## A bug worth remembering
 
