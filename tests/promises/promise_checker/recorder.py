@@ -22,6 +22,7 @@ ROLE_SETTINGS: dict[str, dict[str, Any]] = {
 }
 TERMINAL_STATES = ("succeeded", "failed", "cancelled")
 CLIENTS_PER_COORDINATOR = 2
+CLUSTER_UNAVAILABLE_EXIT_STATUS = 5
 
 
 @dataclass(frozen=True)
@@ -156,13 +157,20 @@ class JobRecorder:
                 self._client.retry_request("POST", f"/v1/jobs/{job_id}/cancel")
                 return
 
+    def _run_export(self, job_id: str, run_directory: Path) -> subprocess.CompletedProcess[str]:
+        """The command gives up after 3 s if every coordinator is down, whatever its --retry-timeout."""
+        command = [str(self._options.binary), "export", job_id, "--output", str(run_directory)]
+        command += ["--cluster", str(self._access.cluster_file)]
+        deadline = time.monotonic() + self._options.progress_timeout
+        while True:
+            export = subprocess.run(command, capture_output=True, text=True)
+            if export.returncode != CLUSTER_UNAVAILABLE_EXIT_STATUS or time.monotonic() > deadline:
+                return export
+
     def _export_job(self, job_id: str) -> bool:
         with tempfile.TemporaryDirectory() as temporary_directory:
             run_directory = Path(temporary_directory) / "run"
-            command = [str(self._options.binary), "export", job_id, "--output", str(run_directory)]
-            command += ["--cluster", str(self._access.cluster_file)]
-            command += ["--retry-timeout", str(self._options.progress_timeout)]
-            export = subprocess.run(command, capture_output=True, text=True)
+            export = self._run_export(job_id, run_directory)
             if export.returncode != 0:
                 message = f"the export of {job_id} exited with {export.returncode}: {export.stderr}"
                 self._writer.write_record("incident", message=message)
