@@ -242,6 +242,27 @@ TEST(EtcdRestartTest, ReplacesTheMostAdvancedMemberIfItsDatabaseIsDamaged) {
   cluster.wait_for_voters({0, 1, 2});
 }
 
+// etcd does not flush a commit index alone, so each restart commits the removal again, and forgets it again.
+TEST(EtcdRestartTest, RegainsAQuorumAfterACrashDuringARemoval) {
+  for (const int removed_index : {0, 1}) {
+    EtcdTestCluster cluster(3);
+    std::array<std::unique_ptr<MemberProcess>, 3> members;
+    for (int index = 0; index < 3; ++index) {
+      members[index] = cluster.start_plain_member(index, /*is_new_cluster=*/true);
+    }
+    EtcdClient client = cluster.make_client(1 - removed_index);
+    cluster.make_client(2).list_members();
+    members[2].reset();
+    client.run_transaction({}, {{{kStoredKey, "20"}}});
+    client.remove_member(cluster.make_client(removed_index).get_member_status().member_id);
+    members = {};
+    cluster.start_all_stores();
+
+    EXPECT_EQ(cluster.read_value("saved"), "20");
+    cluster.wait_for_voters({0, 1, 2});
+  }
+}
+
 TEST(EtcdRestartTest, RejoinsFromASnapshotAndThenRestartsTheCluster) {
   EtcdTestCluster cluster(3);
   cluster.start_all_stores();
@@ -290,6 +311,16 @@ TEST(EtcdRestartRulesTest, NeverSelectsALearner) {
                                  {"c", make_waiting_status({})}};
   statuses["a"].is_learner = true;
   EXPECT_EQ(select_restart_source(statuses), "b");
+}
+
+TEST(EtcdRestartRulesTest, SelectsARemovedMemberOnlyIfNoOtherHasItsTerm) {
+  SupervisorStatuses statuses = {{"a", make_waiting_status({3, 21})},
+                                 {"b", make_waiting_status({3, 20})},
+                                 {"c", make_waiting_status({2, 10})}};
+  statuses["a"].is_removed = true;
+  EXPECT_EQ(select_restart_source(statuses), "b");
+  statuses["b"] = make_waiting_status({});
+  EXPECT_EQ(select_restart_source(statuses), "a");
 }
 
 TEST(EtcdRestartRulesTest, OutvotesACopyFromAnEarlierCluster) {

@@ -153,6 +153,7 @@ bool MemberProcess::is_running() {
   if (pid_ != 0 && waitpid(pid_, &status, WNOHANG) != 0) {
     spdlog::warn("etcd (pid {}) ended with {} {}", pid_, WIFSIGNALED(status) ? "signal" : "exit status",
                  WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
+    was_removed_ = WIFEXITED(status) && WEXITSTATUS(status) == 0;
     pid_ = 0;
   }
   return pid_ != 0;

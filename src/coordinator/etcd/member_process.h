@@ -46,9 +46,12 @@ class MemberProcess {
   ~MemberProcess();
 
   bool is_running();
+  // Once is_running has returned false: whether etcd ended because its member was removed.
+  bool was_removed() const { return was_removed_; }
 
  private:
   pid_t pid_;  // 0 once it has exited
+  bool was_removed_ = false;
 };
 
 }  // namespace halograph

@@ -17,6 +17,11 @@ size_t count_usable_logs(const SupervisorStatuses& statuses, std::optional<uint6
   });
 }
 
+// A removed member exits as soon as it has a quorum. It is only needed to pass its last term to another log.
+LogPosition get_useful_position(const SupervisorStatus& status) {
+  return status.is_removed ? LogPosition{status.log.position.term, 0} : status.log.position;
+}
+
 // With two voters every committed entry is in both logs, so the third coordinator is not needed.
 bool has_both_of_two_members(const SupervisorStatuses& waiting, const SupervisorStatus& source) {
   const auto is_waiting = [&](const auto& entry) { return waiting.contains(entry.first); };
@@ -41,7 +46,7 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   const auto& [name, source] = *std::ranges::max_element(waiting, {}, [&](const auto& entry) {
     const SupervisorStatus& status = entry.second;
     return std::tuple(has_usable_log(status) && !status.is_learner,
-                      count_usable_logs(waiting, status.log.cluster_id), status.log.position,
+                      count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
                       !status.member_ids.empty());
   });
   if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source)) {

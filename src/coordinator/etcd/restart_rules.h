@@ -26,6 +26,8 @@ struct SupervisorStatus {
   bool is_damaged = false;
   // The member does not know of its promotion, so it cannot campaign.
   bool is_learner = false;
+  // The member has seen its own removal committed, although the logs may not show that commit.
+  bool is_removed = false;
   // As recorded in the directory. A learner is promoted only after every voter has recorded it.
   MemberIds member_ids;
 };

@@ -116,7 +116,7 @@ class Supervisor final : public EtcdSupervisor {
     directory_.discard_contents();
     set_status_field(&SupervisorStatus::member_ids, {});
     failed_start_count_ = 0;
-    is_learner_ = false;
+    is_learner_ = is_removed_ = false;
   }
 
   void start_empty_member(const std::vector<EtcdMember>& members, uint64_t new_cluster_token = 0) {
@@ -159,6 +159,7 @@ class Supervisor final : public EtcdSupervisor {
     SupervisorStatus status{.wait_id = generate_nonzero_id(),
                             .log = directory_.read_log(),
                             .is_learner = is_learner_,
+                            .is_removed = is_removed_,
                             .member_ids = directory_.read_member_ids()};
     status.is_damaged =
         failed_start_count_ >= kFailedStartsOfDamagedDirectory || is_log_unreadable(status.log);
@@ -261,11 +262,14 @@ class Supervisor final : public EtcdSupervisor {
   bool start_as_source(const SupervisorStatuses& statuses) {
     set_status_field(&SupervisorStatus::wait_id, 0);
     start_from_log(statuses.at(self_.name).log);
+    const auto get_rank = [](const SupervisorStatus& status) {
+      return std::pair(!status.is_removed, status.log.position);
+    };
     const SupervisorStatus* partner = nullptr;
     for (const EtcdMember& member : wait_for_log_replay()) {
       const auto entry = statuses.find(find_coordinator(cluster_, member).name);
       if (!member.is_learner && entry != statuses.end() && entry->first != self_.name &&
-          (partner == nullptr || entry->second.log.position > partner->log.position)) {
+          (partner == nullptr || get_rank(entry->second) > get_rank(*partner))) {
         partner = &entry->second;
       }
     }
@@ -314,7 +318,7 @@ class Supervisor final : public EtcdSupervisor {
     while (process_->is_running() && stop_signal_.sleep_for(learner_id_ ? kWaitInterval : kMonitorInterval)) {
       if (check_member(maintenance)) {
         has_had_quorum = true;
-        is_learner_ = false;
+        is_learner_ = is_removed_ = false;
         failed_start_count_ = stop_count_ = 0;
         quorum_loss_time = kNoDeadline;
         continue;
@@ -328,7 +332,8 @@ class Supervisor final : public EtcdSupervisor {
         return;
       }
     }
-    if (!has_had_quorum && !process_->is_running()) {
+    is_removed_ |= process_->was_removed();
+    if (!has_had_quorum && !process_->is_running() && !process_->was_removed()) {
       ++failed_start_count_;
       set_wait_reason(fmt::format("etcd ended during its start; see the log of {}", self_.name));
     }
@@ -415,7 +420,9 @@ class Supervisor final : public EtcdSupervisor {
   std::optional<uint64_t> learner_id_;
   int failed_start_count_ = 0;
   int stop_count_ = 0;
-  bool is_learner_ = false;  // as of the last stop
+  // As of the last stop.
+  bool is_learner_ = false;
+  bool is_removed_ = false;
 
   std::unique_ptr<HttpServer> status_server_;
   std::unique_ptr<Thread> thread_;
