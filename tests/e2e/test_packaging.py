@@ -1,45 +1,85 @@
-"""`cmake --install` and the Debian package give a binary that works outside the checkout."""
+"""Installed outside the checkout, the binary and the Python package run a small main job."""
 
 import shutil
 import subprocess
+import sys
+import tomllib
 
 import pytest
-from e2e_support import BINARY, RunDirectory
+from e2e_support import BINARY, REPOSITORY, RunDirectory, run_halograph
 
 pytestmark = pytest.mark.skipif(
     not (BINARY.parent / "CPackConfig.cmake").exists(), reason=f"{BINARY} is not in a build directory"
 )
 
+COMMANDS = [
+    "halograph generate road-sensor --nodes 4096 --output graph",
+    "halograph train graph --workers 2 --hidden 32 --dropout 0.1 --steps 30 --checkpoint-interval 10 "
+    "--threads 1 --rebalance off --output command-run",
+]
+PYTHON_PROGRAM = """
+import halograph
+dataset = halograph.prepare_files("graph", "dataset")
+settings = dict(hidden=32, dropout=0.1, steps=30, checkpoint_interval=10, threads=1, rebalance=False)
+results = halograph.train_model(dataset, "python-run", workers=2, **settings)
+print(halograph.__file__, len(results.read_predictions()))
+"""
 
-def check_installation(prefix, dataset, directory):
-    command = [
-        prefix / "bin/halograph",
-        "train",
-        dataset,
-        "--workers",
-        "2",
-        "--steps",
-        "5",
-        "--output",
-        "run",
-    ]
-    subprocess.run(command, cwd=directory, env={"PATH": "/usr/bin:/bin"}, check=True)
-    assert RunDirectory(directory / "run").read_summary()["steps"] == 5
+
+def check_installation(prefix, directory, python_path=None):
+    python_path = python_path or prefix / "lib/python3/dist-packages"
+    options = {"cwd": directory, "env": {"PATH": f"{prefix}/bin:/usr/bin:/bin", "PYTHONPATH": python_path}}
+    for command in COMMANDS:
+        subprocess.run(command.split(), check=True, **options)
+    output = subprocess.check_output([sys.executable, "-c", PYTHON_PROGRAM], text=True, **options)
+
+    assert output == f"{python_path}/halograph/__init__.py 4096\n"
+    command_run, python_run = (RunDirectory(directory / name) for name in ("command-run", "python-run"))
+    assert command_run.read_digest() == python_run.read_digest()
+    assert python_run.read_summary()["steps"] == 30
+    assert python_run.read_losses()[-1] < 0.8 * python_run.read_losses()[0]
+    assert (python_path / "halograph/py.typed").exists()
     assert (prefix / "share/doc/halograph/examples/deployment/halograph-worker.service").exists()
 
 
-def test_the_installed_binary_trains(small_dataset, tmp_path):
-    subprocess.run(["cmake", "--install", BINARY.parent, "--prefix", tmp_path / "prefix"], check=True)
-    check_installation(tmp_path / "prefix", small_dataset, tmp_path)
+@pytest.fixture(scope="module")
+def installed_prefix(tmp_path_factory):
+    prefix = tmp_path_factory.mktemp("prefix")
+    subprocess.run(["cmake", "--install", BINARY.parent, "--prefix", prefix], check=True)
+    return prefix
+
+
+def test_the_cmake_installation_trains(installed_prefix, tmp_path):
+    check_installation(installed_prefix, tmp_path)
 
 
 @pytest.mark.skipif(not shutil.which("dpkg-shlibdeps"), reason="dpkg-dev is not installed")
-def test_the_debian_package_names_its_dependencies_and_trains(small_dataset, tmp_path):
+def test_the_debian_package_names_its_dependencies_and_trains(tmp_path):
     subprocess.run(["cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", tmp_path], check=True)
     (package,) = tmp_path.glob("halograph_*.deb")
 
-    dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
-    for name in ("etcd-server", "libprotobuf", "libmetis", "libtbb", "libssl", "libcurl"):
-        assert name in dependencies
+    fields = subprocess.check_output(["dpkg-deb", "--field", package, "Depends", "Recommends"], text=True)
+    for name in ("etcd-server", "libprotobuf", "libmetis", "libtbb", "libssl", "libcurl", "python3-numpy"):
+        assert name in fields
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path / "root"], check=True)
-    check_installation(tmp_path / "root/usr", small_dataset, tmp_path)
+    check_installation(tmp_path / "root/usr", tmp_path)
+
+
+@pytest.mark.skipif(not (REPOSITORY / ".git").exists(), reason="the checkout is not a git repository")
+def test_pip_installs_the_committed_python_package_from_a_git_url(installed_prefix, tmp_path):
+    url = f"git+{REPOSITORY.as_uri()}#subdirectory=python"
+    flags = [
+        "--no-build-isolation",
+        "--no-deps",
+        "--no-index",
+        "--no-cache-dir",
+        "--target",
+        tmp_path / "site",
+    ]
+    subprocess.run([sys.executable, "-m", "pip", "install", *flags, url], check=True)
+    check_installation(installed_prefix, tmp_path, python_path=tmp_path / "site")
+
+
+def test_the_python_package_has_the_version_of_the_binary():
+    project = tomllib.loads((REPOSITORY / "python/pyproject.toml").read_text())["project"]
+    assert run_halograph("--version").stdout.split()[1] == project["version"]

@@ -8,7 +8,7 @@ import subprocess
 import sys
 
 import pytest
-from e2e_support import BINARY, RunDirectory, run_halograph, wait_until
+from e2e_support import BINARY, REPOSITORY, RunDirectory, run_halograph, wait_until
 
 from bench.main_job.namespaces import create_topology
 
@@ -20,6 +20,7 @@ for address in sys.argv[2:]:
     connection = socket.create_connection(address.split(":"), timeout=60)
     context.wrap_socket(connection, server_hostname="halograph").close()
 """
+LIST_JOBS = "import halograph, sys; print(halograph.Cluster(sys.argv[1]).list_jobs())"
 
 
 @pytest.fixture
@@ -58,6 +59,14 @@ def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_da
             topology.switch.wrap_command(command), capture_output=True, text=True, timeout=300
         )
 
+    def list_jobs_in_python(cluster_directory):
+        command = topology.switch.wrap_command(
+            [sys.executable, "-c", LIST_JOBS, cluster_directory / "cluster.json"]
+        )
+        return subprocess.run(
+            command, cwd=REPOSITORY / "python/src", capture_output=True, text=True, timeout=300
+        )
+
     def list_workers():
         return json.loads(run_client("workers", "--json").stdout or '{"workers": []}')["workers"]
 
@@ -83,6 +92,8 @@ def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_da
 
         assert sorted(worker["name"] for worker in list_workers()) == ["worker-0", "worker-1", "worker-2"]
         assert "certificate" in run_client("list", cluster_directory=tmp_path / "foreign").stderr
+        assert job_id in list_jobs_in_python(tmp_path / "user").stdout
+        assert "CERTIFICATE_VERIFY_FAILED" in list_jobs_in_python(tmp_path / "foreign").stderr
         machine = topology.machines[0]
         listeners = subprocess.check_output(
             machine.wrap_command(["ss", "--tcp", "--listening", "--numeric"]), text=True

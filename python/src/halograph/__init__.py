@@ -1,1 +1,50 @@
-"""Python client of Halograph."""
+"""Python client of Halograph: prepares datasets, runs jobs and reads their results.
+
+The `halograph` binary does the work. It is HALOGRAPH_BINARY or, without that variable, the one on PATH.
+"""
+
+from .arrays import prepare_arrays, prepare_pyg_data
+from .cluster import Cluster, Job
+from .dataset import Dataset, prepare_files
+from .errors import (
+    ApiError,
+    ClusterUnavailableError,
+    CommandError,
+    HalographError,
+    InputError,
+    JobCancelledError,
+    JobFailedError,
+    UsageError,
+    WaitTimeoutError,
+)
+from .options import JobOptions, PrepareOptions
+from .parquet import prepare_dgl_chunks, prepare_parquet
+from .progress import Progress
+from .results import Results
+from .training import predict_nodes, train_model
+
+__all__ = [
+    "ApiError",
+    "Cluster",
+    "ClusterUnavailableError",
+    "CommandError",
+    "Dataset",
+    "HalographError",
+    "InputError",
+    "Job",
+    "JobCancelledError",
+    "JobFailedError",
+    "JobOptions",
+    "PrepareOptions",
+    "Progress",
+    "Results",
+    "UsageError",
+    "WaitTimeoutError",
+    "predict_nodes",
+    "prepare_arrays",
+    "prepare_dgl_chunks",
+    "prepare_files",
+    "prepare_parquet",
+    "prepare_pyg_data",
+    "train_model",
+]

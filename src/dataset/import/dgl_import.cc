@@ -80,8 +80,8 @@ class DglImporter {
     if (format != "csv" && format != "numpy") {
       throw_error(
           ErrorCode::kInvalidArgument,
-          "{}: the chunk format \"{}\" is not supported, only csv and numpy; convert Parquet with the "
-          "halograph Python package",
+          "{}: the chunk format \"{}\" is not supported, only csv and numpy; import Parquet chunks with "
+          "prepare_dgl_chunks of the halograph Python package",
           metadata_path_.native(), format);
     }
     ChunkList chunks{.is_text = format == "csv"};

@@ -25,7 +25,8 @@ InputFormat detect_file_format(const std::filesystem::path& path) {
   const std::string extension = convert_to_lower_case(path.extension().native());
   if (extension == ".parquet" || extension == ".pt" || extension == ".pth") {
     throw_error(ErrorCode::kInvalidArgument,
-                "{}: convert Parquet files and PyTorch Geometric objects with the halograph Python package",
+                "{}: import Parquet files with prepare_parquet, and PyTorch Geometric objects with "
+                "prepare_pyg_data, of the halograph Python package",
                 path.native());
   }
   if (extension == ".npy") {

@@ -1,0 +1,193 @@
+"""Makes datasets from NumPy arrays and PyTorch Geometric objects, by way of the NumPy layout."""
+
+import math
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeAlias, Unpack
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .dataset import (
+    CHUNK_VALUE_COUNT,
+    Dataset,
+    make_conversion_directory,
+    prepare_files,
+    translate_input_errors,
+    write_array_chunks,
+)
+from .errors import InputError
+from .options import PrepareOptions, StrPath
+
+Names: TypeAlias = Sequence[int] | Sequence[str] | NDArray[Any]
+
+
+def prepare_arrays(
+    output_directory: StrPath,
+    *,
+    edge_index: ArrayLike,
+    features: ArrayLike,
+    labels: ArrayLike | None = None,
+    train_index: ArrayLike | None = None,
+    valid_index: ArrayLike | None = None,
+    test_index: ArrayLike | None = None,
+    edge_weight: ArrayLike | None = None,
+    node_ids: Names | None = None,
+    label_names: Names | None = None,
+    quiet: bool = False,
+    **options: Unpack[PrepareOptions],
+) -> Dataset:
+    """Prepares arrays, memory maps or tensors with the shapes of the NumPy layout.
+
+    `edge_index` and the splits hold row indices; a split may also be a bool mask. `node_ids` names the rows,
+    and `label_names` the classes or output columns. `labels` may be strings, where None and "" are unlabeled.
+    """
+    if labels is not None and not is_tensor(labels) and np.asarray(labels).dtype.kind in "OSUT":
+        labels, label_names = encode_text_labels(np.asarray(labels, dtype=object), label_names)
+    arrays = {
+        "edge_index": edge_index,
+        "features": features,
+        "labels": labels,
+        "train_index": train_index,
+        "valid_index": valid_index,
+        "test_index": test_index,
+        "edge_weight": edge_weight,
+    }
+    with make_conversion_directory(output_directory) as directory:
+        for name, values in arrays.items():
+            if values is not None:
+                write_array(directory / f"{name}.npy", values)
+        for name, names in {"node_ids": node_ids, "label_names": label_names}.items():
+            if names is not None:
+                write_names(directory / f"{name}.txt", names)
+        file_pattern = re.compile(rf"{re.escape(str(directory))}/(\w+)\.(?:npy|txt)")
+        with translate_input_errors(lambda message: file_pattern.sub(r"\1", message)):
+            return prepare_files(directory, output_directory, quiet=quiet, **options)
+
+
+def prepare_pyg_data(
+    data: Any,
+    output_directory: StrPath,
+    *,
+    split_index: int | None = None,
+    node_ids: Names | None = None,
+    label_names: Names | None = None,
+    quiet: bool = False,
+    **options: Unpack[PrepareOptions],
+) -> Dataset:
+    """Prepares x, edge_index, y, edge_weight and the three masks of a torch_geometric.data.Data.
+
+    `split_index` selects a column of masks that hold several splits.
+    """
+    if hasattr(data, "node_types"):
+        raise InputError("data is heterogeneous; convert it with to_homogeneous()")
+    for name in ("x", "edge_index"):
+        if getattr(data, name, None) is None:
+            raise InputError(f"data.{name} is missing; expected a Data object with x and edge_index")
+    validation_name = "valid_mask" if hasattr(data, "valid_mask") else "val_mask"
+    return prepare_arrays(
+        output_directory,
+        edge_index=data.edge_index,
+        features=data.x,
+        labels=getattr(data, "y", None),
+        train_index=select_mask(data, "train_mask", split_index),
+        valid_index=select_mask(data, validation_name, split_index),
+        test_index=select_mask(data, "test_mask", split_index),
+        edge_weight=getattr(data, "edge_weight", None),
+        node_ids=node_ids,
+        label_names=label_names,
+        quiet=quiet,
+        **options,
+    )
+
+
+def select_mask(data: Any, name: str, split_index: int | None) -> Any:
+    mask = getattr(data, name, None)
+    if mask is None:
+        return None
+    if mask.ndim == 2:
+        split_count = mask.shape[1]
+        if (split_index is None and split_count > 1) or not 0 <= (split_index or 0) < split_count:
+            raise InputError(
+                f"data.{name} has {split_count} splits and split_index is {split_index}, "
+                f"expected 0 to {split_count - 1}"
+            )
+        mask = mask[:, split_index or 0]
+    if ((mask != 0) & (mask != 1)).any():
+        raise InputError(f"data.{name} has values other than 0 and 1, expected a mask")
+    return mask != 0
+
+
+def is_tensor(values: object) -> bool:
+    return hasattr(values, "detach")
+
+
+def split_tensor(tensor: Any) -> Iterator[NDArray[Any]]:
+    """Yields dense chunks of rows, in a dtype that NumPy has, from any device and layout."""
+    import torch
+
+    tensor = tensor.detach()
+    if tensor.layout != torch.strided:
+        tensor = tensor.to_sparse_coo().coalesce()
+    rows_per_chunk = CHUNK_VALUE_COUNT // max(math.prod(tensor.shape[1:]), 1) + 1
+    for start in range(0, max(len(tensor), 1), rows_per_chunk):
+        chunk = tensor.narrow_copy(0, start, min(rows_per_chunk, len(tensor) - start)).to_dense().cpu()
+        yield (chunk.float() if chunk.dtype == torch.bfloat16 else chunk).numpy()
+
+
+def write_array(path: Path, values: Any) -> None:
+    """Makes no copy of a whole array or tensor."""
+    if is_tensor(values):
+        try:
+            values = values.detach().numpy()
+        except TypeError:  # The device, the layout or the dtype has no view in NumPy.
+            write_array_chunks(path, len(values), split_tensor(values))
+            return
+    if np.ma.is_masked(values):
+        raise InputError(f"{path.stem} has masked values; replace them with filled()")
+    array = np.asarray(values)
+    if array.dtype.kind not in "biuf":
+        raise InputError(f"{path.stem} has dtype {array.dtype}, expected a dense array of numbers or bools")
+    np.save(path, array)
+
+
+def convert_to_text(parameter: str, values: Iterable[object]) -> Iterator[str]:
+    for row, value in enumerate(values):
+        text = value.decode() if isinstance(value, bytes) else str(value)
+        is_valid_type = isinstance(value, str | bytes | int | np.integer)
+        if not is_valid_type or not text or "\n" in text or "\r" in text:
+            raise InputError(
+                f"{parameter}: row {row} is {value!r}, expected an integer or a non-empty line of text"
+            )
+        yield text
+
+
+def write_names(path: Path, names: Any) -> None:
+    """Writes one name per line. Duplicates are found by their hashes, in 16 bytes per name."""
+    names = names.cpu().numpy() if is_tensor(names) else names
+    hashes = np.fromiter(map(hash, convert_to_text(path.stem, names)), np.int64, len(names))
+    hashes.sort()
+    repeated_hashes = set(hashes[1:][hashes[1:] == hashes[:-1]].tolist())
+    first_rows: dict[str, int] = {}
+    with path.open("w", encoding="utf-8") as file:
+        for row, text in enumerate(convert_to_text(path.stem, names)):
+            if hash(text) in repeated_hashes and first_rows.setdefault(text, row) != row:
+                raise InputError(f"{path.stem}: rows {first_rows[text]} and {row} are both {text!r}")
+            file.write(text + "\n")
+
+
+def encode_text_labels(labels: NDArray[Any], label_names: Names | None) -> tuple[NDArray[Any], Names]:
+    """Returns class indices and class names. Without `label_names`, the classes are sorted."""
+    if labels.ndim != 1:
+        raise InputError(f"labels has shape {labels.shape} and is not numeric, expected one string per node")
+    if label_names is None:
+        label_names = sorted({label for label in labels if isinstance(label, str) and label})
+    class_indices = {name: index for index, name in enumerate(label_names)}
+    classes = np.full(len(labels), -1, np.int32)
+    for row, label in enumerate(labels):
+        if label in class_indices:
+            classes[row] = class_indices[label]
+        elif not (label is None or label == "" or (isinstance(label, float) and math.isnan(label))):
+            raise InputError(f"labels: row {row} is {label!r}, expected None or the name of a class")
+    return classes, label_names

@@ -1,0 +1,165 @@
+"""Jobs on a running cluster."""
+
+import math
+import os
+import time
+import urllib.parse
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any, Unpack
+
+from .api import ApiClient
+from .binary import run_command
+from .errors import JobCancelledError, JobFailedError, UsageError, WaitTimeoutError
+from .options import JobOptions, ModelChoice, StrPath
+from .progress import Progress, ProgressCallback
+from .results import Results
+
+# The coordinator answers early when the job ends.
+WATCH_INTERVAL_SECONDS = 0.5
+# Long enough for every coordinator's machine to reboot.
+WATCH_RETRY_SECONDS = 900.0
+
+
+class Cluster:
+    """A client of the cluster that `cluster_file` describes.
+
+    The files default to HALOGRAPH_CLUSTER, and to HALOGRAPH_TOKEN_FILE or the cluster file's `token_file`.
+    `retry_timeout` is in seconds; it defaults to 60, and to 900 while a job is watched.
+    """
+
+    def __init__(
+        self,
+        cluster_file: StrPath | None = None,
+        *,
+        token_file: StrPath | None = None,
+        retry_timeout: float | None = None,
+    ) -> None:
+        cluster_file = cluster_file or os.environ.get("HALOGRAPH_CLUSTER")
+        token_file = token_file or os.environ.get("HALOGRAPH_TOKEN_FILE")
+        if not cluster_file:
+            raise UsageError("no cluster is named; pass cluster_file or set HALOGRAPH_CLUSTER")
+        self.cluster_file = Path(cluster_file).absolute()
+        self._token_file = Path(token_file).absolute() if token_file else None
+        self._retry_timeout = retry_timeout
+        self._api = ApiClient(self.cluster_file, self._token_file)
+
+    def submit_job(self, dataset: StrPath, **options: Unpack[JobOptions]) -> "Job":
+        """Queues a job on `dataset`, a path or URL that every worker can read."""
+        return Job(self, self._run_command("submit", dataset, options).strip())
+
+    def get_job(self, job_id: str) -> "Job":
+        """Returns an earlier job. Raises ApiError if there is none with this ID."""
+        job = Job(self, job_id)
+        job.get_status()
+        return job
+
+    def list_jobs(self) -> list[Progress]:
+        return [Progress.parse_reply(job) for job in self._get_json("/v1/jobs")["jobs"]]
+
+    def list_workers(self) -> list[dict[str, Any]]:
+        return list(self._get_json("/v1/workers")["workers"])
+
+    def _get_json(self, path: str, default_retry_timeout: float = 60, time_left: float = math.inf) -> Any:
+        retry_timeout = default_retry_timeout if self._retry_timeout is None else self._retry_timeout
+        return self._api.get_json(path, min(retry_timeout, time_left))
+
+    def _run_command(self, command: str, argument: StrPath, options: Mapping[str, object]) -> str:
+        connection = {
+            "cluster": self.cluster_file,
+            "token_file": self._token_file,
+            "retry_timeout": self._retry_timeout,
+        }
+        return run_command(command, [argument], {**connection, **options})
+
+
+class Job:
+    """A job on a cluster. It continues when the interpreter is interrupted or exits."""
+
+    def __init__(self, cluster: Cluster, job_id: str) -> None:
+        self.job_id = job_id
+        self._cluster = cluster
+        self._path = "/v1/jobs/" + urllib.parse.quote(job_id, safe="")
+
+    def __repr__(self) -> str:
+        return f"Job({self.job_id!r})"
+
+    def get_status(self) -> Progress:
+        return Progress.parse_reply(self._cluster._get_json(f"{self._path}/progress"))
+
+    def get_history(self, from_step: int = 0) -> list[dict[str, Any]]:
+        """Returns a sample of at most 1,000 steps. Results.read_history has all of them."""
+        return list(self._cluster._get_json(f"{self._path}/history?from_step={from_step:d}")["history"])
+
+    def get_events(self) -> list[dict[str, Any]]:
+        """Returns the latest starts, checkpoints, recoveries and errors."""
+        return list(self._cluster._get_json(f"{self._path}/logs")["events"])
+
+    def watch_progress(self, timeout: float | None = None) -> Iterator[Progress]:
+        """Yields the progress whenever it has changed, through the state in which the job ends."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        previous: Progress | None = None
+        while True:
+            path = f"{self._path}/progress?wait_seconds={WATCH_INTERVAL_SECONDS if previous else 0}"
+            reply = self._cluster._get_json(path, WATCH_RETRY_SECONDS, deadline - time.monotonic())
+            progress = Progress.parse_reply(reply)
+            if progress != previous:
+                yield progress
+            if progress.has_ended:
+                return
+            if time.monotonic() >= deadline:
+                raise WaitTimeoutError(f"job {self.job_id} is still {progress.state} after {timeout} s")
+            previous = progress
+
+    def wait_for_success(
+        self, timeout: float | None = None, on_progress: ProgressCallback | None = None
+    ) -> Progress:
+        """Returns the final progress, or raises JobFailedError, JobCancelledError or WaitTimeoutError."""
+        for progress in self.watch_progress(timeout):
+            if on_progress:
+                on_progress(progress)
+        if progress.state == "failed":
+            raise JobFailedError(f"job {self.job_id} failed: {progress.reason}")
+        if progress.state == "cancelled":
+            raise JobCancelledError(f"job {self.job_id} was cancelled")
+        return progress
+
+    def save_checkpoint(self) -> None:
+        """Returns once a checkpoint of the current step or a later one is on two machines."""
+        self._cluster._run_command("checkpoint", self.job_id, {})
+
+    def cancel_job(self) -> None:
+        """Stops the job. Steps after its saved checkpoint are lost."""
+        self._cluster._run_command("cancel", self.job_id, {})
+
+    def resume_job(self, *, steps: int | None = None, workers: int | None = None) -> None:
+        """Continues a cancelled or failed job, or extends a finished one to `steps` in all."""
+        self._cluster._run_command("resume", self.job_id, {"steps": steps, "workers": workers})
+
+    def delete_job(self) -> None:
+        """Deletes a job that has ended, with its checkpoints and results."""
+        self._cluster._run_command("delete", self.job_id, {})
+
+    def export_results(
+        self,
+        output_directory: StrPath,
+        *,
+        model: ModelChoice = "final",
+        scores: bool = False,
+        embeddings: bool = False,
+        checkpoint: bool = False,
+        dataset: StrPath | None = None,
+        overwrite: bool = False,
+    ) -> Results:
+        """Downloads the results; of an unfinished job, the latest saved weights. See `halograph export`."""
+        options = {
+            "output": output_directory,
+            "model": model,
+            "scores": scores,
+            "embeddings": embeddings,
+            "checkpoint": checkpoint,
+            "dataset": dataset,
+            "overwrite": overwrite,
+        }
+        self._cluster._run_command("export", self.job_id, options)
+        return Results(output_directory)

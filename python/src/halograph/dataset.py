@@ -1,0 +1,81 @@
+"""Prepared datasets, and the steps that all converters share."""
+
+import contextlib
+import json
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .binary import run_command
+from .errors import CommandError, InputError
+from .options import StrPath
+
+# The size of one chunk of a conversion, in array elements.
+CHUNK_VALUE_COUNT = 1 << 20
+
+
+class Dataset:
+    """A directory that `halograph prepare` wrote. It can be passed wherever a path is expected."""
+
+    def __init__(self, directory: StrPath) -> None:
+        self.directory = Path(directory).absolute()
+        try:
+            manifest = json.loads((self.directory / "dataset.json").read_bytes())
+            self.node_count: int = manifest["node_count"]
+            self.edge_count: int = manifest["edge_count"]
+            self.feature_count: int = manifest["feature_count"]
+            self.output_count: int = manifest["output_count"]
+            self.task: str = manifest["task"]
+            self.label_names: list[str] = manifest["label_names"]
+        except (OSError, ValueError, KeyError) as error:
+            raise InputError(f"{self.directory} is not a prepared dataset: {error!r}") from error
+
+    def __fspath__(self) -> str:
+        return str(self.directory)
+
+    def __repr__(self) -> str:
+        return f"Dataset({str(self.directory)!r})"
+
+
+def prepare_files(
+    input_path: StrPath, output_directory: StrPath, *, quiet: bool = False, **options: object
+) -> Dataset:
+    """Runs `halograph prepare`. `options` are any of its flags, such as label_columns=["speed"]."""
+    try:
+        run_command("prepare", [input_path], {**options, "output": output_directory}, quiet=quiet)
+    except CommandError as error:
+        raise InputError(str(error)) from None
+    return Dataset(output_directory)
+
+
+@contextlib.contextmanager
+def make_conversion_directory(output_directory: StrPath) -> Iterator[Path]:
+    """Yields a temporary directory beside the output, because /tmp is often small or in memory."""
+    output_path = Path(output_directory).resolve()
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=f".{output_path.name}.input-", dir=output_path.parent) as name:
+        yield Path(name)
+
+
+@contextlib.contextmanager
+def translate_input_errors(translate_message: Callable[[str], str]) -> Iterator[None]:
+    """Lets an error name the user's input instead of a temporary file."""
+    try:
+        yield
+    except InputError as error:
+        raise InputError(translate_message(str(error))) from None
+
+
+def write_array_chunks(path: Path, row_count: int, chunks: Iterable[NDArray[Any]]) -> None:
+    """Writes a .npy file. The chunks have one dtype and row shape, and `row_count` rows in all."""
+    with path.open("wb") as file:
+        for index, chunk in enumerate(chunks):
+            if index == 0:
+                shape = (row_count, *chunk.shape[1:])
+                header = {"descr": chunk.dtype.str, "fortran_order": False, "shape": shape}
+                np.lib.format.write_array_header_1_0(file, header)
+            file.write(chunk.tobytes())

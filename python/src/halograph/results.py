@@ -1,0 +1,76 @@
+"""Reads the directory that train, export or predict wrote."""
+
+import json
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import InputError
+from .options import ModelChoice, StrPath
+
+if TYPE_CHECKING:
+    import torch
+
+
+class Results:
+    """Per-node arrays are read-only memory maps, with rows in the order of read_node_ids or of the input."""
+
+    def __init__(self, directory: StrPath) -> None:
+        self.directory = Path(directory).absolute()
+        self._find_file("summary.json", "expected the output of train, export or predict")
+
+    def __fspath__(self) -> str:
+        return str(self.directory)
+
+    def __repr__(self) -> str:
+        return f"Results({str(self.directory)!r})"
+
+    def read_summary(self) -> dict[str, Any]:
+        return dict(json.loads((self.directory / "summary.json").read_bytes()))
+
+    def read_history(self) -> list[dict[str, Any]]:
+        """Returns one record per applied step."""
+        with self._find_file("history.jsonl", "only train and export write it").open("rb") as file:
+            return [json.loads(line) for line in file]
+
+    def read_predictions(self) -> NDArray[Any]:
+        """Returns each node's class index, labels or values."""
+        return self._map_array("predictions.npy", "the job had not finished when it was exported")
+
+    def read_scores(self) -> NDArray[np.float32]:
+        """Returns the output layer, before softmax or sigmoid."""
+        return self._map_array("scores.npy", "train, export or predict with scores=True")
+
+    def read_embeddings(self) -> NDArray[np.float32]:
+        """Returns the last hidden layer."""
+        return self._map_array("embeddings.npy", "train, export or predict with embeddings=True")
+
+    def read_node_ids(self) -> list[str]:
+        """Returns the user's ID of each row. Integer IDs are in decimal."""
+        return self._read_lines("node_ids.txt", "the input had no node IDs, so row i is node i")
+
+    def read_label_names(self) -> list[str]:
+        """Returns the name of each class or output column."""
+        return self._read_lines("label_names.txt", "the input had no label names")
+
+    def load_model(self, weights: ModelChoice = "final") -> "torch.nn.Module":
+        """Returns the PyTorch Geometric model, in evaluation mode. Needs the extra `torch`."""
+        from .torch_models import load_model
+
+        self._find_file("model.json", "only train and export write it")
+        return load_model(self.directory, weights)
+
+    def _find_file(self, name: str, remedy: str) -> Path:
+        if not (self.directory / name).is_file():
+            raise InputError(f"{self.directory} has no {name}; {remedy}")
+        return self.directory / name
+
+    def _map_array(self, name: str, remedy: str) -> NDArray[Any]:
+        array: NDArray[Any] = np.load(self._find_file(name, remedy), mmap_mode="r")
+        return array
+
+    def _read_lines(self, name: str, remedy: str) -> list[str]:
+        with self._find_file(name, remedy).open(encoding="utf-8", newline="\n") as file:
+            return [line.removesuffix("\n") for line in file]
