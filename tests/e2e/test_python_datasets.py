@@ -150,7 +150,6 @@ def test_parquet_with_integer_ids_weights_masks_and_several_targets(write_parque
         speed=[3.5, 1.5, None],
         flow=[30, 10, 20],
         fit=[True, True, False],
-        tune=[False, False, True],
     )
     dataset = halograph.prepare_parquet(
         tmp_path / "dataset",
@@ -174,8 +173,27 @@ def test_parquet_with_integer_ids_weights_masks_and_several_targets(write_parque
 
 
 @pytest.mark.parametrize(
+    ("labels", "label_names"),
+    [
+        ({"tags": [None, [1, 1], [0, 0]]}, ["tags[0]", "tags[1]"]),
+        ({"1": [None, True, False], "split": [None, 1, 0]}, ["1", "split"]),
+    ],
+)
+def test_parquet_labels_may_be_null_and_have_any_name(write_parquet, tmp_path, labels, label_names):
+    dataset = halograph.prepare_parquet(
+        tmp_path / "dataset",
+        edges=write_parquet("edges.parquet", source=[0], destination=[1]),
+        nodes=write_parquet("nodes.parquet", id=[0, 1, 2], **labels),
+        label_columns=list(labels),
+    )
+    assert (dataset.task, dataset.label_names) == ("multilabel", label_names)
+    np.testing.assert_array_equal(read_dataset(dataset.directory).labels, [[np.nan] * 2, [1, 1], [0, 0]])
+
+
+@pytest.mark.parametrize(
     ("changes", "message"),
     [
+        ({"x": [[1, 2], None]}, r"second\.parquet, row 1.*x\[0\]"),
         ({"x": [[1, 2], [1, np.nan]]}, r"second\.parquet, row 1.*x\[1\]"),
         ({"x": [[1, 2], [1]]}, r"second\.parquet, row 1: column 'x' is not a list of length 2"),
         ({"id": ["c", None]}, r"second\.parquet, row 1: column 'id' is null"),

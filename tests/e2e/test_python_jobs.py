@@ -82,7 +82,9 @@ def test_an_exception_from_the_callback_saves_a_checkpoint_for_the_next_call(sma
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
-def test_no_process_outlives_the_interpreter(small_dataset, tmp_path, signal_number):
+def test_a_signal_to_the_interpreter_saves_a_checkpoint_and_leaves_no_process(
+    small_dataset, tmp_path, signal_number
+):
     program = f"""
 import signal, halograph
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -96,14 +98,21 @@ halograph.train_model({str(small_dataset)!r}, {str(tmp_path)!r}, on_progress=rep
         start_new_session=True,
     ) as process:
         try:
-            assert int(process.stdout.readline()) > 0
+            step = int(process.stdout.readline())
             assert len(find_processes_using(tmp_path)) > 2
         finally:
             os.killpg(process.pid, signal_number)
         assert process.wait() == -signal_number
     if signal_number == signal.SIGINT:
         assert find_processes_using(tmp_path) == []
-    wait_until(lambda: not find_processes_using(tmp_path), "the processes have ended")
+    wait_until(lambda: not find_processes_using(tmp_path), "the processes to end")
+
+    def check_saved_step(progress):
+        assert progress.saved_step >= step
+        raise StopIteration
+
+    with pytest.raises(StopIteration):
+        halograph.train_model(small_dataset, tmp_path, on_progress=check_saved_step, **ENDLESS_JOB)
 
 
 def test_a_submitted_job_is_watched_extended_exported_and_deleted(cluster, small_dataset, tmp_path):

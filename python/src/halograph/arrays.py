@@ -164,7 +164,7 @@ def convert_to_text(parameter: str, values: Iterable[object]) -> Iterator[str]:
 
 
 def write_names(path: Path, names: Any) -> None:
-    """Writes one name per line. Duplicates are found by their hashes, in 16 bytes per name."""
+    """Writes one name per line. Duplicates are found by their hashes, without a set of all names."""
     names = names.cpu().numpy() if is_tensor(names) else names
     hashes = np.fromiter(map(hash, convert_to_text(path.stem, names)), np.int64, len(names))
     hashes.sort()

@@ -67,7 +67,9 @@ class ErrorStream:
         message = "\n".join(self._error_lines or self._notices).removeprefix(ERROR_PREFIX)
         if exit_status < 0:
             message = f"halograph {command} was ended by signal {-exit_status}\n{message}"
-        return ERROR_TYPES.get(exit_status, CommandError)(message.strip())
+        if exit_status in ERROR_TYPES:
+            return ERROR_TYPES[exit_status](message.strip())
+        return CommandError(message.strip(), exit_status)
 
 
 def start_process(arguments: Sequence[str], output: IO[bytes], errors: IO[bytes]) -> subprocess.Popen[bytes]:

@@ -48,7 +48,9 @@ def prepare_files(
     try:
         run_command("prepare", [input_path], {**options, "output": output_directory}, quiet=quiet)
     except CommandError as error:
-        raise InputError(str(error)) from None
+        if error.exit_status == 1:
+            raise InputError(str(error)) from None
+        raise
     return Dataset(output_directory)
 
 

@@ -16,6 +16,10 @@ class UsageError(HalographError, ValueError):
 class CommandError(HalographError):
     """The binary is missing, was ended by a signal, or reported an error that has no other class."""
 
+    def __init__(self, message: str, exit_status: int | None = None) -> None:
+        super().__init__(message)
+        self.exit_status = exit_status
+
 
 class JobFailedError(HalographError):
     """The job ended in the state `failed`."""

@@ -101,13 +101,12 @@ class NodeColumns:
         features = [f"feature {flat}" for name in self._feature_names for flat in table.get_flat_names(name)]
         labels = [flat for name in self._label_names for flat in table.get_flat_names(name)]
         table.write_csv(path, ["id", *features, *labels, *self._split_names], id_names=[self._id_name])
-        last_label = 1 + len(features) + len(labels)
         return {
             "header": "edges,nodes",
-            "id_column": 1,
+            "id_column": "id",
             "feature_columns": format_column_range(2, len(features)),
             "label_columns": format_column_range(2 + len(features), len(labels)),
-            "split_column": last_label + 1 if "split" in self._split_names else None,
+            "split_column": None if self._split_names else "none",
             "text_labels": any(map(table.has_text, self._label_names)),
         }
 

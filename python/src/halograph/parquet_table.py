@@ -1,5 +1,6 @@
 """Reads Parquet files in batches of flat columns, and writes them in formats that `prepare` imports."""
 
+import contextlib
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -17,6 +18,7 @@ from .errors import InputError
 
 READ_BUFFER_BYTES = 1 << 16
 MAX_BATCH_ROW_COUNT = 1 << 16
+WIDTH_SEARCH_ROW_COUNT = 256
 
 
 def get_value_type(column_type: Any) -> Any:
@@ -40,15 +42,13 @@ class ParquetTable:
         self.row_counts = [open_file(path).metadata.num_rows for path in paths]
         if not any(self.row_counts):
             raise InputError(f"{paths[0]} has no rows")
-        first_file = open_file(paths[np.flatnonzero(self.row_counts)[0]])
-        self._schema = first_file.schema_arrow
+        self._schema = open_file(paths[np.flatnonzero(self.row_counts)[0]]).schema_arrow
         index_names = (self._schema.pandas_metadata or {}).get("index_columns", [])
         self.column_names = column_names or [name for name in self._schema.names if name not in index_names]
         for path in paths:
             self._check_schema(path)
-        first_row = next(first_file.iter_batches(1, columns=list(set(self.column_names))))
         self._list_widths = {
-            name: len(first_row[name][0].as_py() or [None])
+            name: self._find_list_width(name)
             for name in self.column_names
             if is_list_type(self._schema.field(name).type)
         }
@@ -93,10 +93,19 @@ class ParquetTable:
         for name in self.column_names:
             actual, expected = schema.field(name).type, self._schema.field(name).type
             is_same_kind = all(test(actual) == test(expected) for test in (is_list_type, is_text_type))
-            if not is_same_kind and not pa.types.is_null(actual):
+            is_all_null = pa.types.is_null(actual) and not is_list_type(expected)
+            if not is_same_kind and not is_all_null:
                 raise InputError(
                     f"{path}: column {name!r} has type {actual}, but another file has {expected}"
                 )
+
+    def _find_list_width(self, name: str) -> int:
+        for path in self.paths:
+            with translate_read_errors(path):
+                for batch in open_file(path).iter_batches(WIDTH_SEARCH_ROW_COUNT, columns=[name]):
+                    if batch[name].null_count < len(batch):
+                        return max(len(batch[name].drop_null()[0]), 1)
+        raise InputError(f"{self.paths[0]}: column {name!r} has only nulls")
 
     def _read_batches(self, id_names: Sequence[str]) -> Iterator[tuple[int, list[Any]]]:
         """Yields the index of each batch's first row, and its flat columns."""
@@ -104,15 +113,13 @@ class ParquetTable:
         batch_size = min(CHUNK_VALUE_COUNT // width + 1, MAX_BATCH_ROW_COUNT)
         first_row = 0
         for path in self.paths:
-            try:
+            with translate_read_errors(path):
                 for batch in open_file(path).iter_batches(batch_size, columns=list(set(self.column_names))):
                     columns = []
                     for name in self.column_names:
                         columns += self._flatten_column(name, batch[name], first_row, name in id_names)
                     yield first_row, columns
                     first_row += len(batch)
-            except (OSError, pa.ArrowException) as error:
-                raise InputError(f"cannot read {path}: {error}") from error
 
     def _flatten_column(self, name: str, column: Any, first_row: int, is_required: bool) -> list[Any]:
         def refuse_rows(is_invalid: Any, cause: str) -> None:
@@ -122,10 +129,10 @@ class ParquetTable:
         if is_required:
             refuse_rows(column.is_null(), "is null")
         if width := self._list_widths.get(name):
-            lengths = pc.list_value_length(column).fill_null(0)
+            lengths = pc.list_value_length(column)
             refuse_rows(pc.not_equal(lengths, width), f"is not a list of length {width}")
-            values = column.flatten()
-            return [values.take(np.arange(index, len(values), width)) for index in range(width)]
+            # A null list is null in every flat column.
+            return [pc.list_element(column, index) for index in range(width)]
         if is_text_type(column.type):
             column = column.cast(get_value_type(column.type)).cast(pa.string())
             # A text table would not preserve these values.
@@ -136,12 +143,18 @@ class ParquetTable:
         return [column]
 
 
-def open_file(path: Path) -> Any:
-    """With these options, memory use does not depend on the size of the row groups."""
+@contextlib.contextmanager
+def translate_read_errors(path: Path) -> Iterator[None]:
     try:
-        return pq.ParquetFile(path, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
+        yield
     except (OSError, pa.ArrowException) as error:
         raise InputError(f"cannot read {path}: {error}") from error
+
+
+def open_file(path: Path) -> Any:
+    """With these options, memory use does not depend on the size of the row groups."""
+    with translate_read_errors(path):
+        return pq.ParquetFile(path, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
 
 
 def translate_locations(message: str, tables: Mapping[Path, ParquetTable]) -> str:
