@@ -171,6 +171,7 @@ def main() -> None:
         for repeat in range(arguments.repeats):
             for name, runs in results.items():
                 runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
+                print(f"{name}: {runs[-1]['job_seconds']:.1f} s", file=sys.stderr)
     print_table(results)
 
 

@@ -1,0 +1,68 @@
+# When to move a straggler's work
+
+## The problem
+
+A move changes the job's numbers and costs seconds, so noise must never cause one. A worker that is 3 times slower must
+cause one within some twenty steps. Both are judged from busy times that each worker reports as medians of five steps.
+
+## How long a slowdown must last
+
+Undisturbed jobs on a shared 32-core host, one run each. The figure is the largest slowdown against the median worker
+that any worker showed in every sample of some window.
+
+| Workers, cores, load average | One sample | 10 steps and 1 s | 10 steps and 3 s | 30 steps and 10 s |
+|---|---|---|---|---|
+| 4, 26, 115 | 2.30 | 1.36 | 1.07 | 0.97 |
+| 8, 26, 115 | 5.51 | 1.47 | 1.01 | 0.81 |
+| 5, 4, 115 | 2.14 | 1.34 | 1.11 | 0.88 |
+| 16, 8, 778 | 1.84 | 1.29 | 1.24 | 1.04 |
+| 24, 26, 773 | 2.34 | 1.34 | 1.30 | 1.06 |
+
+A window of 10 steps and 3 s, in which every sample must agree, keeps this noise well below 1.6. For naming alone, one
+sample above 1.5 named some worker in 38% of the 8-worker samples, and three steps of agreement in 12%. With 1.7 the
+shares were 15% and 3%. The code uses three steps and 1.6.
+
+## Three wrong guesses
+
+**That a loaded host is the worst noise.** On 64 one-core virtual machines, undisturbed busy times reach 1.8 to 2.2 times
+the median and stay there for seconds. With a fixed threshold, an undisturbed job moved four times, at 7 s each, and took
+157 s instead of about 125. The gain was also overestimated, because after a move the next slowest worker sets the pace.
+
+`NoisyMachinesTest` models those machines: 64 workers, 400 steps, a persistent and a drifting log-normal factor, 100 seeds.
+The spread is the median worker's time over that of the fastest tenth, which stragglers cannot raise. The threshold is a
+power of it, kept between 1.6 and 2.4.
+
+| Threshold | Undisturbed jobs that move | A 3x worker moves within 20 steps | At all |
+|---|---|---|---|
+| Fixed 1.6 | 82 | 96 | 96 |
+| spread^2.2 | 58 | 98 | 99 |
+| spread^2.6 | 30 | 97 | 99 |
+| spread^3 | 13 | 97 | 100 |
+| spread^3.4 | 5 | 94 | 100 |
+| spread^4 | 0 | 86 | 100 |
+| **spread^4, 1.5 times the next slowest worker, and a window of up to 20 steps** | 0 | 83 (within 30) | 100 |
+
+The last row gains nothing in the model. It is there for machines that are slower for good than the model's.
+
+**That a higher threshold handles an oversubscribed host.** With 999 workers on 26 cores, the median worker finishes
+within one time slice and others are preempted, so they look 4 to 25 times slower. An undisturbed job began two moves in
+40 s. No straggler is now moved above two threads per core, and a straggler must be busy for 40% of a step.
+
+**That a slow link needs a smaller share.** With one of 8 workers capped at 10 Mbit/s, its share went to 0.18, 0.04 and
+0.02 in three moves, and it was still named: its halo and its part of the all-reduce do not shrink with its shards. Each
+move also waited 11 to 14 s for a checkpoint over that link. Such a worker now gives up all its shards and receives no
+replicas. Undisturbed round trips on the virtual machines reached 10 times their median, so the steps must also have
+become twice as long.
+
+## Giving work back
+
+The first rule returned shards only if every sample showed the worker under 70% of the others' busy time. A worker with
+a share near 0.6 rarely meets that, and one test took 175 s instead of 24. A worker whose median speed is above 0.7 now
+gets its whole share back. The doubling wait between moves bounds the damage if that is wrong: a worker that changes
+speed every 20 s causes at most 9 moves in an hour.
+
+## Not measured
+
+`python -m bench.rebalance DATASET` times the slow-worker and slow-link scenarios, but there is no valid table from it
+yet. On a loaded host, stopping a worker two thirds of the time costs it little, since it had a third of a core anyway.
+An attempt on a quiet host, with 3 million nodes and 16 workers, allowed 220 s for three jobs and ended before any result.
