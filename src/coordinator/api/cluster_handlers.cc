@@ -169,6 +169,12 @@ ApiResponse handle_remove_machine(ApiCall& call) {
   return make_json_response({{"machine", machine}, {"is_removed", true}});
 }
 
+ApiResponse handle_get_caller(ApiCall& call) {
+  call.access_state([](ClusterState&) {});  // Checks the token.
+  return make_json_response(
+      {{"name", call.get_caller().name()}, {"is_administrator", call.get_caller().is_administrator()}});
+}
+
 ApiResponse handle_list_users(ApiCall& call) {
   json users = json::array();
   call.access_state([&](ClusterState& state) {

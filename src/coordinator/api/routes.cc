@@ -169,6 +169,7 @@ std::span<const Route> get_routes() {
        "Return a drained machine to service"},
       {"DELETE", "/v1/machines/{machine}", kAdministrator, handle_remove_machine,
        "Forget a machine that is gone for good"},
+      {"GET", "/v1/user", kUser, handle_get_caller, "The user to whom the token belongs"},
       {"GET", "/v1/users", kAdministrator, handle_list_users, "List the users"},
       {.method = "POST",
        .path = "/v1/users",

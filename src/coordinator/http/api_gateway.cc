@@ -65,6 +65,7 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, const std::string& nam
     : options_(options),
       coordinator_(coordinator),
       store_(store),
+      dashboard_(options.cluster.coordinator_urls),
       client_(make_client_options(options.cluster)) {
   const CoordinatorConfig& self = get_coordinator_config(options.cluster, name);
   HttpServerOptions server_options{
@@ -84,6 +85,15 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, const std::string& nam
 ApiGateway::~ApiGateway() { client_.abort_requests(); }
 
 HttpResponse ApiGateway::handle_request(const HttpServerRequest& request) {
+  std::optional<HttpResponse> response = dashboard_.handle_request(request);
+  if (!response) {
+    response = handle_api_request(request);
+  }
+  dashboard_.add_origin_header(request, *response);
+  return std::move(*response);
+}
+
+HttpResponse ApiGateway::handle_api_request(const HttpServerRequest& request) {
   const std::optional<Leadership> leadership = store_.get_leadership();
   ApiResponse response = coordinator_.handle_request(make_api_request(request));
   if (response.status != 503 || (leadership && leadership->is_self)) {

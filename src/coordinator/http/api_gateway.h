@@ -7,6 +7,7 @@
 #include "common/http_client.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/etcd/etcd_store.h"
+#include "coordinator/http/dashboard.h"
 #include "coordinator/http/http_server.h"
 
 namespace halograph {
@@ -24,12 +25,14 @@ class ApiGateway {
   HttpResponse handle_request(const HttpServerRequest& request);
 
  private:
+  HttpResponse handle_api_request(const HttpServerRequest& request);
   size_t get_body_limit(const HttpServerRequest& request) const;
   HttpResponse forward_request(const HttpServerRequest& request, const Leadership& leadership);
 
   const CoordinatorOptions& options_;
   Coordinator& coordinator_;
   EtcdStore& store_;
+  Dashboard dashboard_;
   HttpClient client_;
   std::unique_ptr<HttpServer> server_;
 };

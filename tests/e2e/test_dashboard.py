@@ -1,0 +1,270 @@
+"""The dashboard in headless Chromium, against real clusters and, for 1,000 partitions, a mock API."""
+
+import pytest
+from e2e_support import REPOSITORY, EndlessJob, send_request, wait_until
+from e2e_support.browser import ARROW_DOWN, ARROW_RIGHT, ENTER, TAB, is_browser_installed, run_browser
+from e2e_support.mock_coordinator import JOB_ID, run_mock_coordinator
+
+HTML_TEXT = '<img class="injected" src=x onerror="document.title=1"></h1>&amp;'
+
+
+@pytest.fixture(scope="module")
+def shared_browser(tmp_path_factory):
+    if not is_browser_installed():
+        pytest.skip("chromium and chromedriver are not on PATH; scripts/test.sh installs them")
+    with run_browser(tmp_path_factory.mktemp("browser")) as browser:
+        yield browser
+
+
+@pytest.fixture
+def browser(shared_browser):
+    """Fails the test on an uncaught exception or a violation of the Content-Security-Policy."""
+    shared_browser.set_viewport(1280, 900)
+    yield shared_browser
+    shared_browser.evaluate_expression("location.protocol === 'http:' && sessionStorage.clear()")
+    shared_browser.open_url("about:blank")
+    assert [entry for entry in shared_browser.read_console() if entry["source"] != "network"] == []
+
+
+@pytest.fixture
+def mock_coordinator():
+    with run_mock_coordinator(partition_count=1000) as coordinator:
+        yield coordinator
+
+
+def sign_in(browser, url, token, job_id=None):
+    browser.open_url(f"{url}/#/jobs/{job_id}" if job_id else url)
+    browser.wait_for_text("#token:focus")
+    browser.press_keys(token + ENTER)
+
+
+def get_url(cluster):
+    return cluster.config["coordinator_urls"][0]
+
+
+def get_fact(browser, label):
+    facts = dict(
+        browser.map_elements(".facts div", "[...element.children].map((child) => child.textContent)")
+    )
+    return facts.get(label)
+
+
+def get_displayed_step(browser):
+    return wait_until(lambda: browser.map_elements("#job-facts progress", "element.value"), "the step")[0]
+
+
+def get_cell_classes(browser, map_number):
+    return browser.map_elements(f"figure:nth-child({map_number}) [data-partition]", "element.classList[0]")
+
+
+def test_files_need_no_token_and_match_their_sources(shared_cluster):
+    url = get_url(shared_cluster)
+    for path in (REPOSITORY / "web").iterdir():
+        response = send_request(url, "GET", "/" if path.name == "index.html" else f"/web/{path.name}")
+        assert (response.status, response.body) == (200, path.read_bytes())
+        policy = response.headers["content-security-policy"]
+        assert "default-src 'none'" in policy
+        assert f"connect-src 'self' {url};" in policy
+        assert "unsafe" not in policy
+    for path in ("/web/missing.js", "/web/..%2FREADME.md", "/web/app.js/extra"):
+        assert shared_cluster.send_request("GET", path).status == 404
+
+
+def test_only_coordinators_are_allowed_origins(shared_cluster):
+    url = get_url(shared_cluster)
+    for origin, expected in ((url, url), (f"{url}0", None), ("null", None)):
+        for method in ("OPTIONS", "GET"):
+            response = shared_cluster.send_request(method, "/v1/jobs", headers={"Origin": origin})
+            assert response.headers["access-control-allow-origin"] == expected
+
+
+def test_token_is_checked_and_stays_out_of_urls(browser, shared_cluster):
+    url = get_url(shared_cluster)
+    sign_in(browser, url, "invalid")
+    browser.wait_for_text("#sign-in-error", "refused")
+    browser.press_keys(shared_cluster.token + ENTER)
+    browser.wait_for_text("#workers td", "worker-3")
+    browser.wait_for_text("#simulation", "simulated")
+    urls = browser.evaluate_expression("[location.href, ...performance.getEntries().map(({name}) => name)]")
+    assert f"{url}/v1/workers" in urls
+    assert not any(shared_cluster.token in entry for entry in urls)
+    assert all(entry.startswith(f"{url}/") for entry in urls if "://" in entry)
+    assert browser.evaluate_expression("[localStorage.length, document.cookie]") == [0, ""]
+
+    browser.open_url(url)
+    browser.wait_for_text("#user-name", "admin")
+    browser.click_element("#sign-out")
+    assert browser.evaluate_expression("sessionStorage.length") == 0
+    assert browser.get_texts("#workers") == []
+
+
+def test_finished_job_shows_its_results_and_its_name_as_text(browser, shared_cluster, small_dataset):
+    job_id = shared_cluster.submit_job(small_dataset, 2, "--steps", 50, "--threads", 1, "--name", HTML_TEXT)
+    shared_cluster.run_command("wait", job_id)
+    accuracy = shared_cluster.get_progress(job_id)["validation_accuracy"]
+    sign_in(browser, get_url(shared_cluster), shared_cluster.token)
+    browser.wait_for_text("#ended-jobs a", HTML_TEXT)
+    browser.click_element(f"#ended-jobs a[href$='{job_id}']")
+    browser.wait_for_text("#job-state", "succeeded")
+    assert browser.get_texts("#job-name") == [HTML_TEXT]
+    assert browser.evaluate_expression("document.querySelector('.injected')") is None
+    assert get_fact(browser, "Saved step") == "50"
+    assert float(get_fact(browser, "Validation accuracy")[:-1]) == pytest.approx(100 * accuracy, abs=0.051)
+    browser.wait_for_text("#loss-chart .curve.series-0")
+    browser.wait_for_text("#metric-chart .legend", f"validation {get_fact(browser, 'Validation accuracy')}")
+    browser.wait_for_text(
+        "#events li", shared_cluster.get_json(f"/v1/jobs/{job_id}/logs")["events"][0]["message"]
+    )
+    assert browser.get_texts("#cancel") == []
+
+    browser.open_url(f"{get_url(shared_cluster)}/#/jobs/missing")
+    browser.wait_for_text("#connection-warning", "Not found")
+    assert browser.get_texts("#job-facts") == []
+
+
+def test_only_the_owner_is_offered_cancellation(browser, start_cluster, small_dataset):
+    cluster = start_cluster()
+    tokens = {
+        name: cluster.send_request("POST", "/v1/users", body={"name": name}).parse_json()["token"]
+        for name in ("owner", "reader")
+    }
+    EndlessJob(cluster, small_dataset, 2).wait_for_fields(state="running")
+    submission = {"dataset": str(small_dataset), "workers": 2}
+    options = {"token": tokens["owner"], "headers": {"Idempotency-Key": "queued-job"}}
+    job_id = cluster.send_request("POST", "/v1/jobs", body=submission, **options).parse_json()["job_id"]
+
+    sign_in(browser, get_url(cluster), tokens["reader"], job_id)
+    browser.wait_for_text("#user-name", "reader")
+    browser.wait_for_text("#job-state", "queued")
+    browser.wait_for_text("#job-reason", "worker")
+    assert browser.get_texts("#cancel") == []
+    cluster.send_request("DELETE", "/v1/users/reader")
+    browser.wait_for_text("#sign-in-error", "refused")
+
+    browser.press_keys(tokens["owner"] + ENTER)
+    browser.wait_for_text("#cancel")
+    browser.press_keys(TAB + ENTER)
+    browser.wait_for_text("#close-dialog:focus")
+    assert cluster.get_progress(job_id)["state"] == "queued"
+    browser.press_keys(TAB + ENTER)
+    browser.wait_for_text("#job-reason", "cancelled by owner")
+    assert cluster.get_progress(job_id)["state"] == "cancelled"
+
+
+def test_page_survives_the_loss_of_the_leader_that_served_it(browser, start_cluster, small_dataset):
+    cluster = start_cluster(coordinators=3)
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.save_checkpoint()
+    leader = cluster.get_json("/v1/health")["leader"]
+    url = cluster.config["coordinator_urls"][cluster.get_process_names("coordinator").index(leader)]
+    sign_in(browser, url, cluster.token, job.job_id)
+    wait_until(lambda: len(get_cell_classes(browser, 1)) == 2, "a cell for each partition")
+
+    cluster.kill_process(leader)
+    step = job.advance_steps(10)["step"]
+    wait_until(lambda: get_displayed_step(browser) >= step, f"the page to show step {step}")
+    browser.wait_for_text("#data-age", "Live")
+
+    cluster.kill_process("worker-0")
+    cluster.restart_process("worker-0")
+    wait_until(lambda: int(get_fact(browser, "Recoveries")) >= 1, "the page to show a recovery")
+    browser.click_element("#cancel")
+    browser.click_element("#confirm-cancel")
+    browser.wait_for_text("#job-state", "cancelled")
+
+
+def test_one_straggler_among_1000_partitions_is_marked(browser, mock_coordinator):
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#stragglers", "No straggler")
+    assert get_cell_classes(browser, 1) == ["level-0"] * 1000
+
+    partitions = mock_coordinator.progress["partitions"]
+    partitions[617].update(busy_seconds=0.3, wait_seconds=0, straggler=True, straggler_cause="compute")
+    browser.wait_for_text("#stragglers", "partition 617 (worker-617 on machine-38), slow computation, 3.0")
+    assert get_cell_classes(browser, 1) == ["level-0"] * 617 + ["level-6"] + ["level-0"] * 382
+    assert get_cell_classes(browser, 2) == ["level-4"] * 617 + ["level-0"] + ["level-4"] * 382
+    assert get_cell_classes(browser, 3) == [
+        "level-6" if partition["max_staleness"] == 8 else "level-5" for partition in partitions
+    ]
+    ring_centers = browser.map_elements(
+        ".marker.straggler", "[element.cx, element.cy].map(({baseVal}) => Math.floor(baseVal.value))"
+    )
+    assert ring_centers == [[617 % 40, 617 // 40]] * 3
+
+    browser.click_element("[data-partition='100']")
+    browser.press_keys(ARROW_RIGHT + ARROW_DOWN)
+    browser.wait_for_text("#selected-partition", "Selected: partition 141 ")
+    partitions[5]["report_age_seconds"] = 60
+    browser.wait_for_text("#stragglers", "partition 5 (worker-5 on machine-0), for 60 s")
+    assert get_cell_classes(browser, 1)[5] == "unreported"
+    assert browser.evaluate_expression("document.activeElement.id") == "heat-maps"
+
+
+def test_regression_job_shows_its_error_and_guard_decisions(browser, mock_coordinator):
+    job_path = f"/v1/jobs/{JOB_ID}"
+    decision = "switches to fresh: the cache error is high"
+    mock_coordinator.progress.update(exchange_mode="fresh", metrics={"validation_mae": 2.5})
+    mock_coordinator.replies[job_path]["dataset_info"]["task"] = "regression"
+    mock_coordinator.replies[f"{job_path}/logs"]["events"] = [{"time": 1e9, "message": f"guard: {decision}"}]
+    mock_coordinator.replies[f"{job_path}/history"]["history"] = [
+        {"step": 200, "loss": None, "validation_mae": 2.5, "exchange_mode": "fresh"}
+    ]
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#metric-chart .legend", "validation 2.5")
+    browser.wait_for_text("#metric-chart .legend", "fresh steps")
+    browser.wait_for_text("#exchange li", decision)
+    browser.wait_for_text("#loss-chart", "No values")
+    assert (get_fact(browser, "Validation MAE"), get_fact(browser, "Exchange")) == ("2.5", "fresh")
+
+
+def test_outage_keeps_the_data_and_marks_it_out_of_date(browser, mock_coordinator):
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#data-age", "Live")
+    browser.wait_for_text("#job-state", "running")
+    mock_coordinator.outage_reason = "no leader is elected"
+    browser.wait_for_text("#connection-warning", "out of date")
+    browser.wait_for_text("#connection-warning", "no leader is elected")
+    assert get_displayed_step(browser) == 200
+    mock_coordinator.progress["step"] = 350
+    mock_coordinator.outage_reason = ""
+    wait_until(lambda: get_displayed_step(browser) == 350, "the page to show step 350")
+    wait_until(lambda: browser.get_texts("#connection-warning") == [""], "the warning to be removed")
+
+
+def test_page_behind_a_proxy_sends_nothing_to_the_listed_coordinators(browser, mock_coordinator):
+    with run_mock_coordinator(partition_count=1) as other_server:
+        mock_coordinator.replies["/web/coordinators.json"] = [other_server.url]
+        sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+        browser.wait_for_text("#data-age", "Live")
+        mock_coordinator.outage_reason = "no leader is elected"
+        browser.wait_for_text("#connection-warning", "no leader is elected")
+        assert other_server.requested_paths == []
+
+
+@pytest.mark.parametrize("width", [360, 800, 1280])
+def test_long_html_values_stay_text_and_fit_the_width(browser, mock_coordinator, width):
+    text = HTML_TEXT + "x" * 900
+    mock_coordinator.progress.update(name=text, reason=text, guard_decision=text)
+    mock_coordinator.progress["partitions"][3].update(worker=text, machine=text, straggler=True)
+    mock_coordinator.replies["/v1/workers"]["workers"][999].update(name=text, state="lost")
+    mock_coordinator.replies[f"/v1/jobs/{JOB_ID}/logs"]["events"] = [{"time": 1e9, "message": text}]
+    browser.set_viewport(width, 800)
+
+    def assert_text_fits(*selectors):
+        for selector in selectors:
+            browser.wait_for_text(selector, text)
+        assert browser.evaluate_expression("document.querySelector('.injected')") is None
+        assert not any(browser.map_elements("html, .table", "element.scrollWidth > element.clientWidth"))
+
+    sign_in(browser, mock_coordinator.url, "token")
+    assert_text_fits("#unfinished-jobs a", "#unfinished-jobs p", "#workers tr:first-child td")
+    browser.click_element("#unfinished-jobs a")
+    assert_text_fits("#job-name", "#job-reason", "#stragglers", "#exchange", "#events")
+
+
+def test_filter_finds_a_worker_beyond_the_listed_rows(browser, mock_coordinator):
+    sign_in(browser, mock_coordinator.url, "token")
+    browser.wait_for_text("#workers", "The first 100 of 1,000")
+    assert browser.get_texts("#simulation") == []
+    browser.press_keys(TAB + "WORKER-987")
+    assert browser.get_texts("#workers td:first-child") == ["worker-987"]

@@ -1,0 +1,26 @@
+// Shows the age of the displayed data, and a warning while it is out of date.
+import { getElement, updateChildren } from "./dom.js";
+import { formatDuration, formatTime } from "./format.js";
+
+const MAX_AGE_SECONDS = 15;
+
+function formatWarning({ requestTime, hasReply }, ageSeconds, error) {
+  if (error?.status === 404) return `Not found: ${error.message}`;
+  if (!error && ageSeconds <= MAX_AGE_SECONDS) return "";
+  const summary = hasReply ? `This data is out of date (from ${formatTime(requestTime)})` : "Data is missing";
+  return `${summary}: ${error?.message ?? "waiting for a reply"}. Retrying.`;
+}
+
+// `poller` is null while no user is signed in.
+export function renderConnectionStatus(poller) {
+  if (!poller) {
+    updateChildren(getElement("connection-warning"));
+    return;
+  }
+  const status = poller.getOldestStatus();
+  const ageSeconds = Date.now() / 1000 - status.requestTime;
+  const warning = formatWarning(status, ageSeconds, poller.getError());
+  const age = warning ? `Updated ${formatDuration(ageSeconds)} ago` : "Live";
+  updateChildren(getElement("data-age"), status.hasReply ? age : "Loading");
+  updateChildren(getElement("connection-warning"), warning);
+}

@@ -1,0 +1,120 @@
+// One job: its state, curves, partitions, exchange mode and events.
+import { openCancelDialog } from "./cancel_dialog.js";
+import { createFacts, createNote, createStateBadge, createStepProgress, hasJobEnded } from "./components.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatCount, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
+import { renderLineChart } from "./line_chart.js";
+import { renderPartitions, resetPartitionSelection } from "./partition_panel.js";
+
+const GUARD_PREFIX = "guard: ";
+const LOSS_CHART = { title: "Loss", keys: ["loss", "validation_loss"], formatValue: formatNumber };
+const ACCURACY_CHART = {
+  title: "Accuracy",
+  keys: ["train_accuracy", "validation_accuracy"],
+  formatValue: formatPercent,
+};
+const ERROR_CHART = {
+  title: "Mean absolute error",
+  keys: ["train_mae", "validation_mae"],
+  formatValue: formatNumber,
+};
+
+function formatDescription({ job_id, owner, dataset, dataset_info, config }) {
+  const graph = `${formatCount(dataset_info.node_count)} nodes, ${formatCount(dataset_info.edge_count)} edges`;
+  const model = `${config.model}, ${config.layers} layers, hidden size ${config.hidden}`;
+  return [job_id, owner, `${dataset} (${graph})`, model].join(" · ");
+}
+
+function renderHeading(jobId, { progress, job, user }) {
+  const name = progress?.name || jobId;
+  document.title = `${name} · Halograph`;
+  updateChildren(getElement("job-name"), name);
+  updateChildren(getElement("job-state"), progress ? createStateBadge(progress.state) : null);
+  updateChildren(getElement("job-reason"), progress?.reason ?? "");
+  updateChildren(getElement("job-description"), job ? formatDescription(job) : "");
+  const canCancel =
+    progress && user && !hasJobEnded(progress) && (user.is_administrator || user.name === progress.owner);
+  getElement("cancel").hidden = !canCancel;
+  getElement("cancel").onclick = () => openCancelDialog(progress);
+}
+
+function renderFacts(progress, summary, metricChart) {
+  const facts = {
+    Step: createStepProgress(progress),
+    "Saved step": formatCount(progress.saved_step),
+    Loss: formatNumber(progress.loss),
+    [metricChart === ERROR_CHART ? "Validation MAE" : "Validation accuracy"]: metricChart.formatValue(
+      progress.metrics[metricChart.keys[1]],
+    ),
+    "Median step time": formatDuration(summary?.step_seconds_median || null),
+    Exchange: progress.exchange_mode,
+    Recoveries: formatCount(progress.recovery_count),
+    Rebalances: formatCount(progress.rebalance_count),
+  };
+  updateChildren(getElement("job-facts"), createFacts(facts));
+}
+
+function createEventList(events, label) {
+  if (events.length === 0) return createNote(`No ${label}.`);
+  const createItem = ({ time, message }) =>
+    createElement("li", {}, createElement("time", { class: "secondary" }, formatTime(time)), message);
+  return createElement(
+    "ol",
+    { class: "events", tabindex: 0, "aria-label": label },
+    events.map(createItem).reverse(),
+  );
+}
+
+function formatExchange(progress) {
+  if (progress.exchange_mode === "fresh") return "Fresh: every step uses the current boundary rows.";
+  const before = formatPercent(progress.cache_error_before_correction);
+  const after = formatPercent(progress.cache_error_after_correction);
+  return (
+    `Stale: boundary rows are at most ${progress.staleness_bound} steps old. ` +
+    `The cache error is ${before} before correction and ${after} after it.`
+  );
+}
+
+function renderEvents(progress, events) {
+  const isGuardEvent = (event) => event.message.startsWith(GUARD_PREFIX);
+  updateChildren(
+    getElement("exchange"),
+    createElement("p", {}, progress.loss === null ? "No step has been reported." : formatExchange(progress)),
+    createElement("p", {}, progress.guard_decision && `Latest guard decision: ${progress.guard_decision}`),
+    events ? createEventList(events.filter(isGuardEvent), "recent guard decisions") : null,
+  );
+  const otherEvents = events?.filter((event) => !isGuardEvent(event));
+  updateChildren(
+    getElement("events"),
+    events ? createEventList(otherEvents, "events") : createNote("Loading…"),
+  );
+}
+
+function renderDetails({ progress, job, history, logs }) {
+  getElement("job-details").hidden = !progress;
+  if (!progress) return;
+  const metricChart = job?.dataset_info.task === "regression" ? ERROR_CHART : ACCURACY_CHART;
+  renderFacts(progress, job?.summary, metricChart);
+  renderLineChart(getElement("loss-chart"), LOSS_CHART, history?.history ?? [], progress.saved_step);
+  renderLineChart(getElement("metric-chart"), metricChart, history?.history ?? [], progress.saved_step);
+  renderPartitions(progress);
+  renderEvents(progress, logs?.events);
+}
+
+export function createJobView(jobId) {
+  const path = `/v1/jobs/${jobId}`;
+  resetPartitionSelection();
+  return {
+    elementId: "job-view",
+    resources: {
+      progress: { path: `${path}/progress`, intervalSeconds: 2 },
+      job: { path, intervalSeconds: 5 },
+      history: { path: `${path}/history`, intervalSeconds: 5 },
+      logs: { path: `${path}/logs`, intervalSeconds: 3 },
+    },
+    renderData(data) {
+      renderHeading(jobId, data);
+      renderDetails(data);
+    },
+  };
+}

@@ -1,0 +1,136 @@
+// Draws metrics of a job's history against the step.
+import { createNote } from "./components.js";
+import { createElement, createSvgElement, updateChildren } from "./dom.js";
+import { formatCount } from "./format.js";
+
+const HEIGHT = 170;
+const MARGIN = { left: 54, right: 18, top: 16, bottom: 20 };
+
+const isFreshStep = (point) => point.exchange_mode === "fresh";
+
+// Maps [minimum, maximum] to [start, end]. The ticks are multiples of 1, 2 or 5 times a power of ten.
+function createScale(minimum, maximum, start, end, minimumInterval = 0) {
+  const roughInterval = (maximum - minimum) / 5;
+  const power = 10 ** Math.floor(Math.log10(roughInterval));
+  const factor = [1, 2, 5, 10].find((candidate) => candidate * power >= roughInterval);
+  const interval = Math.max(factor * power, minimumInterval);
+  const firstIndex = Math.ceil(minimum / interval);
+  const tickCount = Math.floor(maximum / interval) - firstIndex + 1;
+  return {
+    ticks: Array.from({ length: tickCount }, (_, index) => (firstIndex + index) * interval),
+    mapValue: (value) => start + ((value - minimum) / (maximum - minimum)) * (end - start),
+  };
+}
+
+function createValueScale(values) {
+  const minimum = Math.min(...values);
+  const maximum = Math.max(...values);
+  const padding = Math.max((maximum - minimum) * 0.05, maximum * 0.005) || 1;
+  return createScale(Math.max(minimum - padding, 0), maximum + padding, HEIGHT - MARGIN.bottom, MARGIN.top);
+}
+
+function createAxes(xScale, yScale, width, formatValue) {
+  const valueTicks = yScale.ticks.flatMap((value) => {
+    const y = yScale.mapValue(value);
+    return [
+      createSvgElement("line", {
+        class: "grid-line",
+        x1: MARGIN.left,
+        x2: width - MARGIN.right,
+        y1: y,
+        y2: y,
+      }),
+      createSvgElement("text", { x: MARGIN.left - 6, y: y + 4, "text-anchor": "end" }, formatValue(value)),
+    ];
+  });
+  const formatStep = (step) => step.toLocaleString("en-US", { notation: "compact" });
+  const stepTicks = xScale.ticks.map((step) =>
+    createSvgElement(
+      "text",
+      { x: xScale.mapValue(step), y: HEIGHT - 4, "text-anchor": "middle" },
+      formatStep(step),
+    ),
+  );
+  return [...valueTicks, ...stepTicks];
+}
+
+// The history is a sample, so a point stands for the steps since the previous point.
+function createFreshBands(history, xScale) {
+  const outlines = history.map((point, index) => {
+    if (!isFreshStep(point)) return "";
+    const start = xScale.mapValue(history[index - 1]?.step ?? point.step - 1);
+    return `M${start},${MARGIN.top}H${xScale.mapValue(point.step)}V${HEIGHT - MARGIN.bottom}H${start}Z`;
+  });
+  return createSvgElement("path", { class: "fresh-steps", d: outlines.join("") });
+}
+
+function createSavedStepMarker(savedStep, xScale) {
+  if (!savedStep) return [];
+  const x = xScale.mapValue(savedStep);
+  return [
+    createSvgElement("line", {
+      class: "saved-step",
+      x1: x,
+      x2: x,
+      y1: MARGIN.top - 2,
+      y2: HEIGHT - MARGIN.bottom,
+    }),
+    createSvgElement("text", { x, y: MARGIN.top - 5, "text-anchor": "middle" }, "saved"),
+  ];
+}
+
+function createCurve({ className, points }, xScale, yScale) {
+  const coordinates = points.map(({ step, value }) => `${xScale.mapValue(step)},${yScale.mapValue(value)}`);
+  // The repeated first point makes a curve of one point visible.
+  return createSvgElement("path", {
+    class: `curve ${className}`,
+    d: `M${coordinates[0]}L${coordinates.join(" ")}`,
+  });
+}
+
+function createLegend(seriesList, formatValue, history) {
+  const entries = seriesList.map(({ className, label, points }) =>
+    createElement("span", { class: className }, `${label} ${formatValue(points.at(-1).value)}`),
+  );
+  if (history.some(isFreshStep)) entries.push(createElement("span", { class: "fresh-steps" }, "fresh steps"));
+  return createElement("div", { class: "legend" }, entries);
+}
+
+function extractSeries(history, key, index) {
+  const points = history.filter((point) => Number.isFinite(point[key]));
+  return {
+    className: `series-${index}`,
+    label: ["training", "validation"][index],
+    points: points.map((point) => ({ step: point.step, value: point[key] })),
+  };
+}
+
+// `keys` names the training and the validation metric in the points of `history`. Neither is negative.
+export function renderLineChart(container, { title, keys, formatValue }, history, savedStep) {
+  const heading = createElement("h2", {}, `${title} by step`);
+  const seriesList = keys
+    .map((key, index) => extractSeries(history, key, index))
+    .filter(({ points }) => points.length);
+  if (seriesList.length === 0) {
+    updateChildren(container, heading, createNote("No values yet."));
+    return;
+  }
+  const width = container.firstElementChild?.clientWidth || container.clientWidth;
+  const lastStep = Math.max(history.at(-1).step, savedStep ?? 0, 1);
+  const xScale = createScale(0, lastStep, MARGIN.left, width - MARGIN.right, 1);
+  const yScale = createValueScale(seriesList.flatMap(({ points }) => points.map(({ value }) => value)));
+  const chart = createSvgElement(
+    "svg",
+    {
+      class: "chart",
+      viewBox: `0 0 ${width} ${HEIGHT}`,
+      role: "img",
+      "aria-label": `${title} to step ${formatCount(lastStep)}`,
+    },
+    createFreshBands(history, xScale),
+    createAxes(xScale, yScale, width, formatValue),
+    createSavedStepMarker(savedStep, xScale),
+    seriesList.map((series) => createCurve(series, xScale, yScale)),
+  );
+  updateChildren(container, heading, createLegend(seriesList, formatValue, history), chart);
+}

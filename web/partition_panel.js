@@ -1,0 +1,143 @@
+// The partitions of a job: which are stragglers, three heat maps, and the figures of the selected one.
+import { createNote, hasJobEnded } from "./components.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatCount, formatDuration, formatPercent } from "./format.js";
+import { computeColumnCount, createHeatMap } from "./heat_map.js";
+
+const MAX_REPORT_AGE_SECONDS = 10;
+const MAX_LISTED_COUNT = 5;
+
+let displayedProgress = null;
+// Null selects the slowest partition.
+let chosenIndex = null;
+
+const hasTimings = (partition) => partition.busy_seconds > 0;
+const formatIdentity = ({ partition, worker, machine }) => `partition ${partition} (${worker} on ${machine})`;
+
+function isReportOverdue(partition) {
+  return !hasJobEnded(displayedProgress) && partition.report_age_seconds > MAX_REPORT_AGE_SECONDS;
+}
+
+// Stragglers first, then by decreasing busy time.
+function sortBySlowness(partitions) {
+  return [...partitions].sort(
+    (first, second) => second.straggler - first.straggler || second.busy_seconds - first.busy_seconds,
+  );
+}
+
+function computeMedianBusySeconds(partitions) {
+  const values = partitions.filter(hasTimings).map((partition) => partition.busy_seconds);
+  return values.sort((first, second) => first - second)[Math.floor((values.length - 1) / 2)];
+}
+
+// The scales are fixed: one stretched to the observed range would show noise as a straggler.
+function listHeatMaps({ partitions, staleness_bound }, medianSeconds) {
+  const computeShares = (computeShare) =>
+    partitions.map((partition) =>
+      hasTimings(partition) && !isReportOverdue(partition) ? computeShare(partition) : null,
+    );
+  return [
+    {
+      title: "Step time, without waiting",
+      scaleLabels: [`median (${formatDuration(medianSeconds)})`, "2× or more"],
+      shares: computeShares(({ busy_seconds }) => busy_seconds / medianSeconds - 1),
+    },
+    {
+      title: "Waiting for other partitions",
+      scaleLabels: ["0%", "100% of a step"],
+      shares: computeShares(({ busy_seconds, wait_seconds }) => wait_seconds / (busy_seconds + wait_seconds)),
+    },
+    {
+      title: "Staleness of the oldest row",
+      scaleLabels: ["0", `bound (${staleness_bound} steps)`],
+      shares: computeShares(({ max_staleness }) => max_staleness / Math.max(staleness_bound, 1)),
+    },
+  ];
+}
+
+function createNotice(label, partitions, formatDetails) {
+  if (partitions.length === 0) return null;
+  const entries = partitions
+    .slice(0, MAX_LISTED_COUNT)
+    .map((entry) => `${formatIdentity(entry)}, ${formatDetails(entry)}`);
+  if (partitions.length > MAX_LISTED_COUNT) entries.push(`and ${partitions.length - MAX_LISTED_COUNT} more`);
+  return createElement(
+    "p",
+    { class: "notice" },
+    createElement("strong", {}, `${label}: `),
+    entries.join("; "),
+  );
+}
+
+function renderNotices(partitions, stragglers, medianSeconds) {
+  const formatCause = (partition) =>
+    partition.straggler_cause === "network"
+      ? `slow network, round trip ${formatDuration(partition.round_trip_seconds)}`
+      : `slow computation, ${(partition.busy_seconds / medianSeconds).toFixed(1)}× the median`;
+  const formatAge = (partition) => `for ${formatDuration(partition.report_age_seconds)}`;
+  updateChildren(
+    getElement("stragglers"),
+    createNotice("Straggler (red ring)", stragglers, formatCause) ??
+      createNote(`No straggler detected. Partition count: ${formatCount(partitions.length)}.`),
+    createNotice("No report (amber)", partitions.filter(isReportOverdue), formatAge),
+  );
+}
+
+function formatPartition(partition) {
+  return [
+    `${chosenIndex === null ? "Slowest" : "Selected"}: ${formatIdentity(partition)}`,
+    `step ${formatCount(partition.step)}`,
+    `busy ${formatDuration(partition.busy_seconds)}`,
+    `waiting ${formatDuration(partition.wait_seconds)}`,
+    `staleness ${partition.max_staleness}`,
+    `work share ${formatPercent(partition.work_share)}`,
+  ].join(" · ");
+}
+
+function getSelectedIndex() {
+  const { partitions } = displayedProgress;
+  return Math.min(chosenIndex ?? sortBySlowness(partitions)[0].partition, partitions.length - 1);
+}
+
+export function resetPartitionSelection() {
+  chosenIndex = null;
+}
+
+export function renderPartitions(progress) {
+  displayedProgress = progress;
+  const { partitions } = progress;
+  getElement("partitions").hidden =
+    partitions.length === 0 || (hasJobEnded(progress) && !partitions.some(hasTimings));
+  if (getElement("partitions").hidden) return;
+  const medianSeconds = computeMedianBusySeconds(partitions);
+  const stragglers = sortBySlowness(partitions.filter((partition) => partition.straggler));
+  const stragglerIndexes = stragglers.map(({ partition }) => partition);
+  const selectedIndex = getSelectedIndex();
+  renderNotices(partitions, stragglers, medianSeconds);
+  updateChildren(
+    getElement("heat-maps"),
+    listHeatMaps(progress, medianSeconds).map((heatMap) =>
+      createHeatMap(heatMap, stragglerIndexes, selectedIndex),
+    ),
+  );
+  updateChildren(getElement("selected-partition"), formatPartition(partitions[selectedIndex]));
+}
+
+function selectPartition(index) {
+  if (index < 0 || index >= displayedProgress.partitions.length) return;
+  chosenIndex = index;
+  renderPartitions(displayedProgress);
+  // Screen readers announce a new selection, but not each refresh of its figures.
+  updateChildren(getElement("selection-announcement"), getElement("selected-partition").textContent);
+}
+
+getElement("heat-maps").addEventListener("click", ({ target }) => {
+  if (target.dataset.partition) selectPartition(Number(target.dataset.partition));
+});
+getElement("heat-maps").addEventListener("keydown", (event) => {
+  const columnCount = computeColumnCount(displayedProgress.partitions.length);
+  const offset = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  if (offset === undefined || event.altKey || event.metaKey) return;
+  event.preventDefault();
+  selectPartition(getSelectedIndex() + offset);
+});
