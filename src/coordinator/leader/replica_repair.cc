@@ -201,7 +201,13 @@ bool is_job_replicated(const ClusterState& state, const Job& job) {
                            std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
                              const Holders& holders =
                                  state.replicas.get_piece_holders(job.record.job_id(), piece);
-                             return holders.empty() || is_replicated(holders);
+                             Holders listed_holders;
+                             for (const proto::Replica& replica : piece.replicas()) {
+                               if (holders.contains(replica.worker())) {
+                                 listed_holders.emplace(replica.worker(), replica.machine());
+                               }
+                             }
+                             return holders.empty() || is_replicated(listed_holders);
                            }));
 }
 

@@ -21,7 +21,8 @@ void plan_manifest_copies(ClusterState& state, Job& job);
 // updates the manifest's replica lists. A job leaves ClusterState::repair_job_ids when nothing is missing.
 void repair_replicas(ClusterState& state, Job& job);
 
-// Whether the job's committed manifest and its pieces are on two machines that are not draining.
+// Whether the job's committed manifest and its pieces are on two machines that are not draining, and the
+// manifest lists those replicas.
 bool is_job_replicated(const ClusterState& state, const Job& job);
 
 }  // namespace halograph
