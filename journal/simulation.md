@@ -25,7 +25,7 @@ Tests on real processes wait out every timeout and cannot repeat a failure. The 
 | 1 of 1,000 | The saved step fell from 46 to 15: after a rollback, the first term ended on an ambiguous commit, and the second trusted the old copy's mark that it was verified. |
 | 2 of 10,000 | The saved step fell to none: the leader that adopted a manifest withheld the step correctly, but its successor did not know why. |
 
-No seed has given wrong weights or a row beyond the bound.
+After these fixes, seeds 1 to 10,000 passed: 233 simulated hours with 72,720 faults. No seed has given wrong weights or a row beyond the bound.
 
 Two expectations were wrong, and the checkers changed instead. A leader whose store is empty may deny a job while another fault hides the workers that hold it, since it cannot tell that store from a new cluster's. And a resumption waits for the workers that it asked for, like a submission, so the simulated user now asks for fewer.
 
