@@ -7,6 +7,8 @@
 #include <cctype>
 #include <cerrno>
 
+#include "common/scope_exit.h"
+
 namespace halograph {
 namespace {
 
@@ -260,12 +262,11 @@ std::unique_ptr<HttpClient::Session> HttpClient::acquire_session() {
 }
 
 HttpResponse HttpClient::send_request(const HttpRequest& request) {
-  const auto release_session = [this](Session* session) {
+  std::unique_ptr<Session> session = acquire_session();
+  const ScopeExit release_session([&] {
     const std::lock_guard lock(mutex_);
-    idle_sessions_.emplace_back(session);
-  };
-  const std::unique_ptr<Session, decltype(release_session)> session(acquire_session().release(),
-                                                                    release_session);
+    idle_sessions_.push_back(std::move(session));
+  });
   return session->send_request(request);
 }
 

@@ -6,23 +6,12 @@
 #include <nlohmann/json.hpp>
 
 #include "collective/all_reduce.h"
+#include "common/scope_exit.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
 
 namespace halograph {
 namespace {
-
-// Runs a function when the scope ends.
-class ScopeExit {
- public:
-  explicit ScopeExit(std::function<void()> run_cleanup) : run_cleanup_(std::move(run_cleanup)) {}
-  ScopeExit(const ScopeExit&) = delete;
-  ScopeExit& operator=(const ScopeExit&) = delete;
-  ~ScopeExit() { run_cleanup_(); }
-
- private:
-  std::function<void()> run_cleanup_;
-};
 
 bool is_permanent_error(const std::exception& exception) {
   const auto* error = dynamic_cast<const Error*>(&exception);

@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "common/random.h"
+#include "common/scope_exit.h"
 
 namespace halograph {
 namespace {
@@ -42,18 +43,6 @@ std::vector<uint64_t> limit_node_weights(std::vector<uint64_t> weights, uint32_t
   return weights;
 }
 
-// METIS replaces the handler of SIGTERM during a call, and restores it without its flags.
-class SignalActionGuard {
- public:
-  SignalActionGuard() { ::sigaction(SIGTERM, nullptr, &action_); }
-  SignalActionGuard(const SignalActionGuard&) = delete;
-  SignalActionGuard& operator=(const SignalActionGuard&) = delete;
-  ~SignalActionGuard() { ::sigaction(SIGTERM, &action_, nullptr); }
-
- private:
-  struct sigaction action_{};
-};
-
 }  // namespace
 
 std::vector<uint32_t> partition_with_metis(const WeightedGraph& graph, uint32_t part_count, uint64_t seed) {
@@ -79,7 +68,10 @@ std::vector<uint32_t> partition_with_metis(const WeightedGraph& graph, uint32_t 
 
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  const SignalActionGuard signal_action_guard;
+  // METIS replaces the handler of SIGTERM during a call, and restores it without its flags.
+  struct sigaction signal_action{};
+  ::sigaction(SIGTERM, nullptr, &signal_action);
+  const ScopeExit restore_signal_action([&] { ::sigaction(SIGTERM, &signal_action, nullptr); });
   const int status = (part_count == 2 ? METIS_PartGraphRecursive : METIS_PartGraphKway)(
       &node_count, &constraint_count, offsets.data(), neighbors.data(), node_weights.data(), nullptr,
       edge_weights.data(), &metis_part_count, nullptr, nullptr, options.data(), &cut_weight, parts.data());
