@@ -232,6 +232,8 @@ class HttpClient::Session {
     long system_error = 0;
     curl_easy_getinfo(easy_.get(), CURLINFO_OS_ERRNO, &system_error);
     if (result == CURLE_COULDNT_CONNECT && system_error == ECONNREFUSED) {
+      // Before 8.8, libcurl keeps the errno across curl_easy_reset, and some failures to connect set none.
+      easy_.reset(curl_easy_init());
       throw ConnectionRefusedError(fmt::format("{} {}: connection refused", request.method, request.url));
     }
     throw_error(get_error_code(result), "{} {}: {}", request.method, request.url,

@@ -1,6 +1,7 @@
 // The HTTP server and client, against each other and against raw sockets.
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 
 #include "common/files.h"
 #include "common/http_client.h"
+#include "common/scope_exit.h"
 #include "coordinator/http/http_server.h"
 #include "net/credentials.h"
 #include "tests/support/error_matchers.h"
@@ -179,6 +181,23 @@ TEST_F(HttpTest, ClientReportsEachFailureWithItsCode) {
   EXPECT_THROW(HttpClient().send_request({.url = url_}), ConnectionRefusedError);
   client_.abort_requests();
   EXPECT_THAT(send({.url = url_}), throws_error(ErrorCode::kAborted, ""));
+}
+
+TEST_F(HttpTest, DoesNotRepeatAnEarlierRefusalWhenNoSocketCanBeOpened) {
+  start_server({});
+  server_.reset();
+  EXPECT_THROW(client_.send_request({.url = url_}), ConnectionRefusedError);
+
+  const auto send_without_descriptors = [&] {
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    const ScopeExit restore_limit([limit] { ::setrlimit(RLIMIT_NOFILE, &limit); });
+    limit.rlim_cur = 0;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    client_.send_request({.url = url_});
+  };
+  EXPECT_THAT(send_without_descriptors, throws_error(ErrorCode::kUnavailable, "connect"));
+  EXPECT_THAT(send_without_descriptors, testing::Not(testing::Throws<ConnectionRefusedError>()));
 }
 
 TEST_F(HttpTest, VerifiesTheServerAgainstTheAuthorityAndName) {
