@@ -50,7 +50,8 @@ json read_header(ByteView& file) {
   return header;
 }
 
-void read_tensor(json entry, const TensorLayout& layout, ByteView data, std::span<float> values) {
+// Returns the offset of the tensor in `data`.
+uint64_t read_tensor(json entry, const TensorLayout& layout, ByteView data, std::span<float> values) {
   if (!entry.is_object() || entry["dtype"] != "F32" || entry["shape"] != json(layout.shape)) {
     refuse_file("describes '{}' as {}, expected dtype F32 and shape [{}]", layout.key, entry.dump(),
                 fmt::join(layout.shape, ","));
@@ -66,6 +67,22 @@ void read_tensor(json entry, const TensorLayout& layout, ByteView data, std::spa
   data.copy(reinterpret_cast<char*>(values.data()), values.size_bytes(), begin);
   if (!std::ranges::all_of(values, [](float value) { return std::isfinite(value); })) {
     refuse_file("has a value in '{}' that is not finite", layout.key);
+  }
+  return begin;
+}
+
+// The format allows no overlap and no byte outside a tensor. `ranges` holds each offset and byte count.
+void require_exact_coverage(std::vector<std::pair<uint64_t, uint64_t>> ranges, uint64_t data_size) {
+  std::ranges::sort(ranges);
+  ranges.emplace_back(data_size, 0);
+  uint64_t expected_offset = 0;
+  for (const auto& [offset, byte_count] : ranges) {
+    if (offset != expected_offset) {
+      refuse_file("has {} between data offsets {} and {}",
+                  offset < expected_offset ? "overlapping tensors" : "bytes of no tensor",
+                  std::min(offset, expected_offset), std::max(offset, expected_offset));
+    }
+    expected_offset += byte_count;
   }
 }
 
@@ -95,12 +112,13 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
   json header = read_header(file);
   header.erase(std::string(kMetadataKey));
   std::vector<float> weights(get_weight_count(spec));
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
   for (const TensorLayout& layout : get_tensor_layouts(spec)) {
     if (!header.contains(layout.key)) {
       refuse_file("lacks the tensor '{}'; check the job's model and layers", layout.key);
     }
-    read_tensor(header[layout.key], layout, file,
-                std::span(weights).subspan(layout.offset, layout.element_count));
+    const std::span<float> values = std::span(weights).subspan(layout.offset, layout.element_count);
+    ranges.emplace_back(read_tensor(header[layout.key], layout, file, values), values.size_bytes());
     header.erase(layout.key);
     if (layout.is_constant_zero && weights[layout.offset] != 0) {
       refuse_file("has {} in '{}', expected 0, because the tensor is not trained", weights[layout.offset],
@@ -110,6 +128,7 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
   if (!header.empty()) {
     refuse_file("has the tensor '{}', which the job's model does not have", header.begin().key());
   }
+  require_exact_coverage(std::move(ranges), file.size());
   return weights;
 }
 

@@ -61,6 +61,16 @@ TEST_F(SafetensorsTest, NamesAMalformedTensor) {
                  "convs.0.lin_l.bias");
 }
 
+TEST_F(SafetensorsTest, RefusesOverlapsAndBytesOfNoTensor) {
+  expect_refusal(make_file(make_header(R"({"dtype": "F32", "shape": [1], "data_offsets": [6, 10]})")),
+                 "overlapping tensors between data offsets 6 and 8");
+  expect_refusal(
+      make_file(make_header(R"({"dtype": "F32", "shape": [1], "data_offsets": [12, 16]})"), {1, 2, 3, 4}),
+      "bytes of no tensor between data offsets 8 and 12");
+  expect_refusal(make_file(make_header(bias_entry_), {1, 2, 3, 4}),
+                 "bytes of no tensor between data offsets 12 and 16");
+}
+
 TEST_F(SafetensorsTest, RefusesOtherTensorsAndOtherHeaders) {
   expect_refusal(make_file("{}"), "lacks the tensor 'convs.0.lin_l.bias'");
   expect_refusal(make_file(make_header(bias_entry_ + R"(, "extra": {})")), "'extra'");
