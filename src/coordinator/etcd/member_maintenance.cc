@@ -21,6 +21,11 @@ constexpr Duration kDefragmentationTurn = 2s;
 }  // namespace
 
 const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const EtcdMember& member) {
+  // etcd keeps the peer URL of the first start. Nobody connects to a sole member's, so its address may
+  // change.
+  if (cluster.coordinators.size() == 1) {
+    return cluster.coordinators.front();
+  }
   const auto coordinator = std::ranges::find(cluster.coordinators, member.peer_url, get_etcd_peer_url);
   if (coordinator == cluster.coordinators.end()) {
     throw_error(ErrorCode::kConflict,
