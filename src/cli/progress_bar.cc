@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <utility>
 
@@ -106,19 +105,6 @@ std::string format_seconds(double seconds) {
     return fmt::format("{}h {:02}m", count / 3600, count / 60 % 60);
   }
   return fmt::format("{}d {:02}h", count / 86400, count / 3600 % 24);
-}
-
-std::string format_byte_count(uint64_t byte_count) {
-  if (byte_count < 1024) {
-    return fmt::format("{} B", byte_count);
-  }
-  constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
-  double value = byte_count / 1024.0;
-  size_t unit_index = 0;
-  for (; value >= 1024; value /= 1024) {
-    ++unit_index;
-  }
-  return fmt::format("{:.1f} {}", value, kUnits.at(unit_index));
 }
 
 }  // namespace halograph

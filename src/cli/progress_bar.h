@@ -52,7 +52,4 @@ class ProgressBar {
 // "7s", "3m 05s", "2h 10m" or "4d 03h".
 std::string format_seconds(double seconds);
 
-// "512 B", "1.5 KiB", "20.0 GiB".
-std::string format_byte_count(uint64_t byte_count);
-
 }  // namespace halograph

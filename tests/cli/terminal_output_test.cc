@@ -2,6 +2,7 @@
 
 #include "cli/client/api_client.h"
 #include "cli/progress_bar.h"
+#include "common/byte_count.h"
 #include "common/files.h"
 
 namespace halograph {

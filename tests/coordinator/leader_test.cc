@@ -175,7 +175,7 @@ TEST_F(RunningJobTest, JobStallsWithTheFiguresIfFewerWorkersLackTheMemory) {
   apply_move_layout(state_, get_job(), make_test_layout(1, 2 * kHostMemoryBytes), "");
   commit_changes();
   EXPECT_EQ(get_progress()["state"], "stalled");
-  EXPECT_THAT(get_reason(), HasSubstr("16.00 GiB"));
+  EXPECT_THAT(get_reason(), HasSubstr("16.0 GiB"));
 }
 
 TEST_F(RunningJobTest, RequeuedJobShrinksToTheClusterAfterTheGracePeriod) {
@@ -269,7 +269,7 @@ TEST_F(LeaderTest, JobThatCanNeverFitIsRefusedWithTheFigures) {
   for (const uint32_t partition_count : {2, 3}) {
     EXPECT_THAT(
         [&] { require_memory_for_layout(state_, make_test_layout(partition_count, uint64_t{9} << 30)); },
-        throws_error(ErrorCode::kResourceExhausted, "9.00 GiB"));
+        throws_error(ErrorCode::kResourceExhausted, "9.0 GiB"));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "checkpoint/piece_file.h"
 #include "cli/progress_bar.h"
+#include "common/byte_count.h"
 #include "common/parallel.h"
 
 namespace halograph {

@@ -5,6 +5,7 @@
 #include "cli/notice.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
+#include "common/byte_count.h"
 
 namespace halograph {
 namespace {

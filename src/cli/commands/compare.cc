@@ -12,6 +12,7 @@
 #include "cli/notice.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
+#include "common/byte_count.h"
 #include "model/metrics.h"
 #include "training/trainer.h"
 

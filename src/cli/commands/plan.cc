@@ -8,6 +8,7 @@
 #include "cli/common_flags.h"
 #include "cli/job_flags.h"
 #include "cli/progress_bar.h"
+#include "common/byte_count.h"
 #include "dataset/format.h"
 #include "dataset/partition_statistics.h"
 #include "training/resource_estimate.h"

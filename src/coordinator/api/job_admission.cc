@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "common/byte_count.h"
 #include "common/error.h"
 #include "common/http_client.h"
 #include "coordinator/api/routes.h"
@@ -141,8 +142,8 @@ void require_memory_for_layout(const ClusterState& state, const proto::Layout& l
         ErrorCode::kResourceExhausted,
         "the job needs {} of memory on each of {} workers, but only {} of the cluster's {} workers can "
         "have that at once, and the largest host has {}; use more machines or a smaller model",
-        format_memory_size(layout.worker_memory_bytes()), partition_count, fitting_count,
-        capacity.get_worker_count(), format_memory_size(capacity.get_largest_host_memory_bytes()));
+        format_byte_count(layout.worker_memory_bytes()), partition_count, fitting_count,
+        capacity.get_worker_count(), format_byte_count(capacity.get_largest_host_memory_bytes()));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_pool.h"
 
@@ -108,7 +109,7 @@ void apply_move_layout(ClusterState& state, Job& job, const proto::Layout& layou
   }
   if (error.empty() && !has_memory_for_layout(state, job, move.workers, layout)) {
     error = fmt::format("{} workers would need {} of memory each, which their machines do not have",
-                        move.workers.size(), format_memory_size(layout.worker_memory_bytes()));
+                        move.workers.size(), format_byte_count(layout.worker_memory_bytes()));
   }
   if (error.empty() && !move.is_recovery && move.workers.size() == job.generation.partitions.size() &&
       is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {

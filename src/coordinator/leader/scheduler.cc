@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
@@ -31,7 +32,7 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
   const uint64_t memory_bytes = job.record.layout().worker_memory_bytes();
   if (const size_t count = capacity.count_fitting_workers(memory_bytes); count < partition_count) {
     return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
-                       partition_count, format_memory_size(memory_bytes), count);
+                       partition_count, format_byte_count(memory_bytes), count);
   }
   return plan_queued_restore(state, job).obstacle;
 }

@@ -106,10 +106,4 @@ size_t ClusterCapacity::count_fitting_workers(uint64_t worker_memory_bytes) cons
   return worker_count;
 }
 
-std::string format_memory_size(uint64_t byte_count) {
-  const double mebibytes = static_cast<double>(byte_count) / (1 << 20);
-  return mebibytes < 1024 ? fmt::format("{:.0f} MiB", mebibytes)
-                          : fmt::format("{:.2f} GiB", mebibytes / 1024);
-}
-
 }  // namespace halograph

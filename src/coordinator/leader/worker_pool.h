@@ -40,7 +40,4 @@ class ClusterCapacity {
   size_t machine_count_ = 0;  // with those that are leaving, which still store replicas
 };
 
-// As "1.25 GiB" or "310 MiB".
-std::string format_memory_size(uint64_t byte_count);
-
 }  // namespace halograph
