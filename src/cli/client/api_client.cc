@@ -7,6 +7,7 @@
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "common/files.h"
+#include "dataset/byte_source.h"
 #include "net/credentials.h"
 
 namespace halograph {
@@ -33,7 +34,7 @@ ClusterConfig read_client_config(const ClientOptions& options) {
                 options.cluster_file);
   }
   for (std::string& url : config.coordinator_urls) {
-    if (!url.starts_with("http://") && !url.starts_with("https://")) {
+    if (!is_http_url(url)) {
       throw_error(ErrorCode::kInvalidArgument,
                   "{} has the coordinator URL '{}', expected http:// or https://", options.cluster_file, url);
     }

@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "common/files.h"
+#include "dataset/byte_source.h"
 #include "net/address.h"
 #include "net/credentials.h"
 
@@ -55,7 +56,7 @@ void check_path_is_unused(const std::filesystem::path& path) {
 }
 
 std::string resolve_location(const std::string& location) {
-  if (location.starts_with("http://") || location.starts_with("https://")) {
+  if (is_http_url(location)) {
     return location;
   }
   return std::filesystem::weakly_canonical(std::filesystem::absolute(location));

@@ -9,6 +9,7 @@
 #include "common/http_client.h"
 #include "coordinator/api/routes.h"
 #include "coordinator/leader/worker_pool.h"
+#include "dataset/byte_source.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -30,10 +31,6 @@ constexpr std::array<std::string_view, 10> kChangeableSettings = {"steps",
                                                                   "threads",
                                                                   "early_stopping_evaluations"};
 
-bool is_url(std::string_view location) {
-  return location.starts_with("http://") || location.starts_with("https://");
-}
-
 // A server may resolve dot segments after decoding, so a URL must have none in either form.
 void validate_url(std::string_view key, const std::string& url) {
   const std::string decoded = decode_url_component(url);
@@ -51,7 +48,7 @@ void validate_url(std::string_view key, const std::string& url) {
 std::string normalize_location(const std::string& location) {
   std::error_code error;
   std::string result =
-      is_url(location) ? location : std::filesystem::weakly_canonical(location, error).native();
+      is_http_url(location) ? location : std::filesystem::weakly_canonical(location, error).native();
   if (error) {
     throw_error(ErrorCode::kInvalidArgument, "cannot resolve '{}': {}", location, error.message());
   }
@@ -63,7 +60,7 @@ std::string normalize_location(const std::string& location) {
 
 std::string resolve_allowed_location(std::string_view key, const std::string& location,
                                      std::span<const std::string> roots) {
-  if (is_url(location)) {
+  if (is_http_url(location)) {
     validate_url(key, location);
   } else if (!location.starts_with('/')) {
     throw_error(ErrorCode::kInvalidArgument, "{} is '{}', expected an absolute path or an HTTP(S) URL", key,
