@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "bench/micro/synthetic_partition.h"
+#include "common/median.h"
 #include "common/runtime.h"
 #include "dataset/dataset.h"
 #include "model/model.h"
@@ -75,11 +76,6 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   std::vector<std::string> pass_names_;
   std::map<std::string, std::vector<double>> pass_seconds_;
 };
-
-double get_median(std::vector<double> values) {
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
 
 struct BenchmarkOptions {
   SyntheticOptions graph;
@@ -160,8 +156,8 @@ void run_benchmark(const BenchmarkOptions& options) {
       "step_min={:.1f} "
       "step={:.1f}\n",
       loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node, final_seconds * to_ns_per_node,
-      get_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
-      get_median(step_seconds) * to_ns_per_node);
+      compute_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
+      compute_median(step_seconds) * to_ns_per_node);
 }
 
 }  // namespace

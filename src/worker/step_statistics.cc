@@ -4,6 +4,8 @@
 #include <cmath>
 #include <vector>
 
+#include "common/median.h"
+
 namespace halograph {
 namespace {
 
@@ -13,10 +15,9 @@ constexpr double kBucketWidth = 0.005;
 
 template <typename Projection>
 double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection get_duration) {
-  std::vector<Duration> durations(steps.size());
-  std::ranges::transform(steps, durations.begin(), get_duration);
-  std::ranges::sort(durations);
-  return durations.empty() ? 0 : convert_to_seconds(durations[durations.size() / 2]);
+  std::vector<double> seconds(steps.size());
+  std::ranges::transform(steps, seconds.begin(), convert_to_seconds, get_duration);
+  return compute_median(std::move(seconds));
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/policy/median.h"
+#include "common/median.h"
 #include "net/transport.h"
 
 namespace halograph {

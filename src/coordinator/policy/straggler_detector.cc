@@ -5,7 +5,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "coordinator/policy/median.h"
+#include "common/median.h"
 
 namespace halograph {
 namespace {
