@@ -58,15 +58,15 @@ TEST(EtcdRandomFaultsTest, NoAcknowledgedWriteIsLost) {
   const CounterWriter writer(cluster);
   for (int round = 0; round < 3; ++round) {
     cluster.wait_for_voters({0, 1, 2});
-    const int victim = static_cast<int>(random() % 3);
-    cluster.back_up_directory(victim);
+    const int target_index = static_cast<int>(random() % 3);
+    cluster.back_up_directory(target_index);
     writer.wait_for_increment();
-    cluster.stop_store(victim);
-    cluster.restore_directory(victim);
+    cluster.stop_store(target_index);
+    cluster.restore_directory(target_index);
     if (random() % 2 == 0) {
-      std::filesystem::remove_all(cluster.get_directory(victim));
+      std::filesystem::remove_all(cluster.get_directory(target_index));
     }
-    cluster.start_store(victim);
+    cluster.start_store(target_index);
 
     for (int kill_count = 0; kill_count < 4; ++kill_count) {
       get_system_runtime().sleep_for(1ms * (random() % 1000));

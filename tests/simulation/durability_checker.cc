@@ -121,21 +121,21 @@ bool DurabilityChecker::are_manifests_replicated() {
   });
 }
 
-bool DurabilityChecker::permit_destruction(const std::vector<Node*>& victims,
+bool DurabilityChecker::permit_destruction(const std::vector<Node*>& target_nodes,
                                            const std::vector<StoredPiece>& pieces) {
   const auto is_essential = [&](const StoredPiece& stored) {
     const bool is_rebuilt =
         stored.piece.name() == kGenerationPieceName || (may_lose_caches_ && is_cache_piece(stored));
-    return !is_rebuilt && list_holding_machines(stored, victims).empty() &&
+    return !is_rebuilt && list_holding_machines(stored, target_nodes).empty() &&
            count_with_destroyed(list_holding_machines(stored), match_piece(stored)) >= 2;
   };
   if (std::ranges::any_of(pieces, is_essential)) {
     return false;
   }
   for (const StoredPiece& stored : pieces) {
-    for (Node* victim : victims) {
-      if (victim->disk.has_durable_piece(stored)) {
-        destroyed_pieces_.emplace_back(victim->machine, stored);
+    for (Node* target_node : target_nodes) {
+      if (target_node->disk.has_durable_piece(stored)) {
+        destroyed_pieces_.emplace_back(target_node->machine, stored);
       }
     }
   }

@@ -25,9 +25,9 @@ class DurabilityChecker {
   // relies on.
   bool are_manifests_replicated();
 
-  // Whether the promises still apply if the files of `victims` are destroyed: none of the `pieces` is the
-  // last replica of several. If so, records their destruction.
-  bool permit_destruction(const std::vector<Node*>& victims, const std::vector<StoredPiece>& pieces);
+  // Whether the promises still apply if the files of `target_nodes` are destroyed: none of the `pieces` is
+  // the last replica of several. If so, records their destruction.
+  bool permit_destruction(const std::vector<Node*>& target_nodes, const std::vector<StoredPiece>& pieces);
 
   bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
 

@@ -261,8 +261,8 @@ bool FaultInjector::empty_directory(Node& worker) {
     return false;
   }
   stop_temporarily(workers, /*loses_power=*/false);
-  for (Node* victim : workers) {
-    replace_files(*victim, {});
+  for (Node* target_node : workers) {
+    replace_files(*target_node, {});
   }
   return true;
 }
