@@ -395,7 +395,6 @@ std::vector<proto::StoredJob> ReplicaStore::get_inventory() const {
     if (manifest) {
       stored_job.set_manifest_generation(manifest->generation());
       stored_job.set_manifest_revision(manifest->revision());
-      stored_job.set_manifest_is_final(manifest->is_final());
     }
     for (const auto& [file_name, piece] : job.files) {
       if (!is_metadata(piece)) {

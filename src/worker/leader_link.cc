@@ -65,7 +65,7 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
     disconnect_coordinator(coordinator);
     return std::nullopt;
   }
-  if (directive.is_follower() || directive.leader_term() < highest_term_) {
+  if (directive.leader_term() < highest_term_) {
     leader_ = leader_ == &coordinator ? nullptr : leader_;
     return std::nullopt;
   }

@@ -11,7 +11,7 @@ namespace halograph {
 // Thread-safe. It answers every heartbeat with that worker's directive, unless it is silent.
 class ScriptedLeader final : public ConnectionHandler {
  public:
-  // With term 0, the coordinator is a follower.
+  // With term 0, the coordinator is a follower, which never answers.
   void set_term(uint64_t term) {
     const std::lock_guard lock(mutex_);
     term_ = term;
@@ -62,10 +62,9 @@ class ScriptedLeader final : public ConnectionHandler {
   };
 
   void send_directive(const WorkerRecord& record) const {
-    if (record.connection && !is_silent_) {
+    if (record.connection && !is_silent_ && term_ > 0) {
       proto::Directive directive = record.directive;
       directive.set_leader_term(term_);
-      directive.set_is_follower(term_ == 0);
       record.connection->send_message(directive.SerializeAsString());
     }
   }

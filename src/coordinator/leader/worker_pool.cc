@@ -73,20 +73,15 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
 }
 
 ClusterCapacity::ClusterCapacity(const ClusterState& state) {
-  std::set<std::string_view> machines;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status == WorkerStatus::kLost) {
-      continue;
-    }
-    machines.insert(worker.info.machine());
-    if (!worker.is_shutting_down && !is_machine_draining(state, worker.info.machine())) {
+    if (worker.status != WorkerStatus::kLost && !worker.is_shutting_down &&
+        !is_machine_draining(state, worker.info.machine())) {
       Host& host = hosts_[worker.info.host_id()];
       host.memory_bytes = worker.info.memory_bytes();
       ++host.worker_count;
       ++worker_count_;
     }
   }
-  machine_count_ = machines.size();
 }
 
 uint64_t ClusterCapacity::get_largest_host_memory_bytes() const {

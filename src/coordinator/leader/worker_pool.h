@@ -23,7 +23,6 @@ class ClusterCapacity {
   explicit ClusterCapacity(const ClusterState& state);
 
   size_t get_worker_count() const { return worker_count_; }
-  size_t get_machine_count() const { return machine_count_; }
   uint64_t get_largest_host_memory_bytes() const;
 
   // How many workers can each have `worker_memory_bytes` at once.
@@ -37,7 +36,6 @@ class ClusterCapacity {
 
   std::map<std::string, Host> hosts_;
   size_t worker_count_ = 0;
-  size_t machine_count_ = 0;  // with those that are leaving, which still store replicas
 };
 
 }  // namespace halograph
