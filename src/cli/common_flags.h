@@ -6,10 +6,9 @@
 
 #include "cli/client/api_client.h"
 #include "cli/export/run_directory.h"
+#include "common/cluster_config.h"
 
 namespace halograph {
-
-constexpr int kMaxWorkerCount = 1000;
 
 // Unlike CLI::Range, it refuses NaN, and its message names the expected values.
 CLI::Validator make_range_validator(double minimum, double maximum);

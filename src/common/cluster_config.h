@@ -9,6 +9,8 @@
 
 namespace halograph {
 
+constexpr int kMaxWorkerCount = 1000;
+
 struct CoordinatorConfig {
   std::string name;
   std::string host;

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <new>
 
+#include "common/arithmetic.h"
+
 namespace halograph {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kMinMappedBytes = size_t{256} << 10;
 constexpr size_t kCacheLineBytes = 64;
 
-size_t round_up_to_page(size_t byte_count) { return (byte_count + kPageBytes - 1) / kPageBytes * kPageBytes; }
+size_t round_up_to_page(size_t byte_count) { return divide_rounding_up(byte_count, kPageBytes) * kPageBytes; }
 
 // glibc serves an aligned request only from a free chunk that is larger than the request. It cannot reuse the
 // chunk of an equal block that was freed between live neighbors, so a temporary in every step would grow the

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/arithmetic.h"
 #include "common/parallel.h"
 #include "dataset/format.h"
 #include "dataset/npy.h"
@@ -68,7 +69,7 @@ class RoadSensorGraph {
       : node_count_(options.node_count),
         feature_count_(options.feature_count),
         seed_(options.seed),
-        district_count_((node_count_ + kDistrictSize - 1) / kDistrictSize),
+        district_count_(divide_rounding_up(node_count_, kDistrictSize)),
         grid_width_(static_cast<uint32_t>(std::sqrt(district_count_))),
         node_ids_(node_count_, hash_keys(seed_, RandomStream::kNodeIds)) {
     for (uint32_t corridor = 0; corridor < kCorridorCount; ++corridor) {
@@ -190,7 +191,7 @@ class RoadSensorGraph {
 // Calls body(begin, end) in parallel for consecutive ranges of at most `range_size` that cover [0, count).
 template <typename Body>
 void run_ranges(uint64_t count, uint64_t range_size, ProgressMeter& progress, const Body& body) {
-  ThreadPool(get_core_count()).run_tasks((count + range_size - 1) / range_size, [&](size_t task_index, int) {
+  ThreadPool(get_core_count()).run_tasks(divide_rounding_up(count, range_size), [&](size_t task_index, int) {
     const uint64_t begin = task_index * range_size;
     const uint64_t end = std::min(begin + range_size, count);
     body(begin, end);

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cmath>
 
+#include "common/arithmetic.h"
 #include "common/checksum.h"
 #include "common/random.h"
 #include "dataset/external/record_spool.h"
@@ -168,7 +169,7 @@ void spool_nodes(const NodeInput& input, const DatasetInfo& info, const Sharding
   const uint64_t target_word_count = get_target_word_count(info);
   const uint64_t batch_size =
       std::max<uint64_t>(kInputBufferBytes / 4 / sizeof(uint32_t) / get_node_word_count(info), 1);
-  const size_t batch_count = (info.node_count + batch_size - 1) / batch_size;
+  const size_t batch_count = divide_rounding_up(info.node_count, batch_size);
   workspace.run_tasks(batch_count, workspace.get_thread_count(), [&](size_t batch, int thread_index) {
     const uint64_t first_row = batch * batch_size;
     const uint64_t row_count = std::min(batch_size, info.node_count - first_row);

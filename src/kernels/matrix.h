@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/arithmetic.h"
 #include "common/ids.h"
 #include "common/large_vector.h"
 
@@ -13,8 +14,6 @@ namespace halograph {
 enum class ElementType : uint8_t { kFloat32, kBfloat16 };
 
 constexpr size_t get_element_size(ElementType type) { return type == ElementType::kFloat32 ? 4 : 2; }
-
-constexpr size_t divide_rounding_up(size_t value, size_t divisor) { return (value + divisor - 1) / divisor; }
 
 // Tile `tile_index` of `rows`. Only the last tile has fewer than `tile_row_count` rows.
 constexpr RowRange get_tile_rows(RowRange rows, uint32_t tile_row_count, size_t tile_index) {

@@ -8,6 +8,7 @@
 #include "cli/common_flags.h"
 #include "cli/job_flags.h"
 #include "cli/progress_bar.h"
+#include "common/arithmetic.h"
 #include "common/byte_count.h"
 #include "dataset/format.h"
 #include "dataset/partition_statistics.h"
@@ -57,7 +58,7 @@ PlannedGraph divide_sizes(const PlanOptions& options) {
   if (options.info.node_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
   }
-  PartitionSize size{(options.info.node_count + options.worker_count - 1) / options.worker_count,
+  PartitionSize size{divide_rounding_up(options.info.node_count, options.worker_count),
                      options.info.edge_count / options.worker_count};
   if (options.worker_count > 1) {
     size.cut_edge_count = static_cast<uint64_t>(options.cut_edge_share * size.edge_count);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/interruption.h"
+#include "common/arithmetic.h"
 #include "common/parallel.h"
 
 namespace halograph {
@@ -26,7 +27,7 @@ RowSorter::RowSorter(const std::filesystem::path& path, NpyHeader header, uint64
       rows_per_region_(std::max<uint64_t>(region_bytes / (row_bytes_ + sizeof(InputNodeId)), 1)),
       file_(path, O_RDWR | O_CREAT | O_TRUNC),
       index_file_(path.native() + ".indexes", O_RDWR | O_CREAT | O_TRUNC),
-      added_row_counts_((row_count_ + rows_per_region_ - 1) / rows_per_region_) {
+      added_row_counts_(divide_rounding_up(row_count_, rows_per_region_)) {
   std::filesystem::remove(index_file_.get_path());
 }
 

@@ -4,6 +4,7 @@
 
 #include "checkpoint/piece_file.h"
 #include "common/checksum.h"
+#include "common/cluster_config.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
@@ -17,7 +18,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int64_t kMaxWorkerCount = 1000;
 constexpr size_t kMaxNameBytes = 1000;
 constexpr size_t kMaxLocationBytes = 4096;
 constexpr size_t kMaxIdempotencyKeyBytes = 256;

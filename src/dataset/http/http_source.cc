@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/arithmetic.h"
 #include "common/http_client.h"
 #include "dataset/http/range_cache.h"
 
@@ -169,7 +170,7 @@ class HttpSource final : public ByteSource {
   }
 
   void download_range(const RangeRequest& request) const {
-    const uint64_t part_count = (request.output.size() + kPartBytes - 1) / kPartBytes;
+    const uint64_t part_count = divide_rounding_up(request.output.size(), kPartBytes);
     std::atomic<uint64_t> next_part = 0;
     const auto download_parts = [&] {
       try {

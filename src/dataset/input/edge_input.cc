@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "common/arithmetic.h"
 #include "common/random.h"
 
 namespace halograph {
@@ -92,7 +93,7 @@ void EdgeInput::read_weights(uint64_t first_edge, std::span<InputEdge> edges) co
 
 void EdgeInput::scan_edges(Workspace& workspace,
                            const std::function<void(std::span<InputEdge>, int)>& visit_edges) const {
-  const size_t batch_count = (edge_count_ + kEdgesPerBatch - 1) / kEdgesPerBatch;
+  const size_t batch_count = divide_rounding_up(edge_count_, kEdgesPerBatch);
   workspace.run_tasks(batch_count, workspace.get_thread_count(), [&](size_t batch, int thread_index) {
     const uint64_t first_edge = batch * kEdgesPerBatch;
     std::vector<InputEdge> edges(std::min(kEdgesPerBatch, edge_count_ - first_edge));

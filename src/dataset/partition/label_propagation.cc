@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/arithmetic.h"
 #include "dataset/partition/label_counter.h"
 #include "dataset/permutation.h"
 
@@ -50,7 +51,7 @@ class LabelPropagation {
   uint64_t run_round(int round) {
     const uint64_t seed = hash_keys(options_.seed, round);
     const size_t chunk_count = graph_.get_chunk_count();
-    const size_t batch_size = (chunk_count + kBatchesPerRound - 1) / kBatchesPerRound;
+    const size_t batch_size = divide_rounding_up(chunk_count, kBatchesPerRound);
     const RandomPermutation chunk_order(chunk_count, seed);
     uint64_t improved_count = 0;
     for (size_t begin = 0; begin < chunk_count; begin += batch_size) {
