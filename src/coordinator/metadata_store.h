@@ -45,7 +45,7 @@ class MetadataStore {
 
   // Applies `writes` atomically if `term` is still this coordinator's, and otherwise returns false.
   // After an exception they may or may not be applied, even later; the caller then resigns, which fences
-  // them. At most 100 writes and 1 MiB in all.
+  // them. At most 100 writes and 8 MiB in all, or what an external etcd accepts.
   virtual bool commit_writes(uint64_t term, const std::vector<MetadataWrite>& writes) = 0;
 };
 

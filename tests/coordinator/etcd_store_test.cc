@@ -62,6 +62,12 @@ TEST_F(SoleEtcdStoreTest, ReadsMoreThanOnePageOfTheLargestCommits) {
   EXPECT_TRUE(get_store().read_prefix("") == expected);
 }
 
+TEST_F(SoleEtcdStoreTest, CommitsMoreThanTheDefaultRequestLimitOfEtcd) {
+  const Bytes manifest(size_t{5} << 20, 'x');
+  ASSERT_TRUE(get_store().commit_writes(term_, {{"manifest", manifest}}));
+  EXPECT_TRUE(get_store().read_prefix("").at("manifest") == manifest);
+}
+
 TEST_F(SoleEtcdStoreTest, FencesAnEndedTerm) {
   get_store().resign_leadership(term_);
   EXPECT_GT(wait_for_term(cluster_), term_);

@@ -54,6 +54,8 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
       // A machine with several interfaces may connect from an address that its certificate does not name.
       "--experimental-peer-skip-client-san-verification",
       "--quota-backend-bytes=4294967296",
+      // With 1,000 workers of the longest names, a job's record and manifest exceed the default of 1.5 MiB.
+      "--max-request-bytes=8388608",
       "--snapshot-count=1000",
       "--max-snapshots=2",
       "--max-wals=2",
