@@ -60,7 +60,15 @@ def list_ablation_cells() -> list[Cell]:
         {"guard": False, "wire_bits": 32},
     ]
     graphs = ("far-signal", "far-signal-half", "highcut-small", "road-small")
-    return [Cell("ablations", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
+    cells = [Cell("ablations", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
+    return [
+        *cells,
+        *(
+            Cell("ablations", graph, {"hidden": 32, **variant})
+            for variant in variants[:2]
+            for graph in ("river-network", "purchases")
+        ),
+    ]
 
 
 def list_cells() -> list[Cell]:
