@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exchange/frame.h"
+#include "exchange/lab.h"
 #include "exchange/round_tags.h"
 #include "kernels/rows.h"
 
@@ -20,19 +21,31 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
   const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, const SlotGroups& received) {
     for (size_t point = 0; point < settings_.widths.size(); ++point) {
       const RowFormat format = {settings_.widths[point], settings_.wire_bits};
-      channels_.push_back(&channel_storage_.emplace_back(
-          fmt::format("{}-{}", kind, point), RowSender(sent, format), RowCache(received, format)));
+      channels_.push_back(&channel_storage_.emplace_back(fmt::format("{}-{}", kind, point),
+                                                         RowSender(sent, format, has_state()),
+                                                         RowCache(received, format)));
     }
   };
   add_channels("embeddings", layout.boundary_groups, layout.halo_groups);
   if (settings_.has_gradients) {
     add_channels("gradients", layout.halo_groups, layout.boundary_groups);
   }
-  if (settings_.staleness_bound > 0 && layout.halo_groups.get_slot_count() > 0) {
-    for (size_t point = 0; point < settings_.widths.size(); ++point) {
-      predictors_.emplace_back(layout, channels_[point]->cache, settings_.corrects_drift, pool);
+  const int point_count = std::ssize(settings_.widths);
+  effects_.curvatures.resize(point_count);
+  for (int point = 0; point < point_count && settings_.staleness_bound > 0; ++point) {
+    Channel& embeddings = get_embedding_channel(point);
+    probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache.get_rows());
+    if (layout.halo_groups.get_slot_count() > 0) {
+      predictors_
+          .emplace_back(layout, embeddings.cache, settings_.corrects_drift && !(X(hold, 0) && point > 0),
+                        pool)
+          .lab_iv = X(iv, 0) && point > 0;
     }
   }
+}
+
+StalenessEffects BoundaryExchange::take_effects() {
+  return std::exchange(effects_, {.curvatures = std::vector<double>(settings_.widths.size())});
 }
 
 void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
@@ -47,6 +60,9 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   max_staleness_ = 0;
   for (Channel* channel : channels_) {
     channel->sender.start_pass(plan_);
+  }
+  for (CurvatureProbe& probe : probes_) {
+    probe.record_old_embeddings(plan_);
   }
 }
 
@@ -104,6 +120,10 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile,
   }
   const MatrixView output = tile.get_columns(0, cached_rows.column_count);
   copy_rows(cached_rows, output);
+  if (X(nocut, 0) && (settings_.has_gradients || X(nocut, 0) == 2)) {
+    fill_with_zeros(output);
+    return;
+  }
   if (!plan_.is_fresh && !predictors_.empty()) {
     predictors_[point].add_drift(slots, output);
   }
@@ -128,7 +148,7 @@ void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile
   const RowCache& cache = get_gradient_channel(point).cache;
   const std::span<const SlotEntry> entries = layout_.boundary_index.find_entries(owned_tile.rows);
   cache.get_rows().prefetch_next_rows(layout_.boundary_index, entries);
-  add_slot_rows(cache.get_rows().get_view(), entries, owned_tile);
+  if (!X(nocut, 0)) add_slot_rows(cache.get_rows().get_view(), entries, owned_tile);
 }
 
 void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {
@@ -148,18 +168,32 @@ void BoundaryExchange::apply_oldest_round() {
   const Round round = pending_rounds_.front();
   pending_rounds_.pop_front();
   const std::vector<Bytes> frames = all_to_all_.finish_round(round.tag);
-  const bool is_scored = !round.plan.is_fresh && round.channels.front() == channels_.front();
-  for (size_t point = 0; is_scored && point < predictors_.size(); ++point) {
-    predictors_[point].record_forecasts(round.plan.phases.begin);
+  apply_frames(round, frames);
+  if (trace_ != nullptr) {
+    trace_->trace_frames("receive", round.plan, round.channels, frames);
+  }
+}
+
+// A stale round has the channels of all points in one direction, or in both.
+void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> frames) {
+  const bool is_stale = !round.plan.is_fresh;
+  const size_t predictor_count =
+      is_stale && round.channels.front() == channels_.front() ? predictors_.size() : 0;
+  const size_t probe_count = is_stale && round.channels.back() == channels_.back() ? probes_.size() : 0;
+  for (size_t point = 0; point < predictor_count; ++point) {
+    predictors_[point].record_forecasts(round.plan);
+  }
+  for (size_t point = 0; point < probe_count; ++point) {
+    probes_[point].record_old_gradients(round.plan);
   }
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
     apply_frame(round.channels, round.plan, neighbor, frames[neighbor]);
   });
-  for (size_t point = 0; is_scored && point < predictors_.size(); ++point) {
-    predictors_[point].score_forecasts(round.plan.phases.begin, error_sums_);
+  for (size_t point = 0; point < predictor_count; ++point) {
+    predictors_[point].score_forecasts(round.plan, effects_.cache_errors);
   }
-  if (trace_ != nullptr) {
-    trace_->trace_frames("receive", round.plan, round.channels, frames);
+  for (size_t point = 0; point < probe_count; ++point) {
+    effects_.curvatures[point] += probes_[point].measure_curvature(round.plan);
   }
 }
 
@@ -190,7 +224,8 @@ void BoundaryExchange::apply_pending_frames() {
 }
 
 bool BoundaryExchange::has_state() const {
-  return !channels_.empty() && (settings_.staleness_bound > 0 || is_delta_coded());
+  return !settings_.widths.empty() &&
+         (settings_.staleness_bound > 0 || RowFormat{.wire_bits = settings_.wire_bits}.is_delta_coded());
 }
 
 void BoundaryExchange::compare_reference_checksums() {
@@ -224,10 +259,9 @@ void BoundaryExchange::save_state(Bytes& output) {
   if (!has_rows_ || !has_state()) {
     return;
   }
-  if (is_delta_coded()) {
-    compare_reference_checksums();
-  }
-  writer.write_value(error_sums_);
+  compare_reference_checksums();
+  writer.write_value(effects_.cache_errors);
+  writer.write_sized(effects_.curvatures);
   for (const DriftPredictor& predictor : predictors_) {
     predictor.save_state(writer);
   }
@@ -247,7 +281,8 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
   if (!has_rows_) {
     return;
   }
-  error_sums_ = reader.read_value<CacheErrorSums>();
+  effects_.cache_errors = reader.read_value<CacheErrorSums>();
+  reader.read_sized_into(std::span(effects_.curvatures));
   for (DriftPredictor& predictor : predictors_) {
     predictor.restore_state(reader);
   }
@@ -257,7 +292,7 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
 }
 
 void BoundaryExchange::restore_references() {
-  if (!has_rows_ || !is_delta_coded()) {
+  if (!has_rows_) {
     return;
   }
   for (Channel* channel : channels_) {

@@ -9,6 +9,7 @@
 #include "collective/all_to_all.h"
 #include "common/parallel.h"
 #include "exchange/channel.h"
+#include "exchange/curvature_probe.h"
 #include "exchange/drift_predictor.h"
 #include "exchange/row_trace.h"
 #include "model/boundary.h"
@@ -42,8 +43,8 @@ class BoundaryExchange final : public Boundary {
   // The largest age among the rows that this pass has used, from their version stamps.
   int64_t get_max_staleness() const { return max_staleness_; }
 
-  // Returns and clears the errors measured on the rows that arrived since the last call.
-  CacheErrorSums take_error_sums() { return std::exchange(error_sums_, {}); }
+  // Returns and clears what was measured on the rows that arrived since the last call.
+  StalenessEffects take_effects();
 
   // Waits for the frames of the last pass and applies them. The next pass would do so before it reads a row,
   // so calling this changes no result.
@@ -84,10 +85,10 @@ class BoundaryExchange final : public Boundary {
 
   Channel& get_embedding_channel(int point) const { return *channels_[point]; }
   Channel& get_gradient_channel(int point) const { return *channels_[settings_.widths.size() + point]; }
-  bool is_delta_coded() const { return RowFormat{.wire_bits = settings_.wire_bits}.is_delta_coded(); }
 
   void start_round(uint8_t tag, std::span<Channel* const> channels);
   void apply_oldest_round();
+  void apply_frames(const Round& round, std::span<const Bytes> frames);
   // Applies every round that is due for `channel` and checks the ages of its rows against the bound.
   void prepare_cache(const Channel& channel);
   void compare_reference_checksums();
@@ -100,13 +101,14 @@ class BoundaryExchange final : public Boundary {
   std::deque<Channel> channel_storage_;
   std::vector<Channel*> channels_;         // the embeddings of every point, then the gradients of every point
   std::deque<DriftPredictor> predictors_;  // by point, or empty
+  std::vector<CurvatureProbe> probes_;     // likewise
 
   bool has_rows_ = false;
   PassPlan plan_;
   const RowTrace* trace_ = nullptr;
   std::deque<Round> pending_rounds_;
   int64_t max_staleness_ = 0;
-  CacheErrorSums error_sums_;
+  StalenessEffects effects_;
 };
 
 }  // namespace halograph

@@ -11,8 +11,11 @@ constexpr Step kNoVersion = std::numeric_limits<int32_t>::min();
 
 }  // namespace
 
-RowSender::RowSender(const SlotGroups& groups, RowFormat format)
-    : groups_(groups), format_(format), references_(groups, format.is_delta_coded() ? format : RowFormat{}) {}
+RowSender::RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references)
+    : groups_(groups),
+      format_(format),
+      keeps_references_(keeps_references),
+      references_(groups, keeps_references ? format : RowFormat{}) {}
 
 void RowSender::start_pass(const PassPlan& plan) {
   format_.wire_bits = plan.wire_bits;

@@ -25,7 +25,8 @@ struct PassPlan {
 // Encodes rows against its copy of each receiver's cache. `groups` must outlive it.
 class RowSender {
  public:
-  RowSender(const SlotGroups& groups, RowFormat format);
+  // A delta-coded format requires `keeps_references`.
+  RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references);
 
   // plan.wire_bits has the same stored format as the constructor's.
   void start_pass(const PassPlan& plan);
@@ -35,7 +36,7 @@ class RowSender {
   // Called once per pass for each of get_sent_slots(), concurrently for different slots.
   void encode_slot(SlotId slot, const float* values) {
     const size_t index = slot - sent_slots_.begin;
-    scales_[index] = encode_row(format_, values, references_.get_row(slot),
+    scales_[index] = encode_row(format_, values, keeps_references_ ? references_.get_row(slot) : nullptr,
                                 wire_rows_.data() + index * format_.get_wire_bytes());
   }
 
@@ -47,12 +48,13 @@ class RowSender {
   // Appends this pass's rows for `neighbor`, or nothing if it has none.
   void write_section(uint32_t neighbor, Bytes& frame) const;
 
-  // The rows have no bytes unless the format is delta coded.
+  // The rows have no bytes unless the sender keeps references.
   SlotRows& get_references() { return references_; }
 
  private:
   const SlotGroups& groups_;
   RowFormat format_;
+  bool keeps_references_;
   SlotRows references_;
   PhaseRange phases_;
   RowRange sent_slots_;

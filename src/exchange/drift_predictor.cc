@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "exchange/lab.h"
 #include "kernels/rows.h"
 
 namespace halograph {
@@ -77,15 +78,20 @@ void DriftPredictor::sample_owned_rows(const RowTile& owned_tile) {
 }
 
 void DriftPredictor::fit_maps(const PassPlan& plan) {
+  step_ = plan.step;
+  velocities_.resize(X(velocity, 0) != 0 ? size_t{groups_.get_slot_count()} * held_rows_.get_view().stride
+                                         : 0);
   if (!is_enabled_) {
     return;
   }
-  latest_sample_ = std::make_shared<const RowSample>(sampled_rows_.get_view());
+  latest_sample_ = std::make_shared<const RowSample>(
+      sampled_rows_.get_view(), lab_iv && latest_sample_ ? latest_sample_.get() : nullptr);
   if (plan.is_fresh) {
     std::ranges::fill(phase_samples_, latest_sample_);
     return;
   }
-  const double least_squares_gain = scores_.forecast_times_drift / scores_.forecast_squared;
+  const double least_squares_gain =
+      X(no_regression, 0) != 0 ? 0 : scores_.forecast_times_drift / scores_.forecast_squared;
   gain_ = least_squares_gain > kMinGain ? static_cast<float>(std::min(least_squares_gain, 1.0)) : kMinGain;
   pool_.run_tasks(maps_.size(), [&](size_t phase, int thread_index) {
     const MatrixView transition = transitions_[thread_index].get_view();
@@ -109,26 +115,52 @@ void DriftPredictor::add_drift(RowRange slots, const MatrixView& output) const {
     if (part.begin < part.end) {
       add_phase_drift(phase, cache_.get_rows().get_view().get_rows(part),
                       output.get_rows({part.begin - slots.begin, part.end - slots.begin}));
+      if (const double gain = velocity_scores_.forecast_times_drift / velocity_scores_.forecast_squared;
+          gain > 0) {
+        const Step age = (step_ - 1 - phase + groups_.phase_count) % groups_.phase_count + 1;
+        const std::vector<float> scales(part.get_row_count(), std::min(gain, 1.0) * age);
+        copy_rows(view_matrix(&velocities_[size_t{part.begin} * output.stride], scales.size(), output.stride),
+                  output.get_rows({part.begin - slots.begin, part.end - slots.begin}),
+                  {.row_scales = scales.data(), .accumulate = true});
+      }
     }
   }
 }
 
-MatrixView DriftPredictor::view_scored_rows(uint32_t phase) const {
-  MatrixView rows = cache_.get_rows().get_view().get_rows(groups_.get_phase_slots({phase, phase + 1}));
-  rows.stride *= std::max<uint32_t>(rows.row_count / kMaxScoredRows, 1);
-  rows.row_count = std::min(rows.row_count, kMaxScoredRows);
-  return rows;
-}
-
-void DriftPredictor::record_forecasts(uint32_t phase) {
-  const MatrixView rows = view_scored_rows(phase);
+void DriftPredictor::record_forecasts(const PassPlan& plan) {
+  if (!velocities_.empty()) {
+    const MatrixView all_rows = cache_.get_rows().get_view().get_rows(groups_.get_phase_slots(plan.phases));
+    old_rows_.resize(size_t{all_rows.row_count} * all_rows.stride);
+    const MatrixView predicted = view_matrix(old_rows_.data(), all_rows.row_count, all_rows.stride);
+    copy_rows(all_rows, predicted);
+    add_phase_drift(plan.phases.begin, all_rows, predicted);
+  }
+  const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
   copy_rows(rows, held_rows_.get_rows({0, rows.row_count}));
   fill_with_zeros(forecast_drifts_.get_rows({0, rows.row_count}));
-  add_phase_drift(phase, rows, forecast_drifts_.get_rows({0, rows.row_count}));
+  add_phase_drift(plan.phases.begin, rows, forecast_drifts_.get_rows({0, rows.row_count}));
 }
 
-void DriftPredictor::score_forecasts(uint32_t phase, CacheErrorSums& error_sums) {
-  const MatrixView rows = view_scored_rows(phase);
+void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums) {
+  // The velocity is that of the residual which the regression leaves.
+  if (!velocities_.empty()) {
+    const RowRange slots = groups_.get_phase_slots(plan.phases);
+    const MatrixView all_rows = cache_.get_rows().get_view().get_rows(slots);
+    std::vector<float> new_rows(old_rows_.size());
+    copy_rows(all_rows, view_matrix(new_rows.data(), all_rows.row_count, all_rows.stride));
+    float* velocities = velocities_.data() + size_t{slots.begin} * all_rows.stride;
+    float product = 0;
+    float squared = 0;
+    for (size_t index = 0; index < new_rows.size(); ++index) {
+      const float velocity = (new_rows[index] - old_rows_[index]) / groups_.phase_count;
+      product += velocity * velocities[index];
+      squared += velocities[index] * velocities[index];
+      velocities[index] = (velocities[index] + velocity) / 2;
+    }
+    velocity_scores_ = {kScoreDecay * velocity_scores_.forecast_times_drift + product,
+                        kScoreDecay * velocity_scores_.forecast_squared + squared};
+  }
+  const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
   copy_rows(rows, arrived_rows_.get_rows({0, rows.row_count}));
   const float* held = held_rows_.get_view().get_row(0);
   const float* forecast = forecast_drifts_.get_view().get_row(0);
@@ -150,7 +182,7 @@ void DriftPredictor::score_forecasts(uint32_t phase, CacheErrorSums& error_sums)
   scores_ = {kScoreDecay * scores_.forecast_times_drift + scores.forecast_times_drift / gain_,
              kScoreDecay * scores_.forecast_squared + scores.forecast_squared / gain_ / gain_};
   if (is_enabled_) {
-    phase_samples_[phase] = latest_sample_;
+    phase_samples_[plan.phases.begin] = latest_sample_;
   }
 }
 

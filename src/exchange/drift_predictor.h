@@ -13,15 +13,9 @@
 #include "exchange/channel.h"
 #include "exchange/drift_regression.h"
 #include "exchange/halo_layout.h"
+#include "exchange/staleness_effects.h"
 
 namespace halograph {
-
-// Squared norms over a sample of the rows that were refreshed, at the largest age that they reached.
-struct CacheErrorSums {
-  double rows = 0;
-  double errors_before_correction = 0;
-  double errors_after_correction = 0;
-};
 
 // In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames of a
 // stale pass: record_forecasts, then score_forecasts, both before the next fit_maps.
@@ -31,6 +25,7 @@ class DriftPredictor {
   // outlive it.
   DriftPredictor(const HaloLayout& layout, const RowCache& cache, bool is_enabled, ThreadPool& pool);
 
+  bool lab_iv = false;
   // Thread-safe for disjoint tiles.
   void sample_owned_rows(const RowTile& owned_tile);
 
@@ -39,8 +34,8 @@ class DriftPredictor {
   // Adds the predicted drift to `output`, which holds the cached rows of `slots` in fp32. Thread-safe.
   void add_drift(RowRange slots, const MatrixView& output) const;
 
-  void record_forecasts(uint32_t phase);
-  void score_forecasts(uint32_t phase, CacheErrorSums& error_sums);
+  void record_forecasts(const PassPlan& plan);
+  void score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums);
 
   // Valid while no frame is pending.
   void save_state(ByteWriter& writer) const;
@@ -58,8 +53,6 @@ class DriftPredictor {
     double forecast_squared = 0;
   };
 
-  // Evenly spaced rows of the cache within `phase`.
-  MatrixView view_scored_rows(uint32_t phase) const;
   void add_phase_drift(uint32_t phase, const MatrixView& cached_rows, const MatrixView& output) const;
 
   const SlotGroups& groups_;
@@ -73,6 +66,10 @@ class DriftPredictor {
   std::vector<std::shared_ptr<const RowSample>> phase_samples_;  // of the step that sent each cached phase
 
   Scores scores_;
+  Scores velocity_scores_;
+  Step step_ = 0;
+  std::vector<float> velocities_;  // per step, for every cached value
+  std::vector<float> old_rows_;
   float gain_ = 1;                   // contained in maps_
   std::vector<DriftMap> maps_;       // by phase
   std::vector<Matrix> transitions_;  // scratch space, by thread

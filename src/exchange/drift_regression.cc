@@ -71,7 +71,7 @@ Matrix invert_regularized_gram(const PackedMatrix& centered_rows) {
 
 }  // namespace
 
-RowSample::RowSample(const MatrixView& rows)
+RowSample::RowSample(const MatrixView& rows, const RowSample* instrument)
     : rows_(rows.type, rows.row_count, rows.column_count),
       means_(rows.column_count),
       centered_rows_(kFloat32, rows.row_count, rows.column_count),
@@ -87,10 +87,12 @@ RowSample::RowSample(const MatrixView& rows)
   add_outer_product(std::vector<float>(rows.row_count, -1), means_, centered);
   packed_centered_rows_ = pack_matrix(centered_rows_, centered_buffer_);
 
-  const Matrix inverse = invert_regularized_gram(packed_centered_rows_);
+  const Matrix inverse =
+      invert_regularized_gram(instrument ? instrument->packed_centered_rows_ : packed_centered_rows_);
   PackedWeights packed_inverse(kFloat32, rows.column_count, rows.column_count);
   packed_inverse.assign_values(inverse.get_view().get_row(0), inverse.get_view().stride, 1);
-  multiply_rows(centered, packed_inverse, projection_.get_view());
+  multiply_rows(instrument ? instrument->centered_rows_.get_view() : centered, packed_inverse,
+                projection_.get_view());
   packed_projection_ = pack_matrix(projection_, projection_buffer_);
 
   fill_with_zeros(negated_self_coefficients_.get_view());

@@ -15,7 +15,7 @@ namespace halograph {
 class RowSample {
  public:
   // `rows` is bf16.
-  explicit RowSample(const MatrixView& rows);
+  explicit RowSample(const MatrixView& rows, const RowSample* instrument = nullptr);
 
   const MatrixView& get_rows() const { return rows_.get_view(); }
 

@@ -7,6 +7,7 @@
 #include "collective/all_to_all.h"
 #include "common/checksum.h"
 #include "common/random.h"
+#include "exchange/lab.h"
 #include "exchange/node_set.h"
 #include "exchange/row_order.h"
 #include "exchange/static_exchange.h"
@@ -184,7 +185,8 @@ class PartitionBuilder {
       const size_t first_phase = convert_to_index(hash_keys(owner, transport_.get_partition()), phase_count);
       lists[owner].resize(nodes.empty() ? 0 : phase_count);
       for (size_t index = 0; index < nodes.size(); ++index) {
-        lists[owner][(first_phase + (shares_phase ? 0 : index)) % phase_count].push_back(nodes[index]);
+        lists[owner][X(one_phase, 0) != 0 ? 0 : (first_phase + (shares_phase ? 0 : index)) % phase_count]
+            .push_back(nodes[index]);
       }
     }
     return lists;

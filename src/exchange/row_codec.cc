@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "exchange/lab.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "exchange/row_codec.cc"
 #include <hwy/foreach_target.h>
@@ -86,6 +88,9 @@ HWY_INLINE void unpack_block(const std::byte* wire, uint8_t* codes) {
 
 template <typename Format, int kBits>
 ScaleCode encode_delta(const float* values, size_t stride, uint16_t* reference, std::byte* wire) {
+  if (X(no_delta, 0) != 0) {
+    std::fill_n(reference, stride, 0);
+  }
   const float max_difference = find_max_difference(values, reference, stride);
   if (!(max_difference < kMaxDifference)) [[unlikely]] {
     std::fill_n(reference, stride, kBf16Nan);
@@ -117,6 +122,9 @@ template <typename Format, int kBits>
 void decode_deltas(const std::byte* wire, std::span<const ScaleCode> scales, size_t stride,
                    uint16_t* reference) {
   for (const ScaleCode scale_code : scales) {
+    if (X(no_delta, 0) != 0) {
+      std::fill_n(reference, stride, 0);
+    }
     if (scale_code >= kNonFiniteScale) [[unlikely]] {
       std::fill_n(reference, stride, kBf16Nan);
     } else {
@@ -162,6 +170,9 @@ ScaleCode encode_row(RowFormat format, const float* values, std::byte* reference
       }
     }
     encode_values<Format>(values, format.width, wire);
+    if (reference != nullptr) {
+      std::memcpy(reference, wire, format.get_wire_bytes());
+    }
   });
   return scale;
 }

@@ -35,8 +35,8 @@ struct RowFormat {
 // a row with a non-finite value, which decodes to NaN in every column.
 using ScaleCode = uint16_t;
 
-// Writes the wire bytes of get_stride() `values`. If the format is delta coded, it updates `reference` to
-// what decode_rows will produce and returns the scale.
+// Writes the wire bytes of get_stride() `values`, updates `reference` to what decode_rows will produce, and
+// returns the scale. `reference` may be null unless the format is delta coded.
 ScaleCode encode_row(RowFormat format, const float* values, std::byte* reference, std::byte* wire);
 
 // Applies `row_count` consecutive wire rows to consecutive stored rows. `scales` is read only if the format

@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "common/job_config.h"
+#include "exchange/lab.h"
 
 namespace halograph {
 
@@ -15,10 +16,12 @@ namespace halograph {
 constexpr int64_t kMinStaleBound = 4;
 
 // Whether the job has stale passes at all.
-inline bool has_stale_schedule(const JobConfig& config) { return config.staleness >= kMinStaleBound; }
+inline bool has_stale_schedule(const JobConfig& config) {
+  return config.staleness >= X(min_stale_bound, kMinStaleBound);
+}
 
 inline uint32_t get_phase_count(const JobConfig& config) {
-  return has_stale_schedule(config) ? config.staleness : 1;
+  return has_stale_schedule(config) && X(every_step, 0) == 0 ? config.staleness : 1;
 }
 
 // The half-open interval of phases that a pass sends.

@@ -9,6 +9,16 @@ ByteView SlotRows::view_group(uint32_t phase, uint32_t neighbor) const {
   return view_bytes(std::span(get_row(slots.begin), get_row(slots.end)));
 }
 
+MatrixView SlotRows::view_sample(PhaseRange phases, uint32_t max_row_count, Step step) const {
+  RowRange slots = groups_.get_phase_slots(phases);
+  const size_t interval = std::max<size_t>(divide_rounding_up(slots.get_row_count(), max_row_count), 1);
+  slots.begin += step / groups_.phase_count % interval;
+  MatrixView sample = get_view().get_rows(slots);
+  sample.row_count = divide_rounding_up(sample.row_count, interval);
+  sample.stride *= interval;
+  return sample;
+}
+
 uint64_t SlotRows::hash_neighbor_rows(uint32_t neighbor, uint64_t seed) const {
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
     seed = compute_hash(view_group(phase, neighbor), seed);

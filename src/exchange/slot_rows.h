@@ -27,6 +27,12 @@ class SlotRows {
             stride, stride};
   }
 
+  // At most `max_row_count` evenly spaced rows of `phases`. Steps that are phase_count apart take turns, so
+  // that every row is sampled in time.
+  MatrixView view_sample(PhaseRange phases, uint32_t max_row_count, Step step) const;
+
+  const SlotGroups& get_groups() const { return groups_; }
+
   std::byte* get_row(SlotId slot) { return bytes_.data() + slot * row_bytes_; }
   const std::byte* get_row(SlotId slot) const { return bytes_.data() + slot * row_bytes_; }
 

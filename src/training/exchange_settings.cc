@@ -1,6 +1,7 @@
 #include "training/exchange_settings.h"
 
 #include <algorithm>
+#include "exchange/lab.h"
 
 namespace halograph {
 
@@ -14,6 +15,7 @@ ExchangeSettings make_exchange_settings(const JobConfig& config, const Model& mo
       settings.corrects_drift = config.correction;
       break;
     case ExchangePurpose::kFreshTraining:
+      if (config.staleness > 0) settings.wire_bits = X(fbits, 4);
       break;
     case ExchangePurpose::kEvaluation:
       settings.has_gradients = false;

@@ -20,28 +20,33 @@ enum FieldIndex : size_t {
   kErrorsBeforeCorrection,
   kErrorsAfterCorrection,
   kFirstDigestByte,
-  // The number of partitions with each max_staleness, from 0 to the bound.
-  kFirstStalenessCount = kFirstDigestByte + kComparedDigestBytes,
+  // One curvature per exchange point, then the number of partitions with each max_staleness from 0 to the
+  // bound.
+  kFirstCurvature = kFirstDigestByte + kComparedDigestBytes,
 };
 
 }  // namespace
 
-StepReduction::StepReduction(size_t weight_count, int64_t staleness_bound)
-    : weight_count_(weight_count), values_(weight_count + kFirstStalenessCount + staleness_bound + 1) {}
+StepReduction::StepReduction(size_t weight_count, const JobConfig& config)
+    : weight_count_(weight_count),
+      point_count_(config.layers - 1),
+      values_(weight_count + kFirstCurvature + point_count_ + config.staleness + 1) {}
 
 StepTotals StepReduction::reduce_step(Transport& transport, const StepTotals& share,
                                       ByteView weights_digest) {
   const std::span<float> fields = std::span(values_).subspan(weight_count_);
-  const std::span<float> staleness_counts = fields.subspan(kFirstStalenessCount);
+  const std::span<float> staleness_counts = fields.subspan(kFirstCurvature + point_count_);
+  const std::span<float> curvatures = fields.subspan(kFirstCurvature, point_count_);
+  std::ranges::copy(share.effects.curvatures, curvatures.begin());
   check_invariant(share.max_staleness < std::ssize(staleness_counts), "max_staleness <= staleness_bound");
   std::ranges::fill(staleness_counts, 0);
   staleness_counts[share.max_staleness] = 1;
   fields[kLoss] = static_cast<float>(share.loss);
   fields[kCheckpointRequests] = share.requests.checkpoint ? 1 : 0;
   fields[kPendingCheckpoints] = share.requests.checkpoint_pending ? 1 : 0;
-  fields[kRowNorms] = static_cast<float>(share.cache_errors.rows);
-  fields[kErrorsBeforeCorrection] = static_cast<float>(share.cache_errors.errors_before_correction);
-  fields[kErrorsAfterCorrection] = static_cast<float>(share.cache_errors.errors_after_correction);
+  fields[kRowNorms] = static_cast<float>(share.effects.cache_errors.rows);
+  fields[kErrorsBeforeCorrection] = static_cast<float>(share.effects.cache_errors.errors_before_correction);
+  fields[kErrorsAfterCorrection] = static_cast<float>(share.effects.cache_errors.errors_after_correction);
   const auto get_digest_byte = [&](size_t index) -> float {
     return static_cast<uint8_t>(weights_digest[index]);
   };
@@ -62,11 +67,11 @@ StepTotals StepReduction::reduce_step(Transport& transport, const StepTotals& sh
   while (max_staleness > 0 && staleness_counts[max_staleness] == 0) {
     --max_staleness;
   }
-  return {
-      .loss = fields[kLoss],
-      .max_staleness = max_staleness,
-      .requests = {fields[kCheckpointRequests] > 0, fields[kPendingCheckpoints] > 0},
-      .cache_errors = {fields[kRowNorms], fields[kErrorsBeforeCorrection], fields[kErrorsAfterCorrection]}};
+  return {.loss = fields[kLoss],
+          .max_staleness = max_staleness,
+          .requests = {fields[kCheckpointRequests] > 0, fields[kPendingCheckpoints] > 0},
+          .effects = {{fields[kRowNorms], fields[kErrorsBeforeCorrection], fields[kErrorsAfterCorrection]},
+                      {curvatures.begin(), curvatures.end()}}};
 }
 
 }  // namespace halograph

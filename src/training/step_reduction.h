@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "exchange/drift_predictor.h"
+#include "exchange/staleness_effects.h"
 #include "net/transport.h"
 #include "training/trainer.h"
 
@@ -17,12 +17,12 @@ struct StepTotals {
   double loss = 0;
   int64_t max_staleness = 0;
   StepRequests requests;
-  CacheErrorSums cache_errors;
+  StalenessEffects effects;
 };
 
 class StepReduction {
  public:
-  StepReduction(size_t weight_count, int64_t staleness_bound);
+  StepReduction(size_t weight_count, const JobConfig& config);
 
   // Holds this partition's share before reduce_step and the sum after it.
   std::span<float> get_gradient() { return std::span(values_).first(weight_count_); }
@@ -33,6 +33,7 @@ class StepReduction {
 
  private:
   size_t weight_count_;
+  size_t point_count_;
   std::vector<float> values_;
 };
 

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "collective/all_reduce.h"
+#include "exchange/guard.h"
+#include "exchange/lab.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "training/exchange_settings.h"
@@ -71,16 +73,22 @@ class PartitionTrainer final : public Trainer {
 
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
-    const StepTotals totals = compute_gradient(requests);
-    apply_update(spec_.config, reduction_->get_gradient(), parameters_.optimizer, parameters_.weights);
-    if (!are_all_finite(parameters_.weights) || !are_all_finite(parameters_.optimizer.second_moments)) {
-      throw_non_finite("update", state_.step() + 1, totals.loss);
+    const Step step = state_.step();
+    std::string guard_decision = guard_ && guard_->is_trial_due(step) ? run_trial() : "";
+    if (X(trial_steps, 0) > 0 && !is_paired_fresh_ && step == next_paired_step_) {
+      run_paired_trial();
     }
-    weights_digest_ = compute_weights_digest(parameters_.weights);
-    const std::optional<Metrics> metrics = evaluate_if_due(state_.step() + 1);
+    const StepTotals totals = update_weights(requests);
+    const std::optional<Metrics> metrics = evaluate_if_due(step + 1);
     record_step(totals);
+    if (transport_->get_partition() == 0 && X(sig, 0))
+      fmt::print("[{:.4g}]\n", fmt::join(totals.effects.curvatures, ","));
     if (metrics) {
       record_evaluation(spec_, *metrics, state_);
+    }
+    if (guard_) {
+      guard_decision += consult_guard(step, totals);
+      state_.mutable_history()->rbegin()->set_guard_decision(guard_decision);
     }
     return totals.requests;
   }
@@ -128,11 +136,15 @@ class PartitionTrainer final : public Trainer {
     state_ = parse_model_state(spec_, model_state);
     parameters_ = load_parameters(spec_, state_);
     weights_digest_ = compute_weights_digest(parameters_.weights);
-    reduction_.emplace(parameters_.weights.size(), spec_.config.staleness);
+    reduction_.emplace(parameters_.weights.size(), spec_.config);
+    if (uses_stale_rows_ && spec_.config.guard) {
+      guard_.emplace(spec_, state_.guard_state());
+    }
   }
 
   ExchangePurpose get_training_purpose() const {
-    return uses_stale_rows_ ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
+    const bool is_stale = uses_stale_rows_ && !(guard_ && guard_->is_fresh());
+    return is_stale ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
   }
 
   uint64_t estimate_round_bytes() const {
@@ -164,18 +176,92 @@ class PartitionTrainer final : public Trainer {
     return true;
   }
 
-  // Leaves the whole graph's gradient in reduction_.
-  StepTotals compute_gradient(StepRequests requests) {
+  // Runs the pass that `exchange` has started, and leaves the whole graph's gradient in reduction_.
+  StepTotals compute_gradient(BoundaryExchange& exchange, const Parameters& parameters,
+                              StepRequests requests) {
+    const double loss = model_->compute_gradient(parameters.weights, parameters.optimizer.step_count,
+                                                 exchange, reduction_->get_gradient());
+    return reduction_->reduce_step(*transport_,
+                                   {loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
+                                   weights_digest_);
+  }
+
+  StepTotals update_weights(StepRequests requests) {
     exchange_->start_pass(state_.step(), trace_ ? &*trace_ : nullptr);
-    const double loss =
-        model_->compute_gradient(parameters_.weights, state_.step(), *exchange_, reduction_->get_gradient());
+    StepTotals totals = compute_gradient(*exchange_, parameters_, requests);
     max_staleness_ = exchange_->get_max_staleness();
-    const StepTotals totals = reduction_->reduce_step(
-        *transport_, {loss, max_staleness_, requests, exchange_->take_error_sums()}, weights_digest_);
     if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
+    apply_update(spec_.config, reduction_->get_gradient(), parameters_.optimizer, parameters_.weights);
+    if (!are_all_finite(parameters_.weights) || !are_all_finite(parameters_.optimizer.second_moments)) {
+      throw_non_finite("update", state_.step() + 1, totals.loss);
+    }
+    weights_digest_ = compute_weights_digest(parameters_.weights);
     return totals;
+  }
+
+  // The trial has its own parameters and caches, so it leaves nothing behind but the guard's conclusion.
+  std::string run_trial() {
+    Parameters parameters = parameters_;
+    const std::unique_ptr<BoundaryExchange> exchange = make_exchange(ExchangePurpose::kStaleTraining);
+    std::string decision = guard_->run_trial(state_.step(), [&](Step step) {
+      exchange->start_pass(step, nullptr);
+      StepTotals totals = compute_gradient(*exchange, parameters, {});
+      apply_update(spec_.config, reduction_->get_gradient(), parameters.optimizer, parameters.weights);
+      return StepObservation{totals.loss, std::move(totals.effects.curvatures)};
+    });
+    exchange->apply_pending_frames();
+    state_.set_discarded_step_count(state_.discarded_step_count() + parameters.optimizer.step_count -
+                                    state_.step());
+    return decision;
+  }
+
+  // The alternative guard: runs a stale and a fresh branch from the current weights, and stays fresh if the
+  // stale one's exact training loss is 2% higher. It repeats the kept branch as real steps, so only one
+  // branch counts as discarded. Its state is not saved.
+  void run_paired_trial() {
+    const Parameters start = parameters_;
+    const auto run_branch = [&](BoundaryExchange& exchange) {
+      double log_loss = 0;
+      for (Step index = 0; index < X(trial_steps, 0); ++index) {
+        exchange.start_pass(state_.step() + index, nullptr);
+        compute_gradient(exchange, parameters_, {});
+        apply_update(spec_.config, reduction_->get_gradient(), parameters_.optimizer, parameters_.weights);
+        if (index + 2 >= X(trial_steps, 0)) {
+          log_loss += std::log(evaluate_weights(0, ExchangePurpose::kEvaluation, nullptr)["train_loss"]) / 2;
+        }
+      }
+      exchange.apply_pending_frames();
+      parameters_ = start;
+      return log_loss;
+    };
+    Bytes caches;
+    exchange_->save_state(caches);
+    const double stale_loss = run_branch(*exchange_);
+    is_paired_fresh_ = stale_loss - run_branch(*make_exchange(ExchangePurpose::kFreshTraining)) > 0.02;
+    exchange_ =
+        make_exchange(is_paired_fresh_ ? ExchangePurpose::kFreshTraining : ExchangePurpose::kStaleTraining);
+    if (!is_paired_fresh_) {
+      ByteReader reader(caches, "caches");
+      exchange_->restore_state(state_.step(), reader);
+      exchange_->restore_references();
+    }
+    state_.set_discarded_step_count(state_.discarded_step_count() + X(trial_steps, 0));
+    next_paired_step_ = 3 * next_paired_step_ + 16;
+  }
+
+  // A new mode starts with empty caches, which its first pass fills.
+  std::string consult_guard(Step step, const StepTotals& totals) {
+    const ExchangePurpose previous_purpose = get_training_purpose();
+    std::string decision = guard_->observe_step(step, {totals.loss, totals.effects.curvatures});
+    state_.set_guard_state(guard_->serialize_state());
+    if (get_training_purpose() != previous_purpose) {
+      exchange_->apply_pending_frames();
+      exchange_.reset();
+      exchange_ = make_exchange(get_training_purpose());
+    }
+    return decision;
   }
 
   void record_step(const StepTotals& totals) {
@@ -189,7 +275,7 @@ class PartitionTrainer final : public Trainer {
     record.set_max_staleness(totals.max_staleness);
     record.set_is_fresh(exchange_->is_fresh_pass());
     record.set_weights_digest(weights_digest_);
-    const CacheErrorSums& errors = totals.cache_errors;
+    const CacheErrorSums& errors = totals.effects.cache_errors;
     record.set_cache_error_before_correction(
         get_relative_error(errors.errors_before_correction, errors.rows));
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
@@ -244,7 +330,10 @@ class PartitionTrainer final : public Trainer {
   Parameters parameters_;
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;
+  std::optional<Guard> guard_;  // present if it may change the exchange mode
   int64_t max_staleness_ = 0;
+  bool is_paired_fresh_ = false;
+  Step next_paired_step_ = 8;
   std::optional<FinalResults> final_results_;
 };
 

@@ -156,7 +156,7 @@ std::array<double, 3> measure_errors(bool corrects_drift, const RowFunction& com
   run_partitions_in_memory(2, [&](Transport& transport) {
     ExchangeDriver driver(graph, make_settings(8, 4, corrects_drift), transport);
     for (Step step = 0; step <= kLastStep; ++step) {
-      driver.get_exchange().take_error_sums();
+      driver.get_exchange().take_effects();
       driver.run_pass(step, compute_value);
     }
     const LocalGraph& local = driver.get_graph();
@@ -169,7 +169,7 @@ std::array<double, 3> measure_errors(bool corrects_drift, const RowFunction& com
         squared_norm += expected * expected;
       }
     }
-    const CacheErrorSums sums = driver.get_exchange().take_error_sums();
+    const CacheErrorSums sums = driver.get_exchange().take_effects().cache_errors;
     if (transport.get_partition() == 0) {
       errors = {std::sqrt(squared_error / squared_norm), std::sqrt(sums.errors_before_correction / sums.rows),
                 std::sqrt(sums.errors_after_correction / sums.rows)};
@@ -234,7 +234,7 @@ TEST(BoundaryExchangeTest, RefusesToUseRowsBeyondTheBound) {
 
 TEST(FrameTest, RefusesEveryTruncationTrailingBytesAndAnotherStep) {
   const SlotGroups groups = {.phase_count = 1, .neighbor_count = 1, .offsets = {0, 3}};
-  Channel channel = {"embeddings-0", RowSender(groups, {kWidth, 4}), RowCache(groups, {kWidth, 4})};
+  Channel channel = {"embeddings-0", RowSender(groups, {kWidth, 4}, true), RowCache(groups, {kWidth, 4})};
   const std::array channels = {&channel};
   PassPlan plan = {.step = 300, .phases = {0, 1}, .wire_bits = 4};
   channel.sender.start_pass(plan);

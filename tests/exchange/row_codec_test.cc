@@ -24,9 +24,7 @@ class CodedRow {
     std::vector<std::byte> wire(format_.get_wire_bytes());
     const ScaleCode scale = encode_row(format_, values.data(), reference_.data(), wire.data());
     decode_rows(format_, wire.data(), &scale, 1, cache_.data());
-    if (format_.is_delta_coded()) {
-      EXPECT_EQ(reference_, cache_);
-    }
+    EXPECT_EQ(reference_, cache_);
     return fmt::format("{}{}", scale, view_bytes(wire));
   }
 
