@@ -141,17 +141,14 @@ class Benchmark:
         return {**json.loads((output_directory / "summary.json").read_text()), **observations}
 
 
-def print_table(results: dict[str, list[dict[str, Any]]]) -> None:
-    print("scenario       job s          range  late step ms  named after  moves  accuracy  digests")
-    for name, runs in results.items():
-        seconds = [run["job_seconds"] for run in runs]
-        print(
-            f"{name:12}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
-            f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
-            f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
-            f"{min(run['validation_accuracy'] for run in runs):10.4f}",
-            *sorted({run["weights_digest"][:6] for run in runs}),
-        )
+def format_row(name: str, runs: list[dict[str, Any]]) -> str:
+    seconds = [run["job_seconds"] for run in runs]
+    return (
+        f"{name:12}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
+        f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
+        f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
+        f"{min(run['validation_accuracy'] for run in runs):10.4f}  "
+    ) + " ".join(sorted({run["weights_digest"][:6] for run in runs}))
 
 
 def main() -> None:
@@ -171,8 +168,10 @@ def main() -> None:
         for repeat in range(arguments.repeats):
             for name, runs in results.items():
                 runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
-                print(f"{name}: {runs[-1]['job_seconds']:.1f} s", file=sys.stderr)
-    print_table(results)
+                print(format_row(name, runs[-1:]), f"(load {os.getloadavg()[0]:.0f})", file=sys.stderr)
+    print("scenario       job s          range  late step ms  named after  moves  accuracy  digests")
+    for name, runs in results.items():
+        print(format_row(name, runs))
 
 
 if __name__ == "__main__":

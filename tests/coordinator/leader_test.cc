@@ -206,6 +206,43 @@ TEST_F(RunningJobTest, CrashDuringAMoveAbandonsItAndFreesItsSpare) {
   EXPECT_EQ(state_.workers.at("c").job_id, "");
 }
 
+TEST_F(RunningJobTest, JobThatCrashesEveryWorkerBacksOffAndFreesItsWorkers) {
+  int crash_count = 0;
+  for (int second = 0; second < 3600; ++second) {
+    if (get_directive("b").job_id() == kJobId) {
+      report_step("b", 7);
+      start_workers({"b"});
+      ++crash_count;
+    }
+    advance_seconds(1);
+  }
+  EXPECT_EQ(crash_count, 13);
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  EXPECT_THAT(get_reason(), HasSubstr("crashed 13 times without progress beyond step 7"));
+  submit_job(2, {}, "other");
+  EXPECT_EQ(get_directive("a").job_id(), "other");
+}
+
+TEST_F(RunningJobTest, CrashesWithProgressInBetweenCauseNoBackoff) {
+  for (Step step = 1; step <= 20; ++step) {
+    report_step("b", step);
+    // The second and third crash hit the recovery.
+    start_workers({"b", "a", "b"});
+    ASSERT_EQ(get_progress()["generation"], 1 + 3 * step);
+  }
+}
+
+TEST_F(RunningJobTest, CheckpointEndsACrashLoop) {
+  report_step("b", 50);
+  start_workers({"b", "b", "b", "b"});
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  advance_seconds(5);
+  save_checkpoint(10);
+  start_workers({"b"});
+  EXPECT_EQ(get_progress()["state"], "recovering");
+  EXPECT_EQ(get_directive("b").job_id(), kJobId);
+}
+
 TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
   // Worker "b" changes between full speed and a quarter of it every 20 s, for an hour.
   for (Step step = 1; step <= 3600; ++step) {

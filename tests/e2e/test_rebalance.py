@@ -1,9 +1,11 @@
 """Slow, lost and draining workers. Slowdowns are imposed from outside the process."""
 
 import contextlib
+import shutil
 import threading
 import time
 
+import numpy as np
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph
 
@@ -15,6 +17,15 @@ WIDE_MODEL = ("--hidden", 256, "--guard", "off")
 @pytest.fixture(scope="module")
 def dataset(tmp_path_factory):
     return prepare_graph(make_community_graph(node_count=30_000), tmp_path_factory.mktemp("medium"))
+
+
+def make_high_cut_graph():
+    """40% of the edges have a random source, so no partition map keeps them inside a partition."""
+    graph = make_community_graph(node_count=10_000, degree=12)
+    random = np.random.default_rng(1)
+    is_rewired = random.random(graph.edge_index.shape[1]) < 0.4
+    graph.edge_index[0, is_rewired] = random.integers(len(graph.labels), size=is_rewired.sum())
+    return graph
 
 
 @contextlib.contextmanager
@@ -43,6 +54,12 @@ def wait_for_partition(job, index, is_reached):
         return progress["state"] == "running" and is_reached(progress["partitions"][index])
 
     return job.cluster.wait_for_progress(job.job_id, is_progress_reached, timeout=240)
+
+
+def compute_late_accuracy(run):
+    """The mean of the last five evaluations."""
+    records = [record for record in run.read_history() if "validation_accuracy" in record]
+    return np.mean([record["validation_accuracy"] for record in records[-5:]])
 
 
 def list_replica_machines(job):
@@ -112,6 +129,39 @@ def test_job_continues_without_a_lost_worker_and_takes_it_back(start_cluster, da
     assert not summary["digest_comparable"]
 
 
+def test_job_finishes_after_a_machine_is_destroyed(start_cluster, dataset, tmp_path):
+    cluster = start_cluster(*FAILURE_TIMEOUT, machines=3, workers_per_machine=2, coordinators=3)
+    job_id = cluster.submit_job(dataset, 6, "--steps", 600, "--threads", 1, "--checkpoint-interval", 20)
+    cluster.wait_for_saved_step(job_id)
+    names = cluster.get_process_names(machine="machine-0")
+    for name in names:
+        cluster.pause_process(name)
+    for name in names:
+        cluster.kill_process(name)
+        shutil.rmtree(cluster.processes[name]["directory"])
+    run = cluster.finish_job(job_id, tmp_path)
+    assert [record["step"] for record in run.read_history()] == list(range(1, 601))
+    summary = run.read_summary()
+    assert (summary["workers"], summary["digest_comparable"]) == (4, False)
+    assert summary["validation_accuracy"] > 0.9
+
+
+def test_job_backs_off_after_crashes_without_progress(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster("--failure-timeout", 20, machines=6)
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.advance_steps(1)
+    # The paused worker keeps the later generations from running a step.
+    blocking_worker = job.get_workers()[0]
+    cluster.pause_process(blocking_worker)
+    for generation in range(1, 5):
+        progress = job.wait_for_fields(generation=generation)
+        cluster.kill_process(progress["partitions"][1]["worker"])
+    cluster.resume_process(blocking_worker)
+    job.wait_for_fields(generation=5, state="running")
+    assert any("crashed 4 times without progress" in event for event in job.get_events())
+    job.assert_matches_undisturbed_run(tmp_path)
+
+
 def test_job_with_rebalance_off_waits_for_a_lost_worker(start_cluster, small_dataset, tmp_path):
     cluster = start_cluster("--failure-timeout", 2, machines=3)
     job = EndlessJob(cluster, small_dataset, 3, "--rebalance", "off")
@@ -148,6 +198,26 @@ def test_drain_without_a_spare_shrinks_the_job_until_it_is_undone(start_cluster,
     assert job.get_workers() == ["worker-0", "worker-2"]
     cluster.run_command("drain", "machine-1", "--undo")
     assert job.wait_for_fields(state="running", workers=3)["recovery_count"] == 0
+
+
+def test_accuracy_on_a_high_cut_graph_survives_ten_moves(start_cluster, tmp_path):
+    high_cut_dataset = prepare_graph(make_high_cut_graph(), tmp_path)
+    cluster = start_cluster(machines=12)
+    # The narrow model does not overfit, so its accuracy is stable however many steps the moves take.
+    flags = ("--hidden", 8, "--guard", "off", "--evaluation-interval", 10)
+    job = EndlessJob(cluster, high_cut_dataset, 12, *flags)
+    for machine_index in range(10):
+        job.advance_steps(10)
+        cluster.run_command("drain", f"machine-{machine_index}")
+    job.advance_steps(50)
+    run = job.stop_and_export(tmp_path / "moved")
+    summary = run.read_summary()
+    assert (summary["rebalance_count"], summary["workers"]) == (10, 2)
+    flags += ("--steps", len(run.read_history()), "--threads", 1, "--staleness", 0)
+    job_id = cluster.submit_job(high_cut_dataset, 2, *flags)
+    expected = compute_late_accuracy(cluster.finish_job(job_id, tmp_path / "synchronous"))
+    assert expected > 0.8
+    assert compute_late_accuracy(run) > expected - 0.01
 
 
 def test_drain_says_why_it_cannot_finish(start_cluster, small_dataset):

@@ -30,6 +30,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   manifest.set_config_json(job.record.config_json());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
   job.failure_count = 0;
+  job.crash_loop = {};
   if (manifest.is_final()) {
     job.generation.is_inherited = false;  // The final step is the highest.
     end_generation(state, job);

@@ -38,7 +38,8 @@ std::optional<Fault> find_missing_member(const ClusterState& state, const Job& j
                         : worker->is_shutting_down && !is_saving ? "shut down"
                                                                  : nullptr;
     if (event != nullptr) {
-      return Fault{fmt::format("worker {} {}", get_member_name(job, partition), event)};
+      return Fault{.cause = fmt::format("worker {} {}", get_member_name(job, partition), event),
+                   .is_crash = worker == nullptr || !worker->is_shutting_down};
     }
   }
   return std::nullopt;

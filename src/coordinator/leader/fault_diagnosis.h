@@ -16,6 +16,8 @@ struct Fault {
   // The partition whose worker reported that its run failed.
   std::optional<PartitionId> failed_partition;
   bool is_permanent = false;
+  // The process of a member ended or is silent.
+  bool is_crash = false;
 };
 
 std::optional<Fault> diagnose_fault(const ClusterState& state, const Job& job);

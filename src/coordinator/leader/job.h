@@ -56,6 +56,16 @@ struct Outage {
   size_t highest_live_worker_count = 0;
   // Why the job cannot continue on the workers that remain, once that was tried.
   std::string shrink_error;
+  bool is_crash_counted = false;
+};
+
+// Crashes of members without progress in between: no commit, and no step above `highest_step`.
+struct CrashLoop {
+  uint32_t crash_count = 0;
+  Step highest_step = 0;
+  // The job stays in the queue until then, stalled with `reason`.
+  Instant backoff_deadline = Instant::min();
+  std::string reason;
 };
 
 // What is valid for one generation only.
@@ -110,6 +120,7 @@ struct Job {
   // Generations that workers reported as failed since the last commit, and the end of the backoff.
   uint32_t failure_count = 0;
   Instant restart_time;
+  CrashLoop crash_loop;
   // Optional moves wait until then, for longer after each one.
   Instant next_move_time;
   uint32_t recent_move_count = 0;

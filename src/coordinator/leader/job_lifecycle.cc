@@ -210,6 +210,7 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.restart_time = state.now;
   job.overtake_count = 0;
   job.failure_count = 0;
+  job.crash_loop = {};
   job.generation = {};
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);

@@ -18,6 +18,10 @@ namespace {
 constexpr uint32_t kMaxFailureCount = 120;
 // From this many failures on, the job counts as stalled and a spare replaces the failing worker.
 constexpr uint32_t kPersistentFailureCount = 3;
+// From this many crashes without progress on, the job waits in the queue: half a failure timeout at first,
+// and at most about a day with the default timeout.
+constexpr uint32_t kCrashLoopCount = 4;
+constexpr uint32_t kMaxCrashBackoffExponent = 14;
 
 void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   cancel_move(state, job);
@@ -29,6 +33,34 @@ void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
     job.restart_time += std::min(backoff, get_grace_period(state));
   }
   add_job_event(state, job, fault.cause);
+}
+
+// Counts one crash per outage, and returns whether the job is in a crash loop.
+bool record_crash(Job& job) {
+  CrashLoop& loop = job.crash_loop;
+  if (!std::exchange(job.generation.outage->is_crash_counted, true)) {
+    if (const Step step = compute_leading_step(job); step > loop.highest_step) {
+      loop = {.highest_step = step};
+    }
+    ++loop.crash_count;
+  }
+  return loop.crash_count >= kCrashLoopCount;
+}
+
+// A job that kills its workers looks the same as a series of machine faults, so it does not fail. The wait
+// doubles, which bounds both the workers that it can kill and the delay relative to the duration of the
+// faults.
+void begin_crash_backoff(ClusterState& state, Job& job, const Fault& fault) {
+  CrashLoop& loop = job.crash_loop;
+  const Duration backoff = get_failure_timeout(state) / 2 *
+                           (1 << std::min(loop.crash_count - kCrashLoopCount, kMaxCrashBackoffExponent));
+  loop.backoff_deadline = state.now + backoff;
+  loop.reason = fmt::format(
+      "{}; workers crashed {} times without progress beyond step {}, so the next attempt waits {:g} s. If "
+      "the "
+      "job runs out of memory, cancel it and resume it on more workers",
+      fault.cause, loop.crash_count, loop.highest_step, convert_to_seconds(backoff));
+  requeue_job(state, job);
 }
 
 // Machines that lost power together return one by one, so each new arrival restarts the grace period.
@@ -199,7 +231,11 @@ void supervise_job(ClusterState& state, Job& job) {
     if (!job.generation.outage) {
       begin_outage(state, job, *fault);
     }
-    recover_job(state, job, *fault);
+    if (fault->is_crash && record_crash(job)) {
+      begin_crash_backoff(state, job, *fault);
+    } else {
+      recover_job(state, job, *fault);
+    }
   }
   if (job.record.is_generation_running()) {
     update_replica_targets(state, job);

@@ -24,6 +24,9 @@ RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
 
 // Why the job could not start even if no other job ran, or empty.
 std::string find_start_obstacle(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
+  if (state.now < job.crash_loop.backoff_deadline) {
+    return job.crash_loop.reason;
+  }
   const size_t partition_count = get_partition_count(job);
   if (capacity.get_worker_count() < partition_count) {
     return fmt::format("the job needs {} workers, but the cluster has {} usable ones", partition_count,
