@@ -11,7 +11,7 @@ import json
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -49,8 +49,8 @@ CASES = {
     "real-size": Case(
         Graph("denser-road-sensor", 9_400_000, 256),
         worker_count=2,
-        flags="--hidden 256 --evaluation-interval 4 --checkpoint-interval 5",
-        step_count=12,
+        flags="--hidden 256 --guard off --evaluation-interval 3 --checkpoint-interval 4",
+        step_count=6,
         thread_count=16,
         checks_accuracy=False,
     ),
@@ -188,11 +188,13 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path("build/release/halograph"))
     parser.add_argument("--directory", type=Path, default=Path("build/bench"), help="keeps graphs and runs")
     parser.add_argument("--flags", default="", help="more flags for train, such as --flags='--staleness 0'")
+    parser.add_argument("--steps", type=int, help="replaces the step count of every case")
     arguments = parser.parse_args()
     benchmark = Benchmark(arguments.binary.resolve(), arguments.directory.resolve())
     print("case          train s  job s  step ms fresh host GiB worker MiB accuracy memory traffic step")
     for name in arguments.cases:
-        summary = benchmark.run_case(CASES[name], arguments.flags.split())
+        case = replace(CASES[name], step_count=arguments.steps or CASES[name].step_count)
+        summary = benchmark.run_case(case, arguments.flags.split())
         with (benchmark.directory / "local-runs.jsonl").open("a") as run_log:
             print(json.dumps({"case": name, **summary}), file=run_log)
         print(format_row(name, summary), flush=True)

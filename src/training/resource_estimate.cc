@@ -4,6 +4,7 @@
 
 #include "exchange/row_codec.h"
 #include "exchange/schedule.h"
+#include "kernels/instruction_set.h"
 #include "model/architecture.h"
 
 namespace halograph {
@@ -15,7 +16,7 @@ constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
 constexpr double kParallelEfficiency = 0.85;
-constexpr double kProcessBytes = 40 << 20;
+constexpr double kProcessBytes = 26 << 20;
 // The dataset's split is not known here.
 constexpr double kTrainingShare = 0.3;
 
@@ -101,15 +102,16 @@ double get_relative_step_time(const JobConfig& config) {
 double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double rows = job.owned_rows + job.halo_rows;
   const double input_bytes = 4 * rows * job.features + 30 * job.owned_rows;
-  const double bf16_input_bytes = job.value_bytes == 2 ? 2 * rows * job.features + 4 * job.edges : 0;
+  // A bf16 job keeps its edges for the final pass.
+  const double kept_edge_bytes = job.value_bytes == 2 ? 4 * job.edges : 0;
   const double edge_list_bytes = 9.2 * (1 + kTrainingShare) * job.edges;
   const double activation_bytes =
       job.value_bytes *
       (job.owned_rows * (job.features + 2 * kTrainingShare * job.hidden) + rows * job.hidden * job.points);
   const double training_bytes =
-      bf16_input_bytes + edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job);
+      kept_edge_bytes + edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job);
   const double setup_bytes =
-      bf16_input_bytes + std::max(4 * job.owned_rows * job.features, edge_list_bytes + 8 * job.edges);
+      kept_edge_bytes + std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges);
   const double final_pass_bytes = 4 * (rows * job.hidden * job.points + job.owned_rows * job.outputs) +
                                   13 * job.edges + 12 * job.halo_rows * job.get_fresh_columns();
   const double evaluation_bytes =
@@ -117,9 +119,24 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   // The references, the caches and their snapshot, and each frame at three stages.
   const double exchange_bytes =
       job.get_cache_bytes() + 2 * job.get_saved_cache_bytes() + 3 * job.get_boundary_bytes();
+  // Of the exchange, only the snapshot remains in the final pass.
   return kProcessBytes + 64 * job.weights + input_bytes +
-         std::max(setup_bytes,
-                  exchange_bytes + std::max(training_bytes + evaluation_bytes, final_pass_bytes));
+         std::max({setup_bytes, exchange_bytes + training_bytes + evaluation_bytes,
+                   job.get_saved_cache_bytes() + final_pass_bytes});
+}
+
+// The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.
+double get_relative_product_time(const JobShape& job) {
+  switch (get_instruction_set()) {
+    case InstructionSet::kAvx512Bf16:
+      return job.value_bytes / 2;
+    case InstructionSet::kAvx512:
+      return 2;
+    case InstructionSet::kAvx2:
+      return 4;
+    default:
+      return 16;
+  }
 }
 
 double estimate_core_seconds(const JobShape& job, bool corrects_drift) {
@@ -132,7 +149,7 @@ double estimate_core_seconds(const JobShape& job, bool corrects_drift) {
   // The last layer aggregates into training nodes only.
   const double aggregated_values =
       2 * job.edges * job.hidden * std::max(job.points - 1 + kTrainingShare, 0.0);
-  return kSecondsPerBf16MultiplyAdd * multiply_adds * job.value_bytes / 2 +
+  return kSecondsPerBf16MultiplyAdd * multiply_adds * get_relative_product_time(job) +
          kSecondsPerAggregatedByte * aggregated_values * job.value_bytes +
          kSecondsPerActivationByte * rows * job.hidden * job.points * job.value_bytes +
          kSecondsPerCodedValue * job.halo_rows * job.get_training_columns() * (1 + 4 / job.phases);

@@ -16,7 +16,7 @@ struct ResourceEstimate {
   double compute_seconds_per_step = 0;
 };
 
-// `spec.config` is resolved.
+// `spec.config` is resolved. The time assumes workers with this host's instruction set.
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
                                     uint32_t partition_count);
 
