@@ -57,6 +57,12 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"1,2\n\"2,3\n3,1\n", "line 2: a quoted field does not end"},
            {"1 2 5 1700000000\n", "--weight-column"},
            {"src,dst\nbob,ann\nann,Bob\n", R"("bob" and "Bob" differ only in letter case)"},
+           {"src,dst\nJos\u00e9,ann\nann,Jose\u0301\n", "Unicode form"},
+           {"src,dst\n\u00c9va,ann\nann,\u00e9va\n", "differ only in letter case"},
+           {"src,dst\nA1,ann\nann,\uff21\uff11\n", "Unicode form"},
+           {"src,dst\nann lee,bob\nbob,ann\u00a0lee\n", "Unicode form"},
+           {"0,1\n0,633\n633,7\n", "pass --header edges or --no-header edges"},
+           {"0,1,2\n1,2,0.5\n", "pass --header edges or --no-header edges"},
            {"src,dst\nml,ai\n#ai,ml\n", "line 3: \"#ai,ml\" may be a comment or data"},
            {"user,friend\nann,bob\n", "may be a header or data"},
            {"src,dst\nann,b\xe9\n", "is not valid UTF-8"},
@@ -83,6 +89,22 @@ TEST_F(EdgeListImportTest, OptionsResolveAmbiguousFiles) {
   options_ = {.roles_with_header = {"edges"}, .has_comments = false, .has_text_ids = true};
   import_files();
   EXPECT_EQ(read_text("node_ids.txt"), "#ai\n7\n7.0\n#AI\n");
+}
+
+TEST_F(EdgeListImportTest, OptionsResolveAFirstRowOfColumnNumbers) {
+  write_input("edges.csv", "0,1\n7,42\n");
+  options_ = {.roles_with_header = {"edges"}};
+  import_files();
+  EXPECT_EQ(read_text("node_ids.txt"), "7\n42\n");
+  options_ = {.roles_without_header = {"edges"}};
+  import_files();
+  EXPECT_EQ(read_text("node_ids.txt"), "0\n1\n7\n42\n");
+}
+
+TEST_F(EdgeListImportTest, KeepsIdsThatDifferInAnAccent) {
+  write_input("edges.csv", "src,dst\nJos\u00e9,Jose\n");
+  import_files();
+  EXPECT_EQ(read_text("node_ids.txt"), "Jos\u00e9\nJose\n");
 }
 
 TEST_F(EdgeListImportTest, KeepsTheWholeRangeOf64BitIds) {

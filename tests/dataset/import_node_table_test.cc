@@ -100,6 +100,7 @@ TEST_F(NodeTableImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"id,label\n7,1\n42,one\n900,0\n", "line 3: the label \"one\" is not a number"},
            {"id,label\n7,EU\n42,NA\n900,EU\n", "line 3: the label \"NA\" may be a class or a missing value"},
            {"id,label\n7,spam\n42,Spam\n900,ham\n", "only in letter case"},
+           {"id,label\n7,caf\u00e9\n42,cafe\u0301\n900,bar\n", "Unicode form"},
            {"id;label\n7;1,5\n42;2,5\n900;3,5\n", "is not a number of the form"},
            {"id,label\n7,1\n42,-1\n900,1\n", "the labels are -1 and 1"},
            {"id,label,split\n7,1,train\n42,,test\n900,0,\n",

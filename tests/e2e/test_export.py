@@ -155,6 +155,7 @@ def test_predict_runs_a_model_over_an_unlabeled_graph(finished_run, small_graph,
         output.read_array("scores")[::-1], finished_run.read_array("scores"), atol=1e-4
     )
     assert sorted(path.name for path in output.path.iterdir()) == [
+        "predictions.csv",
         "predictions.npy",
         "scores.npy",
         "summary.json",

@@ -47,6 +47,7 @@ def test_training_equals_the_command_and_the_model_reproduces_it(small_graph, sm
     assert summary["weights_digest"] == expected.read_digest()
     assert [record["loss"] for record in results.read_history()] == expected.read_losses()
     assert results.read_embeddings().shape == (1000, 16)
+    assert results.read_node_ids() == [str(row) for row in range(1000)]
     np.testing.assert_array_equal(results.read_predictions(), results.read_scores().argmax(axis=1))
     assert {name.removeprefix("output_") for name in summary["config"]} <= set(
         halograph.JobOptions.__annotations__

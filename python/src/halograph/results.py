@@ -49,7 +49,11 @@ class Results:
 
     def read_node_ids(self) -> list[str]:
         """Returns the user's ID of each row. Integer IDs are in decimal."""
-        return self._read_lines("node_ids.txt", "the input had no node IDs, so row i is node i")
+        # A dataset stores no IDs if they equal the row indices. An export that could not read stored IDs
+        # has neither of these files.
+        if (self.directory / "predictions.csv").is_file() and not (self.directory / "node_ids.txt").exists():
+            return [str(row) for row in range(len(self.read_predictions()))]
+        return self._read_lines("node_ids.txt", "export the finished job where its dataset can be read")
 
     def read_label_names(self) -> list[str]:
         """Returns the name of each class or output column."""

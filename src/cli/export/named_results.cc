@@ -93,10 +93,8 @@ void write_named_results(const SavedJob& job, const std::vector<std::string>& la
     write_file_atomically(directory / kLabelNamesFileName, fmt::format("{}\n", fmt::join(label_names, "\n")));
   }
   if (!job.dataset.has_node_ids) {
-    if (!label_names.empty()) {
-      write_prediction_table(
-          job.dataset, label_names, [](uint64_t row) { return std::to_string(row); }, directory);
-    }
+    write_prediction_table(
+        job.dataset, label_names, [](uint64_t row) { return std::to_string(row); }, directory);
     return;
   }
   const std::unique_ptr<Dataset> dataset = try_open_dataset(job);

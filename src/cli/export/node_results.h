@@ -23,8 +23,8 @@ constexpr std::array<std::string_view, 6> kNodeFileNames = {kPredictionsFileName
 // Writes predictions.npy and, where the finished `job` saved them, scores.npy and embeddings.npy.
 void download_node_results(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory);
 
-// From predictions.npy, writes the user's own names, if there are any: node_ids.txt, label_names.txt, and
-// predictions.csv with both. Warns instead if the node IDs are in a dataset that this host cannot read.
+// From predictions.npy, writes predictions.csv and the user's own names, if there are any: node_ids.txt and
+// label_names.txt. Warns instead if the node IDs are in a dataset that this host cannot read.
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
                          const std::filesystem::path& directory);
 

@@ -1,12 +1,15 @@
 #include "dataset/import/fields.h"
 
 #include <fmt/format.h>
+#include <unicase.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/locale/utf.hpp>
 #include <cctype>
 #include <charconv>
+#include <cstdlib>
+#include <memory>
 
 namespace halograph {
 
@@ -108,6 +111,21 @@ std::string convert_to_lower_case(std::string_view text) {
     character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
   }
   return result;
+}
+
+std::string fold_unicode_text(std::string_view text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) {
+    return convert_to_lower_case(text);
+  }
+  size_t byte_count = 0;
+  const std::unique_ptr<uint8_t, void (*)(void*)> folded_text(
+      u8_casefold(reinterpret_cast<const uint8_t*>(text.data()), text.size(), /*iso639_language=*/nullptr,
+                  UNINORM_NFKC, /*resultbuf=*/nullptr, &byte_count),
+      std::free);
+  if (!folded_text) {
+    throw std::bad_alloc();
+  }
+  return {reinterpret_cast<const char*>(folded_text.get()), byte_count};
 }
 
 std::string normalize_name(std::string_view name) {

@@ -51,6 +51,10 @@ bool is_missing_value(std::string_view text);
 
 std::string convert_to_lower_case(std::string_view text);
 
+// Unicode's compatibility caseless form: equal for texts that differ only in letter case, in composed and
+// decomposed accents, or in variants such as full-width letters and no-break spaces.
+std::string fold_unicode_text(std::string_view text);
+
 // Lower case without spaces and ASCII punctuation, so that "Node ID" and "node_id" are equal.
 std::string normalize_name(std::string_view name);
 

@@ -67,9 +67,9 @@ LabelSurvey survey_labels(const Table& table, size_t column, const TableOptions&
 
 // Throws for a text label that is more likely a malformed number, a missing value or a misspelled class.
 void check_label_names(const Table& table, const LabelSurvey& survey) {
-  std::map<std::string, std::string_view> names_by_lower_case;
+  std::map<std::string, std::string_view> names_by_folded_name;
   for (const auto& [name, line_number] : survey.name_lines) {
-    const auto [entry, is_new] = names_by_lower_case.emplace(convert_to_lower_case(name), name);
+    const auto [entry, is_new] = names_by_folded_name.emplace(fold_unicode_text(name), name);
     std::string cause;
     if (survey.has_numbers()) {
       cause = is_missing_value(name) ? "" : "is not a number, but other labels are";
@@ -78,7 +78,7 @@ void check_label_names(const Table& table, const LabelSurvey& survey) {
     } else if (name.find_first_not_of("0123456789,.- %$") == std::string::npos) {
       cause = "is not a number of the form -1234.5";
     } else if (!is_new) {
-      cause = "differs from " + quote_text(entry->second) + " only in letter case";
+      cause = "differs from " + quote_text(entry->second) + " only in letter case or Unicode form";
     }
     if (!cause.empty()) {
       table.throw_line_error(line_number,

@@ -1,7 +1,6 @@
 #include "dataset/import/node_collector.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 
 #include "common/checksum.h"
@@ -32,10 +31,9 @@ bool is_total(std::string_view text) {
   return name == "total" || name == "totals" || name == "grandtotal" || name == "sum";
 }
 
-// Removes the differences that typing and copying cause: letter case, no-break spaces and a final period.
+// Removes the differences that typing and copying cause: letter case, Unicode form and a final period.
 std::string fold_spelling(std::string_view id) {
-  std::string text = convert_to_lower_case(id);
-  boost::replace_all(text, "\u00a0", " ");
+  std::string text = fold_unicode_text(id);
   return text.erase(text.find_last_not_of(". ") + 1);
 }
 
@@ -138,11 +136,12 @@ void NodeCollector::check_spellings(const std::string& source) const {
                                             fold_spelling(dictionary_.format_id(right.second));
   });
   if (pair != hashes.end()) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: the node IDs {} and {} differ only in letter case, a no-break space or a final period; "
-                "correct one, or pass --text-ids if they are two nodes",
-                source, quote_text(dictionary_.format_id(pair[0].second)),
-                quote_text(dictionary_.format_id(pair[1].second)));
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{}: the node IDs {} and {} differ only in letter case, Unicode form (such as a combining accent or "
+        "a no-break space) or a final period; correct one, or pass --text-ids if they are two nodes",
+        source, quote_text(dictionary_.format_id(pair[0].second)),
+        quote_text(dictionary_.format_id(pair[1].second)));
   }
 }
 

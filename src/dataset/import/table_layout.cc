@@ -193,6 +193,20 @@ bool is_first_row_ambiguous(std::span<const Fields> rows) {
   });
 }
 
+// Whether rows[0] is 0,1,2 and so on, as pandas names unnamed columns. Many edge lists and label tables start
+// with the data row 0,1, so that row is data if the next one continues the numbering, as 1,5 and 0,2 do.
+bool has_numbered_header(std::span<const Fields> rows) {
+  if (rows.size() < 2 || rows[0].size() < 2) {
+    return false;
+  }
+  for (size_t column = 0; column < rows[0].size(); ++column) {
+    if (rows[0][column] != std::to_string(column)) {
+      return false;
+    }
+  }
+  return rows[0].size() > 2 || (rows[1][0] != "1" && std::ranges::count(rows[1], "2") == 0);
+}
+
 }  // namespace
 
 bool is_excel_directive(std::string_view line) { return line.size() == 5 && line.starts_with("sep="); }
@@ -248,6 +262,12 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   } else if (const size_t title_count = count_titles_above_numbers(rows, layout.column_count)) {
     layout.first_data_line = sample.line_numbers[title_count];
     rows.erase(rows.begin(), rows.begin() + title_count);
+  } else if (!format.has_header && sample.line_numbers[0] == 1 && layout.delimiter != kWhitespaceDelimiter &&
+             has_numbered_header(rows)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{0}: the first row, {1}, may be a header or data, because pandas numbers unnamed columns "
+                "from 0; pass --header {2} or --no-header {2}",
+                path.native(), quote_text(sample.lines[0]), format.role);
   } else {
     layout.is_header_ambiguous =
         !format.has_header && rows[0].size() >= layout.column_count && is_first_row_ambiguous(rows);

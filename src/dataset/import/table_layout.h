@@ -39,7 +39,7 @@ struct TableLayout {
   std::vector<std::vector<std::string>> sample_rows;
 };
 
-// Throws kInvalidArgument where the delimiter is ambiguous.
+// Throws kInvalidArgument where the delimiter, or a first row of column numbers, is ambiguous.
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format);
 
 // Whether `line` is one such as "sep=;", which tells Excel the delimiter.
