@@ -109,6 +109,7 @@ def test_jobs_read_and_write_only_below_the_dataset_roots(start_cluster, small_d
     ]:
         assert submit_job(dataset) == 403, dataset
     assert submit_job(root / "dataset", archive_directory=str(tmp_path / "archive")) == 403
+    assert submit_job(root / "dataset", archive_directory=str(root / "dataset/dataset.json/archive")) == 400
     assert cluster.get_json("/v1/jobs")["jobs"] == []
     cluster.run_command("wait", cluster.submit_job(root / "dataset", 2, "--steps", 1))
 

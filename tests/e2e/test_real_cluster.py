@@ -104,3 +104,35 @@ def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_da
         subprocess.run(
             topology.switch.wrap_command(probe + [f"{machine.address}:{port}" for port in ports]), check=True
         )
+
+
+def test_a_worker_advertises_its_host_name_if_that_resolves_to_loopback(topology, tmp_path):
+    # Like a Debian machine's own name, this is no loopback literal but resolves to 127.0.1.1.
+    host_name = "127.257"
+    run_halograph(
+        "cluster",
+        "init",
+        "--coordinator",
+        host_name,
+        "--dataset-root",
+        tmp_path,
+        "--directory",
+        tmp_path / "lab",
+    )
+    cluster_file = tmp_path / "lab/cluster.json"
+    machine = topology.machines[0]
+
+    def list_workers():
+        command = machine.wrap_command([BINARY, "workers", "--json", "--cluster", cluster_file])
+        output = subprocess.run(command, capture_output=True, text=True, timeout=300).stdout
+        return json.loads(output or '{"workers": []}')["workers"]
+
+    with (
+        start_node(machine, "coordinator", "coordinator-0", cluster_file, tmp_path),
+        start_node(machine, "worker", "worker-0", cluster_file, tmp_path),
+    ):
+        wait_until(list_workers, "the worker to join")
+        advertised_host, port = list_workers()[0]["address"].split(":")
+        assert advertised_host == host_name
+        connect = f"import socket; socket.create_connection(('{machine.address}', {port}), timeout=60)"
+        subprocess.run(topology.switch.wrap_command([sys.executable, "-c", connect]), check=True)

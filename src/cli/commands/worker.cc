@@ -26,13 +26,20 @@ struct WorkerArguments {
 };
 
 TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
-  const auto find_routed_host = [&] { return find_local_address(cluster.coordinators.front().host); };
   TcpNetworkOptions options{cluster.credentials_directory, arguments.listen_address};
+  if (!options.listen_address.empty()) {
+    if (const std::string host = parse_address(options.listen_address).host;
+        host != "0.0.0.0" && host != "::") {
+      return options;
+    }
+  }
+  const std::string& coordinator_host = cluster.coordinators.front().host;
+  const std::string routed_host = find_local_address(coordinator_host);
+  // Debian resolves a machine's own name to 127.0.1.1. Other machines then reach this one only by that name.
+  const bool is_own_name = is_loopback_host(routed_host) && !is_loopback_host(coordinator_host);
+  options.advertised_host = is_own_name ? coordinator_host : routed_host;
   if (options.listen_address.empty()) {
-    options.listen_address = format_address({find_routed_host(), 0});
-  } else if (const std::string host = parse_address(options.listen_address).host;
-             host == "0.0.0.0" || host == "::") {
-    options.advertised_host = find_routed_host();
+    options.listen_address = format_address({is_own_name ? "0.0.0.0" : routed_host, 0});
   }
   return options;
 }

@@ -19,7 +19,7 @@ void throw_if_guard_is_active(const ClusterState& state) {
     throw_error(
         ErrorCode::kUnavailable,
         "the leader is checking its metadata against the workers and waits for machines [{}]; start all "
-        "but one of them, or remove one that is gone for good with DELETE /v1/machines/NAME",
+        "but one of them, or remove one that is gone for good with `halograph remove-machine`",
         fmt::join(list_missing_machines(state), ", "));
   }
 }

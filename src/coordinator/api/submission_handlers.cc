@@ -210,9 +210,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
   submission.dataset_location = resolve_allowed_location("dataset", submission.dataset_location, roots);
   if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
     directory = resolve_allowed_location("archive_directory", directory, roots);
-    if (!directory.starts_with('/')) {
-      throw_error(ErrorCode::kInvalidArgument, "archive_directory is '{}', expected a path", directory);
-    }
+    require_writable_archive_directory(directory);
   }
   read_dataset(call, submission.dataset_location, submission.upload.upload_manifest().dataset_checksum(),
                [&](const Dataset& dataset) { plan_submission(dataset, submission); });
