@@ -33,8 +33,15 @@ The wrong guess was that one rule, "a minority of text IDs among integers is a m
 A title above a table without a header was refused with advice to pass `--header`, which would have dropped the
 first edge; such a title is now skipped.
 
-Still open: two Unicode spellings of one ID (composed and decomposed accents, full-width letters) are two nodes
-in a bare edge list. With a node table they are an unknown ID. Folding them needs ICU.
+Two Unicode spellings of one ID (composed and decomposed accents, full-width letters) were two nodes in a bare
+edge list, and two spellings of a label were two classes. Both are now refused, by comparing their NFKC case folds.
+libunistring does that in one call, and libcurl already loads it; ICU would have added a runtime dependency.
+Merging the spellings instead would have exported an ID that some of the user's files do not have.
+
+pandas writes the header `0,1,2` for unnamed columns, which was read as a row. Refusing every such first row is
+the only complete rule, but `0,1` is also the first edge of most graphs that are numbered in order of appearance.
+So that row alone stays data when the next one continues the numbering. What remains: a header `0,1` above a row
+such as `1,2` has the same bytes as a clean file, and adds the edge from 0 to 1.
 
 ## Speed
 
