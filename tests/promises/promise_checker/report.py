@@ -44,6 +44,13 @@ class Report:
         else:
             self.violations[promise].append(" ".join(map(str, message_parts)))
 
+    def add_report(self, other: "Report") -> None:
+        self.confirmed_counts += other.confirmed_counts
+        self.undecided_counts += other.undecided_counts
+        self.notes += other.notes
+        for promise, messages in other.violations.items():
+            self.violations[promise] += messages
+
     def format_text(self) -> str:
         lines = [*self.notes, f"{'confirmed':>10} {'undecided':>10} {'violated':>9}"]
         for promise in Promise:

@@ -1,15 +1,18 @@
 """Matches the --trace-rows logs of senders and readers."""
 
 import json
+import os
 import re
 from collections import defaultdict
-from dataclasses import dataclass, field
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field, replace
 
 from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
 
 TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-(\d+)\.jsonl")
+MAX_PROCESS_COUNT = 12
 Frame = tuple[object, ...]
 
 
@@ -96,14 +99,22 @@ def check_history_staleness(
                 )
 
 
+def check_job_traces(job: JobEvidence) -> Report:
+    report = Report()
+    summaries = {}
+    for (worker, path), chunks in job.traces.items():
+        if match := TRACE_NAME.search(path):
+            events = [json.loads(line) for line in "".join(chunks).splitlines()]
+            summaries[int(match[1]), int(match[2])] = check_reader(job, f"{worker} {path}", events, report)
+    check_frames(job, summaries, report)
+    check_history_staleness(job, summaries, report)
+    return report
+
+
 def check_traces(evidence: Evidence, report: Report) -> None:
-    for job in evidence.jobs.values():
-        summaries = {}
-        for (worker, path), chunks in job.traces.items():
-            if match := TRACE_NAME.search(path):
-                events = [json.loads(line) for line in "".join(chunks).splitlines()]
-                summaries[int(match[1]), int(match[2])] = check_reader(
-                    job, f"{worker} {path}", events, report
-                )
-        check_frames(job, summaries, report)
-        check_history_staleness(job, summaries, report)
+    """A run of ten minutes has millions of lines, so jobs are checked in parallel."""
+    jobs = [replace(job, requests=[]) for job in evidence.jobs.values() if job.traces]
+    process_count = max(1, min(len(jobs), len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT))
+    with ProcessPoolExecutor(process_count) as executor:
+        for job_report in executor.map(check_job_traces, jobs):
+            report.add_report(job_report)
