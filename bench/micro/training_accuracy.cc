@@ -51,7 +51,9 @@ PartitionOutcome run_trainer(const TrainerOptions& options, const DatasetInfo& d
     step_seconds.push_back(measure_thread_seconds([&] { trainer->run_step({}); }));
   }
   trainer->compute_results();
-  return {trainer->get_model_state(), std::move(step_seconds)};
+  proto::ModelState state;
+  state.ParseFromString(trainer->serialize_model_state());
+  return {std::move(state), std::move(step_seconds)};
 }
 
 // Asks the model for the work of a stale pass, but delivers zeros and sends nothing.

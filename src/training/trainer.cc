@@ -95,7 +95,7 @@ class PartitionTrainer final : public Trainer {
     return snapshot;
   }
 
-  Bytes serialize_model_state() const override { return serialize_message(state_); }
+  Bytes serialize_model_state() const override { return history_.serialize_state(state_); }
 
   Bytes compute_results() override {
     exchange_->apply_pending_frames();
@@ -115,6 +115,11 @@ class PartitionTrainer final : public Trainer {
 
   const proto::ModelState& get_model_state() const override { return state_; }
 
+  void visit_history(const StepRecordVisitor& visit_record) const override {
+    history_.visit_records(visit_record);
+    std::ranges::for_each(state_.history(), visit_record);
+  }
+
   int64_t get_max_staleness() const override { return max_staleness_; }
 
  private:
@@ -126,7 +131,7 @@ class PartitionTrainer final : public Trainer {
   }
 
   void load_model_state(ByteView model_state) {
-    state_ = parse_model_state(spec_, model_state);
+    state_ = parse_model_state(spec_, history_.extract_records(model_state));
     parameters_ = load_parameters(spec_, state_);
     weights_digest_ = compute_weights_digest(parameters_.weights);
     reduction_.emplace(parameters_.weights.size(), spec_.config);
@@ -227,7 +232,7 @@ class PartitionTrainer final : public Trainer {
     state_.set_step(state_.step() + 1);
     state_.clear_final_metrics();
     store_parameters(parameters_, state_);
-    proto::StepRecord& record = *state_.add_history();
+    proto::StepRecord& record = history_.start_record(state_);
     record.set_step(state_.step());
     record.set_generation(generation_);
     record.set_loss(totals.loss);
@@ -285,6 +290,7 @@ class PartitionTrainer final : public Trainer {
   std::unique_ptr<BoundaryExchange> evaluation_exchange_;  // kept, because new pages are slow to touch
 
   proto::ModelState state_;
+  StepHistory history_;
   Parameters parameters_;
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;

@@ -15,6 +15,7 @@
 #include "model/model_spec.h"
 #include "net/transport.h"
 #include "training.pb.h"
+#include "training/step_history.h"
 
 namespace halograph {
 
@@ -76,8 +77,11 @@ class Trainer {
   // True after config.steps updates, or after early stopping.
   virtual bool is_finished() const = 0;
 
-  // The step, the history and the other contents of Snapshot::model_state.
+  // The contents of Snapshot::model_state, with only the last record of the history.
   virtual const proto::ModelState& get_model_state() const = 0;
+
+  // Visits the record of every step, in order.
+  virtual void visit_history(const StepRecordVisitor& visit_record) const = 0;
 
   // The largest age among the rows that this partition used in the last step, from their version stamps.
   virtual int64_t get_max_staleness() const = 0;

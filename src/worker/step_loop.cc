@@ -38,9 +38,8 @@ void StepLoop::run_to_completion() {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::TRAINING);
     if (report.partition() == 0) {
-      for (const proto::StepRecord& record : context_.trainer.get_model_state().history()) {
-        update_summary(*report.mutable_summary(), record);
-      }
+      context_.trainer.visit_history(
+          [&](const proto::StepRecord& record) { update_summary(*report.mutable_summary(), record); });
     }
   });
   context_.notify_change();

@@ -78,6 +78,9 @@ class ObservedTrainer final : public Trainer {
   Bytes serialize_model_state() const override { return trainer_->serialize_model_state(); }
   bool is_finished() const override { return trainer_->is_finished(); }
   const proto::ModelState& get_model_state() const override { return trainer_->get_model_state(); }
+  void visit_history(const StepRecordVisitor& visit_record) const override {
+    trainer_->visit_history(visit_record);
+  }
   int64_t get_max_staleness() const override { return trainer_->get_max_staleness(); }
 
  private:
@@ -105,7 +108,8 @@ class ObservedTrainer final : public Trainer {
   Bytes apply_hidden_update(Transport& transport, Generation generation, ByteView model_state,
                             ByteView cache_state) {
     trainer_->start_generation(transport, generation, model_state, cache_state);
-    proto::ModelState state = get_model_state();
+    proto::ModelState state;
+    state.ParseFromString(serialize_model_state());
     first_step_ = state.step();
     if (!is_finished()) {
       trainer_->run_step({});

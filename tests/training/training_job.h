@@ -51,7 +51,7 @@ inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, con
     }
     outcome.results[partition].ParseFromString(trainer->compute_results());
     if (partition == 0) {
-      outcome.state = trainer->get_model_state();
+      outcome.state.ParseFromString(trainer->serialize_model_state());
     }
   });
   return outcome;

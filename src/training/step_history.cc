@@ -1,0 +1,86 @@
+#include "training/step_history.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include <algorithm>
+#include <climits>
+#include <utility>
+
+#include "common/error.h"
+#include "training/model_state.h"
+
+namespace halograph {
+namespace {
+
+using google::protobuf::internal::WireFormatLite;
+
+// Calls visit_field(is_record, bytes) for each field of a serialized ModelState. `bytes` include the tag.
+template <typename Visitor>
+void visit_fields(ByteView model_state, const Visitor& visit_field) {
+  google::protobuf::io::CodedInputStream stream(
+      reinterpret_cast<const uint8_t*>(model_state.data()),
+      static_cast<int>(std::min<size_t>(model_state.size(), INT_MAX)));
+  for (size_t offset = 0; offset < model_state.size(); offset = stream.CurrentPosition()) {
+    const uint32_t tag = stream.ReadTag();
+    if (!WireFormatLite::SkipField(&stream, tag)) {
+      throw_error(ErrorCode::kCorruption, "model state of {} bytes has a malformed field at offset={}",
+                  model_state.size(), offset);
+    }
+    visit_field(WireFormatLite::GetTagFieldNumber(tag) == proto::ModelState::kHistoryFieldNumber,
+                model_state.substr(offset, stream.CurrentPosition() - offset));
+  }
+}
+
+}  // namespace
+
+Bytes StepHistory::extract_records(ByteView model_state) {
+  records_.clear();
+  Bytes other_fields;
+  ByteView last_record;
+  visit_fields(model_state, [&](bool is_record, ByteView field) {
+    if (is_record) {
+      records_.append(std::exchange(last_record, field));
+    } else {
+      other_fields.append(field);
+    }
+  });
+  visit_records([](const proto::StepRecord& /*record*/) {});  // Refuses malformed records.
+  other_fields.append(last_record);
+  return other_fields;
+}
+
+proto::StepRecord& StepHistory::start_record(proto::ModelState& state) {
+  proto::ModelState earlier_state;
+  earlier_state.mutable_history()->Swap(state.mutable_history());
+  records_.append(serialize_message(earlier_state));
+  return *state.add_history();
+}
+
+Bytes StepHistory::serialize_state(const proto::ModelState& state) const {
+  const Bytes fields = serialize_message(state);
+  if (fields.size() + records_.size() > INT_MAX) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "the model state has {} bytes and its history {}, expected at most {} in all", fields.size(),
+                records_.size(), INT_MAX);
+  }
+  Bytes bytes;
+  bytes.reserve(fields.size() + records_.size());
+  visit_fields(fields, [&](bool is_record, ByteView field) {
+    bytes.append(is_record ? ByteView(records_) : ByteView()).append(field);
+  });
+  return bytes;
+}
+
+void StepHistory::visit_records(const StepRecordVisitor& visit_record) const {
+  proto::ModelState state;
+  visit_fields(records_, [&](bool /*is_record*/, ByteView field) {
+    if (!state.ParseFromArray(field.data(), static_cast<int>(field.size())) || state.history_size() != 1) {
+      throw_error(ErrorCode::kCorruption, "model state has a malformed history record of {} bytes",
+                  field.size());
+    }
+    visit_record(state.history(0));
+  });
+}
+
+}  // namespace halograph

@@ -1,0 +1,51 @@
+#include "training/step_history.h"
+
+#include <gtest/gtest.h>
+
+#include "common/error.h"
+#include "training/model_state.h"
+
+namespace halograph {
+namespace {
+
+proto::ModelState make_state(int step_count) {
+  proto::ModelState state;
+  state.set_weights("before the history");
+  state.set_guard_state("after the history");
+  for (int step = 1; step <= step_count; ++step) {
+    proto::StepRecord& record = *state.add_history();
+    record.set_step(step);
+    record.mutable_metrics()->insert({{"train_loss", 0.5 * step}, {"validation_loss", 2.0 * step}});
+  }
+  return state;
+}
+
+TEST(StepHistoryTest, SerializesLikeTheWholeMessageFromAnyRestoredStep) {
+  const proto::ModelState expected = make_state(5);
+  for (int restored_step = 0; restored_step <= expected.history_size(); ++restored_step) {
+    StepHistory history;
+    history.extract_records(serialize_message(make_state(9)));
+    proto::ModelState state;
+    ASSERT_TRUE(state.ParseFromString(history.extract_records(serialize_message(make_state(restored_step)))));
+    EXPECT_EQ(history.serialize_state(state), serialize_message(make_state(restored_step)));
+    for (int index = restored_step; index < expected.history_size(); ++index) {
+      history.start_record(state) = expected.history(index);
+    }
+    EXPECT_EQ(state.history_size(), 1);
+    EXPECT_EQ(history.serialize_state(state), serialize_message(expected));
+    std::vector<int64_t> steps;
+    history.visit_records([&](const proto::StepRecord& record) { steps.push_back(record.step()); });
+    EXPECT_EQ(steps, (std::vector<int64_t>{1, 2, 3, 4}));
+  }
+}
+
+TEST(StepHistoryTest, RefusesMalformedStates) {
+  const Bytes bytes = serialize_message(make_state(3));
+  const Bytes malformed_record = "\x32\x01\xff";
+  EXPECT_THROW(StepHistory().extract_records(bytes.substr(0, bytes.size() - 1)), Error);
+  EXPECT_THROW(StepHistory().extract_records(Bytes(4, '\0')), Error);
+  EXPECT_THROW(StepHistory().extract_records(malformed_record + bytes), Error);
+}
+
+}  // namespace
+}  // namespace halograph
