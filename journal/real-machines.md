@@ -63,3 +63,39 @@ Halograph leaves both settings to the system.
 With the first straggler policy, an undisturbed job moved work four times. Each move cost about 7 s and the median
 step improved only from about 262 to 242 ms, for 157 s in all. The policy measured its gain against the median
 worker, but after a move the next slowest worker sets the pace.
+
+After the policy was changed to compare with the next slowest worker, an undisturbed default run made no move. A
+machine left with a third of its core was not moved either: the job took 144 s, and 136 s with rebalancing off, so
+the difference between those two is noise. On this fleet a threefold slowdown of a fast machine hides in the tail.
+
+## The baseline
+
+The tag `baseline` is commit 007ccec300cc. Its only run on these machines is the first one above: 182 s. That run used
+the generator before its class signal was weakened, with the same edges, so its time is comparable and its accuracy
+(99.3%) is not. It also preceded the guard. The later default runs took 125 and 118 s, 1.5 times faster; the runs
+were 45 minutes apart and did not alternate.
+
+## 1,000 machines
+
+998 workers finished the job at the first attempt, in 74.5 s, and again with a power loss, with the same digest.
+The estimate for a step had been about 15 ms: 4 ms of kernels and eight rounds of 1.3 ms. It measured 135 to 144 ms.
+Busy time was 16 ms at the median, 22 ms at the 90th percentile and 68 ms on the busiest worker, and the median
+round trip was 3 ms, with 26 ms on the worst worker. Per-round times were not recorded, so attributing the rest to
+the slowest machine of each round is an inference from the 64-machine trace.
+
+Not tried, in order of expected gain:
+
+1. Forward the second and third hop of the relay during the all-reduce. Today they run at the start of the next
+   step, on the critical path.
+2. Split a hub's in-edges, so that its neighbors' owners send partial sums. One hub has 55,000 halo rows, where the
+   typical partition has 7,600.
+3. Keep connections and the survivors' layouts across generations, for the 7.5 s recovery.
+
+The first job on those machines spent 24 s reading the dataset from one HTTP server; later ones used their caches.
+
+## Faults
+
+Ten machines with three coordinators ran two concurrent jobs on a million nodes through 106 power losses, pauses and
+cuts, seven of them of all machines at once. The checker saw 52 recoveries and 7 moves, and no violation of the five
+promises. It did fail the run: a job that was `recovering` had an empty `reason` in 4,351 replies. The same check on
+one host had found that, and the fix was committed while this run was under way.

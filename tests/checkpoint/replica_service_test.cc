@@ -72,7 +72,8 @@ TEST_F(ReplicaServiceTest, DoesNotServeOrAcknowledgeADamagedCopy) {
 TEST_F(ReplicaServiceTest, TimesOutOnASilentWorkerAndCanBeCancelled) {
   remote_.network->set_service_handler(Service::kReplica, std::make_shared<ConnectionInbox>([] {}));
   ReplicaClient short_timeout_client(*local_.network, runtime_, std::chrono::milliseconds(100));
-  EXPECT_THAT([&] { short_timeout_client.read_range(transfer_, 0, 10); }, throws_error(ErrorCode::kTimeout, "cache-0"));
+  EXPECT_THAT([&] { short_timeout_client.read_range(transfer_, 0, 10); },
+              throws_error(ErrorCode::kTimeout, "cache-0"));
 
   int call_count = 0;
   transfer_.get_pace = [&] {

@@ -12,7 +12,8 @@
 namespace halograph {
 
 struct StorageNode {
-  StorageNode(const std::string& name, std::unique_ptr<Network> own_network) : network(std::move(own_network)) {
+  StorageNode(const std::string& name, std::unique_ptr<Network> own_network)
+      : network(std::move(own_network)) {
     member.set_worker(name);
     member.set_machine("machine-" + name);
     member.set_address(network->get_address());

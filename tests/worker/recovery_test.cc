@@ -133,13 +133,14 @@ TEST_F(WorkerRecoveryTest, RefusesToRestoreAStepBelowAStoredManifest) {
   pause_step_ = 20;
   start_generation(old_manifest);
   const proto::Manifest manifest = wait_for_manifest(20);
-  leader_->update_directive(get_name(1), [&](proto::Directive& directive) { *directive.add_manifests() = manifest; });
+  leader_->update_directive(get_name(1),
+                            [&](proto::Directive& directive) { *directive.add_manifests() = manifest; });
   ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).stored_jobs(0).manifest_step() == 20; }));
 
   start_generation(old_manifest);
   EXPECT_THAT(wait_for_failure(1).error(), HasSubstr("step 20 was saved"));
-  leader_->update_directive(get_name(1),
-                            [](proto::Directive& directive) { directive.set_request_stored_manifests(true); });
+  leader_->update_directive(
+      get_name(1), [](proto::Directive& directive) { directive.set_request_stored_manifests(true); });
   ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).stored_manifests_size() == 1; }));
 }
 
@@ -164,9 +165,11 @@ TEST_F(WorkerRecoveryTest, UsesShardsThatItReadAheadOfAMove) {
   members_[1] = kSpareIndex;
   proto::Assignment upcoming = make_assignment(1);
   upcoming.set_generation(generation_ + 1);
-  leader_->update_directive(get_name(kSpareIndex),
-                            [&](proto::Directive& directive) { *directive.mutable_upcoming_assignment() = upcoming; });
-  ASSERT_TRUE(wait_until([&] { return get_heartbeat(kSpareIndex).prepared_generation() == generation_ + 1; }));
+  leader_->update_directive(get_name(kSpareIndex), [&](proto::Directive& directive) {
+    *directive.mutable_upcoming_assignment() = upcoming;
+  });
+  ASSERT_TRUE(
+      wait_until([&] { return get_heartbeat(kSpareIndex).prepared_generation() == generation_ + 1; }));
   dataset_open_count_ = 0;
   start_generation(manifest);
   expect_reference_result();

@@ -58,7 +58,8 @@ class WorkerFixture : public NetworkFixture {
     WorkerOptions options = options_;
     options.info.set_name(get_name(index));
     options.info.set_machine(get_member(index).machine());
-    WorkerEnvironment environment = make_worker_environment(get_system_runtime(), *node.network, node.file_system);
+    WorkerEnvironment environment =
+        make_worker_environment(get_system_runtime(), *node.network, node.file_system);
     environment.open_dataset = [this](const std::string& /*location*/, const DatasetOptions& /*options*/) {
       ++dataset_open_count_;
       run_open_hook_();
@@ -68,7 +69,8 @@ class WorkerFixture : public NetworkFixture {
       return std::make_unique<DelayingMesh>(make_peer_mesh(network, runtime, std::move(membership)), gate_);
     };
     node.worker = std::make_unique<Worker>(options, environment);
-    ASSERT_TRUE(wait_until([&] { return get_heartbeat(index).worker().address() == node.network->get_address(); }));
+    ASSERT_TRUE(
+        wait_until([&] { return get_heartbeat(index).worker().address() == node.network->get_address(); }));
   }
 
   static std::string get_name(size_t index) { return fmt::format("worker-{}", index); }
@@ -115,7 +117,8 @@ class WorkerFixture : public NetworkFixture {
         *assignment.mutable_restore_manifest() = *manifest;
         *assignment.mutable_replica_holders() = assignment.members();
       }
-      leader_->update_directive(get_name(members_[partition]), [&](proto::Directive& old) { old = directive; });
+      leader_->update_directive(get_name(members_[partition]),
+                                [&](proto::Directive& old) { old = directive; });
     }
   }
 
@@ -138,7 +141,8 @@ class WorkerFixture : public NetworkFixture {
   // Waits for every member's receipt of `step` and merges them.
   proto::Manifest wait_for_manifest(Step step) const {
     if (!wait_for_reports([&](const proto::RunReport& report) { return report.receipt().step() == step; })) {
-      throw_error(ErrorCode::kTimeout, "no receipts of step {}: {}", step, get_heartbeat(0).run().DebugString());
+      throw_error(ErrorCode::kTimeout, "no receipts of step {}: {}", step,
+                  get_heartbeat(0).run().DebugString());
     }
     proto::Manifest manifest;
     manifest.set_job_id(job_id_);
