@@ -62,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--steps", type=int, default=400, help="steps per job")
     parser.add_argument("--slowdown", type=float, default=3, help="of a slow worker")
     parser.add_argument("--link-mbit", type=float, default=400, help="cap of a healthy link")
-    parser.add_argument("--slow-link-mbit", type=float, default=10, help="cap of the slow link")
+    parser.add_argument("--slow-link-mbit", type=float, default=40, help="cap of the slow link")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each scenario")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="to run")
     parser.add_argument("--verbose", action="store_true", help="print each job's events")

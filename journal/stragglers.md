@@ -61,8 +61,35 @@ a share near 0.6 rarely meets that, and one test took 175 s instead of 24. A wor
 gets its whole share back. The doubling wait between moves bounds the damage if that is wrong: a worker that changes
 speed every 20 s causes at most 9 moves in an hour.
 
-## Not measured
+## Accuracy after ten moves
 
-`python -m bench.rebalance DATASET` times the slow-worker and slow-link scenarios, but there is no valid table from it
-yet. On a loaded host, stopping a worker two thirds of the time costs it little, since it had a third of a core anyway.
-An attempt on a quiet host, with 3 million nodes and 16 workers, allowed 220 s for three jobs and ended before any result.
+A 20,000-node graph with 39 to 42% of its edges cut, 16 workers, and ten drains about 22 steps apart. Each drain changes
+the map and rebuilds the caches. Validation accuracy in percent at step 400, for seeds 0, 1 and 2:
+
+| Settings | Ten moves | Synchronous |
+|---|---|---|
+| Defaults | 74.5, 74.8, 74.5 | 73.0, 74.1, 73.9 |
+| Dropout 0.1 | 85.6, 84.9, 85.2 | 85.3, 85.1, 85.4 |
+| Dropout 0.3 | 89.1, 88.7, 88.6 | 89.3, 88.9, 88.9 |
+| Defaults, 100,000 nodes, seed 0 | 90.2 | 90.3 |
+| `--guard off` | 74.3, 74.6, 74.5 | 73.0, 74.1, 73.9 |
+| `--guard off`, dropout 0.3 | **80.2, 74.4, 80.5** | 89.3, 88.9, 88.9 |
+
+The guard makes most steps of the first four rows fresh, so they say little about moves between stale steps. Hence the
+last two rows, and the test runs without the guard.
+
+The last row looked like a bug in the rebuild, but one move does no harm there (87.8, against 88.2 without a move). Stale
+training is barely stable with these settings: the guard would stop it by step 31, and one move with `--correction off`
+also oscillates between 77 and 85. Ten rebuilds start an oscillation that has not ended 400 steps later. Ten resumptions
+with maps computed from scratch give 81.8, so incremental maps are not the main cause. The likely one, not isolated, is
+that each rebuild restarts the drift predictor.
+
+## A job that kills its workers
+
+A job that the kernel kills for its memory took every spare within seconds. Failing it after a few crashes was rejected:
+the leader sees the same closed connection as when machines fail during a recovery, and that must never fail a job. The
+kernel's count of such kills would be evidence, but only a worker that restarts could report it.
+
+From the fourth crash without progress, the job waits in the queue for a doubling time. That allows 13 crashes in the first
+hour and about 17 in a day, and after real faults it adds a wait about as long as they lasted. Progress is a commit or a step
+above that of every crashed generation. Any step would not do, since a job may die at its first evaluation each time.
