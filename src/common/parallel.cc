@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
+#include <vector>
 
 #include "common/error.h"
 
@@ -37,8 +39,18 @@ void ThreadPool::run_erased_tasks(size_t task_count, const void* context,
     run_remaining_tasks(0);
     return;
   }
+#ifdef __SANITIZE_THREAD__
+  // ThreadSanitizer cannot see the synchronization inside an uninstrumented oneTBB, and a suppression would
+  // also hide races between tasks.
+  std::vector<std::future<void>> threads(active_thread_count);
+  for (int thread_index = 0; thread_index < active_thread_count; ++thread_index) {
+    threads[thread_index] = std::async(std::launch::async, run_remaining_tasks, thread_index);
+  }
+  std::ranges::for_each(threads, &std::future<void>::get);
+#else
   arena_->execute(
       [&] { tbb::parallel_for(0, active_thread_count, run_remaining_tasks, tbb::simple_partitioner()); });
+#endif
 }
 
 int get_core_count() {
