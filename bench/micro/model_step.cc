@@ -11,6 +11,7 @@
 #include "common/median.h"
 #include "common/runtime.h"
 #include "dataset/dataset.h"
+#include "kernels/instruction_set.h"
 #include "model/model.h"
 #include "model/optimizer.h"
 
@@ -113,8 +114,9 @@ void run_benchmark(const BenchmarkOptions& options) {
     graph = read_whole_graph(*dataset, pool);
   }
   const double to_ns_per_node = 1e9 / graph.owned_count;
-  fmt::print("instruction_set={} owned_count={} halo_count={} edge_count={}\n", get_instruction_set_name(),
-             graph.owned_count, graph.halo_count, graph.edge_sources.size());
+  fmt::print("instruction_set={} owned_count={} halo_count={} edge_count={}\n",
+             format_instruction_set(get_instruction_set()), graph.owned_count, graph.halo_count,
+             graph.edge_sources.size());
   IdleBoundary boundary({graph.owned_count, graph.owned_count + graph.halo_count},
                         options.is_fresh ? 1 : kSyntheticPhaseCount,
                         options.is_fresh ? RowForm::kTransformed : RowForm::kHidden);

@@ -67,6 +67,4 @@ Bytes compute_weights_digest(std::span<const float> weights) { return compute_sh
 
 bool is_bf16_faster() { return get_instruction_set() >= InstructionSet::kAvx2; }
 
-std::string get_instruction_set_name() { return std::string(format_instruction_set(get_instruction_set())); }
-
 }  // namespace halograph

@@ -48,7 +48,4 @@ Bytes compute_weights_digest(std::span<const float> weights);
 // traffic, which limits a machine whose cores are all busy (journal/kernels.md).
 bool is_bf16_faster();
 
-// The name of the instruction set that the kernels use here. Equal names give bit-identical results.
-std::string get_instruction_set_name();
-
 }  // namespace halograph

@@ -14,6 +14,7 @@
 #include "common/random.h"
 #include "dataset/prepare.h"
 #include "tests/support/error_matchers.h"
+#include "tests/support/wait_until.h"
 
 namespace halograph {
 namespace {
@@ -47,15 +48,6 @@ pid_t start_process(std::vector<std::string> arguments) {
   return pid;
 }
 
-template <typename Predicate>
-void wait_until(const Predicate& is_reached) {
-  const auto deadline = std::chrono::steady_clock::now() + 60s;
-  while (!is_reached()) {
-    check_invariant(std::chrono::steady_clock::now() < deadline, "the condition holds before the timeout");
-    std::this_thread::sleep_for(5ms);
-  }
-}
-
 class HttpSourceTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -84,7 +76,7 @@ class HttpSourceTest : public testing::Test {
     fs::remove(root_ / "nginx.pid");
     fs::remove(root_ / "access.log");
     pid_ = start_process({kNginxPath, "-p", root_, "-c", root_ / "nginx.conf", "-e", root_ / "error.log"});
-    wait_until([&] { return fs::exists(root_ / "nginx.pid"); });
+    ASSERT_TRUE(wait_until([&] { return fs::exists(root_ / "nginx.pid"); }));
   }
 
   void kill_server() {
@@ -163,12 +155,12 @@ TEST_F(HttpSourceTest, ReportsEachKindOfFailure) {
 TEST_F(HttpSourceTest, ContinuesAfterARestartInTheMiddleOfARead) {
   std::future<void> read =
       std::async(std::launch::async, [&] { read_range(get_url("slow"), 0, contents_.size()); });
-  wait_until([&] { return count_requests() > 0; });
+  ASSERT_TRUE(wait_until([&] { return count_requests() > 0; }));
   kill_server();
   ASSERT_EQ(read.wait_for(200ms), std::future_status::timeout);
   start_server();
   EXPECT_NO_THROW(read.get());
-  wait_until([&] { return count_requests() > 0; });
+  ASSERT_TRUE(wait_until([&] { return count_requests() > 0; }));
 }
 
 TEST_F(HttpSourceTest, ReadsFromTheCacheWithoutTheServerAndHealsIt) {

@@ -10,14 +10,14 @@
 namespace halograph {
 namespace {
 
-PartitionId get_partition_count(const Job& job) { return job.generation.partitions.size(); }
+PartitionId get_running_partition_count(const Job& job) { return job.generation.partitions.size(); }
 
 bool has_lasted(const ClusterState& state, Instant start_time, Duration duration) {
   return start_time != kNoDeadline && state.now - start_time >= duration;
 }
 
 std::optional<Fault> find_failed_run(const Job& job, bool is_permanent) {
-  for (PartitionId partition = 0; partition < get_partition_count(job); ++partition) {
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
     if (report && report->phase() == proto::RunReport::FAILED &&
         report->is_error_permanent() == is_permanent) {
@@ -31,7 +31,7 @@ std::optional<Fault> find_failed_run(const Job& job, bool is_permanent) {
 
 std::optional<Fault> find_missing_member(const ClusterState& state, const Job& job) {
   const bool is_saving = is_shutdown_checkpoint_pending(state, job);
-  for (PartitionId partition = 0; partition < get_partition_count(job); ++partition) {
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
     const char* event = worker == nullptr                        ? "restarted"
                         : worker->status == WorkerStatus::kLost  ? "was lost"
@@ -82,7 +82,7 @@ std::string format_checkpoint_error(const Job& job, PartitionId partition) {
 }
 
 std::optional<Fault> find_failed_disk(const ClusterState& state, const Job& job) {
-  for (PartitionId partition = 0; partition < get_partition_count(job); ++partition) {
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const PartitionStatus& status = job.generation.partitions[partition];
     if (has_lasted(state, status.checkpoint_error_time, get_grace_period(state)) &&
         !status.replica_target.empty() && status.report->failed_replica_target().empty()) {
@@ -142,7 +142,7 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
 }
 
 bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {
-  for (PartitionId partition = 0; partition < get_partition_count(job); ++partition) {
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
     const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
     if (worker != nullptr && worker->is_shutting_down && report &&

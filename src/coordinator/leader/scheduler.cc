@@ -12,7 +12,9 @@
 namespace halograph {
 namespace {
 
-size_t get_partition_count(const Job& job) { return job.record.layout().partition_map().partition_count(); }
+size_t get_planned_partition_count(const Job& job) {
+  return job.record.layout().partition_map().partition_count();
+}
 
 // Since its submission or latest resumption.
 bool has_job_run(const Job& job) { return job.record.generation() >= job.record.first_generation(); }
@@ -27,7 +29,7 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
   if (state.now < job.crash_loop.backoff_deadline) {
     return job.crash_loop.reason;
   }
-  const size_t partition_count = get_partition_count(job);
+  const size_t partition_count = get_planned_partition_count(job);
   if (capacity.get_worker_count() < partition_count) {
     return fmt::format("the job needs {} workers, but the cluster has {} usable ones", partition_count,
                        capacity.get_worker_count());
@@ -44,7 +46,7 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
 void consider_shrinking(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
   const size_t worker_count = capacity.get_worker_count();
   if (!job.config.rebalance || !has_job_run(job) || job.generation.move || worker_count == 0 ||
-      worker_count >= get_partition_count(job) || state.now < job.next_move_time) {
+      worker_count >= get_planned_partition_count(job) || state.now < job.next_move_time) {
     return;
   }
   Instant last_change_time = job.restart_time;
@@ -67,8 +69,8 @@ size_t count_idle_workers(const ClusterState& state) {
 }
 
 bool try_start_job(ClusterState& state, Job& job) {
-  const std::vector<std::string> workers = select_idle_workers(state, job, get_partition_count(job));
-  if (workers.size() < get_partition_count(job)) {
+  const std::vector<std::string> workers = select_idle_workers(state, job, get_planned_partition_count(job));
+  if (workers.size() < get_planned_partition_count(job)) {
     return false;
   }
   const bool is_recovery = has_job_run(job);
@@ -113,15 +115,15 @@ void schedule_queued_jobs(ClusterState& state) {
   const std::vector<QueueEntry> waiting =
       start_queued_jobs(std::move(entries), find_last_starts(state), [&](const std::string& job_id) {
         Job& job = state.jobs.at(job_id);
-        const bool is_started = get_partition_count(job) <= idle_count && try_start_job(state, job);
-        idle_count -= is_started ? get_partition_count(job) : 0;
+        const bool is_started = get_planned_partition_count(job) <= idle_count && try_start_job(state, job);
+        idle_count -= is_started ? get_planned_partition_count(job) : 0;
         return is_started;
       });
   for (size_t index = 0; index < waiting.size(); ++index) {
     Job& job = state.jobs.at(waiting[index].job_id);
     job.overtake_count = waiting[index].overtake_count;
     job.queue_reason = fmt::format("waiting for {} workers at position {} of the queue; {} are idle",
-                                   get_partition_count(job), index + 1, idle_count);
+                                   get_planned_partition_count(job), index + 1, idle_count);
   }
 }
 
