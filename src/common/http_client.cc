@@ -117,7 +117,10 @@ class HttpClient::Session {
       url.set_host(client_.options_.server_name);
     }
     const CurlList headers = format_headers(request.headers);
-    curl_easy_reset(easy_.get());
+    // In libcurl 7.88, curl_easy_reset keeps the last errno, and after a failure to set up a connection the
+    // handle rejects CURLOPT_BUFFERSIZE for good. Open connections belong to multi_, so they are still
+    // reused.
+    easy_.reset(curl_easy_init());
     set_client_options();
     set_request_options(request);
     set_option(CURLOPT_CONNECT_TO, connect_targets.get());
@@ -232,8 +235,6 @@ class HttpClient::Session {
     long system_error = 0;
     curl_easy_getinfo(easy_.get(), CURLINFO_OS_ERRNO, &system_error);
     if (result == CURLE_COULDNT_CONNECT && system_error == ECONNREFUSED) {
-      // Before 8.8, libcurl keeps the errno across curl_easy_reset, and some failures to connect set none.
-      easy_.reset(curl_easy_init());
       throw ConnectionRefusedError(fmt::format("{} {}: connection refused", request.method, request.url));
     }
     throw_error(get_error_code(result), "{} {}: {}", request.method, request.url,
@@ -243,7 +244,7 @@ class HttpClient::Session {
   const HttpClient& client_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   CurlPointer<CURLM, curl_multi_cleanup> multi_{curl_multi_init()};
-  CurlPointer<CURL, curl_easy_cleanup> easy_{curl_easy_init()};
+  CurlPointer<CURL, curl_easy_cleanup> easy_;
 };
 
 HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options)) {

@@ -183,6 +183,15 @@ TEST_F(HttpTest, ClientReportsEachFailureWithItsCode) {
   EXPECT_THAT(send({.url = url_}), throws_error(ErrorCode::kAborted, ""));
 }
 
+TEST_F(HttpTest, SendsARequestAfterOneThatFailedBeforeConnecting) {
+  start_server({});
+  const std::string ftp_url = "ftp" + url_.substr(url_.find(':'));
+  EXPECT_THAT([&] { client_.send_request({.url = ftp_url}); },
+              throws_error(ErrorCode::kInvalidArgument, "ftp"));
+
+  EXPECT_EQ(client_.send_request({.url = url_}).status, 200);
+}
+
 TEST_F(HttpTest, DoesNotRepeatAnEarlierRefusalWhenNoSocketCanBeOpened) {
   start_server({});
   server_.reset();
