@@ -6,6 +6,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import pytest
 from e2e_support import BINARY, find_processes_using, is_process_running, run_halograph
 
 
@@ -68,6 +69,20 @@ def test_up_brings_back_a_stopped_cluster_and_its_running_job(start_cluster, sma
     saved_step = cluster.get_progress(job_id)["saved_step"]
     assert saved_step >= step
     cluster.wait_for_progress(job_id, lambda progress: progress["step"] > saved_step)
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_up_returns_a_cluster_that_tolerates_the_loss_of_a_coordinator(start_cluster, is_restart):
+    """After a restart, the third etcd member always joins as a learner; in a new cluster, only if late."""
+    cluster = start_cluster(coordinators=3)
+    if is_restart:
+        cluster.stop_cluster()
+        run_halograph("cluster", "up", "--directory", cluster.directory)
+        cluster.read_cluster_file()
+
+    cluster.kill_process("coordinator-0")
+
+    assert cluster.get_json("/v1/jobs")["jobs"] == []
 
 
 def test_up_names_a_conflict_at_once_and_starts_nothing(start_cluster):

@@ -11,6 +11,8 @@
 #include "cli/json_files.h"
 #include "common/directory_lock.h"
 #include "common/http_client.h"
+#include "coordinator/etcd/etcd_client.h"
+#include "coordinator/etcd/member_process.h"
 
 namespace halograph {
 
@@ -22,6 +24,7 @@ constexpr const char* kWorkerRole = "worker";
 constexpr const char* kCoordinatorRole = "coordinator";
 constexpr Duration kStartTimeout = std::chrono::seconds(180);
 constexpr Duration kCoordinatorStopTimeout = std::chrono::seconds(10);
+constexpr Duration kEtcdRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 
 std::string read_log_end(const std::filesystem::path& path) {
@@ -42,6 +45,23 @@ std::string get_unready_reason(HttpClient& client, const std::string& url, int w
   } catch (const Error& error) {
     return error.what();
   }
+}
+
+// Returns an empty string once every coordinator's etcd member runs and votes. A member that starts late is
+// removed and joins again as a learner; until its promotion, the loss of another member ends the quorum.
+std::string get_missing_voter_reason(HttpClient& client, const std::vector<CoordinatorConfig>& coordinators) {
+  for (const CoordinatorConfig& coordinator : coordinators) {
+    try {
+      EtcdClient etcd_client(client, {get_etcd_client_url(coordinator)}, kEtcdRequestTimeout);
+      const auto voter_count = std::ranges::count(etcd_client.list_members(), false, &EtcdMember::is_learner);
+      if (voter_count < std::ssize(coordinators)) {
+        return fmt::format("etcd has {} of {} voters", voter_count, coordinators.size());
+      }
+    } catch (const Error& error) {
+      return fmt::format("the etcd member of {} does not vote: {}", coordinator.name, error.what());
+    }
+  }
+  return "";
 }
 
 bool has_directory_argument(const ProcessInfo& process, std::string_view role,
@@ -174,9 +194,8 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
 void LocalCluster::wait_until_ready() {
   Runtime& runtime = get_system_runtime();
   const Instant deadline = runtime.get_time() + kStartTimeout;
-  HttpClient client;
-  for (const std::string& url : config_.coordinator_urls) {
-    for (std::string reason; !(reason = get_unready_reason(client, url, layout_.worker_count)).empty();) {
+  const auto wait_until_no_reason = [&](const auto& get_reason) {
+    for (std::string reason; !(reason = get_reason()).empty();) {
       throw_if_interrupted();
       restart_ended_nodes(/*max_restart_count=*/0);
       if (runtime.get_time() > deadline) {
@@ -185,6 +204,15 @@ void LocalCluster::wait_until_ready() {
       }
       runtime.sleep_for(kPollInterval);
     }
+  };
+  HttpClient client;
+  for (const std::string& url : config_.coordinator_urls) {
+    wait_until_no_reason([&] { return get_unready_reason(client, url, layout_.worker_count); });
+  }
+  if (config_.coordinators.size() > 1) {
+    // The file has the current credentials_directory, whereas config_ has the old one of a moved cluster.
+    HttpClient member_client(make_member_client_options(read_cluster_config(get_cluster_file())));
+    wait_until_no_reason([&] { return get_missing_voter_reason(member_client, config_.coordinators); });
   }
 }
 
