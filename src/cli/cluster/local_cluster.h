@@ -35,7 +35,8 @@ class LocalCluster {
   explicit LocalCluster(const std::filesystem::path& directory);
 
   // Creates the cluster, or continues the stopped one in the directory, and returns when every worker has
-  // joined. Throws kConflict if it is running. After any other failure, no process is left.
+  // joined and every etcd member votes. Throws kConflict if it is running. After any other failure, no
+  // process is left.
   void start_cluster(const LocalClusterOptions& options);
 
   // Stops the nodes of the directory, whoever started them. Workers get `timeout` to save a checkpoint.
