@@ -61,6 +61,24 @@ a share near 0.6 rarely meets that, and one test took 175 s instead of 24. A wor
 gets its whole share back. The doubling wait between moves bounds the damage if that is wrong: a worker that changes
 speed every 20 s causes at most 9 moves in an hour.
 
+## Timings on one host
+
+The table and the method are in [scheduling.md](../docs/scheduling.md#measured-on-one-host). What it took, and what it hides:
+
+- The first attempt printed nothing in 220 s. No later run hung; the benchmark now prints each result as it arrives.
+- At a load average near 150 without priority, the figures are meaningless. Workers pinned to cores that others used were
+  real stragglers, so the undisturbed job moved once and took 91 s, and the slow one took 56 s. `nice` does not help where the
+  kernel schedules by autogroup. The valid runs were started with `setsid` and wrote -18 to `/proc/self/autogroup`.
+- A worker at a third of its speed costs 1.64 times per step, not 3. Undisturbed workers used about 60% of their cores, and
+  the slow one overlaps that waiting. Rebalancing saved 21 of the 29 s that it cost.
+- Naming took 7 or 8 steps in every run. Moving took 24, 25, 58 and 265 steps, because every sample of the window must exceed a
+  threshold that noise raises. In the last of these, 14% of the machine's CPU time was stolen, healthy workers were busy for
+  142 to 236 ms and the slow one for 390. A rule that accepts most samples would move sooner; it has not been tried against
+  the false moves above.
+- The slow link is the worst case at 1.37 times. Its move began 80 steps after the onset, and then waited 14 s for two
+  checkpoints over that link: the periodic one that was pending, and its own. At 5 Mbit/s, with 6 workers and 1 million nodes,
+  that wait was 41 s. The cache piece is most of a checkpoint and a changed map discards it, so a move could skip it.
+
 ## Accuracy after ten moves
 
 A 20,000-node graph with 39 to 42% of its edges cut, 16 workers, and ten drains about 22 steps apart. Each drain changes
