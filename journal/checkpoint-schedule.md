@@ -16,7 +16,7 @@ where the archive needs the latest step and no commit can follow.
 
 ## The final checkpoint includes the caches
 
-Nothing overlaps with this transfer. With 19 MB per worker at 400 Mbit/s, the time outside all worker phases was
+Before the exact forward pass overlapped with this transfer, with 19 MB per worker at 400 Mbit/s, the time outside all worker phases was
 0.46 to 0.66 s in five runs, of which the link explains 0.39 s. The main job's largest partition has 39 MiB, which
 is 0.8 s by calculation.
 
@@ -30,5 +30,6 @@ is 0.8 s by calculation.
 Only the first was built. For a job of days the transfer is negligible, and an exact extension is worth having.
 
 A wrong guess: the caches are handed to the writer before `compute_results`, to overlap with the exact forward pass.
-But the trainer runs that pass inside the last step, so the overlap occurs only after early stopping or a restore at
+But the trainer ran that pass inside the last step, so nothing overlapped. The pass now runs in `compute_results`
+([one-host-speed.md](one-host-speed.md)), and no longer in
 the last step. That pass is limited by the same link in any case.

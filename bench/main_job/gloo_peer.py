@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from bench.main_job.cluster import get_pinning_prefix, start_process
+from bench.main_job.cluster import start_process
 from bench.main_job.namespaces import INTERFACE, Topology
 
 # With the default allocator, page faults make PyTorch up to twice as slow.
@@ -33,8 +33,8 @@ def run_gloo_peer(
     with ExitStack() as stack:
         processes = []
         for rank, machine in enumerate(topology.machines):
-            prefix = get_pinning_prefix(rank, len(topology.machines))
-            rank_command = machine.wrap_command([*prefix, *command, "--rank", rank])
+            # The ranks are not pinned, so that Gloo's threads may use any free core.
+            rank_command = machine.wrap_command([*command, "--rank", rank])
             environment = os.environ | PEER_ENVIRONMENT
             processes.append(
                 stack.enter_context(start_process(rank_command, env=environment, stdout=subprocess.PIPE))

@@ -1,0 +1,46 @@
+# Speed and memory on one host
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the current figures. Those here are single runs on a Zen 5 host at a load of 200 to 700, so only CPU shares and memory mean anything.
+
+## Where the CPU time goes
+
+A profile of 75 steps on 5 million nodes and 16 workers:
+
+| Part | Share |
+|---|---|
+| Dense products, with packing | 29% |
+| Aggregation | 18% |
+| Clearing first-touched pages, mostly in set-up and the final pass | 9 to 11% |
+| Prefetching, encoding and adding slot rows | 4% |
+
+Encoding and adding slot rows had been 11% until their prefetch was repaired ([exchange-speed.md](exchange-speed.md)).
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| Encode a tile's rows in one call, first all scales and then all codes | Encoder samples fell from 10.2% to 8.6% of the row product's, about 0.3% of the job. The digest is unchanged. The guess was 3%, but the cost had been cache misses, not the dependency chain |
+| Keep features as bf16 plus the lower 16 bits, instead of bf16 plus fp32 | 2 bytes per feature by calculation: 3.3 GB of a real-size partition |
+| Take the final snapshot before the exact forward pass, then free the caches | By calculation 3.4 GB less in that pass, and up to 0.5 s of the last transfer overlaps with it. Not timed |
+| The last two together | Peak of a 125,000-node, 256-wide partition: 797 to 730 MiB. They were not measured apart |
+| `plan`: one copy of the features, no caches in the final pass | Predicted over measured memory was 1.19 to 1.53, and is 0.89 to 1.18 up to 256 workers (on partly different inputs) |
+
+A real-size partition still peaks at 36.2 GB, where the calculation gave 30. With two workers each frame goes to one neighbor and is up to 1.7 GB, which is the first suspect. Its snapshot takes 11 s, probably because one thread copies 3.4 GB into a string on 4 KiB pages.
+
+Recycling freed huge pages was considered and not built. Clearing is about 2% of a 400-step job, and half of those pages are the peak, which must be touched once anyway.
+
+## The Gloo peer
+
+In a first trial on the overloaded host, the pipelined peer was slower than the synchronous one. The suspected cause is that each of the 30 hops of Gloo's ring all-reduce waits behind boundary rows in the link's 50 ms queue. With an all-reduce of two all-to-all rounds, the pipelined peer was the faster: 3,014 against 3,298 ms per step on a quiet AVX2 host. That is another host, so it does not confirm the cause.
+
+Pinning is undecided. The figures above are with unpinned ranks on 32 cores. Every trial with one core per rank, with and without `SCHED_BATCH`, reached its 70 s timeout, but those trials shared their host with other runs. The harness leaves the ranks unpinned, which gives them at least the cores that Halograph has.
+
+## Failed measurements
+
+- The capped main job ran once on the Zen 5 host while other programs used the same cores. It took 580 s, with a median step of 1,122 ms, because each step waits for the most delayed of 16 pinned workers. Only its load-independent results count: 93.61% accuracy, 13.8 MB of boundary rows per stale step, 9.06 GB in all, of which 1.72 GB are checkpoints.
+- The synchronous job beside it was stopped at step 374.
+- Timeouts chosen for a Zen 5 cut off the first runs on the AVX2 host, whose steps are up to five times as long.
+
+## Open
+
+On the AVX2 host a stale step takes 880 ns per node whether a worker has 125,000, 312,000 or 625,000 nodes, over loopback or through namespaces, while `model_step` takes 440 to 460 ns. So the gap is per node, and is neither messages nor a fixed cost. On a Zen 5 limited to AVX2, the encoder has under 1% of the profile. The next step is a profile on that host, and `model_step --dataset` to rule out the synthetic partition.
