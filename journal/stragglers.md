@@ -71,11 +71,11 @@ The table and the method are in [scheduling.md](../docs/scheduling.md#measured-o
   kernel schedules by autogroup. The valid runs were started with `setsid` and wrote -18 to `/proc/self/autogroup`.
 - A worker at a third of its speed costs 1.64 times per step, not 3. Undisturbed workers used about 60% of their cores, and
   the slow one overlaps that waiting. Rebalancing saved 21 of the 29 s that it cost.
-- Naming took 7 or 8 steps in every run. Moving took 24, 25, 58 and 265 steps, because every sample of the window must exceed a
+- Naming took 7 or 8 steps, and 12 for one slow link. Moving a slow worker took 24, 25, 50, 58 and 265 steps, because every sample of the window must exceed a
   threshold that noise raises. In the last of these, 14% of the machine's CPU time was stolen, healthy workers were busy for
   142 to 236 ms and the slow one for 390. A rule that accepts most samples would move sooner; it has not been tried against
   the false moves above.
-- The slow link is the worst case at 1.37 times. Its move began 80 steps after the onset, and then waited 14 s for two
+- The slow link is the worst row with rebalancing, at 1.37 times. Its move began 80 steps after the onset, and then waited 14 s for two
   checkpoints over that link: the periodic one that was pending, and its own. At 5 Mbit/s, with 6 workers and 1 million nodes,
   that wait was 41 s. The cache piece is most of a checkpoint and a changed map discards it, so a move could skip it.
 
