@@ -99,3 +99,11 @@ Ten machines with three coordinators ran two concurrent jobs on a million nodes 
 cuts, seven of them of all machines at once. The checker saw 52 recoveries and 7 moves, and no violation of the five
 promises. It did fail the run: a job that was `recovering` had an empty `reason` in 4,351 replies. The same check on
 one host had found that, and the fix was committed while this run was under way.
+
+The check was repeated after the fix, at commit 1202d1b, on ten new machines and 300,000 nodes: 101 faults, 18 jobs
+and 40 recoveries. Every waiting job gave a reason, and all 17 jobs that kept their partition map matched the
+undisturbed digests. With the default clock tolerance of 50 ms the checker reported six replicas as deleted too
+early, all on one machine and by 0.4 to 11 ms. That machine's log also showed generations starting up to 22 ms
+before the leader had ordered them. A round-trip measurement then put its clock 101 ms behind the recorder's, and the
+others' 43 to 72 ms behind. With the measured tolerance, 102 ms, the same records have no violation. Measure the
+clocks before such a run.
