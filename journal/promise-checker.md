@@ -71,7 +71,7 @@ Steps resumed 0.22 to 0.69 s after a SIGKILL of a worker (9 cases without anothe
 a slow link or a coordinator's fault alone, no job rolled back. A separate run of 56 faults put all three coordinators
 on old directories 11 times; the saved step never fell, and all 22,700 digests were equal.
 
-On the build with all three fixes, the six pytest runs and a run of 27 faults (seed 11) passed.
+On the build with all three fixes, the six pytest runs and runs of 43 and 27 faults (seeds 10 and 11) passed.
 
 ### Soaks
 
