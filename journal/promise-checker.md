@@ -47,7 +47,7 @@ The history still grows, on disk too. Moving it into append-only pieces would en
 
 - **A manifest seemed late on the second machine, twice.** The leader revises a manifest at once when a job ends or a
   worker dies, and the first revision came and went between two scans. Excusing late manifests would have weakened the
-  check. The auditor now reads inotify events, and a case is undecided only if such a file really existed in time.
+  check. The auditor now reads inotify events, and a case is undecided only if such a file was seen.
 - **An export exited with status 5** while every coordinator was down, as documented. The recorder now retries.
 - **Soaks of 7 to 9 minutes failed on etcd's memory,** which rises for up to ten minutes and then swings between 100 and
   250 MB. One that restarted every coordinator every few seconds also failed on descriptors, when a follower first
@@ -91,3 +91,13 @@ leader was flat over 2,272 checkpoints, and heaptrack found under 2.5 MB live af
 the live heap rose from 9 to about 14 MB over 15 terms; the cause was not found.
 
 Exporting these long jobs took from 31 to 203 s on the saturated host, which was not looked into.
+
+## Review of the two corrections
+
+An independent review found both slightly less strict than what they replaced. Neither is fixed yet.
+
+- A transient file makes a case undecided whatever its checksum and generation, and counts from the start of the
+  previous scan (41 ms at the median). It should have to match the piece, and carry the time of its event. It can never
+  make a case confirmed.
+- An export that wrongly exits with status 5 once is retried without a record. A persistent status 5 is still a
+  violation.

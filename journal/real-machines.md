@@ -106,4 +106,5 @@ undisturbed digests. With the default clock tolerance of 50 ms the checker repor
 early, all on one machine and by 0.4 to 11 ms. That machine's log also showed generations starting up to 22 ms
 before the leader had ordered them. A round-trip measurement then put its clock 101 ms behind the recorder's, and the
 others' 43 to 72 ms behind. With the measured tolerance, 102 ms, the same records have no violation. Measure the
-clocks before such a run.
+clocks before such a run. An independent review shifted each machine's records by its offset and found no violation
+even at a tolerance of zero.
