@@ -44,3 +44,10 @@ Pinning is undecided. The figures above are with unpinned ranks on 32 cores. Eve
 ## Open
 
 On the AVX2 host a stale step takes 880 ns per node whether a worker has 125,000, 312,000 or 625,000 nodes, over loopback or through namespaces, while `model_step` takes 440 to 460 ns. So the gap is per node, and is neither messages nor a fixed cost. On a Zen 5 limited to AVX2, the encoder has under 1% of the profile. The next step is a profile on that host, and `model_step --dataset` to rule out the synthetic partition.
+
+## Pinning is not the cause of the slow stale step
+
+On an idle Zen 5 host the capped job's step took 147 to 160 ms. The guess was that cores 0 to 15 are pairs of
+hardware threads, so that pinned workers share cores while the kernel benchmark did not. But 16 copies of
+`model_step` took 180 to 265 ns per node pinned and 207 to 262 ns unpinned, which is 83 ms on the slowest. About
+65 ms of each step is still unexplained.
