@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 
 namespace halograph {
 namespace {

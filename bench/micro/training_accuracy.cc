@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collective/all_reduce.h"
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "model/metrics.h"

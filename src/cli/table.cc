@@ -1,9 +1,12 @@
 #include "cli/table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cctype>
+#include <nlohmann/json.hpp>
 
-#include "cli/client/api_client.h"
+#include "cli/terminal_text.h"
 
 namespace halograph {
 

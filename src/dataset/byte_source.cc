@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "common/files.h"
-#include "dataset/http/http_source.h"
+#include "dataset/http_source.h"
 
 namespace halograph {
 namespace {

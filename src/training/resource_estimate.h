@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 #include "model/model_spec.h"
 
 namespace halograph {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "cli/client/api_client.h"
 #include "cli/progress_bar.h"
+#include "cli/terminal_text.h"
 #include "common/byte_count.h"
 #include "common/files.h"
 

@@ -7,7 +7,7 @@
 
 #include "common/checksum.h"
 #include "dataset/format.h"
-#include "dataset/partition_statistics.h"
+#include "dataset/partition/partition_statistics.h"
 #include "tests/dataset/prepared_graph.h"
 #include "tests/support/error_matchers.h"
 

@@ -1,5 +1,5 @@
 // The HTTP source against a real nginx on loopback.
-#include "dataset/http/http_source.h"
+#include "dataset/http_source.h"
 
 #include <spawn.h>
 #include <sys/wait.h>
@@ -12,7 +12,7 @@
 
 #include "common/files.h"
 #include "common/random.h"
-#include "dataset/prepare.h"
+#include "dataset/prepare/prepare.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/wait_until.h"
 

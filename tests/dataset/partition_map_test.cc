@@ -1,10 +1,10 @@
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 
-#include "dataset/partition_statistics.h"
+#include "dataset/partition/partition_statistics.h"
 #include "tests/dataset/prepared_graph.h"
 
 namespace halograph {

@@ -5,7 +5,7 @@
 
 #include "common/files.h"
 #include "dataset/npy.h"
-#include "dataset/prepare.h"
+#include "dataset/prepare/prepare.h"
 
 namespace halograph {
 

@@ -1,4 +1,4 @@
-#include "dataset/http/range_cache.h"
+#include "dataset/range_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -10,7 +10,7 @@
 #include <cstring>
 
 #include "common/parallel.h"
-#include "dataset/prepare.h"
+#include "dataset/prepare/prepare.h"
 #include "dataset/road_sensor.h"
 #include "tests/simulation/simulation.h"
 

@@ -54,7 +54,4 @@ class ApiClient {
 // "/v1/jobs/{job_id}" followed by `suffix`.
 std::string get_job_path(const std::string& job_id, std::string_view suffix = "");
 
-// Replaces control characters, so that other users' text cannot act on a terminal.
-std::string escape_for_terminal(std::string_view text);
-
 }  // namespace halograph

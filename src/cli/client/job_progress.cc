@@ -4,6 +4,7 @@
 
 #include "cli/exit_status.h"
 #include "cli/progress_bar.h"
+#include "cli/terminal_text.h"
 
 namespace halograph {
 namespace {

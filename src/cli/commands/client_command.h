@@ -3,8 +3,8 @@
 
 #include <memory>
 
+#include "cli/arguments/common_flags.h"
 #include "cli/commands.h"
-#include "cli/common_flags.h"
 
 namespace halograph {
 

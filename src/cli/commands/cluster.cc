@@ -1,11 +1,11 @@
 // cluster init, cluster up and cluster down.
 #include <algorithm>
 
+#include "cli/arguments/common_flags.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/ports.h"
 #include "cli/commands.h"
-#include "cli/common_flags.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
+#include "cli/arguments/common_flags.h"
+#include "cli/arguments/prepare_flags.h"
 #include "cli/commands.h"
-#include "cli/common_flags.h"
-#include "cli/prepare_flags.h"
 #include "dataset/format.h"
 #include "dataset/road_sensor.h"
 

@@ -3,13 +3,13 @@
 
 #include <algorithm>
 
+#include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
 #include "cli/export/job_report.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
-#include "cli/submission_flags.h"
 #include "cli/table.h"
 
 namespace halograph {

@@ -4,14 +4,14 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "cli/arguments/common_flags.h"
+#include "cli/arguments/job_flags.h"
 #include "cli/commands.h"
-#include "cli/common_flags.h"
-#include "cli/job_flags.h"
 #include "cli/progress_bar.h"
 #include "common/arithmetic.h"
 #include "common/byte_count.h"
 #include "dataset/format.h"
-#include "dataset/partition_statistics.h"
+#include "dataset/partition/partition_statistics.h"
 #include "training/resource_estimate.h"
 
 namespace halograph {

@@ -1,15 +1,15 @@
 // predict: runs a saved model over a graph.
+#include "cli/arguments/common_flags.h"
+#include "cli/arguments/job_environment.h"
+#include "cli/arguments/submission_flags.h"
 #include "cli/commands.h"
-#include "cli/common_flags.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/interruption.h"
-#include "cli/job_environment.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
-#include "cli/submission_flags.h"
 #include "common/checksum.h"
 #include "training/trainer.h"
 

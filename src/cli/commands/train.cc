@@ -1,18 +1,18 @@
 // train: one job on a temporary local cluster, from the input files to the results.
 #include "checkpoint/manifest.h"
+#include "cli/arguments/common_flags.h"
+#include "cli/arguments/graph_input.h"
+#include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/temporary_cluster.h"
 #include "cli/commands.h"
-#include "cli/common_flags.h"
 #include "cli/exit_status.h"
 #include "cli/export/job_report.h"
 #include "cli/export/staged_results.h"
-#include "cli/graph_input.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
-#include "cli/submission_flags.h"
 #include "common/checksum.h"
 
 namespace halograph {

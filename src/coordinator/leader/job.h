@@ -12,7 +12,7 @@
 #include "common/runtime.h"
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/straggler_detector.h"
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
 
 namespace halograph {

@@ -5,7 +5,7 @@
 
 #include "common/job_config.h"
 #include "coordinator/coordinator.h"
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
 
 namespace halograph {

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "dataset/partition/partition_map.h"
 #include "dataset/partition/shard_graph.h"
-#include "dataset/partition_map.h"
 
 namespace halograph {
 

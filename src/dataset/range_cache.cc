@@ -1,4 +1,4 @@
-#include "dataset/http/range_cache.h"
+#include "dataset/range_cache.h"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "cli/job_flags.h"
+#include "cli/arguments/job_flags.h"
 #include "common/files.h"
 
 namespace halograph {

@@ -1,4 +1,4 @@
-#include "cli/job_flags.h"
+#include "cli/arguments/job_flags.h"
 
 #include <CLI/CLI.hpp>
 #include <algorithm>

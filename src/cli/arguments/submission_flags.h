@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "cli/arguments/job_flags.h"
 #include "cli/client/submission.h"
-#include "cli/job_flags.h"
 #include "model/model_spec.h"
 
 namespace halograph {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "dataset/prepare.h"
+#include "dataset/prepare/prepare.h"
 
 namespace CLI {
 class App;

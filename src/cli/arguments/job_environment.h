@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "cli/arguments/graph_input.h"
 #include "cli/cluster/temporary_cluster.h"
-#include "cli/graph_input.h"
 #include "common/files.h"
 
 namespace halograph {

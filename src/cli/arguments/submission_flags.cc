@@ -1,6 +1,6 @@
-#include "cli/submission_flags.h"
+#include "cli/arguments/submission_flags.h"
 
-#include "cli/common_flags.h"
+#include "cli/arguments/common_flags.h"
 #include "cli/exit_status.h"
 #include "common/files.h"
 #include "model/export.h"

@@ -1,4 +1,4 @@
-#include "cli/import_flags.h"
+#include "cli/arguments/import_flags.h"
 
 #include <CLI/CLI.hpp>
 

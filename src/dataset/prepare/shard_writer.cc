@@ -1,4 +1,4 @@
-#include "dataset/shard_writer.h"
+#include "dataset/prepare/shard_writer.h"
 
 #include <fcntl.h>
 

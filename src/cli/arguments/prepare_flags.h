@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cli/progress_bar.h"
-#include "dataset/prepare.h"
+#include "dataset/prepare/prepare.h"
 
 namespace CLI {
 class App;

@@ -1,4 +1,4 @@
-#include "dataset/partition_statistics.h"
+#include "dataset/partition/partition_statistics.h"
 
 #include <algorithm>
 #include <atomic>

@@ -1,8 +1,8 @@
-#include "cli/prepare_flags.h"
+#include "cli/arguments/prepare_flags.h"
 
 #include <CLI/CLI.hpp>
 
-#include "cli/import_flags.h"
+#include "cli/arguments/import_flags.h"
 #include "cli/interruption.h"
 #include "cli/notice.h"
 #include "common/error.h"

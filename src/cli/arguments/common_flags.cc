@@ -1,4 +1,4 @@
-#include "cli/common_flags.h"
+#include "cli/arguments/common_flags.h"
 
 #include <charconv>
 

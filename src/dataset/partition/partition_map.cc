@@ -1,4 +1,4 @@
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "dataset/prepare.h"
+#include "dataset/prepare/prepare.h"
 
 #include <fcntl.h>
 
@@ -10,7 +10,7 @@
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
 #include "dataset/partition/stored_maps.h"
-#include "dataset/shard_writer.h"
+#include "dataset/prepare/shard_writer.h"
 #include "dataset/staging_directory.h"
 
 namespace halograph {

@@ -1,4 +1,4 @@
-#include "dataset/http/http_source.h"
+#include "dataset/http_source.h"
 
 #include <algorithm>
 #include <atomic>
@@ -10,7 +10,7 @@
 
 #include "common/arithmetic.h"
 #include "common/http_client.h"
-#include "dataset/http/range_cache.h"
+#include "dataset/range_cache.h"
 
 namespace halograph {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "dataset/partition_map.h"
+#include "dataset/partition/partition_map.h"
 
 namespace halograph {
 

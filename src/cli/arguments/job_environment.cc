@@ -1,6 +1,6 @@
-#include "cli/job_environment.h"
+#include "cli/arguments/job_environment.h"
 
-#include "cli/common_flags.h"
+#include "cli/arguments/common_flags.h"
 #include "cli/exit_status.h"
 
 namespace halograph {

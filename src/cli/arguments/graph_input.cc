@@ -1,10 +1,10 @@
-#include "cli/graph_input.h"
+#include "cli/arguments/graph_input.h"
 
 #include <CLI/CLI.hpp>
 
+#include "cli/arguments/prepare_flags.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/exit_status.h"
-#include "cli/prepare_flags.h"
 #include "common/error.h"
 
 namespace halograph {
