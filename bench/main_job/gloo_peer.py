@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.main_job.cluster import start_process
-from bench.main_job.namespaces import INTERFACE, Topology
+from bench.main_job.namespaces import INTERFACE, SUBNET, Topology
 
 # With the default allocator, page faults make PyTorch up to twice as slow.
 PEER_ENVIRONMENT = {
@@ -33,6 +33,8 @@ def run_gloo_peer(
     with ExitStack() as stack:
         processes = []
         for rank, machine in enumerate(topology.machines):
+            # Halograph selects CUBIC on its sockets. Gloo has no such option, so its route does.
+            machine.run_command(f"ip route replace {SUBNET} dev {INTERFACE} congctl cubic")
             # The ranks are not pinned, so that Gloo's threads may use any free core.
             rank_command = machine.wrap_command([*command, "--rank", rank])
             environment = os.environ | PEER_ENVIRONMENT

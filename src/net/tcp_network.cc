@@ -3,6 +3,7 @@
 #include "net/tcp_connection.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/co_spawn.hpp>
@@ -28,6 +29,17 @@ constexpr size_t kMaxPendingHandshakes = 4096;
 
 void set_close_on_exec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
 
+// A step sends short bursts to peers that are computing and acknowledge late. BBR, the default on some
+// systems, takes that for a slow link and paces a frame over a whole step (journal/congestion-control.md).
+// Reno is permitted to every user. Accepted sockets inherit the listener's choice.
+void select_congestion_control(int descriptor) {
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
+      return;
+    }
+  }
+}
+
 class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(const TcpNetworkOptions& options)
@@ -46,6 +58,7 @@ class TcpNetwork final : public Network {
       throw_error(ErrorCode::kIo, "cannot listen on {}: {}", options.listen_address, error.code().message());
     }
     set_close_on_exec(acceptor_.native_handle());
+    select_congestion_control(acceptor_.native_handle());
     address_ =
         format_address({options.advertised_host.empty() ? listen_address.host : options.advertised_host,
                         acceptor_.local_endpoint().port()});
@@ -125,6 +138,7 @@ class TcpNetwork final : public Network {
       tcp::socket& socket = connection.get_stream().get_socket();
       socket = tcp::socket(*context_, endpoint.protocol());
       set_close_on_exec(socket.native_handle());
+      select_congestion_control(socket.native_handle());
       // Lets a restarted node listen on a port that an outgoing connection has taken in the meantime.
       socket.set_option(tcp::socket::reuse_address(true));
       co_await socket.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));

@@ -1,4 +1,5 @@
 #include <arpa/inet.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -60,6 +61,24 @@ TEST_F(TcpNetworkTest, DeliversMessagesOfEverySizeInOrder) {
     EXPECT_TRUE(recorder_->messages.pop_message({}) == message);
   }
   EXPECT_GT(connection->get_sent_byte_count(), kMaxMessageBytes);
+}
+
+TEST_F(TcpNetworkTest, UsesLossBasedCongestionControlOnEverySocket) {
+  const auto connection = client_->open_connection(server_->get_address(), Service::kReplica, recorder_);
+  connection->send_message("request");
+  recorder_->messages.pop_message({});
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    std::array<char, 32> name = {};
+    socklen_t length = name.size() - 1;
+    if (descriptor > STDERR_FILENO &&
+        ::getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &length) == 0) {
+      names.emplace_back(name.data());
+    }
+  }
+  // Two listeners and both ends of the connection.
+  EXPECT_THAT(names, testing::AllOf(testing::SizeIs(4), testing::Each(testing::AnyOf("cubic", "reno"))));
 }
 
 TEST_F(TcpNetworkTest, ReportsAStoppedProcessAsRefused) {
