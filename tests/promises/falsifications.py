@@ -1,6 +1,7 @@
 """Edits of a correct run's records, each of which the checker must report as a violation of one promise."""
 
 import json
+import re
 
 from promise_checker.report import Promise
 
@@ -65,6 +66,39 @@ def mix_steps_in_manifest(evidence, job):
 def store_replicas_after_report(evidence, job):
     for _, piece in list_audited_pieces(evidence, job, "cache-1"):
         piece["stored_time"] += 1000
+
+
+def add_transient_replicas(evidence, job, name, edit_path=str, earliest_time=0):
+    """Makes the replicas of `name` late, and adds a file that came and went for each."""
+    for audit, piece in list_audited_pieces(evidence, job, name):
+        piece["stored_time"] += 1000
+        evidence.records["transient_piece"].append(
+            {"machine": audit["machine"], "path": edit_path(piece["path"]), "earliest_time": earliest_time}
+        )
+
+
+@expect_violation(Promise.TWO_REPLICAS)
+def excuse_late_replicas_with_other_contents(evidence, job):
+    add_transient_replicas(evidence, job, "cache-1", lambda path: re.sub("[0-9a-f]{32}", "0" * 32, path))
+
+
+@expect_violation(Promise.TWO_REPLICAS)
+def excuse_late_manifests_with_another_generation(evidence, job):
+    add_transient_replicas(
+        evidence, job, "manifest", lambda path: path.replace("generation-", "generation-9")
+    )
+
+
+@expect_violation(Promise.TWO_REPLICAS)
+def excuse_late_manifests_with_late_ones(evidence, job):
+    last_reply_time = job.get_replies("progress")[-1]["reply_time"]
+    add_transient_replicas(evidence, job, "manifest", earliest_time=last_reply_time + 0.01)
+
+
+@expect_violation(Promise.TWO_REPLICAS)
+def list_history_piece_without_file(evidence, job):
+    for reply in job.get_replies("checkpoint"):
+        reply["body"]["history_pieces"] = [reply["body"]["pieces"][0] | {"name": "history-1"}]
 
 
 @expect_violation(Promise.TWO_REPLICAS)
@@ -133,6 +167,13 @@ def stall_without_reason(evidence, job):
 @expect_violation(Promise.API_CONTRACT)
 def forget_job(evidence, job):
     job.get_replies("progress")[-1]["status"] = 404
+
+
+@expect_violation(Promise.API_CONTRACT)
+def give_up_export_while_coordinators_answer(evidence, job):
+    reply = job.get_replies("progress")[-1]
+    retry = {"start_time": reply["request_time"], "end_time": reply["reply_time"], "message": ""}
+    evidence.records["export_retry"].append(retry | {"job_id": job.job_id, "urls": [reply["url"]]})
 
 
 @expect_violation(Promise.ACCURACY)

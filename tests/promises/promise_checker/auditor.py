@@ -36,7 +36,6 @@ class Auditor:
         self._identities: dict[str, tuple[int, ...]] = {}
         self._is_first_scan = True
         self._rename_watcher = RenameWatcher()
-        self._previous_start_time = 0.0
         self._trace_files: dict[str, BinaryIO] = {}
         self._trace_offsets = {
             record["path"]: record["end_offset"]
@@ -50,7 +49,8 @@ class Auditor:
         intervals = []
         for _ in range(scan_count):
             start_time = time.time()
-            new_paths = self._rename_watcher.read_paths() - self._identities.keys()
+            renames = self._rename_watcher.take_renames()
+            new_paths = renames.keys() - self._identities.keys()
             paths = self._list_files()
             for job_id in {os.path.dirname(path) for path in paths}:
                 self._rename_watcher.watch_directory(self._jobs_directory / job_id)
@@ -58,9 +58,8 @@ class Auditor:
             for path in new_paths - self._identities.keys():
                 # The file came and went between two scans, as a manifest does that is revised at once.
                 self._writer.write_record(
-                    "transient_piece", **self._source, path=path, earliest_time=self._previous_start_time
+                    "transient_piece", **self._source, path=path, earliest_time=renames[path]
                 )
-            self._previous_start_time = start_time
             intervals.append((round(start_time, 3), round(time.time(), 3)))
             self._open_traces({path for path in paths if path.endswith(".jsonl")})
             time.sleep(SCAN_INTERVAL_SECONDS)

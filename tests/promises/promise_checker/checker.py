@@ -28,8 +28,9 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
     totals = ", ".join(f"{key} {sum(summary[key] for summary in summaries)}" for key in keys)
     faults = Counter(fault["kind"] for fault in evidence.records["fault"])
     report.notes.append(f"{len(jobs)} disturbed jobs: {totals}")
+    request_count, retry_count = (len(evidence.records[name]) for name in ("request", "export_retry"))
     report.notes.append(
-        f"{len(evidence.records['request'])} requests; {faults.total()} faults: {dict(faults)}"
+        f"{request_count} requests; {retry_count} export retries; {faults.total()} faults: {dict(faults)}"
     )
 
 

@@ -158,14 +158,37 @@ class JobRecorder:
                 return
 
     def _run_export(self, job_id: str, run_directory: Path) -> subprocess.CompletedProcess[str]:
-        """The command gives up after 3 s if every coordinator is down, whatever its --retry-timeout."""
+        """The command gives up after 3 s if every coordinator is down from its start. Each retry is recorded,
+        with the requests that show whether they were."""
         command = [str(self._options.binary), "export", job_id, "--output", str(run_directory)]
         command += ["--cluster", str(self._access.cluster_file)]
+        command += ["--retry-timeout", str(self._options.progress_timeout)]
         deadline = time.monotonic() + self._options.progress_timeout
         while True:
+            has_export_ended = threading.Event()
+            start_time = time.time()
+            threads = [start_thread(self._poll_health, url, has_export_ended) for url in self._access.urls]
             export = subprocess.run(command, capture_output=True, text=True)
+            end_time = time.time()
+            has_export_ended.set()
+            for thread in threads:
+                thread.join()
             if export.returncode != CLUSTER_UNAVAILABLE_EXIT_STATUS or time.monotonic() > deadline:
                 return export
+            self._writer.write_record(
+                "export_retry",
+                job_id=job_id,
+                urls=self._access.urls,
+                start_time=start_time,
+                end_time=end_time,
+                message=export.stderr,
+            )
+
+    def _poll_health(self, url: str, stop_request: threading.Event) -> None:
+        client = ApiClient(self._access, self._writer)
+        while not stop_request.wait(self._options.poll_interval):
+            client.send_request(url, "GET", "/v1/health")
+        client.close_connections()
 
     def _export_job(self, job_id: str) -> bool:
         with tempfile.TemporaryDirectory() as temporary_directory:

@@ -27,7 +27,7 @@ class SavedCheckpoint:
         return {
             replica["worker"]: replica["machine"]
             for manifest in self.manifests
-            for piece in manifest["pieces"]
+            for piece in manifest["pieces"] + manifest["history_pieces"]
             for replica in piece["replicas"]
             if name in (piece["name"], "manifest")
         }
@@ -48,8 +48,9 @@ def find_checkpoints(job: JobEvidence, tolerance: float) -> list[SavedCheckpoint
 
 def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
     contents = {
-        (manifest["generation"], *sorted((p["name"], p["step"], p["checksum"]) for p in manifest["pieces"]))
+        (manifest["generation"], *sorted((p["name"], p["step"], p["checksum"]) for p in pieces))
         for manifest in checkpoint.manifests
+        for pieces in [manifest["pieces"] + manifest["history_pieces"]]
     }
     pieces = checkpoint.manifests[0]["pieces"]
     names = {piece["name"] for piece in pieces}
@@ -61,9 +62,22 @@ def check_manifests(checkpoint: SavedCheckpoint, report: Report) -> None:
         len(contents) == 1
         and names == expected_names
         and checkpoint.manifests[0]["is_final"] == ("results-0" in names)
-        and all(piece["step"] == checkpoint.step for piece in pieces),
+        and all(piece["step"] == checkpoint.step for piece in pieces)
+        and all(piece["step"] <= checkpoint.step for piece in checkpoint.manifests[0]["history_pieces"]),
         f"{checkpoint.job_id} has these manifests of step {checkpoint.step}: {contents}",
     )
+
+
+def select_copies(
+    holdings: dict[tuple[str, int], list[Holding]], job_id: str, piece: Record
+) -> list[Holding]:
+    """A `piece` without a checksum is a manifest, of which any revision will do."""
+    return [
+        holding
+        for holding in holdings[job_id, piece["step"]]
+        if (holding.name, holding.generation) == (piece["name"], piece["generation"])
+        and holding.checksum == piece.get("checksum", holding.checksum)
+    ]
 
 
 class ReplicaChecker:
@@ -74,26 +88,23 @@ class ReplicaChecker:
 
     def check_checkpoint(self, checkpoint: SavedCheckpoint) -> None:
         manifest = checkpoint.manifests[0]
-        holdings = self._holdings.by_job_and_step[checkpoint.job_id, checkpoint.step]
-        for piece in manifest["pieces"]:
-            copies = [h for h in holdings if (h.name, h.checksum) == (piece["name"], piece["checksum"])]
-            self._check_replica_count(checkpoint, piece["name"], copies)
+        for piece in manifest["pieces"] + manifest["history_pieces"]:
+            copies = select_copies(self._holdings.by_job_and_step, checkpoint.job_id, piece)
+            self._check_replica_count(checkpoint, piece, copies)
             self._check_retention(checkpoint, piece["name"], copies)
-        self._check_replica_count(checkpoint, "manifest", [h for h in holdings if h.name == "manifest"])
+        piece = {"name": "manifest", "step": checkpoint.step, "generation": manifest["generation"]}
+        copies = select_copies(self._holdings.by_job_and_step, checkpoint.job_id, piece)
+        self._check_replica_count(checkpoint, piece, copies)
 
     def _find_unobserved_machines(
-        self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]
+        self, checkpoint: SavedCheckpoint, piece: Record, copies: list[Holding]
     ) -> set[str]:
         """Machines that may have held the piece in time, although no auditor could verify it there."""
         late_machines = {copy.machine for copy in copies}
-        transient_copies = self._holdings.transient_by_job_and_step[checkpoint.job_id, checkpoint.step]
-        return {
-            copy.machine
-            for copy in transient_copies
-            if copy.name == name and copy.stored_time <= checkpoint.first_time
-        } | {
+        transient_copies = select_copies(self._holdings.transient_by_job_and_step, checkpoint.job_id, piece)
+        return {copy.machine for copy in transient_copies if copy.stored_time <= checkpoint.first_time} | {
             machine
-            for worker, machine in checkpoint.get_listed_workers(name).items()
+            for worker, machine in checkpoint.get_listed_workers(piece["name"]).items()
             if self._evidence.is_disk_damaged(machine, checkpoint.first_time - 60, checkpoint.last_time + 1)
             or (
                 machine not in late_machines
@@ -101,9 +112,10 @@ class ReplicaChecker:
             )
         }
 
-    def _check_replica_count(self, checkpoint: SavedCheckpoint, name: str, copies: list[Holding]) -> None:
+    def _check_replica_count(self, checkpoint: SavedCheckpoint, piece: Record, copies: list[Holding]) -> None:
+        name = piece["name"]
         machines = {copy.machine for copy in copies if copy.stored_time <= checkpoint.first_time}
-        if len(machines) < 2 <= len(machines | self._find_unobserved_machines(checkpoint, name, copies)):
+        if len(machines) < 2 <= len(machines | self._find_unobserved_machines(checkpoint, piece, copies)):
             self._report.undecided_counts[Promise.TWO_REPLICAS] += 1
             return
         self._report.check_promise(

@@ -8,12 +8,12 @@ from ..report import Promise, Report
 MEBIBYTE = 1 << 20
 MAX_GROWTH_FACTOR = 1.1
 # Growth that is allowed beyond that factor: a constant, and an amount per step for the history, which a
-# worker keeps in memory and in each model piece. etcd's are its compaction threshold and two log files.
+# worker may store once. etcd's are its compaction threshold and two log files.
 ALLOWANCES = {
-    "memory_bytes": (16 * MEBIBYTE, 400),
+    "memory_bytes": (16 * MEBIBYTE, 0),
     "descriptor_count": (16, 0),
     "thread_count": (8, 0),
-    "disk_bytes": (4 * MEBIBYTE, 200),
+    "disk_bytes": (4 * MEBIBYTE, 70),
     "etcd_memory_bytes": (32 * MEBIBYTE, 0),
     "etcd_database_bytes": (16 * MEBIBYTE, 0),
     "etcd_disk_bytes": (128 * MEBIBYTE, 0),

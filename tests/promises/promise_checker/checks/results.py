@@ -112,7 +112,25 @@ def check_accuracy(evidence: Evidence, job: JobEvidence, summary: Record, report
     report.check_promise(Promise.ACCURACY, accuracy >= expected - MAX_ACCURACY_GAP, message)
 
 
+def check_export_retry(evidence: Evidence, retry: Record, report: Report) -> None:
+    """An export may give up before its --retry-timeout only if no coordinator listens."""
+    silent_urls = {
+        request["url"]
+        for request in evidence.records["request"]
+        if request["status"] == 0
+        and request["request_time"] <= retry["end_time"]
+        and request["reply_time"] >= retry["start_time"]
+    }
+    answering_urls = set(retry["urls"]) - silent_urls
+    message = (
+        f"the export of {retry['job_id']} gave up although {answering_urls} answered: {retry['message']}"
+    )
+    report.check_promise(Promise.API_CONTRACT, not answering_urls, message)
+
+
 def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> None:
+    for retry in evidence.records["export_retry"]:
+        check_export_retry(evidence, retry, report)
     for incident in evidence.records["incident"]:
         report.check_promise(Promise.JOBS_FINISH, False, incident["message"])
     for job in evidence.jobs.values():
