@@ -30,7 +30,8 @@ function renderHeading(jobId, { progress, job, user }) {
   document.title = `${name} · Halograph`;
   updateChildren(getElement("job-name"), name);
   updateChildren(getElement("job-state"), progress ? createStateBadge(progress.state) : null);
-  updateChildren(getElement("job-reason"), progress?.reason ?? "");
+  const archiveWarning = progress?.archive_error && `Not archived: ${progress.archive_error}`;
+  updateChildren(getElement("job-reason"), progress?.reason || archiveWarning || "");
   updateChildren(getElement("job-description"), job ? formatDescription(job) : "");
   const canCancel =
     progress && user && !hasJobEnded(progress) && (user.is_administrator || user.name === progress.owner);

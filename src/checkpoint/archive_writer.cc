@@ -27,10 +27,36 @@ std::filesystem::path ArchiveWriter::get_partial_directory(Step step) const {
   return directory_ / get_partial_name(get_archive_entry_name(step, job_manifest_.generation()));
 }
 
-void ArchiveWriter::write_piece(const EncodedPiece& encoded) {
-  const std::filesystem::path directory = get_partial_directory(encoded.piece.step());
-  create_durable_directory(file_system_, directory);
-  PieceWriter(file_system_, directory, encoded.piece, partition_).write_encoded_piece(encoded);
+void ArchiveWriter::add_piece(Step step, const proto::Piece& piece,
+                              const std::function<void(PieceWriter&)>& write_contents) {
+  const std::filesystem::path directory = get_partial_directory(step);
+  const std::string file_name = get_piece_file_name(piece);
+  if (file_system_.get_file_size(directory / file_name) == piece.byte_count()) {
+    return;
+  }
+  if (durable_step_ != step || file_system_.list_directory(directory).empty()) {
+    create_durable_directory(file_system_, directory);
+    durable_step_ = step;
+  }
+  // The manifest's commit syncs the directory, and with it the link.
+  if (is_history_piece(piece) && link_archived_piece(file_name, directory)) {
+    return;
+  }
+  PieceWriter writer(file_system_, directory, piece, partition_);
+  write_contents(writer);
+  writer.commit_file();
+}
+
+bool ArchiveWriter::link_archived_piece(const std::string& file_name,
+                                        const std::filesystem::path& directory) {
+  const std::vector<std::string> names = list_archive_entries(file_system_, directory_);
+  return !names.empty() &&
+         file_system_.link_file(directory_ / names.back() / file_name, directory / file_name);
+}
+
+bool ArchiveWriter::is_published(Step step) const {
+  return !file_system_.list_directory(directory_ / get_archive_entry_name(step, job_manifest_.generation()))
+              .empty();
 }
 
 std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_final) const {
@@ -38,7 +64,8 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_f
   const size_t expected_count =
       1 + size_t{job_manifest_.partition_map().partition_count()} * (is_final ? 2 : 1);
   // Spares the size lookups, which would be quadratic in the partition count.
-  if (file_system_.list_directory(directory).size() < expected_count) {
+  const std::vector<std::string> file_names = file_system_.list_directory(directory);
+  if (file_names.size() < expected_count + std::ranges::count_if(file_names, is_history_piece_name)) {
     return std::nullopt;
   }
   proto::Manifest manifest = job_manifest_;
@@ -49,7 +76,8 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_f
       *manifest.add_pieces() = std::move(piece);
     }
   }
-  return std::cmp_equal(manifest.pieces_size(), expected_count) ? std::optional(manifest) : std::nullopt;
+  const size_t history_count = std::ranges::count_if(manifest.pieces(), is_history_piece);
+  return manifest.pieces_size() - history_count == expected_count ? std::optional(manifest) : std::nullopt;
 }
 
 void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
@@ -63,7 +91,7 @@ void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
     file_system_.rename_path(get_partial_directory(step), directory_ / name);
   } catch (const Error& error) {
     // Another partition found the directory complete at the same time and renamed it first.
-    if (error.get_code() != ErrorCode::kNotFound || file_system_.list_directory(directory_ / name).empty()) {
+    if (error.get_code() != ErrorCode::kNotFound || !is_published(step)) {
       throw;
     }
     remove_temporary_files(file_system_, directory_ / name);

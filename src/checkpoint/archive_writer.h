@@ -4,6 +4,8 @@
 // the manifest and renames it, so a checkpoint is complete or absent, and no leader takes part.
 #pragma once
 
+#include <functional>
+
 #include "checkpoint/piece_writer.h"
 
 namespace halograph {
@@ -15,14 +17,21 @@ class ArchiveWriter {
   ArchiveWriter(FileSystem& file_system, const std::filesystem::path& archive_directory,
                 proto::Manifest job_manifest, PartitionId partition, int64_t keep_count);
 
-  void write_piece(const EncodedPiece& encoded);
+  // Adds `piece` to the checkpoint of `step`, unless an earlier attempt did. A history piece that the archive
+  // has already is linked. Otherwise `write_contents` must append the whole file. The history pieces must
+  // precede the model, whose presence then shows that they are complete.
+  void add_piece(Step step, const proto::Piece& piece,
+                 const std::function<void(PieceWriter&)>& write_contents);
 
   // Call it after this partition's last piece of `step`. If all partitions have written theirs, publishes the
   // checkpoint and deletes all but the latest keep_count.
   void publish_if_complete(Step step, bool is_final);
 
+  bool is_published(Step step) const;
+
  private:
   std::filesystem::path get_partial_directory(Step step) const;
+  bool link_archived_piece(const std::string& file_name, const std::filesystem::path& directory);
   // Returns nothing while a piece is missing.
   std::optional<proto::Manifest> make_manifest(Step step, bool is_final) const;
   void delete_old_entries(const std::string& published_name);
@@ -32,6 +41,7 @@ class ArchiveWriter {
   proto::Manifest job_manifest_;
   PartitionId partition_;
   size_t keep_count_;
+  Step durable_step_ = -1;  // whose partial directory has a durable name
 };
 
 }  // namespace halograph

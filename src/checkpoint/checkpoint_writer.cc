@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "checkpoint/manifest.h"
+
 namespace halograph {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // While a checkpoint waits for its commit, its copies are confirmed at this interval.
 constexpr Duration kConfirmationInterval = 2s;
+constexpr uint64_t kArchiveCopyBytes = uint64_t{4} << 20;
 
 bool is_same_member(const proto::Member& left, const proto::Member& right) {
   return left.worker() == right.worker() && left.machine() == right.machine() &&
@@ -26,16 +29,15 @@ void add_replica(proto::Piece& piece, const proto::Member& member) {
 }  // namespace
 
 struct CheckpointWriter::Session {
-  CheckpointDestination destination;
+  CheckpointDestination destination;  // history_pieces is guarded by mutex_
   std::unique_ptr<ReplicaClient> client;
   CheckpointStatus status;  // guarded by mutex_
 };
 
-// Only the writer's thread uses it.
+// Only the writer's thread uses it, except for input.name.
 struct CheckpointWriter::PendingPiece {
   PiecePayload input;
   std::optional<EncodedPiece> encoded;
-  bool is_archive_attempted = false;
   std::optional<proto::Member> remote_holder;
 };
 
@@ -43,6 +45,10 @@ struct CheckpointWriter::PendingCheckpoint {
   std::shared_ptr<Session> session;
   Step step = 0;
   bool is_final = false;
+  // The pieces that are read from the store: the history of earlier checkpoints and, once this one is saved
+  // and only its archive is missing, its own.
+  std::vector<proto::Piece> saved_pieces;
+  bool is_saved = false;
 
   // Guarded by mutex_.
   PieceList pieces;
@@ -51,7 +57,12 @@ struct CheckpointWriter::PendingCheckpoint {
 
   // Only the writer's thread uses these.
   bool is_archive_finished = false;
+  Instant archive_deadline = kNoDeadline;
   Duration retry_delay = kMinRetryDelay;
+
+  Duration take_retry_delay() {
+    return std::exchange(retry_delay, std::min(2 * retry_delay, kMaxRetryDelay));
+  }
 
   void encode_pieces(const PieceList& added_pieces) const {
     for (const auto& pending : added_pieces) {
@@ -74,6 +85,7 @@ struct CheckpointWriter::PendingCheckpoint {
         add_replica(piece, *pending->remote_holder);
       }
     }
+    receipt.mutable_pieces()->Add(saved_pieces.begin(), saved_pieces.end());
     return receipt;
   }
 };
@@ -106,7 +118,12 @@ void CheckpointWriter::end_generation() {
 
 void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
   const std::lock_guard lock(mutex_);
-  checkpoint_ = std::make_shared<PendingCheckpoint>(PendingCheckpoint{session_, step, is_final});
+  PendingCheckpoint checkpoint{session_, step, is_final, session_->destination.history_pieces};
+  if (checkpoint_) {
+    std::ranges::copy_if(checkpoint_->pieces, std::back_inserter(checkpoint.pieces),
+                         [](const auto& pending) { return is_history_piece_name(pending->input.name); });
+  }
+  checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
 }
 
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
@@ -136,11 +153,29 @@ void CheckpointWriter::set_replica_target(const proto::Member& target) {
 void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step) {
   const std::lock_guard lock(mutex_);
   // A final checkpoint may repeat the step of a saved one, so it stays until the generation ends.
-  if (checkpoint_ && session_->destination.job_id == job_id && checkpoint_->is_complete &&
-      !checkpoint_->is_final && checkpoint_->step <= saved_step) {
-    checkpoint_.reset();
-    session_->status.error.clear();
-    session_->status.failed_replica_target.clear();
+  if (!checkpoint_ || session_->destination.job_id != job_id || checkpoint_->is_final ||
+      checkpoint_->is_saved || checkpoint_->step > saved_step) {
+    return;
+  }
+  CheckpointStatus& status = session_->status;
+  if (!status.receipt || status.receipt->step() != checkpoint_->step) {
+    return;
+  }
+  status.error.clear();
+  status.failed_replica_target.clear();
+  std::vector<proto::Piece>& history_pieces = session_->destination.history_pieces;
+  history_pieces = list_history_pieces(status.receipt->pieces());
+  const Step step = std::exchange(checkpoint_, nullptr)->step;
+  if (!status.archive_error.empty()) {
+    PendingCheckpoint retry{session_, step, /*is_final=*/false, history_pieces, /*is_saved=*/true};
+    std::ranges::copy_if(status.receipt->pieces(), std::back_inserter(retry.saved_pieces),
+                         [](const proto::Piece& piece) {
+                           // A piece without a second replica is the model, which another partition archives.
+                           return !is_history_piece(piece) && piece.replicas_size() > 1;
+                         });
+    retry.is_complete = true;
+    checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(retry));
+    loop_.wake_loop();
   }
 }
 
@@ -167,7 +202,13 @@ Instant CheckpointWriter::write_checkpoint() {
 
   checkpoint->encode_pieces(pieces);
   // The archive comes first, because the end of an allocation may take the replica target away.
-  archive_pieces(*checkpoint, pieces, is_complete);
+  const bool is_archived = archive_pieces(*checkpoint, pieces, is_complete);
+  if (checkpoint->is_saved) {
+    return is_archived ? kNoDeadline : runtime_.get_time() + checkpoint->take_retry_delay();
+  }
+  // The commit of a final checkpoint ends the generation, and with it the retries.
+  const bool awaits_archive =
+      checkpoint->is_final && !is_archived && runtime_.get_time() < checkpoint->archive_deadline;
   const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, target);
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
@@ -176,17 +217,16 @@ Instant CheckpointWriter::write_checkpoint() {
     status.error = failure ? failure->message : "";
     status.failed_replica_target = failure ? failure->failed_target : "";
     status.attempted_step = is_complete ? checkpoint->step : status.attempted_step;
-    if (is_complete && !failure) {
+    if (is_complete && !failure && !awaits_archive) {
       status.receipt = checkpoint->make_receipt(pieces);
     }
   });
-  if (!failure) {
-    return runtime_.get_time() + kConfirmationInterval;
+  if (failure) {
+    error_log_.log_warning(
+        fmt::format("job {}: {}; retrying", checkpoint->session->destination.job_id, failure->message));
   }
-  error_log_.log_warning(
-      fmt::format("job {}: {}; retrying", checkpoint->session->destination.job_id, failure->message));
   return runtime_.get_time() +
-         std::exchange(checkpoint->retry_delay, std::min(2 * checkpoint->retry_delay, kMaxRetryDelay));
+         (failure || !is_archived ? checkpoint->take_retry_delay() : kConfirmationInterval);
 }
 
 std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(PendingCheckpoint& checkpoint,
@@ -213,29 +253,59 @@ std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(Pen
   }
 }
 
-void CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
+bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
                                       bool is_complete) {
   CheckpointDestination& destination = checkpoint.session->destination;
   if (!destination.archive || checkpoint.is_archive_finished) {
-    return;
+    return true;
   }
-  std::string error_message;
+  ArchiveWriter& archive = *destination.archive;
   try {
-    for (const auto& pending : pieces) {
-      if (pending->input.is_sent_to_others && !std::exchange(pending->is_archive_attempted, true)) {
-        destination.archive->write_piece(*pending->encoded);
+    // Another partition may have published it after this one's attempt failed in its last sync.
+    if (!archive.is_published(checkpoint.step)) {
+      for (const proto::Piece& piece : checkpoint.saved_pieces) {
+        archive_stored_piece(checkpoint, piece);
       }
+      for (const auto& pending : pieces) {
+        if (pending->input.is_sent_to_others) {
+          archive.add_piece(checkpoint.step, pending->encoded->piece, [&](PieceWriter& writer) {
+            writer.append_bytes(pending->encoded->header);
+            writer.append_bytes(pending->encoded->payload);
+          });
+        }
+      }
+      if (!is_complete) {
+        return true;
+      }
+      archive.publish_if_complete(checkpoint.step, checkpoint.is_final);
     }
-    if (!is_complete) {
-      return;
-    }
-    destination.archive->publish_if_complete(checkpoint.step, checkpoint.is_final);
+    const bool is_published = archive.is_published(checkpoint.step);
+    checkpoint.is_archive_finished = true;
+    publish_status(checkpoint, [&](CheckpointStatus& status) {
+      status.archive_error.clear();
+      status.archived_step = is_published ? checkpoint.step : status.archived_step;
+    });
+    return true;
   } catch (const Error& error) {
-    error_message = fmt::format("archive step {}: {}", checkpoint.step, error.what());
-    archive_log_.log_warning(fmt::format("job {}: {}", destination.job_id, error_message));
+    loop_.throw_if_stopping();
+    const std::string message = fmt::format("archive step {}: {}", checkpoint.step, error.what());
+    archive_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, message));
+    checkpoint.archive_deadline =
+        std::min(checkpoint.archive_deadline, runtime_.get_time() + response_timeout_);
+    publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = message; });
+    return false;
   }
-  checkpoint.is_archive_finished = true;
-  publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = error_message; });
+}
+
+void CheckpointWriter::archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece) {
+  CheckpointDestination& destination = checkpoint.session->destination;
+  destination.archive->add_piece(checkpoint.step, piece, [&](PieceWriter& writer) {
+    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kArchiveCopyBytes) {
+      loop_.throw_if_stopping();
+      writer.append_bytes(store_.read_range(destination.job_id, piece, offset,
+                                            std::min(kArchiveCopyBytes, piece.byte_count() - offset)));
+    }
+  });
 }
 
 void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending,

@@ -17,6 +17,8 @@ struct CheckpointDestination {
   Generation generation = 0;
   proto::Member local_member;
   std::optional<ArchiveWriter> archive;
+  // On partition 0, those of the restored checkpoint. The writer adds later ones as they are saved.
+  std::vector<proto::Piece> history_pieces;
 };
 
 struct PiecePayload {
@@ -33,11 +35,14 @@ struct CheckpointStatus {
   std::string error;
   std::string failed_replica_target;
   std::string archive_error;
+  Step archived_step = -1;
   uint64_t transferred_byte_count = 0;
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
-// target and re-creates lost copies until that one is saved. The constructor's references must outlive it.
+// target and re-creates lost copies until that one is saved. A failed archive is retried until the next
+// checkpoint begins; the receipt of a final one waits for that for up to `response_timeout`. The
+// constructor's references must outlive it.
 class CheckpointWriter {
  public:
   // `notify_change` is called after a receipt or an error appears.
@@ -48,7 +53,7 @@ class CheckpointWriter {
   void start_generation(CheckpointDestination destination);
   void end_generation();
 
-  // Abandons the current checkpoint and starts one without pieces.
+  // Abandons the current checkpoint and starts one that has only its history pieces.
   void begin_checkpoint(Step step, bool is_final);
   // The receipt follows the call with `is_last`.
   void add_pieces(std::vector<PiecePayload> payloads, bool is_last);
@@ -79,7 +84,9 @@ class CheckpointWriter {
   // Makes every piece durable locally and on `target`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
                                            const proto::Member& target);
-  void archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
+  // Returns false if it failed.
+  bool archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
+  void archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
   // Applies `update_status` unless `checkpoint` has been abandoned.
   void publish_status(const PendingCheckpoint& checkpoint,

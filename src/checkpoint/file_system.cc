@@ -105,6 +105,10 @@ class SystemFileSystem final : public FileSystem {
     }
   }
 
+  bool link_file(const std::filesystem::path& source, const std::filesystem::path& target) override {
+    return ::link(source.c_str(), target.c_str()) == 0;
+  }
+
   void remove_path(const std::filesystem::path& path) override {
     std::error_code error;
     std::filesystem::remove_all(path, error);

@@ -47,6 +47,10 @@ class FileSystem {
   // Atomic. Replaces a file at `target`, but not a directory that has entries.
   virtual void rename_path(const std::filesystem::path& source, const std::filesystem::path& target) = 0;
 
+  // Gives the file `source` the second name `target`. Returns false if that fails, as on a file system
+  // without hard links.
+  virtual bool link_file(const std::filesystem::path& source, const std::filesystem::path& target) = 0;
+
   // Removes a file, or a directory with its contents. Does nothing if `path` is missing.
   virtual void remove_path(const std::filesystem::path& path) = 0;
 

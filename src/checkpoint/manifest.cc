@@ -11,7 +11,7 @@ void validate_pieces(const proto::Manifest& manifest) {
   std::set<std::string_view> names;
   for (const proto::Piece& piece : manifest.pieces()) {
     validate_piece(piece);
-    if (piece.step() != manifest.step()) {
+    if (!may_belong_to_step(piece, manifest.step())) {
       throw_error(ErrorCode::kCorruption, "piece {} has step={}, expected the manifest's step={}",
                   piece.name(), piece.step(), manifest.step());
     }
@@ -63,6 +63,27 @@ bool is_newer_manifest(const proto::Manifest& left, const proto::Manifest& right
     return std::tuple(manifest.step(), manifest.generation(), manifest.is_final(), manifest.revision());
   };
   return get_order(left) > get_order(right);
+}
+
+bool may_belong_to_step(const proto::Piece& piece, Step step) {
+  return is_history_piece(piece) ? piece.step() <= step : piece.step() == step;
+}
+
+std::vector<proto::Piece> list_history_pieces(
+    const google::protobuf::RepeatedPtrField<proto::Piece>& pieces) {
+  std::vector<proto::Piece> history_pieces;
+  for (const proto::Piece& piece : pieces) {
+    if (is_history_piece(piece)) {
+      history_pieces.emplace_back(piece).clear_replicas();
+    }
+  }
+  std::ranges::sort(history_pieces, {}, &proto::Piece::step);
+  return history_pieces;
+}
+
+bool contains_piece(const proto::Manifest& manifest, const proto::Piece& piece) {
+  const proto::Piece* listed_piece = find_piece(manifest, piece.name());
+  return listed_piece != nullptr && is_same_piece(*listed_piece, piece);
 }
 
 const proto::Piece* find_piece(const proto::Manifest& manifest, std::string_view name) {

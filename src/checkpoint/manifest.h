@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "checkpoint/piece_file.h"
 
@@ -19,6 +20,14 @@ void validate_manifest(const proto::Manifest& manifest, std::string_view subject
 
 // Whether `left` supersedes `right`, a manifest of the same job.
 bool is_newer_manifest(const proto::Manifest& left, const proto::Manifest& right);
+
+// Whether the checkpoint of `step` may list `piece`: it has that step, or is the history of earlier ones.
+bool may_belong_to_step(const proto::Piece& piece, Step step);
+
+// In the order of their steps, and without replicas.
+std::vector<proto::Piece> list_history_pieces(const google::protobuf::RepeatedPtrField<proto::Piece>& pieces);
+
+bool contains_piece(const proto::Manifest& manifest, const proto::Piece& piece);
 
 // Returns null if the manifest has no piece with that name.
 const proto::Piece* find_piece(const proto::Manifest& manifest, std::string_view name);

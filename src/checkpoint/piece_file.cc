@@ -76,6 +76,21 @@ std::string get_cache_piece_name(PartitionId partition) { return fmt::format("ca
 
 std::string get_results_piece_name(PartitionId partition) { return fmt::format("results-{}", partition); }
 
+std::string get_history_piece_name(Step first_step) { return fmt::format("history-{}", first_step); }
+
+bool is_history_piece_name(std::string_view name) { return name.starts_with("history-"); }
+
+bool is_restorable_piece(const proto::Piece& piece) {
+  return piece.name() == kModelPieceName || is_cache_piece(piece) || is_history_piece(piece);
+}
+
+bool is_cache_piece(const proto::Piece& piece) { return piece.name().starts_with("cache-"); }
+
+bool is_same_piece(const proto::Piece& left, const proto::Piece& right) {
+  return left.step() == right.step() && left.generation() == right.generation() &&
+         left.name() == right.name() && left.checksum() == right.checksum();
+}
+
 EncodedPiece describe_payload(std::string_view name, Step step, Generation generation, ByteView payload) {
   EncodedPiece encoded{.header = encode_header(step, generation, payload.size())};
   ChecksumStream checksum;

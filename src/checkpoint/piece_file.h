@@ -25,6 +25,18 @@ constexpr std::string_view kManifestPieceName = "manifest";
 std::string get_cache_piece_name(PartitionId partition);
 std::string get_results_piece_name(PartitionId partition);
 
+// The payload is the records of a HistorySegment. Unlike other pieces, it is part of every later checkpoint.
+std::string get_history_piece_name(Step first_step);
+bool is_history_piece_name(std::string_view name);
+inline bool is_history_piece(const proto::Piece& piece) { return is_history_piece_name(piece.name()); }
+
+// Whether a job needs the piece to continue from its checkpoint: any but the results.
+bool is_restorable_piece(const proto::Piece& piece);
+bool is_cache_piece(const proto::Piece& piece);
+
+// Whether both describe the same file. The replica lists may differ.
+bool is_same_piece(const proto::Piece& left, const proto::Piece& right);
+
 // A piece file in memory. The file is `header` followed by `payload`.
 struct EncodedPiece {
   proto::Piece piece;  // without replicas

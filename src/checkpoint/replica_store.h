@@ -16,6 +16,9 @@ struct StoredPiece {
   proto::Piece piece;
 };
 
+// Whether `retention` gives up the checkpoint that wrote `piece`.
+bool is_checkpoint_obsolete(const proto::Piece& piece, const proto::Retention& retention);
+
 // Thread-safe. A piece enters the inventory only once it is durable, and leaves it when a read finds its file
 // missing or damaged; that read throws kNotFound. `file_system` must outlive the store.
 //

@@ -34,6 +34,30 @@ void visit_fields(ByteView model_state, const Visitor& visit_field) {
 
 }  // namespace
 
+void visit_step_records(ByteView records, const StepRecordVisitor& visit_record) {
+  proto::ModelState state;
+  visit_fields(records, [&](bool /*is_record*/, ByteView field) {
+    if (!state.ParseFromArray(field.data(), static_cast<int>(field.size())) || state.history_size() != 1) {
+      throw_error(ErrorCode::kCorruption, "the step history has a malformed record of {} bytes",
+                  field.size());
+    }
+    visit_record(state.history(0));
+  });
+}
+
+void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& history) {
+  history.set_step_count(record.step());
+  history.set_fresh_step_count(history.fresh_step_count() + (record.is_fresh() ? 1 : 0));
+  history.set_max_staleness(std::max(history.max_staleness(), record.max_staleness()));
+  if (!record.metrics().empty()) {
+    history.mutable_latest_results()->set_step(record.step());
+    *history.mutable_latest_results()->mutable_metrics() = record.metrics();
+  }
+  if (!record.guard_decision().empty()) {
+    history.mutable_latest_results()->set_guard_decision(record.guard_decision());
+  }
+}
+
 Bytes StepHistory::extract_records(ByteView model_state) {
   records_.clear();
   Bytes other_fields;
@@ -72,15 +96,14 @@ Bytes StepHistory::serialize_state(const proto::ModelState& state) const {
   return bytes;
 }
 
-void StepHistory::visit_records(const StepRecordVisitor& visit_record) const {
-  proto::ModelState state;
-  visit_fields(records_, [&](bool /*is_record*/, ByteView field) {
-    if (!state.ParseFromArray(field.data(), static_cast<int>(field.size())) || state.history_size() != 1) {
-      throw_error(ErrorCode::kCorruption, "model state has a malformed history record of {} bytes",
-                  field.size());
-    }
-    visit_record(state.history(0));
-  });
+std::optional<HistorySegment> StepHistory::seal_records(int64_t min_record_count, proto::ModelState& state) {
+  const int64_t first_step = state.sealed_history().step_count() + 1;
+  if (state.step() - first_step < min_record_count) {
+    return std::nullopt;
+  }
+  visit_records(
+      [&](const proto::StepRecord& record) { add_sealed_record(record, *state.mutable_sealed_history()); });
+  return HistorySegment{first_step, std::exchange(records_, {})};
 }
 
 }  // namespace halograph

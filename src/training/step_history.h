@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "common/bytes.h"
 #include "training.pb.h"
@@ -10,8 +11,20 @@ namespace halograph {
 
 using StepRecordVisitor = std::function<void(const proto::StepRecord&)>;
 
-// A serialized record takes about 65 bytes and a parsed one five times that, for up to a million steps. So a
-// running job's ModelState holds only its last record, and this class holds the others.
+// The records of consecutive steps, as a serialized ModelState that has no other field.
+struct HistorySegment {
+  int64_t first_step = 0;
+  Bytes records;
+};
+
+// Throws kCorruption unless `records` are those of a HistorySegment.
+void visit_step_records(ByteView records, const StepRecordVisitor& visit_record);
+
+// Adds `record`, which follows the steps that `history` describes.
+void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& history);
+
+// A serialized record takes about 65 bytes and a parsed one five times that. So a running job's ModelState
+// holds only its last record, and this class holds the others until they are sealed.
 class StepHistory {
  public:
   // Keeps all records of `model_state` but the last, and returns the rest of it. Throws kCorruption.
@@ -23,7 +36,13 @@ class StepHistory {
   // What serialize_message would give if `state` also had the earlier records.
   Bytes serialize_state(const proto::ModelState& state) const;
 
-  void visit_records(const StepRecordVisitor& visit_record) const;
+  // If it holds at least `min_record_count` records, gives them up and describes them in
+  // state.sealed_history.
+  std::optional<HistorySegment> seal_records(int64_t min_record_count, proto::ModelState& state);
+
+  void visit_records(const StepRecordVisitor& visit_record) const {
+    visit_step_records(records_, visit_record);
+  }
 
  private:
   // A serialized ModelState that has no other field.

@@ -115,6 +115,10 @@ class PartitionTrainer final : public Trainer {
 
   const proto::ModelState& get_model_state() const override { return state_; }
 
+  std::optional<HistorySegment> seal_history(int64_t min_record_count) override {
+    return history_.seal_records(min_record_count, state_);
+  }
+
   void visit_history(const StepRecordVisitor& visit_record) const override {
     history_.visit_records(visit_record);
     std::ranges::for_each(state_.history(), visit_record);

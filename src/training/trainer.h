@@ -80,7 +80,11 @@ class Trainer {
   // The contents of Snapshot::model_state, with only the last record of the history.
   virtual const proto::ModelState& get_model_state() const = 0;
 
-  // Visits the record of every step, in order.
+  // If the history has at least `min_record_count` records before its last one, removes them from it and from
+  // later snapshots. The caller stores them. All partitions get the same segment.
+  virtual std::optional<HistorySegment> seal_history(int64_t min_record_count) = 0;
+
+  // Visits the record of every step that is not sealed, in order.
   virtual void visit_history(const StepRecordVisitor& visit_record) const = 0;
 
   // The largest age among the rows that this partition used in the last step, from their version stamps.

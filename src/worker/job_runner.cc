@@ -5,6 +5,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/manifest.h"
 #include "collective/all_reduce.h"
 #include "common/scope_exit.h"
 #include "worker/snapshot_fetcher.h"
@@ -134,7 +135,8 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   restore_trainer(run, mesh, config);
   checkpoint_writer_.start_generation(make_destination(assignment, config));
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_, config.checkpoint_interval,
-            options_.checkpoint_period, last_snapshot_time_, notify_change_})
+            options_.checkpoint_period, options_.history_piece_record_count, last_snapshot_time_,
+            notify_change_})
       .run_to_completion();
 }
 
@@ -198,6 +200,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
   CheckpointDestination destination{assignment.job_id(), assignment.generation()};
   destination.local_member.set_worker(options_.info.name());
   destination.local_member.set_machine(options_.info.machine());
+  destination.history_pieces = list_history_pieces(assignment.restore_manifest().pieces());
   if (!config.archive_directory.empty()) {
     proto::Manifest manifest;
     manifest.set_job_id(assignment.job_id());

@@ -38,6 +38,9 @@ void StepLoop::run_to_completion() {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::TRAINING);
     if (report.partition() == 0) {
+      if (const auto& sealed = context_.trainer.get_model_state().sealed_history(); sealed.step_count() > 0) {
+        update_summary(*report.mutable_summary(), sealed.latest_results());
+      }
       context_.trainer.visit_history(
           [&](const proto::StepRecord& record) { update_summary(*report.mutable_summary(), record); });
     }
@@ -135,12 +138,17 @@ PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
 }
 
 void StepLoop::save_checkpoint(const RunOrders& orders) {
+  std::optional<HistorySegment> segment = context_.trainer.seal_history(context_.history_piece_record_count);
   Snapshot snapshot = context_.trainer.take_snapshot();
   snapshot_step_ = snapshot.step;
   context_.last_snapshot_time = context_.runtime.get_time();
   has_waited_for_commit_ = false;
 
-  std::vector<PiecePayload> payloads = make_payload_list(make_model_payload(std::move(snapshot.model_state)));
+  std::vector<PiecePayload> payloads;
+  if (segment && context_.mesh.get_partition() == 0) {
+    payloads.push_back({get_history_piece_name(segment->first_step), std::move(segment->records)});
+  }
+  payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
   payloads.push_back({get_cache_piece_name(context_.mesh.get_partition()), std::move(snapshot.cache_state)});
   context_.checkpoint_writer.begin_checkpoint(snapshot.step, /*is_final=*/false);
   context_.checkpoint_writer.add_pieces(std::move(payloads), /*is_last=*/true);

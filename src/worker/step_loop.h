@@ -24,6 +24,7 @@ struct StepLoopContext {
   // In steps. With 0, checkpoint_period applies.
   Step checkpoint_interval;
   Duration checkpoint_period;
+  int64_t history_piece_record_count;
   // It spans generations, so that frequent recoveries cannot postpone every checkpoint.
   Instant& last_snapshot_time;
   // Called after a change that the leader waits for.

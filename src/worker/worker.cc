@@ -188,6 +188,10 @@ class Worker::Implementation {
     report.set_checkpoint_error(status.error);
     report.set_failed_replica_target(status.failed_replica_target);
     report.set_archive_error(status.archive_error);
+    if (status.archived_step >= 0) {
+      report.mutable_archived_checkpoint()->set_step(status.archived_step);
+      report.mutable_archived_checkpoint()->set_generation(directive_.generation());
+    }
     proto::RunStatistics& statistics = *report.mutable_statistics();
     statistics.mutable_sent_byte_counts()->at(static_cast<int>(TrafficClass::kCheckpoint)) +=
         status.transferred_byte_count;

@@ -28,6 +28,9 @@ struct WorkerOptions {
   Duration shutdown_timeout = std::chrono::seconds(25);
   // Between the checkpoints of a job that has no checkpoint_interval.
   Duration checkpoint_period = std::chrono::minutes(5);
+  // A checkpoint moves the step records to a history piece once there are this many, which bounds the model
+  // piece and the memory. It must be the same on all workers. See journal/step-history.md.
+  int64_t history_piece_record_count = 8192;
 };
 
 // The referenced objects must outlive the worker.

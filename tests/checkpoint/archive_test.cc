@@ -2,6 +2,7 @@
 
 #include "checkpoint/archive_writer.h"
 #include "checkpoint/checkpoint_directory.h"
+#include "checkpoint/manifest.h"
 #include "common/files.h"
 #include "tests/checkpoint/piece_factory.h"
 #include "tests/support/error_matchers.h"
@@ -14,6 +15,11 @@ using testing::ElementsAre;
 
 constexpr uint32_t kPartitionCount = 3;
 
+void add_piece(ArchiveWriter& archive, Step step, const EncodedPiece& encoded) {
+  archive.add_piece(step, encoded.piece,
+                    [&](PieceWriter& writer) { writer.append_bytes(get_file_contents(encoded)); });
+}
+
 void archive_partition(FileSystem& file_system, const std::filesystem::path& directory, PartitionId partition,
                        Step step, const std::string& job_id = kJobId) {
   proto::Manifest manifest;
@@ -22,9 +28,9 @@ void archive_partition(FileSystem& file_system, const std::filesystem::path& dir
   manifest.mutable_partition_map()->set_partition_count(kPartitionCount);
   ArchiveWriter writer(file_system, directory, manifest, partition, /*keep_count=*/2);
   if (partition == 0) {
-    writer.write_piece(make_piece(kModelPieceName, step));
+    add_piece(writer, step, make_piece(kModelPieceName, step));
   }
-  writer.write_piece(make_piece(get_cache_piece_name(partition), step));
+  add_piece(writer, step, make_piece(get_cache_piece_name(partition), step));
   writer.publish_if_complete(step, /*is_final=*/false);
 }
 
@@ -66,6 +72,30 @@ TEST_F(ArchiveTest, KeepsTheLatestCheckpointsAndNoAbandonedOne) {
               ElementsAre("step-0000000100-generation-000001", "step-0000001000-generation-000001"));
   EXPECT_EQ(find_step("archive/job-1"), 1000);
   EXPECT_EQ(find_step("archive/job-1/step-0000000100-generation-000001"), 100);
+}
+
+TEST_F(ArchiveTest, WritesAHistoryPieceOnceAndListsItInEveryLaterCheckpoint) {
+  const EncodedPiece history = make_piece(get_history_piece_name(1), 10);
+  proto::Manifest manifest = make_manifest(0);
+  manifest.clear_pieces();
+  ArchiveWriter archive(file_system_, "archive", manifest, 0, /*keep_count=*/2);
+  int write_count = 0;
+  for (const Step step : {10, 20, 30}) {
+    archive.add_piece(step, history.piece, [&](PieceWriter& writer) {
+      ++write_count;
+      writer.append_bytes(get_file_contents(history));
+    });
+    archive_partition(file_system_, "archive", 0, step);
+    archive_partition(file_system_, "archive", 1, step);
+    EXPECT_FALSE(archive.is_published(step));
+    archive_partition(file_system_, "archive", 2, step);
+  }
+  file_system_.lose_power();
+  const StoredCheckpoint checkpoint = find_stored_checkpoint(file_system_, "archive");
+  EXPECT_EQ(checkpoint.manifest.step(), 30);
+  EXPECT_TRUE(contains_piece(checkpoint.manifest, history.piece));
+  EXPECT_EQ(read_piece_payload(file_system_, checkpoint.directory, history.piece), history.payload);
+  EXPECT_EQ(write_count, 1);
 }
 
 TEST_F(ArchiveTest, AsksWhichJobIsMeant) {

@@ -1,10 +1,13 @@
 #include "checkpoint/checkpoint_writer.h"
 
+#include "checkpoint/checkpoint_directory.h"
+#include "checkpoint/manifest.h"
 #include "tests/checkpoint/storage_fixture.h"
 
 namespace halograph {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 class CheckpointWriterTest : public StorageFixture {
@@ -37,6 +40,7 @@ class CheckpointWriterTest : public StorageFixture {
     }
   }
 
+  MemoryFileSystem archive_file_system_;
   CheckpointWriter writer_{*local_.network, runtime_, local_.store, kResponseTimeout, [] {}};
 };
 
@@ -100,15 +104,68 @@ TEST_F(CheckpointWriterTest, WaitsForTheLastPiecesOfAFinalCheckpoint) {
   EXPECT_EQ(get_status().receipt->pieces(1).replicas_size(), 1);
 }
 
-TEST_F(CheckpointWriterTest, ReportsAFailedArchiveAndStillSaves) {
-  MemoryFileSystem archive_file_system;
-  archive_file_system.set_capacity(0);
-  writer_.start_generation(
-      {kJobId, 1, local_.member, ArchiveWriter(archive_file_system, "archive", make_manifest(0), 0, 1)});
+TEST_F(CheckpointWriterTest, RepeatsAHistoryPieceInLaterReceipts) {
+  const auto list_history_steps = [&](Step step) {
+    EXPECT_TRUE(wait_until([&] { return get_status().receipt && get_status().receipt->step() == step; }));
+    std::vector<Step> steps;
+    for (const proto::Piece& piece : list_history_pieces(get_status().receipt->pieces())) {
+      EXPECT_TRUE(remote_.store.has_piece(kJobId, piece));
+      steps.push_back(piece.step());
+    }
+    return steps;
+  };
+  const auto submit_with_history = [&](Step step) {
+    writer_.begin_checkpoint(step, /*is_final=*/false);
+    writer_.add_pieces({{get_history_piece_name(step - 10), "records"}, {"model", "weights"}}, true);
+  };
   writer_.set_replica_target(remote_.member);
+  submit_with_history(11);
+  EXPECT_THAT(list_history_steps(11), ElementsAre(11));
+  writer_.set_saved_step(kJobId, 11);
+  submit_with_history(21);
+  EXPECT_THAT(list_history_steps(21), ElementsAre(11, 21));
+  // Step 21 is abandoned before its commit.
+  submit_with_history(31);
+  EXPECT_THAT(list_history_steps(31), ElementsAre(11, 21, 31));
+}
+
+class FailedArchiveTest : public CheckpointWriterTest {
+ protected:
+  FailedArchiveTest() {
+    archive_file_system_.set_capacity(0);
+    proto::Manifest manifest = make_manifest(0);
+    manifest.clear_pieces();
+    manifest.mutable_partition_map()->set_partition_count(1);
+    writer_.start_generation(
+        {kJobId, 1, local_.member, ArchiveWriter(archive_file_system_, "archive", manifest, 0, 1)});
+    writer_.set_replica_target(remote_.member);
+  }
+
+  void expect_archive_after_repair() {
+    EXPECT_THAT(get_status().archive_error, HasSubstr("archive step 10: write: No space"));
+    archive_file_system_.set_capacity(UINT64_MAX);
+    ASSERT_TRUE(wait_until([&] { return get_status().archived_step == 10; }));
+    EXPECT_EQ(get_status().archive_error, "");
+    const StoredCheckpoint checkpoint = find_stored_checkpoint(archive_file_system_, "archive");
+    EXPECT_TRUE(read_piece_payload(archive_file_system_, checkpoint.directory, cache_.piece) ==
+                cache_.payload);
+  }
+};
+
+TEST_F(FailedArchiveTest, SavesTheStepAndArchivesItLater) {
   submit_checkpoint();
   expect_receipt(remote_);
-  EXPECT_THAT(get_status().archive_error, HasSubstr("archive step 10: write: No space"));
+  writer_.set_saved_step(kJobId, 10);
+  expect_archive_after_repair();
+}
+
+TEST_F(FailedArchiveTest, TheFinalReceiptWaitsForARetry) {
+  writer_.begin_checkpoint(10, /*is_final=*/true);
+  writer_.add_pieces({{"model", "weights"}, {"cache-0", cache_.payload}, {"results-0", "classes"}}, true);
+  ASSERT_TRUE(wait_until([&] { return get_status().attempted_step == 10; }));
+  EXPECT_FALSE(get_status().receipt);
+  expect_archive_after_repair();
+  expect_receipt(remote_);
 }
 
 }  // namespace

@@ -19,12 +19,19 @@ StoredPiece parse_piece(const std::string& job_id, const json& checkpoint, const
   StoredPiece stored{job_id};
   stored.piece.set_name(entry.at("name"));
   stored.piece.set_step(entry.at("step"));
-  stored.piece.set_generation(checkpoint.at("generation"));
+  stored.piece.set_generation(entry.at("generation"));
   stored.piece.set_checksum(entry.at("checksum"));
-  if (entry.at("step") != checkpoint.at("step")) {
+  const Version version(checkpoint.at("step"), checkpoint.at("generation"));
+  if (is_history_piece(stored.piece) ? get_version(stored) > version : get_version(stored) != version) {
     report_violation("durability", "a checkpoint mixes steps: {}", checkpoint.dump());
   }
   return stored;
+}
+
+json list_all_pieces(const json& checkpoint) {
+  json entries = checkpoint.at("history_pieces");
+  entries.insert(entries.end(), checkpoint.at("pieces").begin(), checkpoint.at("pieces").end());
+  return entries;
 }
 
 auto match_piece(const StoredPiece& stored) {
@@ -33,8 +40,6 @@ auto match_piece(const StoredPiece& stored) {
            other.piece.checksum() == stored.piece.checksum();
   };
 }
-
-bool is_cache_piece(const StoredPiece& stored) { return stored.piece.name().starts_with("cache-"); }
 
 }  // namespace
 
@@ -82,12 +87,12 @@ void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const 
   if (!is_manifest_replicated(version)) {
     report_violation("durability", "the manifest of saved step {} is not on two machines", version.first);
   }
-  for (const json& entry : checkpoint.at("pieces")) {
+  for (const json& entry : list_all_pieces(checkpoint)) {
     const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
     const std::set<std::string> machines = list_holding_machines(stored);
     // A later checkpoint may have been saved, and this one deleted, while the response was on its way.
     if (count_with_destroyed(machines, match_piece(stored)) < 2 &&
-        !is_manifest_replicated({version.first, version.second + 1})) {
+        (is_history_piece(stored.piece) || !is_manifest_replicated({version.first, version.second + 1}))) {
       report_violation("durability", "saved piece {} is durable only on [{}]",
                        get_piece_file_name(stored.piece), fmt::join(machines, ", "));
     }
@@ -96,7 +101,7 @@ void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const 
 
 bool DurabilityChecker::is_repaired(const std::string& job_id, const json& checkpoint) {
   const AtomicSection atomic_section;
-  return std::ranges::all_of(checkpoint.at("pieces"), [&](const json& entry) {
+  return std::ranges::all_of(list_all_pieces(checkpoint), [&](const json& entry) {
     const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
     std::set<std::string> machines;
     for (const json& replica : entry.at("replicas")) {
@@ -107,7 +112,7 @@ bool DurabilityChecker::is_repaired(const std::string& job_id, const json& check
     if (machines.size() >= 2 && count_with_destroyed({}, match_piece(stored)) > 0) {
       record_event("replica re-created");
     }
-    return machines.size() >= 2 || (is_cache_piece(stored) && list_holding_machines(stored).empty());
+    return machines.size() >= 2 || (is_cache_piece(stored.piece) && list_holding_machines(stored).empty());
   });
 }
 
@@ -125,7 +130,7 @@ bool DurabilityChecker::permit_destruction(const std::vector<Node*>& target_node
                                            const std::vector<StoredPiece>& pieces) {
   const auto is_essential = [&](const StoredPiece& stored) {
     const bool is_rebuilt =
-        stored.piece.name() == kGenerationPieceName || (may_lose_caches_ && is_cache_piece(stored));
+        stored.piece.name() == kGenerationPieceName || (may_lose_caches_ && is_cache_piece(stored.piece));
     return !is_rebuilt && list_holding_machines(stored, target_nodes).empty() &&
            count_with_destroyed(list_holding_machines(stored), match_piece(stored)) >= 2;
   };
@@ -142,7 +147,8 @@ bool DurabilityChecker::permit_destruction(const std::vector<Node*>& target_node
   return true;
 }
 
-std::string DurabilityChecker::find_surplus_file(const std::string& job_id, size_t checkpoint_count) {
+std::string DurabilityChecker::find_surplus_file(const std::string& job_id, const json& checkpoint,
+                                                 size_t checkpoint_count) {
   std::map<Version, std::string> checkpoint_files;
   for (Node* worker : cluster_.get_workers()) {
     for (const std::string& name :
@@ -152,7 +158,13 @@ std::string DurabilityChecker::find_surplus_file(const std::string& job_id, size
       if (!piece || checkpoint_count == 0) {
         return description;
       }
-      if (piece->name() != kManifestPieceName && piece->name() != kGenerationPieceName) {
+      if (is_history_piece(*piece)) {
+        if (std::ranges::none_of(checkpoint.at("history_pieces"), [&](const json& entry) {
+              return entry.at("checksum") == piece->checksum();
+            })) {
+          return description;
+        }
+      } else if (piece->name() != kManifestPieceName && piece->name() != kGenerationPieceName) {
         checkpoint_files[{piece->step(), piece->generation()}] = description;
       }
     }
@@ -161,19 +173,25 @@ std::string DurabilityChecker::find_surplus_file(const std::string& job_id, size
 }
 
 proto::ModelState DurabilityChecker::read_model_state(const std::string& job_id, const json& checkpoint) {
-  for (const json& entry : checkpoint.at("pieces")) {
+  proto::ModelState state;
+  for (const json& entry : list_all_pieces(checkpoint)) {
     const StoredPiece stored = parse_piece(job_id, checkpoint, entry);
-    for (Node* worker : cluster_.get_workers()) {
-      if (stored.piece.name() == kModelPieceName && worker->disk.has_durable_piece(stored)) {
-        const Bytes file =
-            worker->disk.get_files().read_durable_file(SimulatedDisk::get_path(stored)).value();
-        proto::ModelState state;
-        state.ParseFromString(file.substr(kPieceHeaderBytes));
-        return state;
-      }
+    if (!is_history_piece(stored.piece) && stored.piece.name() != kModelPieceName) {
+      continue;
+    }
+    std::vector<Node*> holders = cluster_.get_workers();
+    std::erase_if(holders, [&](Node* worker) { return !worker->disk.has_durable_piece(stored); });
+    if (holders.empty()) {
+      report_violation("durability", "no disk has piece {} of {}", stored.piece.name(), checkpoint.dump());
+    }
+    const Bytes file =
+        holders[0]->disk.get_files().read_durable_file(SimulatedDisk::get_path(stored)).value();
+    state.MergeFromString(file.substr(kPieceHeaderBytes));
+    if (is_history_piece(stored.piece) && stored.piece.generation() < checkpoint.at("generation")) {
+      record_event("history piece of an earlier generation");
     }
   }
-  report_violation("durability", "no disk has the model of {}", checkpoint.dump());
+  return state;
 }
 
 }  // namespace halograph::simulation

@@ -32,7 +32,8 @@ class DurabilityChecker {
   bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
 
   // A temporary file of the job, or one beyond its `checkpoint_count` latest checkpoints, or an empty string.
-  std::string find_surplus_file(const std::string& job_id, size_t checkpoint_count);
+  std::string find_surplus_file(const std::string& job_id, const nlohmann::json& checkpoint,
+                                size_t checkpoint_count);
 
   proto::ModelState read_model_state(const std::string& job_id, const nlohmann::json& checkpoint);
 

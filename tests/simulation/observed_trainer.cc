@@ -78,6 +78,9 @@ class ObservedTrainer final : public Trainer {
   Bytes serialize_model_state() const override { return trainer_->serialize_model_state(); }
   bool is_finished() const override { return trainer_->is_finished(); }
   const proto::ModelState& get_model_state() const override { return trainer_->get_model_state(); }
+  std::optional<HistorySegment> seal_history(int64_t min_record_count) override {
+    return trainer_->seal_history(min_record_count);
+  }
   void visit_history(const StepRecordVisitor& visit_record) const override {
     trainer_->visit_history(visit_record);
   }

@@ -76,6 +76,7 @@ Scenario draw_scenario(uint64_t seed) {
     restrict_faults(scenario, random.draw_element<FaultMix>({FaultMix::kBrief, FaultMix::kControlPlane,
                                                              FaultMix::kLasting, FaultMix::kLasting}));
   }
+  scenario.history_piece_record_count = random.draw_element<int>({1, 7, 20, 1000});
   return scenario;
 }
 

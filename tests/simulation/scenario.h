@@ -57,6 +57,7 @@ struct Scenario {
   Duration max_store_latency{};
   Duration max_sync_time{};
   double preemption_probability = 0;
+  int history_piece_record_count = 0;
 
   FaultMix fault_mix = FaultMix::kAny;
   int fault_count = 0;

@@ -107,7 +107,8 @@ void SimulatedCluster::start_node(Node& node) {
 void SimulatedCluster::run_worker(Node& node, Process& process, Network& network) {
   WorkerOptions options{.directory = kWorkerDirectory,
                         .failure_timeout = scenario_.failure_timeout,
-                        .checkpoint_period = 5 * scenario_.step_time};
+                        .checkpoint_period = 5 * scenario_.step_time,
+                        .history_piece_record_count = scenario_.history_piece_record_count};
   options.info.set_name(node.name);
   options.info.set_machine(node.machine);
   options.info.set_host_id(node.machine);

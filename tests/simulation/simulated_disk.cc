@@ -87,6 +87,11 @@ void SimulatedDisk::rename_path(const fs::path& source, const fs::path& target) 
   files_.rename_path(source, target);
 }
 
+bool SimulatedDisk::link_file(const fs::path& source, const fs::path& target) {
+  wait_for_disk();
+  return files_.link_file(source, target);
+}
+
 void SimulatedDisk::remove_path(const fs::path& path) {
   wait_for_disk();
   files_.remove_path(path);

@@ -34,6 +34,7 @@ class SimulatedDisk final : public FileSystem {
   std::vector<std::string> list_directory(const std::filesystem::path& directory) override;
   void create_directory(const std::filesystem::path& directory) override;
   void rename_path(const std::filesystem::path& source, const std::filesystem::path& target) override;
+  bool link_file(const std::filesystem::path& source, const std::filesystem::path& target) override;
   void remove_path(const std::filesystem::path& path) override;
   void sync_directory(const std::filesystem::path& directory) override;
 

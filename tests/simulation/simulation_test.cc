@@ -20,6 +20,7 @@ const std::vector<std::string> kRequiredEvents = {
     "digest of the undisturbed run",
     "graph kept in memory",
     "history continues across a recovery",
+    "history piece of an earlier generation",
     "finished job extended",
     "job grew",
     "job shrank",

@@ -203,7 +203,8 @@ bool Workload::is_any_job_stalled() const {
 std::string Workload::find_surplus_file() {
   for (const Job& job : jobs_) {
     const size_t checkpoint_count = is_deleting_ ? 0 : job.scenario.config.keep_checkpoints;
-    if (std::string file = durability_checker_.find_surplus_file(job.id, checkpoint_count); !file.empty()) {
+    if (std::string file = durability_checker_.find_surplus_file(job.id, job.checkpoint, checkpoint_count);
+        !file.empty()) {
       return file;
     }
   }

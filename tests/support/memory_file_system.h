@@ -110,6 +110,14 @@ class MemoryFileSystem final : public FileSystem {
     target_parent.entries[target.filename()] = node;
   }
 
+  bool link_file(const std::filesystem::path& source, const std::filesystem::path& target) override {
+    const std::lock_guard lock(mutex_);
+    return find_node(source) != nullptr &&
+           get_parent(target)
+               .entries.emplace(target.filename(), get_parent(source).entries.at(source.filename()))
+               .second;
+  }
+
   void remove_path(const std::filesystem::path& path) override {
     const std::lock_guard lock(mutex_);
     if (Node* parent = find_node(path.parent_path())) {

@@ -60,6 +60,7 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
   const Instant start_time = get_system_runtime().get_time();
   ProgressBar progress_bar;
   std::string previous_reason;
+  bool had_archive_error = false;
   while (true) {
     const nlohmann::json progress = client.get_json(path);
     const std::string state = progress.at("state");
@@ -71,6 +72,11 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
         progress_bar.print_message(fmt::format("{}: {}", state, escape_for_terminal(reason)));
       }
       previous_reason = reason;
+    }
+    const std::string archive_error = progress.value("archive_error", "");
+    if (!std::exchange(had_archive_error, !archive_error.empty()) && had_archive_error) {
+      progress_bar.print_message(
+          fmt::format("warning: the saved step is not archived: {}", escape_for_terminal(archive_error)));
     }
     if (has_job_ended(progress)) {
       throw_unless_succeeded(job_id, progress);

@@ -63,11 +63,13 @@ void PieceDownload::download_chunk() {
   }
 }
 
+Bytes download_payload(ApiClient& client, const std::string& job_id, const proto::Piece& piece) {
+  return decode_piece(piece, PieceDownload(client, job_id, piece).read_bytes(piece.byte_count()));
+}
+
 std::vector<proto::Piece> get_restorable_pieces(const proto::Manifest& manifest) {
   std::vector<proto::Piece> pieces;
-  std::ranges::copy_if(manifest.pieces(), std::back_inserter(pieces), [](const proto::Piece& piece) {
-    return piece.name() == kModelPieceName || piece.name().starts_with("cache-");
-  });
+  std::ranges::copy_if(manifest.pieces(), std::back_inserter(pieces), is_restorable_piece);
   return pieces;
 }
 

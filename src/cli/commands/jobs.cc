@@ -62,6 +62,9 @@ void print_status(ApiClient& client, const JobCommandFlags& flags) {
     fmt::print("{:<17}{}\n", key, format_cell(progress.at(key)));
   }
   fmt::print("{:<17}{}\n", "progress", describe_progress(progress));
+  if (const std::string archive_error = progress.value("archive_error", ""); !archive_error.empty()) {
+    fmt::print("{:<17}{}\n", "archive_error", format_cell(archive_error));
+  }
   if (client.get_cluster_config().is_simulated) {
     fmt::print("{:<17}simulated on one host\n", "machines");
   }
@@ -146,6 +149,8 @@ void export_from_flags(ApiClient& client, const JobCommandFlags& flags) {
 void add_export_flags(CLI::App& command, ExportOptions& options) {
   add_output_flags(command, options);
   add_result_flags(command, options.selection);
+  command.add_flag("--recent-history", options.has_only_recent_history,
+                   "Omit the older steps of a long job from history.jsonl, as when their files are lost");
   command
       .add_option("--dataset", options.dataset_location,
                   "Where this host reads the dataset's node IDs, if not where the workers do")

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "checkpoint/manifest.h"
+#include "cli/client/piece_transfer.h"
+#include "cli/exit_status.h"
 #include "cli/export/text_writer.h"
 #include "common/build_info.h"
 #include "common/checksum.h"
 #include "model/metrics.h"
+#include "training/step_history.h"
 
 namespace halograph {
 namespace {
@@ -43,9 +47,9 @@ nlohmann::json get_saved_metrics(const proto::ModelState& state) {
 
 nlohmann::json make_summary(const SavedJob& job) {
   const proto::ModelState& state = job.state;
-  int64_t max_staleness = 0;
+  proto::SealedHistory history = state.sealed_history();
   for (const proto::StepRecord& record : state.history()) {
-    max_staleness = std::max(max_staleness, record.max_staleness());
+    add_sealed_record(record, history);
   }
   nlohmann::json summary = {{"build_commit", get_build_commit()}};
   summary.update(job.description.at("summary"));
@@ -58,8 +62,8 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"optimizer_step_count", state.optimizer_step_count()},
       {"stopped_early", state.stopped_early()},
       {"discarded_step_count", state.discarded_step_count()},
-      {"fresh_step_count", std::ranges::count_if(state.history(), &proto::StepRecord::is_fresh)},
-      {"max_staleness", max_staleness},
+      {"fresh_step_count", history.fresh_step_count()},
+      {"max_staleness", history.max_staleness()},
       {"exported_model", "final"},
       {"weights_digest", encode_hex(compute_weights_digest(decode_weights(job.spec, state.weights())))},
       {"validation_accuracy", nullptr},
@@ -76,11 +80,23 @@ nlohmann::json make_summary(const SavedJob& job) {
   return summary;
 }
 
-void write_history(const proto::ModelState& state, const std::filesystem::path& path) {
+void write_history(ApiClient& client, const SavedJob& job, const std::filesystem::path& path) {
   TextWriter writer(path);
-  for (const proto::StepRecord& record : state.history()) {
+  const auto write_record = [&](const proto::StepRecord& record) {
     writer.write_line(format_step_record(record).dump());
+  };
+  for (const proto::Piece& piece : list_history_pieces(job.manifest.pieces())) {
+    Bytes records;
+    try {
+      records = download_payload(client, job.job_id, piece);
+    } catch (const CommandExit& error) {
+      throw CommandExit(
+          error.get_exit_status(),
+          fmt::format("{}\n--recent-history exports the job without such pieces", error.what()));
+    }
+    visit_step_records(records, write_record);
   }
+  std::ranges::for_each(job.state.history(), write_record);
   writer.finish_file();
 }
 

@@ -122,7 +122,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
                           encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights())));
   }
   write_json_file(directory / "model.json", describe_model(job.spec));
-  write_history(job.state, directory / "history.jsonl");
+  write_history(client, job, directory / "history.jsonl");
 
   nlohmann::json summary = make_summary(job);
   if (options.selection.model == "best") {
@@ -158,7 +158,12 @@ nlohmann::json export_job(ApiClient& client, const std::string& job_id, const Ex
   }
   for (int attempt = 1;; ++attempt) {
     try {
-      return write_run_directory(client, download_saved_job(client, job_id), options);
+      SavedJob job = download_saved_job(client, job_id);
+      if (options.has_only_recent_history) {
+        auto& pieces = *job.manifest.mutable_pieces();
+        pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_history_piece), pieces.end());
+      }
+      return write_run_directory(client, job, options);
     } catch (const Error& error) {
       const ErrorCode code = error.get_code();
       if (attempt == kMaxAttemptCount || (code != ErrorCode::kNotFound && code != ErrorCode::kCorruption)) {

@@ -22,6 +22,8 @@ struct ExportOptions {
   std::filesystem::path output_directory;
   ResultSelection selection;
   bool has_checkpoint = false;
+  // Leaves out the history pieces, as when all of their holders are lost.
+  bool has_only_recent_history = false;
   // Replaces the results of another job.
   bool overwrites = false;
   // Where this host can read the dataset's node IDs, if not at the job's location.

@@ -37,9 +37,8 @@ SavedJob download_saved_job(ApiClient& client, const std::string& job_id) {
   job.dataset = parse_dataset_info(job.description.at("dataset_info"));
   job.spec = make_model_spec(parse_job_config(job.description.at("config")), job.dataset);
 
-  const proto::Piece& piece = *find_piece(job.manifest, kModelPieceName);
-  Bytes file = PieceDownload(client, job_id, piece).read_bytes(piece.byte_count());
-  job.state = parse_model_state(job.spec, decode_piece(piece, std::move(file)));
+  job.state = parse_model_state(job.spec,
+                                download_payload(client, job_id, *find_piece(job.manifest, kModelPieceName)));
   return job;
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 using nlohmann::json;
 
-// A larger model piece is not downloaded for a chart, which then shows only what heartbeats gave.
+// A larger piece is not downloaded for a chart, which then shows only what heartbeats gave.
 constexpr uint64_t kMaxHistoryPieceBytes = uint64_t{256} << 20;
 
 struct PieceSources {
@@ -37,17 +37,25 @@ proto::Manifest read_saved_manifest(ApiCall& call) {
 
 // Only the saved manifest is kept, so the pieces of older retained checkpoints come from the inventories.
 std::optional<proto::Piece> find_retained_piece(const ClusterState& state, const Job& job,
-                                                const proto::CheckpointId& checkpoint,
-                                                const std::string& name) {
+                                                const std::string& name, std::optional<Step> step,
+                                                std::optional<int64_t> generation) {
+  const auto is_selected = [&](const auto& candidate) {
+    return (!step || candidate.step() == *step) &&
+           (!generation || std::cmp_equal(candidate.generation(), *generation));
+  };
   const proto::Manifest* manifest = get_saved_manifest(job);
-  if (manifest != nullptr && manifest->step() == checkpoint.step()) {
-    const proto::Piece* piece = find_piece(*manifest, name);
-    return piece != nullptr ? std::optional(*piece) : std::nullopt;
+  if (const proto::Piece* piece = manifest != nullptr ? find_piece(*manifest, name) : nullptr;
+      piece != nullptr && is_selected(*piece)) {
+    return *piece;
+  }
+  const auto checkpoint = std::ranges::find_if(job.record.saved_checkpoints(), is_selected);
+  if (!step || checkpoint == job.record.saved_checkpoints().end()) {
+    return std::nullopt;
   }
   for (const auto& [worker, machine] : state.replicas.get_job_holders(job.record.job_id())) {
     for (const proto::Piece& piece : state.replicas.get_inventory(worker).at(job.record.job_id()).pieces()) {
-      if (piece.name() == name && piece.step() == checkpoint.step() &&
-          piece.generation() == checkpoint.generation()) {
+      if (piece.name() == name && piece.step() == checkpoint->step() &&
+          piece.generation() == checkpoint->generation()) {
         return piece;
       }
     }
@@ -79,26 +87,60 @@ Bytes read_piece_range(const ApiCall& call, const PieceSources& sources, uint64_
               sources.piece.step(), failure);
 }
 
-// Returns nothing if the piece cannot be read now.
-std::map<Step, HistoryPoint> download_history(const ApiCall& call, const PieceSources& sources) {
-  proto::ModelState model;
-  try {
-    if (!model.ParseFromString(
-            decode_piece(sources.piece, read_piece_range(call, sources, 0, sources.piece.byte_count())))) {
+// The pieces that hold the records of the saved steps after job.history_step, in order.
+std::vector<PieceSources> locate_unread_history(const ClusterState& state, const Job& job) {
+  std::vector<PieceSources> sources;
+  if (get_saved_step(job) <= job.history_step) {
+    return sources;
+  }
+  const proto::Manifest& manifest = *get_saved_manifest(job);
+  for (const proto::Piece& piece : list_history_pieces(manifest.pieces())) {
+    if (piece.step() > job.history_step) {
+      sources.push_back(locate_piece(state, job, piece));
+    }
+  }
+  sources.push_back(locate_piece(state, job, *find_piece(manifest, kModelPieceName)));
+  return sources;
+}
+
+// Returns nothing if a piece cannot be read now.
+std::map<Step, HistoryPoint> download_history(const ApiCall& call, const std::vector<PieceSources>& pieces) {
+  std::map<Step, HistoryPoint> history;
+  for (const PieceSources& sources : pieces) {
+    const uint64_t byte_count = sources.piece.byte_count();
+    proto::ModelState model;
+    try {
+      if (byte_count > kMaxHistoryPieceBytes ||
+          !model.ParseFromString(
+              decode_piece(sources.piece, read_piece_range(call, sources, 0, byte_count)))) {
+        return {};
+      }
+    } catch (const Error&) {
       return {};
     }
-  } catch (const Error&) {
-    return {};
+    for (const proto::StepRecord& record : model.history()) {
+      history[record.step()] = {record.loss(),
+                                record.max_staleness(),
+                                record.is_fresh(),
+                                {record.metrics().begin(), record.metrics().end()}};
+    }
+    thin_history(history, kMaxHistoryPointCount);
   }
-  std::map<Step, HistoryPoint> history;
-  for (const proto::StepRecord& record : model.history()) {
-    history[record.step()] = {record.loss(),
-                              record.max_staleness(),
-                              record.is_fresh(),
-                              {record.metrics().begin(), record.metrics().end()}};
-  }
-  thin_history(history, kMaxHistoryPointCount);
   return history;
+}
+
+json format_piece(const std::string& job_id, const proto::Piece& piece) {
+  const std::string path = get_piece_path(job_id, piece);
+  json replicas = json::array();
+  for (const proto::Replica& replica : piece.replicas()) {
+    replicas.push_back({{"worker", replica.worker()}, {"machine", replica.machine()}, {"path", path}});
+  }
+  return {{"name", piece.name()},
+          {"step", piece.step()},
+          {"generation", piece.generation()},
+          {"checksum", piece.checksum()},
+          {"byte_count", piece.byte_count()},
+          {"replicas", std::move(replicas)}};
 }
 
 json format_history(const std::map<Step, HistoryPoint>& history, Step from_step) {
@@ -120,22 +162,17 @@ json format_history(const std::map<Step, HistoryPoint>& history, Step from_step)
 ApiResponse handle_get_checkpoint(ApiCall& call) {
   const proto::Manifest manifest = read_saved_manifest(call);
   json pieces = json::array();
+  json history_pieces = json::array();
   for (const proto::Piece& piece : manifest.pieces()) {
-    const std::string path = get_piece_path(manifest.job_id(), piece);
-    json replicas = json::array();
-    for (const proto::Replica& replica : piece.replicas()) {
-      replicas.push_back({{"worker", replica.worker()}, {"machine", replica.machine()}, {"path", path}});
-    }
-    pieces.push_back({{"name", piece.name()},
-                      {"step", piece.step()},
-                      {"checksum", piece.checksum()},
-                      {"byte_count", piece.byte_count()},
-                      {"replicas", std::move(replicas)}});
+    (is_history_piece(piece) ? history_pieces : pieces).push_back(format_piece(manifest.job_id(), piece));
   }
+  std::ranges::sort(history_pieces.get_ref<json::array_t&>(), {},
+                    [](const json& piece) { return piece.at("step").get<Step>(); });
   return make_json_response({{"step", manifest.step()},
                              {"generation", manifest.generation()},
                              {"is_final", manifest.is_final()},
-                             {"pieces", std::move(pieces)}});
+                             {"pieces", std::move(pieces)},
+                             {"history_pieces", std::move(history_pieces)}});
 }
 
 ApiResponse handle_get_manifest(ApiCall& call) {
@@ -152,15 +189,8 @@ ApiResponse handle_get_piece(ApiCall& call) {
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
     require_confirmed_progress(state, job);
-    const auto& retained = job.record.saved_checkpoints();
-    const auto checkpoint = std::ranges::find_if(retained, [&](const proto::CheckpointId& candidate) {
-      return candidate.step() == step.value_or(get_saved_step(job)) &&
-             (!generation || std::cmp_equal(candidate.generation(), *generation));
-    });
     const std::optional<proto::Piece> piece =
-        checkpoint == retained.end()
-            ? std::nullopt
-            : find_retained_piece(state, job, *checkpoint, call.get_path_parameter(1));
+        find_retained_piece(state, job, call.get_path_parameter(1), step, generation);
     if (!piece) {
       throw_error(ErrorCode::kNotFound, "job {} retains no piece '{}' of step {}; its saved step is now {}",
                   job.record.job_id(), call.get_path_parameter(1), step.value_or(get_saved_step(job)),
@@ -178,23 +208,21 @@ ApiResponse handle_get_piece(ApiCall& call) {
 
 ApiResponse handle_get_history(ApiCall& call) {
   const Step from_step = call.get_query_number<int64_t>("from_step", 0, INT64_MAX).value_or(0);
-  std::optional<PieceSources> sources;
+  std::vector<PieceSources> sources;
+  Step known_step = 0;
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
-    if (get_saved_step(job) > job.history_step) {
-      sources = locate_piece(state, job, *find_piece(*get_saved_manifest(job), kModelPieceName));
-    }
+    sources = locate_unread_history(state, job);
+    known_step = job.history_step;
   });
-  std::map<Step, HistoryPoint> saved_history;
-  if (sources && sources->piece.byte_count() <= kMaxHistoryPieceBytes) {
-    saved_history = download_history(call, *sources);
-  }
+  std::map<Step, HistoryPoint> saved_history = download_history(call, sources);
   json points;
   call.access_state([&](ClusterState& state) {
     Job& job = call.get_job(state);
-    if (!saved_history.empty() && sources->piece.step() > job.history_step) {
-      job.history_step = sources->piece.step();
-      job.history.erase(job.history.begin(), job.history.upper_bound(job.history_step));
+    if (!saved_history.empty() && job.history_step == known_step) {
+      job.history_step = sources.back().piece.step();
+      job.history.erase(job.history.lower_bound(saved_history.begin()->first),
+                        job.history.upper_bound(job.history_step));
       job.history.merge(saved_history);
       thin_history(job.history, kMaxHistoryPointCount);
     }

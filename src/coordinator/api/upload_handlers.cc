@@ -15,7 +15,8 @@ namespace {
 
 // With its replica lists, the manifest must fit in one transaction of the store.
 constexpr size_t kMaxManifestBytes = size_t{384} << 10;
-constexpr int kMaxPieceCount = 1001;
+// The model, 1,000 caches, and the history of the longest job.
+constexpr int kMaxPieceCount = 1200;
 constexpr Generation kMaxGeneration = Generation{1} << 48;
 
 // Keeps what a job restores: its results are computed again.
@@ -24,8 +25,8 @@ proto::Manifest parse_uploaded_manifest(const Bytes& body) {
   const google::protobuf::RepeatedPtrField<proto::Piece> pieces = std::move(*manifest.mutable_pieces());
   manifest.clear_pieces();
   for (proto::Piece piece : pieces) {
-    if ((piece.name() == kModelPieceName || is_cache_piece(piece)) &&
-        piece.generation() == manifest.generation()) {
+    if (is_restorable_piece(piece) &&
+        (piece.generation() == manifest.generation() || is_history_piece(piece))) {
       piece.clear_replicas();
       *manifest.add_pieces() = std::move(piece);
     }

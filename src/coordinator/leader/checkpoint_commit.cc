@@ -19,6 +19,23 @@ Bytes serialize_job_record(const Job& job) {
   return serialize_message(record);
 }
 
+// Every partition tries to archive before it sends its receipt, so the reports show the outcome.
+std::string find_archive_error(const Job& job, Step step) {
+  bool is_archived = job.config.archive_directory.empty();
+  for (const PartitionStatus& partition : job.generation.partitions) {
+    if (!partition.report->archive_error().empty()) {
+      return fmt::format("worker {}: {}", get_member_name(job, partition.report->partition()),
+                         partition.report->archive_error());
+    }
+    is_archived |= shows_archived_step(*partition.report, step);
+  }
+  return is_archived ? ""
+                     : fmt::format(
+                           "archive step {}: no worker found all pieces in {}; expected a directory "
+                           "that all workers share",
+                           step, job.config.archive_directory);
+}
+
 void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& checkpoint) {
   proto::Manifest manifest;
   manifest.set_job_id(job.record.job_id());
@@ -31,6 +48,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   manifest.set_dataset_checksum(job.record.dataset_checksum());
   job.failure_count = 0;
   job.crash_loop = {};
+  set_archive_error(state, job, find_archive_error(job, checkpoint.step()));
   if (manifest.is_final()) {
     job.generation.is_inherited = false;  // The final step is the highest.
     end_generation(state, job);
@@ -77,7 +95,8 @@ void advance_checkpoints(ClusterState& state, Job& job) {
     finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
   }
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
-  if (checkpoint != nullptr && is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint)) {
+  if (checkpoint != nullptr &&
+      is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint, job.manifest)) {
     commit_checkpoint(state, job, *checkpoint);
   }
 }
@@ -114,6 +133,17 @@ void revise_manifest(ClusterState& state, Job& job) {
   plan_manifest_copies(state, job);
 }
 
+bool shows_archived_step(const proto::RunReport& report, Step step) {
+  return report.has_archived_checkpoint() && report.archived_checkpoint().step() >= step;
+}
+
+void set_archive_error(ClusterState& state, Job& job, const std::string& error) {
+  if (error.empty() != job.record.archive_error().empty()) {
+    add_job_event(state, job, error.empty() ? "the archive is up to date again" : "cannot archive: " + error);
+  }
+  job.record.set_archive_error(abbreviate_text(error, kMaxReasonBytes));
+}
+
 void set_replicas(proto::Piece& piece, const Holders& holders) {
   piece.clear_replicas();
   for (const auto& [worker, machine] : holders) {
@@ -122,7 +152,5 @@ void set_replicas(proto::Piece& piece, const Holders& holders) {
     replica.set_machine(machine);
   }
 }
-
-bool is_cache_piece(const proto::Piece& piece) { return piece.name().starts_with("cache-"); }
 
 }  // namespace halograph

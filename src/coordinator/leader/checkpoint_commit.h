@@ -21,6 +21,10 @@ void revise_manifest(ClusterState& state, Job& job);
 
 void set_replicas(proto::Piece& piece, const Holders& holders);
 
-bool is_cache_piece(const proto::Piece& piece);
+// Whether the worker has seen the checkpoint of `step`, or a later one, complete in the job's archive.
+bool shows_archived_step(const proto::RunReport& report, Step step);
+
+// An empty `error` means that the committed checkpoint is archived, or need not be.
+void set_archive_error(ClusterState& state, Job& job, const std::string& error);
 
 }  // namespace halograph

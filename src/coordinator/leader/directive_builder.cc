@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/replica_store.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 
@@ -26,7 +27,7 @@ proto::Assignment make_assignment(const Job& job, Generation generation, Partiti
   return assignment;
 }
 
-// Lists only the pieces that this partition reads.
+// Lists only the pieces that this partition reads, or repeats in its receipts.
 void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assignment& assignment) {
   proto::Manifest& manifest = *assignment.mutable_restore_manifest();
   manifest.set_job_id(job.record.job_id());
@@ -37,6 +38,10 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
   if (job.record.restores_caches()) {
     *manifest.mutable_partition_map() = job.manifest->partition_map();
     names.push_back(get_cache_piece_name(assignment.partition()));
+  }
+  if (assignment.partition() == 0) {
+    const std::vector<proto::Piece> history_pieces = list_history_pieces(job.manifest->pieces());
+    manifest.mutable_pieces()->Add(history_pieces.begin(), history_pieces.end());
   }
   for (const std::string& name : names) {
     const proto::Piece* listed_piece = find_piece(*job.manifest, name);
@@ -132,16 +137,19 @@ proto::Retention make_retention(const Job& job) {
   return retention;
 }
 
-bool has_obsolete_files(const proto::StoredJob& stored_job, const proto::Retention& retention) {
-  const auto is_obsolete = [&](Step step, Generation generation) {
-    return (step < retention.saved_step() || generation < retention.generation()) &&
-           std::ranges::none_of(retention.retained(), [&](const proto::CheckpointId& checkpoint) {
-             return checkpoint.step() == step && checkpoint.generation() == generation;
-           });
-  };
-  return std::ranges::any_of(stored_job.pieces(), [&](const proto::Piece& piece) {
-    return is_obsolete(piece.step(), piece.generation());
-  });
+// Adds the worker's obsolete history pieces to `retention`, and returns whether any of its files is obsolete.
+bool find_obsolete_files(const Job& job, const proto::StoredJob& stored_job, proto::Retention& retention) {
+  bool has_obsolete_file = false;
+  for (const proto::Piece& piece : stored_job.pieces()) {
+    if (!is_checkpoint_obsolete(piece, retention) || is_saved_history_piece(piece, job.manifest)) {
+      continue;
+    }
+    has_obsolete_file = true;
+    if (is_history_piece(piece)) {
+      *retention.add_obsolete_history_pieces() = piece;
+    }
+  }
+  return has_obsolete_file;
 }
 
 // Files of a job that the leader does not know are left alone: the store may have lost that job.
@@ -154,7 +162,7 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
       retention.set_is_deleted(true);
     } else if (job != state.jobs.end() && job->second.record.state() != proto::JobRecord::UPLOADING) {
       proto::Retention retention = make_retention(job->second);
-      if (job_id == worker.job_id || has_obsolete_files(stored_job, retention)) {
+      if (find_obsolete_files(job->second, stored_job, retention) || job_id == worker.job_id) {
         *directive.add_retentions() = std::move(retention);
       }
     }

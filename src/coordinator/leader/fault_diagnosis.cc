@@ -100,7 +100,8 @@ std::optional<Fault> find_lost_uncommitted_piece(const ClusterState& state, cons
     return std::nullopt;
   }
   for (const proto::Piece& piece : checkpoint->pieces()) {
-    if (state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
+    if (state.replicas.get_piece_holders(job.record.job_id(), piece).empty() &&
+        !is_saved_history_piece(piece, job.manifest)) {
       return Fault{fmt::format("piece {} of step {} was lost before its commit", piece.name(), piece.step())};
     }
   }

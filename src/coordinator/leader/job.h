@@ -170,5 +170,6 @@ bool is_same_partition_map(const proto::PartitionMap& left, const proto::Partiti
 void thin_history(std::map<Step, HistoryPoint>& history, size_t max_point_count);
 
 constexpr size_t kMaxHistoryPointCount = 1000;
+constexpr size_t kMaxReasonBytes = 2000;
 
 }  // namespace halograph

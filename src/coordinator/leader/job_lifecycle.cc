@@ -11,8 +11,6 @@
 namespace halograph {
 namespace {
 
-constexpr size_t kMaxReasonBytes = 2000;
-
 // The listed holders of `piece` that are not live, and so may return with it.
 std::vector<std::string> list_absent_holders(const ClusterState& state, const proto::Piece& piece) {
   constexpr size_t kMaxListedCount = 4;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "checkpoint/manifest.h"
 #include "coordinator/leader/checkpoint_commit.h"
 
 namespace halograph {
@@ -10,6 +11,9 @@ namespace {
 
 // One more than saving needs, so that one slow or paused worker does not delay a saved step.
 constexpr size_t kManifestMachineCount = 3;
+// The model is on every machine of its job, and the history is as irreplaceable. The limit keeps manifests
+// and inventories small in a large job.
+constexpr size_t kHistoryMachineCount = 5;
 
 enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kSlowNetwork, kLeaving };
 
@@ -102,6 +106,31 @@ bool plan_piece_copies(const ClusterState& state, const Job& job,
   return !candidates;
 }
 
+// Gives each history piece to partition 0, which archives it, and to the job's next machines. Returns whether
+// no copy is missing.
+bool plan_history_copies(const ClusterState& state, const Job& job,
+                         std::map<std::string, std::vector<proto::Piece>>& copies) {
+  bool is_complete = true;
+  for (const proto::Piece& piece : list_history_pieces(job.manifest->pieces())) {
+    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+    std::set<std::string> machines;
+    for (const auto& [worker, machine] : holders) {
+      machines.insert(machine);
+    }
+    for (int partition = 0; partition < job.record.members_size() && !holders.empty() &&
+                            (partition == 0 || machines.size() < kHistoryMachineCount);
+         ++partition) {
+      const proto::Member& member = job.record.members(partition).member();
+      if ((machines.insert(member.machine()).second || partition == 0) &&
+          !holders.contains(member.worker())) {
+        copies[member.worker()].push_back(piece);
+        is_complete = false;
+      }
+    }
+  }
+  return is_complete;
+}
+
 void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
   for (const auto& [worker, pieces] : job.repair.piece_copies) {
     state.pending.outdated_workers.insert(worker);
@@ -177,6 +206,9 @@ void repair_replicas(ClusterState& state, Job& job) {
                   std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
                     return has_unconfirmed_replica(state, piece);
                   });
+    if (job.record.is_generation_running()) {
+      is_complete &= plan_history_copies(state, job, copies);
+    }
   }
   if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
     is_complete = false;

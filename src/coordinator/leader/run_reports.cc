@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 
 namespace halograph {
@@ -54,10 +55,8 @@ void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& statu
     status.failed_replica_target = failed_target;
     job.generation.replica_plan_version = 0;
   }
-  const std::string& archive_error = report.archive_error();
-  if (!archive_error.empty() && (!status.report || status.report->archive_error().empty())) {
-    add_job_event(state, job,
-                  fmt::format("partition {} cannot archive: {}", report.partition(), archive_error));
+  if (!job.record.archive_error().empty() && shows_archived_step(report, get_committed_step(job))) {
+    set_archive_error(state, job, "");
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "checkpoint/piece_file.h"
+#include "checkpoint/manifest.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -34,7 +34,7 @@ proto::Receipt CommitTracker::merge_receipts() const {
   for (const std::optional<proto::Receipt>& receipt : receipts_) {
     for (const proto::Piece& piece : receipt->pieces()) {
       const auto [entry, is_new] = checksums.emplace(piece.name(), piece.checksum());
-      if (entry->second != piece.checksum() || piece.step() != merged.step()) {
+      if (entry->second != piece.checksum() || !may_belong_to_step(piece, merged.step())) {
         throw_error(ErrorCode::kCorruption,
                     "the receipts of step={} disagree: piece {} has step={} and checksum={}, expected {}",
                     merged.step(), piece.name(), piece.step(), piece.checksum(), entry->second);
@@ -52,10 +52,17 @@ proto::Receipt CommitTracker::merge_receipts() const {
   return merged;
 }
 
+bool is_saved_history_piece(const proto::Piece& piece, const std::optional<proto::Manifest>& manifest) {
+  return manifest && is_history_piece(piece) && contains_piece(*manifest, piece);
+}
+
 bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_id,
-                              const proto::Receipt& checkpoint) {
+                              const proto::Receipt& checkpoint,
+                              const std::optional<proto::Manifest>& previous_manifest) {
   return std::ranges::all_of(checkpoint.pieces(), [&](const proto::Piece& piece) {
-    return spans_two_machines(index.get_piece_holders(job_id, piece));
+    const Holders& holders = index.get_piece_holders(job_id, piece);
+    return spans_two_machines(holders) ||
+           (holders.empty() && is_saved_history_piece(piece, previous_manifest));
   });
 }
 

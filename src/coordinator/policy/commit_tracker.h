@@ -33,8 +33,14 @@ class CommitTracker {
   std::optional<proto::Receipt> complete_checkpoint_;
 };
 
-// Whether every piece of `checkpoint` is in the inventories of live workers on two machines.
+// Whether `piece` is a history piece that `manifest` lists already. No step needs it, so the job continues
+// while all of its holders are away.
+bool is_saved_history_piece(const proto::Piece& piece, const std::optional<proto::Manifest>& manifest);
+
+// Whether every piece of `checkpoint` is in the inventories of live workers on two machines, or is a saved
+// history piece that none of them could copy.
 bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_id,
-                              const proto::Receipt& checkpoint);
+                              const proto::Receipt& checkpoint,
+                              const std::optional<proto::Manifest>& previous_manifest = std::nullopt);
 
 }  // namespace halograph

@@ -1,0 +1,110 @@
+"""The step history and the archive of a job that outlasts many checkpoints."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
+
+# WorkerOptions::history_piece_record_count
+PIECE_RECORD_COUNT = 8192
+JOB_FLAGS = ["--hidden", 4, "--layers", 2, "--guard", "off", "--rebalance", "off"]
+
+
+@pytest.fixture(scope="module")
+def tiny_dataset(tmp_path_factory):
+    return prepare_graph(make_community_graph(node_count=200), tmp_path_factory.mktemp("tiny"))
+
+
+def get_checkpoint(job):
+    return job.cluster.get_json(f"/v1/jobs/{job.job_id}/checkpoint")
+
+
+def wait_for_history_piece(job):
+    for step in range(1000, PIECE_RECORD_COUNT + 2000, 1000):
+        job.cluster.wait_for_saved_step(job.job_id, step)
+    return get_checkpoint(job)["history_pieces"][0]
+
+
+def list_piece_files(cluster, piece):
+    paths = (
+        Path(process["directory"]) / piece["replicas"][0]["path"] for process in cluster.processes.values()
+    )
+    return [path for path in paths if path.exists()]
+
+
+def test_a_checkpoint_does_not_grow_and_the_history_stays_complete(start_cluster, tiny_dataset, tmp_path):
+    cluster = start_cluster(machines=3)
+    flags = [*JOB_FLAGS, "--checkpoint-interval", 500, "--archive-directory", tmp_path / "archive"]
+    job = EndlessJob(cluster, tiny_dataset, 2, *flags)
+    piece = wait_for_history_piece(job)
+    model = next(piece for piece in get_checkpoint(job)["pieces"] if piece["name"] == "model")
+    assert model["byte_count"] < piece["byte_count"] * 1.1
+
+    # Both of the piece's first holders lose their directories, one after the other.
+    for name in job.get_workers():
+        cluster.kill_process(name)
+        shutil.rmtree(cluster.processes[name]["directory"])
+        cluster.restart_process(name)
+        job.save_checkpoint()
+        wait_until(lambda: len(list_piece_files(cluster, piece)) >= 2, "the history piece to be copied")
+    points = cluster.get_json(f"/v1/jobs/{job.job_id}/history")["history"]
+    assert points[0]["step"] == 1
+    run = job.stop_and_export(tmp_path / "run")
+    history = run.read_history()
+    assert run.read_summary()["fresh_step_count"] == sum(step["exchange_mode"] == "fresh" for step in history)
+
+    other_cluster = start_cluster()
+    flags = ["--resume-from", tmp_path / "archive", "--steps", len(history) + 3000]
+    resumed_run = other_cluster.finish_job(
+        other_cluster.submit_job(tiny_dataset, 2, *flags), tmp_path / "next"
+    )
+    resumed_history = resumed_run.read_history()
+    assert [step["step"] for step in resumed_history] == list(range(1, len(history) + 3001))
+    assert resumed_history[: len(history)] == history
+
+
+def test_the_loss_of_a_history_piece_stops_neither_the_job_nor_its_export(
+    start_cluster, tiny_dataset, tmp_path
+):
+    cluster = start_cluster()
+    job = EndlessJob(cluster, tiny_dataset, 2, *JOB_FLAGS, "--checkpoint-interval", 500)
+    piece = wait_for_history_piece(job)
+    for path in list_piece_files(cluster, piece):
+        path.unlink()
+    wait_until(lambda: not get_checkpoint(job)["history_pieces"][0]["replicas"], "the loss to be noticed")
+    job.save_checkpoint()
+    cluster.run_command("cancel", job.job_id)
+    failure = cluster.run_command(
+        "export", job.job_id, "--output", tmp_path / "run", "--retry-timeout", 1, exit_status=5
+    )
+    assert "--recent-history" in failure.stderr
+    run = cluster.export_job(job.job_id, tmp_path / "run", "--recent-history")
+    assert run.read_history()[-1]["step"] == run.read_summary()["steps"]
+
+
+def replace_with_file(directory):
+    """Unlike a change of permissions, this also stops root from writing below `directory`."""
+    shutil.rmtree(directory)
+    directory.touch()
+
+
+def test_a_failed_archive_is_reported_and_retried(start_cluster, tiny_dataset, tmp_path):
+    cluster = start_cluster("--failure-timeout", 3)
+    job = EndlessJob(cluster, tiny_dataset, 2, *JOB_FLAGS, "--archive-directory", tmp_path)
+    assert job.save_checkpoint()["archive_error"] == ""
+    path = tmp_path / job.job_id
+    replace_with_file(path)
+    progress = job.save_checkpoint()
+    assert f"archive step {progress['saved_step']}" in progress["archive_error"]
+    assert str(path) in cluster.run_command("status", job.job_id).stdout
+
+    path.unlink()
+    assert job.wait_for_fields(archive_error="")["saved_step"] == progress["saved_step"]
+    assert [int(entry.name.split("-")[1]) for entry in path.iterdir()] == [progress["saved_step"]]
+
+    cluster.run_command("cancel", job.job_id)
+    replace_with_file(path)
+    cluster.run_command("resume", job.job_id, "--steps", cluster.get_progress(job.job_id)["step"] + 10)
+    assert "not archived" in cluster.run_command("wait", job.job_id).stderr
+    assert str(path) in cluster.export_job(job.job_id, tmp_path / "run").read_summary()["archive_error"]
