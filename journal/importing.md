@@ -38,10 +38,24 @@ edge list, and two spellings of a label were two classes. Both are now refused, 
 libunistring does that in one call, and libcurl already loads it; ICU would have added a runtime dependency.
 Merging the spellings instead would have exported an ID that some of the user's files do not have.
 
-pandas writes the header `0,1,2` for unnamed columns, which was read as a row. Refusing every such first row is
-the only complete rule, but `0,1` is also the first edge of most graphs that are numbered in order of appearance.
-So that row alone stays data when the next one continues the numbering. What remains: a header `0,1` above a row
-such as `1,2` has the same bytes as a clean file, and adds the edge from 0 to 1.
+## The header 0,1
+
+pandas writes the header `0,1,2` for unnamed columns, and `0` above a single one. `0,1` is also the first edge of
+many graphs, and 0 the first ID of many training splits. The two readings can have the same bytes.
+
+| Rule | Result |
+|---|---|
+| Always data | Adds an edge, a labeled node or a training node, or shifts every row by one, without an error |
+| Always refuse | Never wrong, but refuses most graphs that start with the edge from 0 to 1 |
+| Data if the next row continues the numbering, as `0,2` or `1,5` do | The second version. Still wrong for a header above any sorted list that starts so, and blind to `0` above one column |
+| Scan the whole file for a regularity that only one reading has; else refuse | Chosen; docs/importing.md lists the evidence |
+
+Symmetry is tested in constant memory, as a sum of hash(u, v) - hash(v, u). The presence of `1,0` alone was
+rejected as evidence: a citation list in which the newer paper comes first has it under either reading. A sorted
+list of each undirected edge once, such as the karate club's, has no evidence and is refused if commas separate
+it. With spaces it is data, with a printed note: that is how SNAP and NetworkX write, and pandas does not by
+default. A header above `1,2` and `2,0` still has the bytes of a triangle and is read as one, with a note; the
+chance of such a coincidence falls exponentially with the number of nodes.
 
 ## Speed
 

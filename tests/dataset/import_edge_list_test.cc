@@ -115,7 +115,7 @@ TEST_F(EdgeListImportTest, KeepsTheWholeRangeOf64BitIds) {
 }
 
 TEST_F(EdgeListImportTest, GivesDegreeFeaturesToABareEdgeList) {
-  write_input("edges.csv", "0,1\n2,1\n");
+  write_input("edges.csv", "src,dst\n0,1\n2,1\n");
   import_files();
   EXPECT_THAT(read_values("features.npy"),
               testing::Pointwise(testing::FloatEq(), {1.F, 0.6931472F, 1.F, 1.0986123F, 1.F, 0.6931472F}));

@@ -39,6 +39,7 @@ class Table {
 
   const std::filesystem::path& get_path() const { return path_; }
   const TableLayout& get_layout() const { return layout_; }
+  const std::string& get_role() const { return format_.role; }
   size_t get_column_count() const { return layout_.column_count; }
   bool has_header() const { return !layout_.column_names.empty(); }
 
@@ -50,6 +51,9 @@ class Table {
 
   // Throws kInvalidArgument if the first row may be a header as well as data.
   void require_unambiguous_header() const;
+
+  // Starts the data below the layout's column_numbers_line.
+  void skip_column_numbers() { layout_.first_data_line = layout_.column_numbers_line + 1; }
 
   // Calls parse_row(row, batch) for the rows of several blocks concurrently, each block with a new Batch,
   // then consume_batch(batch) for those blocks in file order, and so on to the end of the file. The two

@@ -6,6 +6,7 @@
 #include "dataset/import/formats.h"
 #include "dataset/import/label_import.h"
 #include "dataset/import/node_collector.h"
+#include "dataset/import/numbered_header.h"
 #include "dataset/import/split_import.h"
 #include "dataset/import/table_discovery.h"
 
@@ -34,10 +35,16 @@ struct InputTables {
 };
 
 InputTables open_tables(const TableOptions& options, ImportContext& context) {
+  EdgeTable edges = open_edge_table(options, context);
+  resolve_numbered_header(edges, !options.nodes_file.empty() || !options.features_file.empty(), context);
   const auto open_table = [&](NodeTableRole role, const std::filesystem::path& path) {
-    return path.empty() ? std::nullopt : std::optional(open_node_table(role, options, context));
+    std::optional<NodeTable> table;
+    if (!path.empty()) {
+      resolve_numbered_header(table.emplace(open_node_table(role, options, context)), edges, context);
+    }
+    return table;
   };
-  return {open_edge_table(options, context), open_table(NodeTableRole::kNodes, options.nodes_file),
+  return {edges, open_table(NodeTableRole::kNodes, options.nodes_file),
           open_table(NodeTableRole::kFeatures, options.features_file),
           open_table(NodeTableRole::kLabels, options.labels_file),
           open_table(NodeTableRole::kSplits, options.splits_file)};
@@ -88,12 +95,19 @@ void import_splits(const InputTables& tables, const NodeSet& nodes, std::vector<
   if (const NodeTable* table = tables.find_table(std::mem_fn(&NodeTable::has_splits))) {
     importer.read_split_table(*table);
   }
+  std::vector<NodeTable> id_lists;
+  std::vector<Split> list_splits;
   for (const auto& [path, split] : {std::pair(options.train_ids_file, Split::kTrain),
                                     std::pair(options.validation_ids_file, Split::kValidation),
                                     std::pair(options.test_ids_file, Split::kTest)}) {
     if (!path.empty()) {
-      importer.read_id_list(open_id_list(path, make_table_format("splits", options)), split);
+      id_lists.push_back(open_id_list(path, make_table_format("splits", options)));
+      list_splits.push_back(split);
     }
+  }
+  resolve_numbered_headers(id_lists, context);
+  for (size_t index = 0; index < id_lists.size(); ++index) {
+    importer.read_id_list(id_lists[index], list_splits[index]);
   }
   importer.write_index_files();
 }

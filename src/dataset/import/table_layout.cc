@@ -184,27 +184,63 @@ size_t count_titles_above_numbers(std::span<const Fields> rows, size_t column_co
   return first_row != rows.end() && starts_with_number(*first_row) ? first_row - rows.begin() : 0;
 }
 
+bool occurs_in_rows(std::span<const Fields> rows, const std::string& value) {
+  return std::ranges::any_of(rows, [&](const Fields& row) { return std::ranges::count(row, value) > 0; });
+}
+
 // A first row of text is data if one of its values occurs again.
 bool is_first_row_ambiguous(std::span<const Fields> rows) {
   return std::ranges::none_of(rows[0], [&](const std::string& field) {
-    return is_number(field) || std::ranges::any_of(rows.subspan(1), [&](const Fields& row) {
-             return std::ranges::find(row, field) != row.end();
-           });
+    return is_number(field) || occurs_in_rows(rows.subspan(1), field);
   });
 }
 
-// Whether rows[0] is 0,1,2 and so on, as pandas names unnamed columns. Many edge lists and label tables start
-// with the data row 0,1, so that row is data if the next one continues the numbering, as 1,5 and 0,2 do.
-bool has_numbered_header(std::span<const Fields> rows) {
-  if (rows.size() < 2 || rows[0].size() < 2) {
-    return false;
+// The number of leading fields that equal their own index.
+size_t count_column_numbers(const Fields& row) {
+  size_t count = 0;
+  while (count < row.size() && row[count] == std::to_string(count)) {
+    ++count;
   }
-  for (size_t column = 0; column < rows[0].size(); ++column) {
-    if (rows[0][column] != std::to_string(column)) {
-      return false;
+  return count;
+}
+
+// Whether rows[0] is 0,1,2 and so on, as pandas names unnamed columns, perhaps followed by added names.
+bool starts_with_column_numbers(std::span<const Fields> rows) {
+  const size_t count = count_column_numbers(rows[0]);
+  const Fields names(rows[0].begin() + count, rows[0].begin() + std::max(count, count_used_fields(rows[0])));
+  const auto is_value = [&](const std::string& name) {
+    return is_number(name) || occurs_in_rows(rows.subspan(1), name);
+  };
+  return count >= (names.empty() ? 1 : 2) && std::ranges::none_of(names, is_value);
+}
+
+// Whether a number of rows[0] stands above a column of text.
+bool has_numbers_above_text(std::span<const Fields> rows) {
+  for (size_t column = 0; column < count_column_numbers(rows[0]); ++column) {
+    const auto is_text = [&](const Fields& row) {
+      return column < row.size() && !is_missing_value(row[column]) && !parse_number_or_boolean(row[column]);
+    };
+    if (rows.size() > 1 && std::ranges::all_of(rows.subspan(1), is_text)) {
+      return true;
     }
   }
-  return rows[0].size() > 2 || (rows[1][0] != "1" && std::ranges::count(rows[1], "2") == 0);
+  return false;
+}
+
+// Column numbers say nothing about the columns, so a table with such a header is treated as one without.
+void detect_column_numbers(const Sample& sample, const TableFormat& format, TableLayout& layout) {
+  std::vector<Fields>& rows = layout.sample_rows;
+  const size_t index = sample.lines.size() - rows.size();
+  if (format.has_header == false || !starts_with_column_numbers(rows)) {
+    return;
+  }
+  if (format.has_header || has_numbers_above_text(rows)) {
+    layout.first_data_line = sample.line_numbers[index] + 1;
+    rows.erase(rows.begin());
+  } else {
+    layout.column_numbers_line = sample.line_numbers[index];
+    layout.column_numbers_text = sample.lines[index];
+  }
 }
 
 }  // namespace
@@ -249,28 +285,27 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   const std::optional<size_t> header = format.has_header == false ? std::nullopt : find_header(rows, format);
   // SNAP and numpy.savetxt write the header as a comment.
   const Fields comment = split_fields(trim_spaces(sample.last_comment), layout.delimiter);
-  if (header) {
-    layout.column_names = rows[*header];
+  const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
+  const bool has_unnamed_columns =
+      rows.size() > first_row + 1 && count_column_numbers(rows[first_row]) == count_used_fields(rows[first_row]);
+  if (header && !has_unnamed_columns) {
+    layout.column_names = rows[first_row];
     layout.column_count = count_used_fields(layout.column_names);
     layout.column_names.resize(layout.column_count);
-    layout.first_data_line = sample.line_numbers[*header] + 1;
-    rows.erase(rows.begin(), rows.begin() + *header + 1);
+    layout.first_data_line = sample.line_numbers[first_row] + 1;
+    rows.erase(rows.begin(), rows.begin() + first_row + 1);
   } else if (!format.has_header && comment.size() == layout.column_count && format.is_known_header &&
              format.is_known_header(comment)) {
     layout.column_names = comment;
     layout.first_data_line = sample.line_numbers[0];
-  } else if (const size_t title_count = count_titles_above_numbers(rows, layout.column_count)) {
-    layout.first_data_line = sample.line_numbers[title_count];
-    rows.erase(rows.begin(), rows.begin() + title_count);
-  } else if (!format.has_header && sample.line_numbers[0] == 1 && layout.delimiter != kWhitespaceDelimiter &&
-             has_numbered_header(rows)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{0}: the first row, {1}, may be a header or data, because pandas numbers unnamed columns "
-                "from 0; pass --header {2} or --no-header {2}",
-                path.native(), quote_text(sample.lines[0]), format.role);
   } else {
+    if (first_row > 0) {
+      layout.first_data_line = sample.line_numbers[first_row];
+      rows.erase(rows.begin(), rows.begin() + first_row);
+    }
     layout.is_header_ambiguous =
         !format.has_header && rows[0].size() >= layout.column_count && is_first_row_ambiguous(rows);
+    detect_column_numbers(sample, format, layout);
   }
   for (Fields& row : rows) {
     row.resize(layout.column_count);

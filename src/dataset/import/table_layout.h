@@ -35,11 +35,15 @@ struct TableLayout {
   uint64_t first_data_line = 1;
   // The first row is read as data, but nothing shows that it is not a header.
   bool is_header_ambiguous = false;
+  // Nonzero if the first row is 0,1,2 and so on, and no option says whether it is a header. It counts as data
+  // until numbered_header.h decides.
+  uint64_t column_numbers_line = 0;
+  std::string column_numbers_text;
   // The first data rows, each with column_count fields.
   std::vector<std::vector<std::string>> sample_rows;
 };
 
-// Throws kInvalidArgument where the delimiter, or a first row of column numbers, is ambiguous.
+// Throws kInvalidArgument where the delimiter is ambiguous.
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format);
 
 // Whether `line` is one such as "sep=;", which tells Excel the delimiter.

@@ -1,0 +1,214 @@
+#include "dataset/import/numbered_header.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/error.h"
+#include "common/random.h"
+#include "dataset/import/fields.h"
+
+namespace halograph {
+namespace {
+
+// Fewer edges are symmetric or free of duplicates by chance too often to justify dropping a row.
+constexpr uint64_t kMinEdgesForHeader = 16;
+// Stands for a text ID, and for an integer that is negative or not exact as a double.
+constexpr int64_t kOtherId = -1;
+
+using IdPair = std::array<int64_t, 2>;
+
+struct Verdict {
+  bool is_header = false;
+  std::string_view evidence;
+};
+
+int64_t parse_id(std::string_view field) {
+  const std::optional<double> number = parse_number(field);
+  return number && *number >= 0 && *number < 0x1p53 ? static_cast<int64_t>(*number) : kOtherId;
+}
+
+// Calls visit_ids(IdPair) for every row in file order, except a first row of column numbers.
+template <typename Visit>
+void scan_ids(const Table& table, std::array<size_t, 2> columns, ImportContext& context,
+              const Visit& visit_ids) {
+  const uint64_t skipped_line_number = table.get_layout().column_numbers_line;
+  table.read_rows<std::vector<IdPair>>(
+      context,
+      [&](const Row& row, std::vector<IdPair>& batch) {
+        if (row.line_number != skipped_line_number) {
+          batch.push_back({parse_id(row.fields[columns[0]]), parse_id(row.fields[columns[1]])});
+        }
+      },
+      [&](const std::vector<IdPair>& batch) { std::ranges::for_each(batch, visit_ids); });
+}
+
+// Facts about the rows that scan_ids visits.
+struct IdSurvey {
+  uint64_t row_count = 0;
+  int64_t max_id = 0;
+  bool has_id_zero = false;
+};
+
+struct EdgeSurvey : IdSurvey {
+  bool has_edge_zero_one = false;
+  // The sum of compute_asymmetry. It is 0 if every edge has its reverse.
+  uint64_t asymmetry = 0;
+  // Sorted and free of duplicates.
+  bool is_strictly_ascending = true;
+  // Every ID is at most one above all earlier ones, given that 0 and 1 came first.
+  bool is_in_order_of_appearance = true;
+  // The edges (1, 2), (2, 3) and so on occur in this order up to this node.
+  int64_t path_end = 1;
+};
+
+uint64_t compute_asymmetry(const IdPair& edge) {
+  return hash_keys(0, edge[0], edge[1]) - hash_keys(0, edge[1], edge[0]);
+}
+
+IdSurvey survey_ids(const Table& table, size_t column, ImportContext& context) {
+  IdSurvey survey;
+  scan_ids(table, {column, column}, context, [&](const IdPair& ids) {
+    ++survey.row_count;
+    survey.max_id = std::max(survey.max_id, ids[0]);
+    survey.has_id_zero |= ids[0] == 0;
+  });
+  return survey;
+}
+
+EdgeSurvey survey_edges(const EdgeTable& edges, ImportContext& context) {
+  EdgeSurvey survey{{.max_id = 1}};
+  IdPair previous_edge = {kOtherId, kOtherId};
+  scan_ids(edges.table, edges.endpoint_columns, context, [&](const IdPair& edge) {
+    ++survey.row_count;
+    for (const int64_t id : edge) {
+      survey.is_in_order_of_appearance &= id != kOtherId && id <= survey.max_id + 1;
+      survey.max_id = std::max(survey.max_id, id);
+      survey.has_id_zero |= id == 0;
+    }
+    survey.has_edge_zero_one |= edge == IdPair{0, 1};
+    survey.asymmetry += compute_asymmetry(edge);
+    survey.is_strictly_ascending &= previous_edge < edge;
+    survey.path_end += edge == IdPair{survey.path_end, survey.path_end + 1} ? 1 : 0;
+    previous_edge = edge;
+  });
+  return survey;
+}
+
+std::optional<Verdict> judge_edges(const EdgeSurvey& survey, bool has_node_list) {
+  if (survey.row_count == 0) {
+    return Verdict{false, "it is the only row"};
+  }
+  if (survey.asymmetry + compute_asymmetry({0, 1}) == 0) {
+    return Verdict{false, "with it, every edge has its reverse"};
+  }
+  if (survey.asymmetry == 0 || survey.has_edge_zero_one) {
+    if (survey.row_count >= kMinEdgesForHeader && survey.asymmetry == 0) {
+      return Verdict{true, "without it, every edge has its reverse"};
+    }
+    if (survey.row_count >= kMinEdgesForHeader && survey.is_strictly_ascending) {
+      return Verdict{true, "it would be the only duplicate edge"};
+    }
+    return std::nullopt;
+  }
+  // Without a node 0, both patterns also fit a header above IDs that start at 1.
+  if (survey.has_id_zero || has_node_list) {
+    if (survey.is_in_order_of_appearance) {
+      return Verdict{false, "with it, the IDs are numbered in order of appearance"};
+    }
+    if (survey.path_end == survey.max_id) {
+      return Verdict{false, "every other node has an edge to the next ID"};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Verdict> judge_node_table(const NodeTable& nodes, const EdgeTable& edges,
+                                        ImportContext& context) {
+  if (nodes.feature_index_column || nodes.id_column > 0) {
+    return std::nullopt;
+  }
+  const IdSurvey rows = survey_ids(nodes.table, 0, context);
+  if (nodes.id_column && rows.has_id_zero) {
+    return Verdict{true, "node 0 has another row"};
+  }
+  const EdgeSurvey graph = survey_edges(edges, context);
+  const auto last_row_index = static_cast<int64_t>(rows.row_count);
+  if (nodes.id_column && graph.has_id_zero && rows.max_id == last_row_index) {
+    return Verdict{false, "node 0 has edges, and every other ID up to the largest has a row"};
+  }
+  if (!nodes.id_column && graph.max_id == last_row_index) {
+    return Verdict{false, "without it, the last node of the edges would have no row"};
+  }
+  return std::nullopt;
+}
+
+std::optional<Verdict> judge_id_list(const NodeTable& list, bool has_list_without_header, size_t list_count,
+                                     ImportContext& context) {
+  const IdSurvey rows = survey_ids(list.table, 0, context);
+  if (rows.has_id_zero) {
+    return Verdict{true, "node 0 has another row"};
+  }
+  if (has_list_without_header) {
+    return Verdict{false, "the list of another split has no such row"};
+  }
+  if (list_count > 1) {
+    return Verdict{true, "the list of every split starts with it"};
+  }
+  if (rows.max_id == static_cast<int64_t>(rows.row_count)) {
+    return Verdict{false, "every other ID up to the largest is listed"};
+  }
+  return std::nullopt;
+}
+
+void apply_verdict(Table& table, const std::optional<Verdict>& verdict, ImportContext& context) {
+  const TableLayout& layout = table.get_layout();
+  const std::string subject = fmt::format("{}: line {}, {},", table.get_path().native(),
+                                          layout.column_numbers_line, quote_text(layout.column_numbers_text));
+  if (!verdict) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{0} may be a header or data, because pandas numbers unnamed columns from 0; pass --header {1} "
+        "or --no-header {1}",
+        subject, table.get_role());
+  }
+  context.notes.push_back(fmt::format("{} is read as {}, because {}; --{}header {} overrides this.", subject,
+                                      verdict->is_header ? "a header" : "data", verdict->evidence,
+                                      verdict->is_header ? "no-" : "", table.get_role()));
+  if (verdict->is_header) {
+    table.skip_column_numbers();
+  }
+}
+
+bool has_column_numbers(const Table& table) { return table.get_layout().column_numbers_line != 0; }
+
+}  // namespace
+
+void resolve_numbered_header(EdgeTable& edges, bool has_node_list, ImportContext& context) {
+  if (!has_column_numbers(edges.table)) {
+    return;
+  }
+  std::optional<Verdict> verdict = judge_edges(survey_edges(edges, context), has_node_list);
+  if (!verdict && edges.table.get_layout().delimiter == kWhitespaceDelimiter) {
+    verdict = {false, "pandas separates fields by commas unless told otherwise"};
+  }
+  apply_verdict(edges.table, verdict, context);
+}
+
+void resolve_numbered_header(NodeTable& nodes, const EdgeTable& edges, ImportContext& context) {
+  if (has_column_numbers(nodes.table)) {
+    apply_verdict(nodes.table, judge_node_table(nodes, edges, context), context);
+  }
+}
+
+void resolve_numbered_headers(std::span<NodeTable> id_lists, ImportContext& context) {
+  const bool has_list_without_header =
+      std::ranges::any_of(id_lists, [](const NodeTable& list) { return !has_column_numbers(list.table); });
+  for (NodeTable& list : id_lists) {
+    if (has_column_numbers(list.table)) {
+      apply_verdict(list.table, judge_id_list(list, has_list_without_header, id_lists.size(), context),
+                    context);
+    }
+  }
+}
+
+}  // namespace halograph
