@@ -4,7 +4,10 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
+#include <mutex>
+#include <thread>
 
 #include "cli/exit_status.h"
 
@@ -12,15 +15,36 @@ namespace halograph {
 namespace {
 
 std::atomic<int> received_signal = 0;
+std::atomic<bool> is_termination_deferred = false;
+
+void receive_terminations(sigset_t signals) {
+  int signal_number = 0;
+  while (::sigwait(&signals, &signal_number) == 0 && is_termination_deferred.exchange(false)) {
+    received_signal = signal_number;
+  }
+  std::_Exit(kExitSignalBase + SIGTERM);
+}
 
 }  // namespace
 
+void start_termination_thread() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    std::thread(receive_terminations, signals).detach();
+  });
+}
+
 void defer_interruptions() {
+  is_termination_deferred = received_signal != SIGTERM;
+  start_termination_thread();
   struct sigaction action{};
   action.sa_handler = [](int signal_number) { received_signal = signal_number; };
   action.sa_flags = SA_RESTART | SA_RESETHAND;
   ::sigaction(SIGINT, &action, nullptr);
-  ::sigaction(SIGTERM, &action, nullptr);
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
     ::sigaction(SIGHUP, &action, nullptr);
   }

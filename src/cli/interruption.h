@@ -5,8 +5,13 @@
 
 namespace halograph {
 
+// Blocks SIGTERM and starts a thread that waits for it and then ends the process. A command that partitions a
+// graph needs this: during a call, METIS installs a handler of SIGTERM that jumps to the calling thread's
+// stack, which crashes any other thread. Must be called before any other thread starts.
+void start_termination_thread();
+
 // From now on, the first such signal only sets a flag, and a repeated one ends the process. SIGHUP stays
-// ignored under nohup.
+// ignored under nohup. The first call must precede the start of any thread.
 void defer_interruptions();
 
 bool is_interrupted();

@@ -1,7 +1,6 @@
 // The HTTP source against a real nginx on loopback.
 #include "dataset/http_source.h"
 
-#include <spawn.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 
 #include "common/files.h"
 #include "common/random.h"
+#include "common/subprocess.h"
 #include "dataset/prepare/prepare.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/wait_until.h"
@@ -39,15 +39,6 @@ http {{
   }}
 }})";
 
-pid_t start_process(std::vector<std::string> arguments) {
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
-  pid_t pid = 0;
-  check_invariant(::posix_spawnp(&pid, pointers[0], nullptr, nullptr, pointers.data(), environ) == 0,
-                  "the program starts");
-  return pid;
-}
-
 class HttpSourceTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -60,10 +51,11 @@ class HttpSourceTest : public testing::Test {
       contents_[index] = static_cast<char>(mix_bits(index));
     }
     write_file_atomically(root_ / "files/data.bin", contents_);
-    ::waitpid(start_process({"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
-                             "-addext", "subjectAltName=IP:" + host_, "-keyout", root_ / "key.pem", "-out",
-                             root_ / "certificate.pem"}),
-              nullptr, 0);
+    const pid_t openssl_pid = spawn_process(
+        {"/usr/bin/openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
+         "subjectAltName=IP:" + host_, "-keyout", root_ / "key.pem", "-out", root_ / "certificate.pem"},
+        {});
+    ::waitpid(openssl_pid, nullptr, 0);
     write_file_atomically(root_ / "nginx.conf", fmt::format(kNginxConfig, host_));
     ::setenv("no_proxy", "*", 1);
     ::unsetenv("SSL_CERT_FILE");
@@ -75,7 +67,8 @@ class HttpSourceTest : public testing::Test {
   void start_server() {
     fs::remove(root_ / "nginx.pid");
     fs::remove(root_ / "access.log");
-    pid_ = start_process({kNginxPath, "-p", root_, "-c", root_ / "nginx.conf", "-e", root_ / "error.log"});
+    pid_ =
+        spawn_process({kNginxPath, "-p", root_, "-c", root_ / "nginx.conf", "-e", root_ / "error.log"}, {});
     ASSERT_TRUE(wait_until([&] { return fs::exists(root_ / "nginx.pid"); }));
   }
 

@@ -1,8 +1,11 @@
 """The NumPy layout: what prepare stores, what it refuses, and what a failure leaves behind."""
 
 import json
+import os
 import resource
 import signal
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -233,6 +236,37 @@ def test_an_interruption_keeps_the_earlier_dataset(small_graph, tmp_path, signal
     assert partial_directory.exists() == (signal_number == signal.SIGKILL)
     run_halograph(*small_command)
     assert not partial_directory.exists()
+
+
+def is_sigabrt_caught(pid):
+    """True only inside METIS, which installs handlers of SIGABRT and SIGTERM for the duration of a call."""
+    status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+    return int(status["SigCgt"], 16) >> (signal.SIGABRT - 1) & 1
+
+
+@pytest.mark.parametrize("command", ["prepare", "plan"])
+def test_sigterm_inside_metis_is_an_ordinary_interruption(tmp_path, command):
+    graph, dataset = tmp_path / "graph", tmp_path / "dataset"
+    # Each node of so small a graph is a shard, so METIS takes much of the time.
+    run_halograph("generate", "road-sensor", "--nodes", 12_000, "--features", 2, "--output", graph)
+    arguments = ["prepare", graph, "--output", dataset]
+    if command == "plan":
+        run_halograph(*arguments)
+        arguments = ["plan", dataset, "--workers", 999]
+    with start_halograph(*arguments, log_path=tmp_path / "log") as process:
+        # The process runs in slices, so that it is stopped inside METIS when the signal arrives.
+        while True:
+            process.send_signal(signal.SIGSTOP)
+            event = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert event.si_code == os.CLD_STOPPED, "the command ended before it was seen inside METIS"
+            if is_sigabrt_caught(process.pid):
+                break
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.001)
+        process.send_signal(signal.SIGTERM)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 128 + signal.SIGTERM, (tmp_path / "log").read_text()
+    assert not (tmp_path / ".dataset.partial").exists()
 
 
 def prepare_within_limit(input_directory, dataset, limit_bytes):

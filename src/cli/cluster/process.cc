@@ -1,19 +1,16 @@
 #include "cli/cluster/process.h"
 
-#include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cctype>
 #include <csignal>
 #include <fstream>
 #include <iterator>
 #include <sstream>
 
-#include "common/files.h"
+#include "common/error.h"
 
 namespace halograph {
 namespace {
@@ -46,22 +43,6 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
   // A zombie keeps its files and sockets until its last thread has ended.
   return ProcessStatus{std::stoi(fields[kParentPid]), std::stoull(fields[kStartTick]),
                        fields[kState] == "Z" && fields[kThreadCount] == "1"};
-}
-
-// Runs between fork and exec, so it makes only async-signal-safe calls.
-[[noreturn]] void execute_child(char* const* arguments, int input_descriptor, int log_descriptor,
-                                pid_t parent_pid, ProcessLifetime lifetime) {
-  if (lifetime == ProcessLifetime::kBoundToParent &&
-      (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid)) {
-    ::_exit(EXIT_FAILURE);
-  }
-  ::setsid();
-  ::dup2(input_descriptor, STDIN_FILENO);
-  ::dup2(log_descriptor, STDOUT_FILENO);
-  ::dup2(log_descriptor, STDERR_FILENO);
-  ::closefrom(STDERR_FILENO + 1);
-  ::execv(arguments[0], arguments);
-  ::_exit(EXIT_FAILURE);
 }
 
 // The descriptor refers to one process for good, so checking its identity after the open leaves no race.
@@ -102,19 +83,7 @@ void signal_and_wait(std::vector<ProcessId>& running_ids, int signal_number, Dur
 
 ProcessId start_process(const std::vector<std::string>& command, const std::filesystem::path& log_path,
                         ProcessLifetime lifetime) {
-  const File input("/dev/null", O_RDONLY);
-  const File log(log_path, O_WRONLY | O_CREAT | O_APPEND);
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(),
-                         [](const std::string& argument) { return const_cast<char*>(argument.c_str()); });
-  const pid_t parent_pid = ::getpid();
-  const pid_t pid = ::fork();
-  if (pid < 0) {
-    throw_system_error("start", command.front());
-  }
-  if (pid == 0) {
-    execute_child(arguments.data(), input.get_descriptor(), log.get_descriptor(), parent_pid, lifetime);
-  }
+  const pid_t pid = spawn_process(command, {.lifetime = lifetime, .log_path = log_path});
   return {pid, read_process_status(pid).value_or(ProcessStatus{}).start_tick};
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/runtime.h"
+#include "common/subprocess.h"
 
 namespace halograph {
 
@@ -24,12 +25,6 @@ struct ProcessInfo {
   ProcessId id;
   pid_t parent_pid = 0;
   std::vector<std::string> arguments;
-};
-
-enum class ProcessLifetime {
-  kIndependent,
-  // The kernel kills the process when the thread that started it ends, even by SIGKILL.
-  kBoundToParent,
 };
 
 // Runs `command` in a new session. Its output is appended to `log_path`, and it inherits no other file.

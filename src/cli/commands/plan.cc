@@ -7,6 +7,7 @@
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/job_flags.h"
 #include "cli/commands.h"
+#include "cli/interruption.h"
 #include "cli/progress_bar.h"
 #include "common/arithmetic.h"
 #include "common/byte_count.h"
@@ -216,6 +217,7 @@ void add_plan_command(CLI::App& app) {
   add_size_flags(*command, dataset_option, *options);
   options->job_flags.add_to_command(*command);
   command->callback([options] {
+    start_termination_thread();
     const Json plan = compute_plan(*options);
     if (options->prints_json) {
       fmt::print("{}\n", plan.dump(2));

@@ -2,16 +2,14 @@
 
 #include <arpa/inet.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <sstream>
 
+#include "common/subprocess.h"
 #include "net/address.h"
 #include "net/credentials.h"
 
@@ -73,20 +71,6 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
   return arguments;
 }
 
-// Runs between fork and exec, so it makes only async-signal-safe calls.
-[[noreturn]] void execute_child(pid_t parent_pid, char* const* arguments) {
-  // ETCD_* and proxy variables of the coordinator must not reach etcd.
-  static constexpr std::array<const char*, 2> kEnvironment = {"GOMAXPROCS=4", nullptr};
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid) {
-    closefrom(STDERR_FILENO + 1);
-    execve(arguments[0], arguments, const_cast<char* const*>(kEnvironment.data()));
-  }
-  _exit(127);
-}
-
 }  // namespace
 
 std::string get_etcd_client_url(const CoordinatorConfig& coordinator) {
@@ -128,19 +112,9 @@ std::filesystem::path find_etcd_program() {
               directories.str());
 }
 
-MemberProcess::MemberProcess(const MemberOptions& options) {
-  std::vector<std::string> arguments = make_arguments(options);
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
-  const pid_t parent_pid = getpid();
-  pid_ = fork();
-  if (pid_ < 0) {
-    throw_system_error("start", arguments[0]);
-  }
-  if (pid_ == 0) {
-    execute_child(parent_pid, pointers.data());
-  }
-}
+// The environment is replaced because ETCD_* and proxy variables of the coordinator must not reach etcd.
+MemberProcess::MemberProcess(const MemberOptions& options)
+    : pid_(spawn_process(make_arguments(options), {.environment = {{"GOMAXPROCS=4"}}})) {}
 
 MemberProcess::~MemberProcess() {
   if (pid_ != 0) {

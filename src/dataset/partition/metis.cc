@@ -4,13 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <mutex>
 #include <numeric>
 
 #include "common/error.h"
 #include "common/random.h"
-#include "common/scope_exit.h"
 
 namespace halograph {
 namespace {
@@ -68,10 +66,6 @@ std::vector<uint32_t> partition_with_metis(const WeightedGraph& graph, uint32_t 
 
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  // METIS replaces the handler of SIGTERM during a call, and restores it without its flags.
-  struct sigaction signal_action{};
-  ::sigaction(SIGTERM, nullptr, &signal_action);
-  const ScopeExit restore_signal_action([&] { ::sigaction(SIGTERM, &signal_action, nullptr); });
   const int status = (part_count == 2 ? METIS_PartGraphRecursive : METIS_PartGraphKway)(
       &node_count, &constraint_count, offsets.data(), neighbors.data(), node_weights.data(), nullptr,
       edge_weights.data(), &metis_part_count, nullptr, nullptr, options.data(), &cut_weight, parts.data());
