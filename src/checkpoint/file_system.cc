@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "common/files.h"
+#include "common/pages.h"
 
 namespace halograph {
 namespace {
@@ -61,7 +62,9 @@ class SystemFileSystem final : public FileSystem {
       throw_error(ErrorCode::kCorruption, "{} is truncated: it has {} bytes, expected {} at offset {}",
                   path.native(), file_size, byte_count, offset);
     }
-    Bytes bytes(byte_count, '\0');
+    Bytes bytes;
+    reserve_large_bytes(bytes, byte_count);
+    bytes.resize(byte_count);
     try {
       file.read_at(offset, bytes);
     } catch (const Error& error) {

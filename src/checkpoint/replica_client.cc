@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "common/pages.h"
 #include "replica.pb.h"
 
 namespace halograph {
@@ -151,7 +152,7 @@ Bytes ReplicaClient::read_range(const PieceTransfer& transfer, uint64_t offset, 
   Bytes bytes;
   stream_range(transfer, offset, byte_count, [&](ByteView chunk) {
     // The first response confirms the piece's size, so only now is it safe to allocate.
-    bytes.reserve(std::min(byte_count, transfer.piece.byte_count()));
+    reserve_large_bytes(bytes, std::min(byte_count, transfer.piece.byte_count()));
     bytes.append(chunk);
   });
   return bytes;

@@ -4,6 +4,10 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <xxhash.h>
+#ifdef HALOGRAPH_HAS_XXHASH_DISPATCH
+// Redirects the XXH3 functions to the widest vectors of this processor. The hashes are the same.
+#include <xxh_x86dispatch.h>
+#endif
 
 namespace halograph {
 namespace {

@@ -11,8 +11,6 @@ namespace halograph {
 namespace {
 
 constexpr size_t kPageBytes = size_t{4} << 10;
-constexpr size_t kHugePageBytes = size_t{2} << 20;
-constexpr size_t kMinMappedBytes = size_t{256} << 10;
 constexpr size_t kCacheLineBytes = 64;
 
 size_t round_up_to_page(size_t byte_count) { return divide_rounding_up(byte_count, kPageBytes) * kPageBytes; }

@@ -8,8 +8,11 @@
 
 namespace halograph {
 
-// Returns memory aligned to a cache line. Large blocks are mapped directly, on huge pages where the system
-// allows, and return to the system when they are freed.
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+constexpr size_t kMinMappedBytes = size_t{256} << 10;
+
+// Returns memory aligned to a cache line. Blocks of at least kMinMappedBytes are mapped directly, on huge
+// pages where the system allows, and return to the system when they are freed.
 void* allocate_large_block(size_t byte_count);
 void free_large_block(void* block, size_t byte_count) noexcept;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/checksum.h"
 #include "exchange/frame.h"
 #include "exchange/round_tags.h"
 #include "kernels/rows.h"
@@ -52,6 +53,11 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
            .is_fresh = is_fresh,
            .phases = get_sent_phases(step, is_fresh, layout_.halo_groups.phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
+  // The threads share the first touch of the pages.
+  for (size_t index = 0; index < channels_.size() && !has_rows_ && settings_.has_gradients; ++index) {
+    channels_[index]->sender.get_references().initialize_rows(pool_);
+    channels_[index]->cache.get_rows().initialize_rows(pool_);
+  }
   has_rows_ = true;
   trace_ = trace;
   max_staleness_ = 0;
@@ -66,24 +72,32 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
 void BoundaryExchange::start_evaluation_pass(Step step, BoundaryExchange& training) {
   has_rows_ = false;
   start_pass(step, nullptr);
-  if (!has_state()) {
-    return;
-  }
   // Only the first point qualifies: later caches hold the noise of dropout, or wider rows.
-  const bool builds_on_caches = training.settings_.staleness_bound > 0 && training.has_rows_ &&
+  const bool builds_on_caches = has_state() && training.settings_.staleness_bound > 0 && training.has_rows_ &&
                                 training.settings_.wire_bits < plan_.wire_bits &&
                                 training.settings_.widths[0] == settings_.widths[0];
-  for (Channel* channel : std::span(channels_).subspan(builds_on_caches ? 1 : 0)) {
-    std::ranges::fill(channel->sender.get_references().get_bytes(), std::byte{0});
-    std::ranges::fill(channel->cache.get_rows().get_bytes(), std::byte{0});
-  }
+  base_channel_ = builds_on_caches ? &training.get_embedding_channel(0) : nullptr;
   if (builds_on_caches) {
     training.apply_pending_frames();
-    Channel& channel = get_embedding_channel(0);
-    Channel& training_channel = training.get_embedding_channel(0);
-    channel.sender.get_references().assign_rectified_rows(training_channel.sender.get_references());
-    channel.cache.get_rows().assign_rectified_rows(training_channel.cache.get_rows());
-    channel.sender.start_pass({.phases = plan_.phases, .wire_bits = training.settings_.wire_bits});
+    get_embedding_channel(0).sender.start_pass(
+        {.phases = plan_.phases, .wire_bits = training.settings_.wire_bits});
+  }
+  if (!channels_.empty()) {
+    get_embedding_channel(0).sender.get_references().initialize_rows(
+        pool_, builds_on_caches ? &base_channel_->sender.get_references() : nullptr);
+  }
+}
+
+// Each array of an evaluation occupies memory only while the pass uses it.
+void BoundaryExchange::replace_evaluation_rows(int point) {
+  get_embedding_channel(point).sender.get_references().discard_rows();
+  if (point > 0) {
+    get_embedding_channel(point - 1).cache.get_rows().discard_rows();
+  }
+  get_embedding_channel(point).cache.get_rows().initialize_rows(
+      pool_, point == 0 && base_channel_ != nullptr ? &base_channel_->cache.get_rows() : nullptr);
+  if (point + 1 < std::ssize(channels_)) {
+    get_embedding_channel(point + 1).sender.get_references().initialize_rows(pool_);
   }
 }
 
@@ -119,6 +133,9 @@ void BoundaryExchange::send_gradients(int point) {
 }
 
 void BoundaryExchange::wait_for_embeddings(int point) {
+  if (!settings_.has_gradients) {
+    replace_evaluation_rows(point);
+  }
   prepare_cache(get_embedding_channel(point));
   if (!predictors_.empty()) {
     predictors_[point].fit_maps(plan_);
@@ -173,6 +190,9 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
     frames[neighbor] = write_frame(channels, plan_, neighbor);
   });
+  for (Channel* channel : channels) {
+    channel->sender.discard_wire_rows();
+  }
   if (trace_ != nullptr) {
     trace_->trace_frames("send", plan_, channels, frames);
   }
@@ -247,21 +267,24 @@ bool BoundaryExchange::has_state() const {
          (settings_.staleness_bound > 0 || RowFormat{.wire_bits = settings_.wire_bits}.is_delta_coded());
 }
 
-void BoundaryExchange::compare_reference_checksums() {
-  std::vector<Bytes> payloads(layout_.neighbors.size());
-  std::vector<Bytes> expected_payloads(payloads.size());
-  pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
-    uint64_t reference_hash = 0;
-    uint64_t cache_hash = 0;
-    for (Channel* channel : channels_) {
-      reference_hash = channel->sender.get_references().hash_neighbor_rows(neighbor, reference_hash);
-      cache_hash = channel->cache.get_rows().hash_neighbor_rows(neighbor, cache_hash);
-    }
-    ByteWriter(payloads[neighbor]).write_value(reference_hash);
-    ByteWriter(expected_payloads[neighbor]).write_value(cache_hash);
+std::vector<Bytes> BoundaryExchange::hash_channel_ends(bool hashes_references) {
+  std::vector<uint64_t> hashes(layout_.neighbors.size() * channels_.size());
+  pool_.run_tasks(hashes.size(), [&](size_t index, int /*thread_index*/) {
+    Channel& channel = *channels_[index % channels_.size()];
+    const SlotRows& rows = hashes_references ? channel.sender.get_references() : channel.cache.get_rows();
+    hashes[index] = rows.hash_neighbor_rows(index / channels_.size());
   });
-  all_to_all_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kCheckpoint);
-  payloads = all_to_all_.finish_round(kCacheStateTag);
+  std::vector<Bytes> payloads(layout_.neighbors.size());
+  for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    const std::span neighbor_hashes(&hashes[neighbor * channels_.size()], channels_.size());
+    ByteWriter(payloads[neighbor]).write_value(compute_hash(view_bytes(neighbor_hashes)));
+  }
+  return payloads;
+}
+
+void BoundaryExchange::compare_reference_checksums() {
+  const std::vector<Bytes> expected_payloads = hash_channel_ends(/*hashes_references=*/false);
+  const std::vector<Bytes> payloads = all_to_all_.finish_round(kCacheStateTag);
   for (size_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
     if (payloads[neighbor] != expected_payloads[neighbor]) {
       throw_error(ErrorCode::kInternal,
@@ -278,7 +301,9 @@ void BoundaryExchange::save_state(Bytes& output) {
   if (!has_rows_ || !has_state()) {
     return;
   }
-  compare_reference_checksums();
+  // The neighbors' checksums travel during the copy.
+  all_to_all_.start_round(kCacheStateTag, hash_channel_ends(/*hashes_references=*/true),
+                          TrafficClass::kCheckpoint);
   writer.write_value(effects_.cache_errors);
   writer.write_sized(effects_.curvatures);
   for (const DriftPredictor& predictor : predictors_) {
@@ -288,10 +313,11 @@ void BoundaryExchange::save_state(Bytes& output) {
   for (const Channel* channel : channels_) {
     max_byte_count += channel->cache.get_max_state_bytes();
   }
-  output.reserve(max_byte_count);
+  reserve_large_bytes(output, max_byte_count, pool_);
   for (const Channel* channel : channels_) {
     channel->cache.save_state(writer);
   }
+  compare_reference_checksums();
 }
 
 void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
@@ -310,24 +336,23 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
   }
 }
 
+// One channel at a time, because its frames are as large as its caches.
 void BoundaryExchange::restore_references() {
   if (!has_rows_) {
     return;
   }
   for (Channel* channel : channels_) {
     std::vector<Bytes> payloads(layout_.neighbors.size());
-    for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
       channel->cache.get_rows().write_neighbor_rows(neighbor, payloads[neighbor]);
-    }
+    });
     all_to_all_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
-  }
-  for (Channel* channel : channels_) {
-    const std::vector<Bytes> payloads = all_to_all_.finish_round(kCacheStateTag);
-    for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+    payloads = all_to_all_.finish_round(kCacheStateTag);
+    pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
       ByteReader reader(payloads[neighbor], "frame of reference rows");
       channel->sender.get_references().read_neighbor_rows(neighbor, reader);
       reader.expect_end();
-    }
+    });
   }
 }
 

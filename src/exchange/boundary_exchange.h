@@ -98,6 +98,10 @@ class BoundaryExchange final : public Boundary {
   void apply_frames(const Round& round, std::span<const Bytes> frames);
   // Applies every round that is due for `channel` and checks the ages of its rows against the bound.
   void prepare_cache(const Channel& channel);
+  void replace_evaluation_rows(int point);
+  // One checksum per neighbor, of its references or of its caches in all channels.
+  std::vector<Bytes> hash_channel_ends(bool hashes_references);
+  // Finishes the round that carries the checksums of the neighbors' references.
   void compare_reference_checksums();
 
   ExchangeSettings settings_;
@@ -110,6 +114,8 @@ class BoundaryExchange final : public Boundary {
   std::deque<DriftPredictor> predictors_;  // by point, or empty
   std::vector<CurvatureProbe> probes_;     // likewise
 
+  // The training channel from whose rows the first point of this evaluation pass starts, if any.
+  Channel* base_channel_ = nullptr;
   bool has_rows_ = false;
   PassPlan plan_;
   const RowTrace* trace_ = nullptr;

@@ -21,12 +21,13 @@ void RowSender::start_pass(const PassPlan& plan) {
   format_.wire_bits = plan.wire_bits;
   phases_ = plan.phases;
   sent_slots_ = groups_.get_phase_slots(plan.phases);
-  wire_rows_.resize(sent_slots_.get_row_count() * format_.get_wire_bytes());
+  const size_t byte_count = sent_slots_.get_row_count() * format_.get_wire_bytes();
   scales_.resize(sent_slots_.get_row_count());
   // The first pass of a stale exchange sends many times more than the others.
-  if (wire_rows_.capacity() > 4 * wire_rows_.size()) {
-    wire_rows_.shrink_to_fit();
+  if (wire_rows_.capacity() > 4 * byte_count || wire_rows_.capacity() < byte_count) {
+    wire_rows_ = LargeVector<std::byte>(byte_count);
   }
+  wire_rows_.resize(byte_count);
 }
 
 size_t RowSender::get_max_section_bytes(uint32_t neighbor) const {

@@ -49,6 +49,9 @@ class RowSender {
   // Appends this pass's rows for `neighbor`, or nothing if it has none.
   void write_section(uint32_t neighbor, Bytes& frame) const;
 
+  // Follows the pass's last write_section.
+  void discard_wire_rows() { discard_contents(wire_rows_); }
+
   // The rows have no bytes unless the sender keeps references.
   SlotRows& get_references() { return references_; }
 

@@ -14,7 +14,7 @@ Bytes write_frame(std::span<Channel* const> channels, const PassPlan& plan, uint
   for (const Channel* channel : channels) {
     max_byte_count += channel->sender.get_max_section_bytes(neighbor);
   }
-  frame.reserve(max_byte_count);
+  reserve_large_bytes(frame, max_byte_count);
   ByteWriter(frame).write_varint(plan.step);
   for (const Channel* channel : channels) {
     channel->sender.write_section(neighbor, frame);

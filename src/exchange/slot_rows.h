@@ -4,7 +4,7 @@
 #include <cstddef>
 
 #include "common/bytes.h"
-#include "common/large_vector.h"
+#include "common/pages.h"
 #include "exchange/halo_layout.h"
 #include "exchange/row_codec.h"
 
@@ -17,7 +17,7 @@ class SlotRows {
       : groups_(groups),
         format_(format),
         row_bytes_(format.get_stored_bytes()),
-        bytes_(groups.get_slot_count() * row_bytes_, std::byte{0}) {}
+        bytes_(allocate_zero_bytes(groups.get_slot_count() * row_bytes_)) {}
 
   // To be used as an input only.
   MatrixView get_view() const {
@@ -45,11 +45,14 @@ class SlotRows {
   // The same for a tile whose rows are `slots`. The model's next matrix products do the loading.
   void prefetch_next_slots(RowRange slots) const;
 
-  // Copies bf16 rows of the same shape, with zeros for their negative values.
-  void assign_rectified_rows(const SlotRows& source);
+  // Sets every row to zero or, with a `source` of the same shape in bf16, to its row without negative values.
+  void initialize_rows(ThreadPool& pool, const SlotRows* source = nullptr);
+
+  // The rows are unspecified until initialize_rows, and large ones occupy no memory.
+  void discard_rows() { discard_contents(bytes_); }
 
   // These three cover the slots of one neighbor in every phase.
-  uint64_t hash_neighbor_rows(uint32_t neighbor, uint64_t seed) const;
+  uint64_t hash_neighbor_rows(uint32_t neighbor) const;
   void write_neighbor_rows(uint32_t neighbor, Bytes& output) const;
   void read_neighbor_rows(uint32_t neighbor, ByteReader& reader);
 

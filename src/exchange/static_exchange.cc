@@ -2,6 +2,7 @@
 
 #include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
+#include "common/pages.h"
 #include "exchange/round_tags.h"
 
 namespace halograph {
@@ -15,8 +16,8 @@ void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_r
                   "owned_rows and halo_rows have row_bytes bytes per row");
   std::vector<Bytes> payloads(layout_.neighbors.size());
   for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    payloads[neighbor].reserve(boundary.count_neighbor_slots({0, boundary.phase_count}, neighbor) *
-                               row_bytes);
+    reserve_large_bytes(payloads[neighbor],
+                        boundary.count_neighbor_slots({0, boundary.phase_count}, neighbor) * row_bytes);
     for (uint32_t phase = 0; phase < boundary.phase_count; ++phase) {
       const RowRange slots = boundary.get_group_slots(phase, neighbor);
       for (SlotId slot = slots.begin; slot < slots.end; ++slot) {

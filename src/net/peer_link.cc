@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/pages.h"
+
 namespace halograph {
 namespace {
 
@@ -93,6 +95,9 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
     if (partial_message_.empty()) {
       partial_message_ = std::move(frame);
     } else {
+      if (partial_message_.size() + frame.size() > partial_message_.capacity()) {
+        reserve_large_bytes(partial_message_, 2 * (partial_message_.size() + frame.size()));
+      }
       partial_message_ += frame;
     }
     if (kind == FrameKind::kLastChunk) {
