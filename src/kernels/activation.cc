@@ -90,24 +90,33 @@ HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const 
   }
 }
 
-// Zeroes the gradient where the output's bits under `mask` equal `pattern`, and scales the rest.
-template <typename Format>
-HWY_NOINLINE void mask_typed_gradient(MatrixView output, uint32_t mask, uint32_t pattern, float scale,
-                                      MatrixView gradient) {
+template <typename Format, Derivative kDerivative>
+HWY_NOINLINE void mask_typed_gradient(MatrixView output, float scale, MatrixView gradient) {
+  using Element = typename Format::Element;
+  using Bits = hwy::UnsignedFromSize<sizeof(Element)>;
+  constexpr hn::Rebind<Bits, decltype(kFloats)> kElements;
+  constexpr uint32_t kSignBit = uint32_t{1} << (8 * sizeof(Element) - 1);
   for (uint32_t row = 0; row < gradient.row_count; ++row) {
-    const auto* activations = output.get_row<typename Format::Element>(row);
+    const auto* activations = output.get_row<Bits>(row);
     float* values = gradient.get_row(row);
-    visit_column_groups(gradient.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-      const Vectors<kCount> outputs = load_vectors<Format, kCount>(activations + column);
-      HALOGRAPH_UNROLL
-      for (uint32_t part = 0; part < kCount; ++part) {
-        float* address = values + column + part * kLaneCount;
-        const WordVector bits = hn::And(get_bits(outputs.parts[part]), hn::Set(kWords, mask));
-        const auto is_zero = hn::RebindMask(kFloats, hn::Eq(bits, hn::Set(kWords, pattern)));
-        const FloatVector scaled = hn::Mul(hn::LoadU(kFloats, address), hn::Set(kFloats, scale));
-        hn::StoreU(hn::IfThenZeroElse(is_zero, scaled), kFloats, address);
+#pragma GCC unroll 4
+    for (size_t column = 0; column < gradient.column_count; column += kLaneCount) {
+      WordVector bits;
+      if constexpr (sizeof(Element) == 2) {
+        bits = hn::PromoteTo(kWords, hn::LoadU(kElements, activations + column));
+      } else {
+        bits = hn::LoadU(kElements, activations + column);
       }
-    });
+      if constexpr (kDerivative == Derivative::kReluAndDropout) {
+        bits = hn::And(bits, hn::Set(kWords, kSignBit - 1));
+      }
+      const auto is_kept = hn::Ne(bits, hn::Set(kWords, kDerivative == Derivative::kDropout ? kSignBit : 0));
+      FloatVector result = hn::LoadU(kFloats, values + column);
+      if constexpr (kDerivative != Derivative::kRelu) {
+        result = hn::Mul(result, hn::Set(kFloats, scale));
+      }
+      hn::StoreU(hn::IfThenElseZero(hn::RebindMask(kFloats, is_kept), result), kFloats, values + column);
+    }
   }
 }
 
@@ -128,12 +137,14 @@ void activate_rows(const MatrixView& values, const Dropout& dropout, const Input
 
 void mask_gradient(Derivative derivative, const Dropout& dropout, const MatrixView& output,
                    const MatrixView& gradient) {
-  constexpr uint32_t kSignBit = 0x80000000;
-  const uint32_t mask = derivative == Derivative::kReluAndDropout ? ~kSignBit : ~0U;
-  const uint32_t pattern = derivative == Derivative::kDropout ? kSignBit : 0;
-  const float scale = derivative == Derivative::kRelu ? 1 : dropout.get_scale();
+  const bool is_flat = output.is_contiguous() && gradient.is_contiguous();
   visit_format(output.type, [&]<typename Format>(Format) {
-    mask_typed_gradient<Format>(output, mask, pattern, scale, gradient);
+    using enum Derivative;
+    const auto mask_rows = derivative == kDropout ? mask_typed_gradient<Format, kDropout>
+                           : derivative == kRelu  ? mask_typed_gradient<Format, kRelu>
+                                                  : mask_typed_gradient<Format, kReluAndDropout>;
+    mask_rows(is_flat ? output.get_flattened() : output, dropout.get_scale(),
+              is_flat ? gradient.get_flattened() : gradient);
   });
 }
 

@@ -82,12 +82,17 @@ void copy_rows(const MatrixView& source, const MatrixView& destination, const Co
                       (options.source_rows != nullptr || options.destination_rows != nullptr ||
                        source.row_count == destination.row_count),
                   "the operands of copy_rows have matching shapes");
-  HALOGRAPH_DISPATCH(convert_rows)(source, destination, options);
+  if (options.source_rows == nullptr && options.destination_rows == nullptr && options.row_scales == nullptr &&
+      source.is_contiguous() && destination.is_contiguous()) {
+    HALOGRAPH_DISPATCH(convert_rows)(source.get_flattened(), destination.get_flattened(), options);
+  } else {
+    HALOGRAPH_DISPATCH(convert_rows)(source, destination, options);
+  }
 }
 
 void fill_with_zeros(const MatrixView& rows) {
   const size_t row_bytes = rows.column_count * get_element_size(rows.type);
-  if (rows.stride == rows.column_count) {
+  if (rows.is_contiguous()) {
     std::memset(rows.data, 0, rows.row_count * row_bytes);
     return;
   }
