@@ -1,6 +1,7 @@
 #include "kernels/activation.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "common/random.h"
 
@@ -64,28 +65,43 @@ HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const 
                             hn::IfThenZeroElse(is_inactive, hn::Mul(original, scale)));
     }
   };
+  // Hashing the nodes in a loop of their own halves the dependency chain of a row.
+  static thread_local std::vector<uint32_t> node_hashes;
+  node_hashes.resize(values.row_count);
+  uint32_t* hashes = node_hashes.data();
+  if constexpr (kHasDropout) {
+#pragma omp simd
+    for (uint32_t row = 0; row < values.row_count; ++row) {
+      hashes[row] = hash_node(dropout, nodes[row]);
+    }
+  }
+  const size_t pair_end = values.column_count / kHashBlockWidth * kHashBlockWidth;
   for (uint32_t row = 0; row < values.row_count; ++row) {
     const float* input = values.get_row(row);
     auto* address = output.get_row<typename Format::Element>(row);
-    const WordVector row_keys =
-        hn::Add(lane_keys, hn::Set(kWords, kHasDropout ? hash_node(dropout, nodes[row]) : 0));
-    for (size_t block = 0; block < values.column_count; block += kHashBlockWidth) {
+    WordVector keys = hn::Add(lane_keys, hn::Set(kWords, hashes[row]));
+    const auto hash_columns = [&](size_t offset) HALOGRAPH_INLINE {
+      return mix_words(hn::Add(keys, hn::Set(kWords, offset * kColumnMultiplier)));
+    };
+    for (size_t block = 0; block < pair_end; block += kHashBlockWidth) {
       HALOGRAPH_UNROLL
       for (size_t offset = 0; offset < kColumnAlignment; offset += kLaneCount) {
         const size_t column = block + offset;
-        const WordVector bits = mix_words(hn::Add(row_keys, hn::Set(kWords, column * kColumnMultiplier)));
+        const WordVector bits = hash_columns(offset);
         const FloatVector first = activate_vector(input + column, hn::ShiftLeft<16>(bits));
-        if (block + kColumnAlignment == values.column_count) {
-          Format::store_values(first, address + column);
-        } else if constexpr (kLaneCount == kColumnAlignment) {
-          store_vectors<Format, 2>({{first, activate_vector(input + column + kColumnAlignment, bits)}},
-                                   address + column);
+        const FloatVector second = activate_vector(input + column + kColumnAlignment, bits);
+        if constexpr (kLaneCount == kColumnAlignment) {
+          store_vectors<Format, 2>({{first, second}}, address + column);
         } else {
           Format::store_values(first, address + column);
-          Format::store_values(activate_vector(input + column + kColumnAlignment, bits),
-                               address + column + kColumnAlignment);
+          Format::store_values(second, address + column + kColumnAlignment);
         }
       }
+      keys = hn::Add(keys, hn::Set(kWords, kHashBlockWidth * kColumnMultiplier));
+    }
+    for (size_t column = pair_end; column < values.column_count; column += kLaneCount) {
+      const WordVector bits = hash_columns(column - pair_end);
+      Format::store_values(activate_vector(input + column, hn::ShiftLeft<16>(bits)), address + column);
     }
   }
 }

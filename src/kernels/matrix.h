@@ -53,7 +53,9 @@ struct MatrixView {
   bool is_contiguous() const { return stride == column_count; }
 
   // All values of a contiguous matrix as one row, which saves an elementwise kernel its cost per row.
-  MatrixView get_flattened() const { return {data, type, 1, row_count * column_count, row_count * column_count}; }
+  MatrixView get_flattened() const {
+    return {data, type, 1, row_count * column_count, row_count * column_count};
+  }
 
   MatrixView get_columns(uint32_t first_column, uint32_t count) const {
     return {static_cast<std::byte*>(data) + first_column * get_element_size(type), type, row_count, count,

@@ -82,8 +82,8 @@ void copy_rows(const MatrixView& source, const MatrixView& destination, const Co
                       (options.source_rows != nullptr || options.destination_rows != nullptr ||
                        source.row_count == destination.row_count),
                   "the operands of copy_rows have matching shapes");
-  if (options.source_rows == nullptr && options.destination_rows == nullptr && options.row_scales == nullptr &&
-      source.is_contiguous() && destination.is_contiguous()) {
+  if (options.source_rows == nullptr && options.destination_rows == nullptr &&
+      options.row_scales == nullptr && source.is_contiguous() && destination.is_contiguous()) {
     HALOGRAPH_DISPATCH(convert_rows)(source.get_flattened(), destination.get_flattened(), options);
   } else {
     HALOGRAPH_DISPATCH(convert_rows)(source, destination, options);
