@@ -9,6 +9,8 @@
 
 #include <array>
 #include <climits>
+#include <ctime>
+#include <fstream>
 
 #include "common/build_info.h"
 #include "common/checksum.h"
@@ -76,6 +78,20 @@ void release_process_memory() {
   } catch (const Error& error) {
     spdlog::debug("the peak memory of the next job includes earlier jobs: {}", error.what());
   }
+}
+
+ThreadTimes read_thread_times() {
+  timespec cpu_time{};
+  if (::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time) != 0) {
+    throw_system_error("read", "the thread's CPU time");
+  }
+  // The first field trails the clock above by up to a tick. A kernel without CONFIG_SCHED_INFO has no such
+  // file.
+  int64_t ignored_nanoseconds = 0;
+  int64_t run_queue_nanoseconds = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ignored_nanoseconds >> run_queue_nanoseconds;
+  return {std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
+          Duration(run_queue_nanoseconds)};
 }
 
 void raise_descriptor_limit() {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "control.pb.h"
+#include "worker/step_statistics.h"
 
 namespace halograph {
 
@@ -18,6 +19,9 @@ uint64_t get_process_peak_memory_bytes();
 
 // Returns the allocator's free memory to the system and restarts the measurement of the peak.
 void release_process_memory();
+
+// The totals of the calling thread.
+ThreadTimes read_thread_times();
 
 // Raises the limit on open descriptors to its maximum, since a worker may connect to every other one.
 void raise_descriptor_limit();

@@ -81,12 +81,17 @@ void StepLoop::run_step() {
   const int64_t discarded_step_count = state.discarded_step_count();
   const uint64_t boundary_byte_count = get_boundary_byte_count();
   const Duration wait_time = context_.mesh.get_statistics().wait_time;
+  const ThreadTimes thread_times = context_.get_thread_times();
 
   const Instant step_start_time = runtime.get_time();
   const StepRequests requests = context_.trainer.run_step(local_requests);
-  StepMeasurement measurement{.is_fresh = get_last_record(state).is_fresh(),
+  const MeshStatistics mesh_statistics = context_.mesh.get_statistics();
+  StepMeasurement measurement{.step = state.step(),
+                              .is_fresh = get_last_record(state).is_fresh(),
                               .step_time = runtime.get_time() - step_start_time,
-                              .wait_time = context_.mesh.get_statistics().wait_time - wait_time,
+                              .wait_time = mesh_statistics.wait_time - wait_time,
+                              .thread_times = context_.get_thread_times() - thread_times,
+                              .round_trip_time = mesh_statistics.round_trip_time,
                               .boundary_byte_count = get_boundary_byte_count() - boundary_byte_count};
   if (state.discarded_step_count() != discarded_step_count) {
     measurement.kind = StepMeasurement::Kind::kGuardTrial;

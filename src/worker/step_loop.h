@@ -29,6 +29,7 @@ struct StepLoopContext {
   Instant& last_snapshot_time;
   // Called after a change that the leader waits for.
   std::function<void()> notify_change;
+  std::function<ThreadTimes()> get_thread_times;
 };
 
 class StepLoop {

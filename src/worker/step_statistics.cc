@@ -20,6 +20,18 @@ double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection g
   return compute_median(std::move(seconds));
 }
 
+proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
+  const auto get_seconds = [](Duration duration) { return static_cast<float>(convert_to_seconds(duration)); };
+  proto::StepTiming timing;
+  timing.set_step(measurement.step);
+  timing.set_busy_seconds(get_seconds(measurement.step_time - measurement.wait_time));
+  timing.set_wait_seconds(get_seconds(measurement.wait_time));
+  timing.set_cpu_seconds(get_seconds(measurement.thread_times.cpu_time));
+  timing.set_run_queue_seconds(get_seconds(measurement.thread_times.run_queue_time));
+  timing.set_round_trip_seconds(get_seconds(measurement.round_trip_time));
+  return timing;
+}
+
 }  // namespace
 
 void StepStatistics::add_step(const StepMeasurement& measurement) {
@@ -61,6 +73,9 @@ void StepStatistics::fill_report(proto::RunReport& report) const {
   report.set_busy_seconds(get_median_seconds(
       recent_steps_, [](const StepMeasurement& step) { return step.step_time - step.wait_time; }));
   report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
+  for (const StepMeasurement& measurement : recent_steps_) {
+    *report.add_recent_steps() = make_step_timing(measurement);
+  }
   proto::RunStatistics& statistics = *report.mutable_statistics() = totals_;
   statistics.set_step_seconds_median(get_step_seconds_quantile(0.5));
   statistics.set_step_seconds_p99(get_step_seconds_quantile(0.99));

@@ -5,19 +5,33 @@
 #include <map>
 #include <string>
 
+#include "common/ids.h"
 #include "common/runtime.h"
 #include "control.pb.h"
 
 namespace halograph {
 
+// What the kernel's scheduler accounts to one thread. A time that the system does not report is 0.
+struct ThreadTimes {
+  Duration cpu_time{};
+  Duration run_queue_time{};  // runnable, without a core
+
+  ThreadTimes operator-(const ThreadTimes& earlier) const {
+    return {cpu_time - earlier.cpu_time, run_queue_time - earlier.run_queue_time};
+  }
+};
+
 struct StepMeasurement {
   enum class Kind : uint8_t { kPlain, kEvaluation, kGuardTrial };
 
   Kind kind = Kind::kPlain;
+  Step step = 0;
   bool is_fresh = false;
   Duration step_time{};      // of Trainer::run_step
   Duration wait_time{};      // the part of step_time spent waiting for peers
   Duration snapshot_time{};  // for the previous commit before the step, and for a snapshot after it
+  ThreadTimes thread_times;  // during step_time
+  Duration round_trip_time{};
   uint64_t boundary_byte_count = 0;
 };
 
@@ -26,7 +40,7 @@ class StepStatistics {
   void add_step(const StepMeasurement& measurement);
   void add_phase_time(const std::string& phase, Duration duration);
 
-  // Sets the busy and wait times, and the members of `statistics` that describe steps and phases.
+  // Sets the timings of the recent steps, and the members of `statistics` that describe steps and phases.
   void fill_report(proto::RunReport& report) const;
 
  private:

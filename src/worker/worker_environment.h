@@ -14,6 +14,7 @@
 #include "net/network.h"
 #include "net/peer_mesh.h"
 #include "training/trainer.h"
+#include "worker/step_statistics.h"
 
 namespace halograph {
 
@@ -49,9 +50,11 @@ struct WorkerEnvironment {
   std::function<uint64_t()> get_peak_memory_bytes = [] { return uint64_t{0}; };
   // Returns freed memory to the system. Called between jobs.
   std::function<void()> release_memory = [] {};
+  // The totals of the calling thread.
+  std::function<ThreadTimes()> get_thread_times = [] { return ThreadTimes{}; };
 };
 
-// An environment with the product's datasets, trainer and mesh, and without the memory functions.
+// An environment with the product's datasets, trainer and mesh, and without the memory and thread functions.
 WorkerEnvironment make_worker_environment(Runtime& runtime, Network& network, FileSystem& file_system);
 
 }  // namespace halograph

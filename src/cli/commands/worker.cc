@@ -73,6 +73,7 @@ void run_worker(const WorkerArguments& arguments) {
       make_worker_environment(get_system_runtime(), *network, get_system_file_system());
   environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
   environment.release_memory = release_process_memory;
+  environment.get_thread_times = read_thread_times;
   const WorkerOptions options = make_worker_options(arguments, cluster);
   spdlog::info("worker {} of machine {} listens at {}", options.info.name(), options.info.machine(),
                network->get_address());
