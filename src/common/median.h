@@ -17,4 +17,11 @@ inline double compute_median(std::vector<double> values) {
   return *middle;
 }
 
+template <typename Range, typename Projection>
+double compute_median_of(const Range& items, Projection projection) {
+  std::vector<double> values(std::ranges::size(items));
+  std::ranges::transform(items, values.begin(), projection);
+  return compute_median(std::move(values));
+}
+
 }  // namespace halograph

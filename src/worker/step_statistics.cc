@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <vector>
 
 #include "common/median.h"
 
@@ -15,9 +14,8 @@ constexpr double kBucketWidth = 0.005;
 
 template <typename Projection>
 double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection get_duration) {
-  std::vector<double> seconds(steps.size());
-  std::ranges::transform(steps, seconds.begin(), convert_to_seconds, get_duration);
-  return compute_median(std::move(seconds));
+  return compute_median_of(
+      steps, [&](const StepMeasurement& step) { return convert_to_seconds(get_duration(step)); });
 }
 
 proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
@@ -29,6 +27,7 @@ proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
   timing.set_cpu_seconds(get_seconds(measurement.thread_times.cpu_time));
   timing.set_run_queue_seconds(get_seconds(measurement.thread_times.run_queue_time));
   timing.set_round_trip_seconds(get_seconds(measurement.round_trip_time));
+  timing.set_is_fresh(measurement.is_fresh);
   return timing;
 }
 

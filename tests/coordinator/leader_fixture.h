@@ -139,6 +139,17 @@ class LeaderTest : public testing::Test {
     send_heartbeat(name);
   }
 
+  // The worker's next heartbeat shows `step` as its only recent one.
+  proto::StepTiming& set_step_timing(const std::string& name, Step step, float busy_seconds) {
+    proto::RunReport& run = edit_run(name);
+    run.set_step(step);
+    run.clear_recent_steps();
+    proto::StepTiming& timing = *run.add_recent_steps();
+    timing.set_step(step);
+    timing.set_busy_seconds(busy_seconds);
+    return timing;
+  }
+
   proto::StoredJob& edit_stored_job(const std::string& name) {
     auto& stored_jobs = *heartbeats_.at(name).mutable_stored_jobs();
     if (stored_jobs.empty()) {

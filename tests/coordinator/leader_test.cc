@@ -247,11 +247,9 @@ TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
   // Worker "b" changes between full speed and a quarter of it every 20 s, for an hour.
   for (Step step = 1; step <= 3600; ++step) {
     for (const std::string name : {"a", "b"}) {
-      proto::RunReport& run = edit_run(name);
-      const double slowdown = name == "b" && step / 20 % 2 == 1 ? 4 : 1;
-      run.set_step(step);
-      run.set_busy_seconds(slowdown *
-                           get_job().record.layout().expected_seconds(static_cast<int>(run.partition())));
+      const float slowdown = name == "b" && step / 20 % 2 == 1 ? 4 : 1;
+      const auto partition = static_cast<int>(edit_run(name).partition());
+      set_step_timing(name, step, slowdown * get_job().record.layout().expected_seconds(partition));
     }
     advance_seconds(1);
     if (const std::optional<Move> move = get_job().generation.move) {
@@ -266,14 +264,40 @@ TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
 
 TEST_F(RunningJobTest, NoMoveIsWorthwhileNearTheEnd) {
   const Step first_step = get_job().config.steps - 40;
-  edit_run("a").set_busy_seconds(0.01);
-  edit_run("b").set_busy_seconds(0.03);
   for (Step step = first_step; step < first_step + 30; ++step) {
-    edit_run("a").set_step(step);
-    edit_run("b").set_step(step);
+    set_step_timing("a", step, 0.01);
+    set_step_timing("b", step, 0.03);
     advance_seconds(1);
   }
   EXPECT_EQ(format_partitions(state_, get_job())[1]["straggler_cause"], "compute");
+  EXPECT_FALSE(get_job().generation.move);
+}
+
+TEST_F(RunningJobTest, RecoveredWorkerGetsItsShardsBackForASmallLoss) {
+  get_job().record.mutable_layout()->set_relative_speeds(1, 0.98);
+  get_job().record.mutable_layout()->set_expected_seconds(1, 0.98);
+  // A move takes 1 s, and the 250 steps that remain would gain 0.25 s of their 25.
+  const Step first_step = get_job().config.steps - 262;
+  for (Step step = first_step; step < first_step + 12; ++step) {
+    set_step_timing("a", step, 0.1);
+    set_step_timing("b", step, 0.098);
+    advance_seconds(1);
+  }
+  EXPECT_THAT(get_job().generation.move.value().cause, HasSubstr("worker b has recovered"));
+}
+
+TEST_F(RunningJobTest, ChangeToFreshExchangeIsNoSlowLink) {
+  for (Step step = 1; step <= 100; ++step) {
+    const bool is_fresh = step > 30;
+    for (const std::string name : {"a", "b"}) {
+      proto::StepTiming& timing = set_step_timing(name, step, 0.1);
+      timing.set_is_fresh(is_fresh);
+      timing.set_wait_seconds(is_fresh ? 0.2 : 0.01);
+      timing.set_round_trip_seconds(is_fresh && name == "b" ? 0.15 : 0.001);
+    }
+    advance_seconds(1);
+  }
+  EXPECT_EQ(format_partitions(state_, get_job())[1]["straggler_cause"], "network");
   EXPECT_FALSE(get_job().generation.move);
 }
 

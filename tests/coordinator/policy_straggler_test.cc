@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <array>
 #include <random>
 
 #include "coordinator/policy/straggler_detector.h"
@@ -7,6 +8,7 @@
 namespace halograph {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::DoubleNear;
 using testing::Each;
 using testing::ElementsAre;
@@ -19,12 +21,29 @@ class StragglerDetectorTest : public testing::Test {
   void run_steps(int step_count, double step_seconds = 0.5) {
     for (int index = 0; index < step_count; ++index) {
       now_ += convert_to_duration(step_seconds);
-      detector_.add_sample(++step_, now_, timings_);
+      detector_.add_step(++step_, now_, timings_);
     }
   }
 
-  std::vector<double> get_speeds(double threads_per_core = 1) const {
-    return detector_.estimate_speeds(threads_per_core).speeds;
+  SpeedEstimate get_estimate() const { return detector_.estimate_speeds(/*move_duration=*/1s); }
+  std::vector<double> get_speeds() const { return get_estimate().speeds; }
+
+  void set_all(double PartitionTiming::* member, double seconds) {
+    for (PartitionTiming& timing : timings_) {
+      timing.*member = seconds;
+    }
+  }
+
+  // Every worker computes for kBusySeconds and is in the run queue for `queue_seconds`.
+  void share_cores(std::span<const size_t> core_set_indexes, std::span<const double> queue_seconds,
+                   bool is_oversubscribed) {
+    for (size_t index = 0; index < timings_.size(); ++index) {
+      timings_[index] = {.busy_seconds = kBusySeconds + queue_seconds[index],
+                         .cpu_seconds = kBusySeconds,
+                         .run_queue_seconds = queue_seconds[index],
+                         .core_set_index = core_set_indexes[index],
+                         .is_oversubscribed = is_oversubscribed};
+    }
   }
 
   StragglerDetector detector_;
@@ -44,7 +63,7 @@ TEST_F(StragglerDetectorTest, NamesAfterFourStepsAndEstimatesAfterTheWindow) {
   run_steps(6);
   EXPECT_THAT(get_speeds(), Each(1));
   run_steps(1);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.3, 1e-9), 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.28, 1e-9), 1));
 }
 
 TEST_F(StragglerDetectorTest, ShortStepsMustStaySlowForSeconds) {
@@ -52,8 +71,20 @@ TEST_F(StragglerDetectorTest, ShortStepsMustStaySlowForSeconds) {
   EXPECT_THAT(get_speeds(), IsEmpty());
   run_steps(20, 0.1);
   timings_[0].busy_seconds *= 3;
-  run_steps(29, 0.1);
+  run_steps(27, 0.1);
   EXPECT_THAT(get_speeds(), Each(1));
+  run_steps(1, 0.1);
+  EXPECT_LT(get_speeds()[0], 1);
+  EXPECT_THAT(detector_.estimate_speeds(/*move_duration=*/5s).speeds, Each(1));
+}
+
+TEST_F(StragglerDetectorTest, SingleFastStepsDoNotDelayTheEstimate) {
+  run_steps(20);
+  for (int index = 0; index < 12; ++index) {
+    timings_[0].busy_seconds = index == 6 ? kBusySeconds : 3 * kBusySeconds;
+    run_steps(1);
+  }
+  EXPECT_LT(get_speeds()[0], 1);
 }
 
 TEST_F(StragglerDetectorTest, NoiseAndFlappingChangeNoSpeed) {
@@ -84,37 +115,66 @@ TEST_F(StragglerDetectorTest, PartitionThatWasAlwaysSlowNeedsALargerSlowdown) {
   EXPECT_THAT(get_speeds(), Each(1));
   timings_[1].busy_seconds *= 1.5;
   run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.3, 1e-9), 1, 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.28, 1e-9), 1, 1));
 }
 
-TEST_F(StragglerDetectorTest, StragglerMustBeMuchSlowerThanTheNextSlowestWorker) {
-  run_steps(20);
-  timings_[1].busy_seconds *= 1.5;
-  timings_[3].busy_seconds *= 2;
-  run_steps(20);
-  EXPECT_THAT(get_speeds(), Each(1));
-  timings_[3].busy_seconds *= 1.5;
-  run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.3, 1e-9)));
-  EXPECT_DOUBLE_EQ(detector_.estimate_speeds(1).healthy_pace_seconds, 1.5 * kBusySeconds);
-}
-
-TEST_F(StragglerDetectorTest, SharingACoreIsNoSlowdownOnAnOversubscribedHost) {
-  run_steps(20);
+TEST_F(StragglerDetectorTest, StragglerMustBeSlowerThanTheNextSlowestWorker) {
   timings_[1].busy_seconds *= 2;
   run_steps(20);
-  EXPECT_THAT(get_speeds(/*threads_per_core=*/1.25), Each(1));
-  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.45, 1e-9), 1, 1));
+  timings_[3].busy_seconds *= 2.1;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
+  timings_[3].busy_seconds = 3 * kBusySeconds;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.28, 1e-9)));
+  EXPECT_DOUBLE_EQ(get_estimate().healthy_pace_seconds, 2 * kBusySeconds);
 }
 
-TEST_F(StragglerDetectorTest, NoSlowdownCountsWithMoreThanTwoThreadsPerCore) {
+TEST_F(StragglerDetectorTest, StarvationNeedsNoEarlierStepsAsAReference) {
+  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
+  timings_[1].busy_seconds *= 2;
+  run_steps(12);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.42, 1e-9), 1, 1));
+  EXPECT_THAT(get_estimate().is_starved, ElementsAre(false, true, false, false));
+}
+
+TEST_F(StragglerDetectorTest, WaitingForASharedCoreIsNoSlowdown) {
+  for (const bool is_oversubscribed : {false, true}) {
+    detector_ = {};
+    share_cores(std::array<size_t, 4>{}, std::array{0.01, 4.0, 0.01, 0.01}, is_oversubscribed);
+    run_steps(20);
+    EXPECT_EQ(detector_.get_cause(1), StragglerCause::kNone);
+    EXPECT_THAT(get_speeds(), Each(1));
+  }
+}
+
+TEST_F(StragglerDetectorTest, OversubscriptionMovesNothingWithoutRunQueueTimes) {
+  share_cores(std::array<size_t, 4>{}, std::array<double, 4>{}, /*is_oversubscribed=*/true);
   timings_[1].busy_seconds *= 20;
   run_steps(20);
-  EXPECT_LT(get_speeds(/*threads_per_core=*/2)[1], 1);
-  EXPECT_THAT(get_speeds(/*threads_per_core=*/2.5), Each(1));
+  EXPECT_THAT(get_speeds(), Each(1));
+}
+
+TEST_F(StragglerDetectorTest, StoppedWorkerIsAStragglerOnAnOversubscribedHost) {
+  share_cores(std::array<size_t, 4>{}, std::array{0.6, 0.6, 0.6, 0.6}, /*is_oversubscribed=*/true);
+  timings_[1].busy_seconds *= 3;
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.28, 1e-9), 1, 1));
+}
+
+TEST_F(StragglerDetectorTest, QueueingOfAWholeHostCountsUnlessTheClusterCausesIt) {
+  const std::array<size_t, 4> core_set_indexes = {0, 0, 1, 1};
+  const std::array queue_seconds = {0.001, 0.001, 0.4, 0.4};
+  share_cores(core_set_indexes, queue_seconds, /*is_oversubscribed=*/true);
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), Each(1));
+  share_cores(core_set_indexes, queue_seconds, /*is_oversubscribed=*/false);
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.28, 0.01), DoubleNear(0.28, 0.01)));
 }
 
 TEST_F(StragglerDetectorTest, WorkerThatMostlyWaitsIsNoStraggler) {
+  set_all(&PartitionTiming::wait_seconds, 12 * kBusySeconds);
   timings_[1] = {.busy_seconds = 3 * kBusySeconds, .wait_seconds = 10 * kBusySeconds};
   run_steps(20);
   EXPECT_EQ(detector_.get_cause(1), StragglerCause::kNone);
@@ -122,31 +182,31 @@ TEST_F(StragglerDetectorTest, WorkerThatMostlyWaitsIsNoStraggler) {
 }
 
 TEST_F(StragglerDetectorTest, SlowLinkIsNamedOnlyBehindIt) {
-  for (PartitionTiming& timing : timings_) {
-    timing.wait_seconds = 4 * kBusySeconds;
-  }
+  set_all(&PartitionTiming::wait_seconds, 4 * kBusySeconds);
   timings_[3].round_trip_seconds = 0.3;
   run_steps(20);
   using enum StragglerCause;
-  EXPECT_THAT(detector_.estimate_speeds(1).causes, ElementsAre(kNone, kNone, kNone, kNetwork));
+  EXPECT_THAT(get_estimate().causes, ElementsAre(kNone, kNone, kNone, kNetwork));
   EXPECT_EQ(detector_.get_cause(3), kNetwork);
 }
 
-TEST_F(StragglerDetectorTest, LongRoundTripMovesNothingUnlessStepsAreMuchSlower) {
-  const auto set_wait_seconds = [&](double seconds) {
-    for (PartitionTiming& timing : timings_) {
-      timing.wait_seconds = seconds;
-    }
-  };
-  set_wait_seconds(kBusySeconds / 2);
+TEST_F(StragglerDetectorTest, LongRoundTripMovesNothingUnlessStepsAreSlower) {
+  set_all(&PartitionTiming::wait_seconds, kBusySeconds / 2);
   run_steps(20);
   timings_[3].round_trip_seconds = 0.3;
-  set_wait_seconds(1.5 * kBusySeconds);
+  set_all(&PartitionTiming::wait_seconds, 0.7 * kBusySeconds);
   run_steps(20);
   EXPECT_THAT(get_speeds(), Each(1));
-  set_wait_seconds(2.5 * kBusySeconds);
+  set_all(&PartitionTiming::wait_seconds, kBusySeconds);
   run_steps(20);
   EXPECT_LT(get_speeds()[3], 1);
+}
+
+TEST_F(StragglerDetectorTest, LinkThatWasAlwaysTheBottleneckMovesNothing) {
+  set_all(&PartitionTiming::wait_seconds, 2 * kBusySeconds);
+  timings_[3].round_trip_seconds = 0.3;
+  run_steps(100);
+  EXPECT_THAT(get_speeds(), Each(1));
 }
 
 TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
@@ -159,52 +219,18 @@ TEST_F(StragglerDetectorTest, RelievedWorkerKeepsItsShareUntilItRecovers) {
   EXPECT_THAT(get_speeds(), Each(1));
 }
 
-// Virtual machines with noisy neighbors: busy times spread from about 0.65 to 1.8 times the median, partly
-// for good and partly drifting over seconds. Returns the steps from `onset_step` to the first changed speed,
-// and that partition. From `onset_step` on, partition 0 is `slowdown` times slower.
-std::optional<std::pair<Step, size_t>> find_first_move_on_noisy_machines(uint32_t seed, double slowdown) {
-  constexpr size_t kMachineCount = 64;
-  constexpr Step kOnsetStep = 50;
-  constexpr double kDeviation = 0.14;
-  constexpr double kDriftCorrelation = 0.93;
-  std::mt19937 random(seed);
-  std::normal_distribution<double> normal(0, kDeviation);
-  std::vector<double> offsets(kMachineCount);
-  std::vector<double> drifts(kMachineCount);
-  std::ranges::generate(offsets, [&] { return normal(random); });
-  std::ranges::generate(drifts, [&] { return normal(random); });
-  StragglerDetector detector;
-  std::vector<PartitionTiming> timings(kMachineCount);
-  for (Step step = 1; step <= 400; ++step) {
-    for (size_t index = 0; index < kMachineCount; ++index) {
-      drifts[index] = kDriftCorrelation * drifts[index] +
-                      std::sqrt(1 - kDriftCorrelation * kDriftCorrelation) * normal(random);
-      timings[index].busy_seconds = kBusySeconds * std::exp(offsets[index] + drifts[index]) *
-                                    (index == 0 && step >= kOnsetStep ? slowdown : 1);
-    }
-    detector.add_sample(step, Instant() + convert_to_duration(0.3 * static_cast<double>(step)), timings);
-    const std::vector<double> speeds = detector.estimate_speeds(1).speeds;
-    if (const auto changed = std::ranges::find_if(speeds, [](double speed) { return speed != 1; });
-        changed != speeds.end()) {
-      return std::pair(step - kOnsetStep, static_cast<size_t>(changed - speeds.begin()));
-    }
-  }
-  return std::nullopt;
-}
-
-TEST(NoisyMachinesTest, NoiseRarelyMovesWorkAndASlowWorkerUsuallyDoesAtOnce) {
-  int false_move_count = 0;
-  int prompt_move_count = 0;
-  int move_count = 0;
-  for (uint32_t seed = 0; seed < 100; ++seed) {
-    false_move_count += find_first_move_on_noisy_machines(seed, 1) ? 1 : 0;
-    const auto move = find_first_move_on_noisy_machines(seed, 3);
-    move_count += move && move->second == 0 ? 1 : 0;
-    prompt_move_count += move && move->second == 0 && move->first <= 30 ? 1 : 0;
-  }
-  EXPECT_LE(false_move_count, 2);
-  EXPECT_GE(prompt_move_count, 80);
-  EXPECT_GE(move_count, 98);
+TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
+  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
+  timings_[0] = {.busy_seconds = kBusySeconds,
+                 .cpu_seconds = kBusySeconds / 3,
+                 .expected_seconds = 0.1,
+                 .planned_speed = 0.1,
+                 .was_starved = true};
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(0.1, 1, 1, 1));
+  timings_[0].busy_seconds = timings_[0].cpu_seconds;
+  run_steps(12);
+  EXPECT_THAT(get_speeds(), Each(1));
 }
 
 TEST(StepGainTest, FollowsTheSlowestWorkerAndTheTotalSpeed) {

@@ -36,6 +36,8 @@ struct Worker {
   Instant fault_time;  // of the latest replacement as a straggler
   // It left a job for that reason, so it gets no replicas while other workers can take them.
   bool has_slow_network = false;
+  // It last gave up shards because its thread got too little CPU time.
+  bool was_starved = false;
 
   // The job of which the worker is a member, or for whose next generation it is reserved.
   std::string job_id;

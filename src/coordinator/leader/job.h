@@ -85,6 +85,9 @@ struct GenerationStatus {
   std::optional<Outage> outage;
   std::optional<Move> move;
   StragglerDetector straggler_detector;
+  // The latest step that the detector was given.
+  Step sampled_step = 0;
+  bool is_sampled_step_fresh = false;
 };
 
 // The files that the leader wants on more machines.

@@ -6,6 +6,38 @@
 #include "training/trainer.h"
 
 namespace halograph {
+namespace {
+
+// The initial map is chosen if it moves at most this many times as many shards.
+constexpr size_t kMaxMovedShardRatio = 2;
+
+size_t count_moved_shards(const PartitionMap& previous, const PartitionMap& map,
+                          std::span<const PartitionTarget> targets) {
+  size_t shard_count = 0;
+  for (size_t shard = 0; shard < map.shard_partitions.size(); ++shard) {
+    shard_count +=
+        targets[map.shard_partitions[shard]].previous_partition != previous.shard_partitions[shard];
+  }
+  return shard_count;
+}
+
+// Each incremental change cuts more edges, so equally fast workers return to a job's initial map.
+PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& previous,
+                                  std::span<const PartitionTarget> targets) {
+  PartitionMap incremental_map = rebalance_partition_map(dataset, previous, targets);
+  if (targets.size() < previous.partition_count ||
+      std::ranges::any_of(targets,
+                          [](const PartitionTarget& target) { return target.relative_speed != 1; })) {
+    return incremental_map;
+  }
+  PartitionMap initial_map = compute_partition_map(dataset, targets.size());
+  return count_moved_shards(previous, initial_map, targets) <=
+                 kMaxMovedShardRatio * count_moved_shards(previous, incremental_map, targets)
+             ? initial_map
+             : incremental_map;
+}
+
+}  // namespace
 
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
                           std::span<const PartitionTarget> targets) {
@@ -30,7 +62,7 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
     const std::unique_ptr<Dataset> dataset =
         environment.open_dataset(record.dataset_location(), {.expected_checksum = record.dataset_checksum()});
     const PartitionMap previous = decode_partition_map(record.layout().partition_map());
-    return {make_layout(*dataset, config, rebalance_partition_map(*dataset, previous, targets), targets)};
+    return {make_layout(*dataset, config, choose_partition_map(*dataset, previous, targets), targets)};
   } catch (const std::exception& error) {
     return {.error = error.what()};
   }

@@ -7,6 +7,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/timing_sampler.h"
 #include "coordinator/leader/worker_pool.h"
 
 namespace halograph {
@@ -19,24 +20,11 @@ constexpr uint32_t kStragglerFaultCount = 4;
 
 // The predicted gain must be this many times the cost, because a slowdown may end.
 constexpr double kGainMargin = 2;
+// Giving work back also restores the job's memory headroom, so it may cost this share of the remaining time.
+constexpr double kReturnCostShare = 0.05;
 
 constexpr int kQuietTimeouts = 60;
 constexpr uint32_t kMaxBackoffExponent = 8;
-
-void sample_timings(const ClusterState& state, Job& job) {
-  const proto::Layout& layout = job.record.layout();
-  std::vector<PartitionTiming> timings;
-  for (const PartitionStatus& status : job.generation.partitions) {
-    if (!status.report) {
-      return;
-    }
-    const int index = static_cast<int>(timings.size());
-    timings.push_back({status.report->busy_seconds(), status.report->wait_seconds(),
-                       status.report->round_trip_seconds(), layout.expected_seconds(index),
-                       layout.relative_speeds(index)});
-  }
-  job.generation.straggler_detector.add_sample(compute_job_step(job).value_or(0), state.now, timings);
-}
 
 std::vector<std::string> list_members(const Job& job) {
   std::vector<std::string> workers;
@@ -50,29 +38,26 @@ std::vector<double> list_planned_speeds(const Job& job) {
   return {job.record.layout().relative_speeds().begin(), job.record.layout().relative_speeds().end()};
 }
 
-// The highest, over the members, of the training threads of all jobs per core that they share.
-double compute_threads_per_core(const ClusterState& state, const Job& job) {
-  std::map<CoreSet, int64_t> thread_counts;
-  for (const auto& [name, worker] : state.workers) {
-    if (worker.partition) {
-      thread_counts[get_core_set(worker)] += state.jobs.at(worker.job_id).config.threads;
+// The pause of a move: a checkpoint, the setup and the rebuilding step take about twice the setup. Shards are
+// read before the pause. The partition that loaded last waited for no other during its setup.
+double estimate_move_seconds(const Job& job) {
+  double setup_seconds = job.record.totals().startup_seconds();
+  for (const PartitionStatus& status : job.generation.partitions) {
+    if (status.report && status.report->statistics().phase_seconds().contains("setup")) {
+      setup_seconds = std::min(setup_seconds, status.report->statistics().phase_seconds().at("setup"));
     }
   }
-  double threads_per_core = 0;
-  for (const std::string& name : list_members(job)) {
-    const Worker& worker = state.workers.at(name);
-    threads_per_core = std::max(threads_per_core, static_cast<double>(thread_counts[get_core_set(worker)]) /
-                                                      std::max(worker.info.core_count(), 1U));
-  }
-  return threads_per_core;
+  return 1 + 2 * setup_seconds;
 }
 
 bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
   const double step_gain = estimate_step_gain(estimate, list_planned_speeds(job), new_speeds);
-  // A checkpoint, the setup and the rebuilding step together take about twice a generation's start.
-  const double cost_seconds = 1 + 2 * job.record.totals().startup_seconds();
-  return step_gain * static_cast<double>(job.config.steps - compute_leading_step(job)) >
-         kGainMargin * cost_seconds;
+  const auto step_count = static_cast<double>(job.config.steps - compute_leading_step(job));
+  const bool has_straggler = std::ranges::any_of(
+      estimate.causes, [](StragglerCause cause) { return cause != StragglerCause::kNone; });
+  return has_straggler ? step_gain * step_count > kGainMargin * estimate_move_seconds(job)
+                       : (step_gain + kReturnCostShare * estimate.pace_seconds) * step_count >
+                             estimate_move_seconds(job);
 }
 
 // Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
@@ -131,7 +116,8 @@ bool is_worker_stable(const ClusterState& state, const Worker& worker) {
 std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate, PartitionId partition) {
   const StragglerCause cause = estimate.causes[partition];
   return fmt::format("worker {} {} (relative speed {:.2f})", get_member_name(job, partition),
-                     cause == StragglerCause::kCompute   ? "computes slowly"
+                     estimate.is_starved[partition]      ? "computes slowly for lack of CPU time"
+                     : cause == StragglerCause::kCompute ? "computes slowly"
                      : cause == StragglerCause::kNetwork ? "has a slow network"
                                                          : "has recovered",
                      estimate.speeds[partition]);
@@ -218,6 +204,9 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
   }
   for (PartitionId partition = 0; partition < planned_speeds.size(); ++partition) {
     Worker& member = state.workers.at(get_member_name(job, partition));
+    if (planned_speeds[partition] == 1) {
+      member.was_starved = estimate.is_starved[partition];
+    }
     if (std::ranges::count(move.workers, member.info.name()) == 0) {
       member.fault_count += kStragglerFaultCount;
       member.fault_time = state.now;
@@ -234,7 +223,7 @@ void consider_rebalance(ClusterState& state, Job& job) {
   if (!is_generation_training(job) || job.generation.outage) {
     return;
   }
-  sample_timings(state, job);
+  sample_step_timings(state, job);
   const bool is_every_member_heard = std::ranges::all_of(
       job.generation.partitions, [](const PartitionStatus& status) { return status.report.has_value(); });
   if (job.generation.move || !is_every_member_heard || !job.stall_reason.empty() ||
@@ -242,8 +231,9 @@ void consider_rebalance(ClusterState& state, Job& job) {
     return;
   }
   const SpeedEstimate estimate =
-      job.generation.straggler_detector.estimate_speeds(compute_threads_per_core(state, job));
-  if (!estimate.speeds.empty() && !consider_growth(state, job, estimate)) {
+      job.generation.straggler_detector.estimate_speeds(convert_to_duration(estimate_move_seconds(job)));
+  if (!estimate.speeds.empty() && !consider_growth(state, job, estimate) &&
+      are_step_timings_attributable(state, job)) {
     consider_stragglers(state, job, estimate);
   }
 }

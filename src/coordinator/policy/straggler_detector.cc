@@ -3,221 +3,243 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <ranges>
 
 #include "common/median.h"
 
 namespace halograph {
 namespace {
 
-constexpr double kStragglerSlowdown = 1.6;
-// Above this, busy times show the order in which the scheduler runs the workers, not their speed.
-constexpr double kMaxThreadsPerCore = 2;
-// Neither the scheduler below that limit nor an error in the expected work explains this much.
+// A partition is named if it had the same cause in this many of the last kNamingWindowSteps.
+constexpr int kNamingSteps = 4;
+constexpr int kNamingWindowSteps = 5;
+
+constexpr double kWindowSteps = 12;
+constexpr Duration kMinWindowDuration = std::chrono::seconds(3);
+constexpr Duration kMaxWindowDuration = std::chrono::seconds(6);
+// One sample in this many may contradict the others.
+constexpr ptrdiff_t kSamplesPerException = 8;
+constexpr int kRunningMeanLength = 100;
+
+// A slowdown without starvation looks like noise, so both the window and the factor by which a worker must be
+// slower than usual grow with a power of the spread.
+constexpr double kWindowExponent = 5;
+constexpr double kMaxWindowSteps = 72;
+constexpr double kSlowdownExponent = 2;
+// Neither a scheduler nor an error in the expected work explains this much.
 constexpr double kCertainSlowdown = 2.4;
-// If noise is log-normal, the spread to this power is five standard deviations above the median.
-constexpr double kSpreadExponent = 4;
-constexpr double kSpreadSmoothing = 0.1;
-// After a move, the slowest healthy worker sets the pace, so a straggler must be this much slower than it.
-constexpr double kPaceRatio = 1.5;
-// Smaller differences are within the jitter of the operating system's scheduler.
-constexpr double kMinimumDelaySeconds = 0.002;
-// A worker that mostly waits does not set the pace.
-constexpr double kBusyStepShare = 0.4;
-constexpr double kRoundTripRatio = 8;
-constexpr double kRoundTripStepShare = 0.25;
+constexpr double kUnstarvedRatio = 1.25;
+
+// The pace with a straggler over the pace without it. After a move the next slowest worker determines the
+// step time, so on noisy machines a straggler may cost nothing.
+constexpr double kPaceRatio = 1.08;
 
 // A slow link moves work if steps are this much longer than they were, or than the computation in them.
-constexpr double kNetworkSlowdown = 2;
-constexpr double kCertainRelativeStepTime = 4;
+constexpr double kNetworkSlowdown = 1.2;
+constexpr double kCertainStepRatio = 4;
 
-constexpr Step kNamingSteps = 3;
-// On noisy machines the window is up to twice as long.
-constexpr double kWindowSteps = 10;
-constexpr Duration kWindowDuration = std::chrono::seconds(3);
-
-// For a worker whose share is already reduced: the busy time, relative to the others' pace, above which the
-// share shrinks further, and below which it grows.
+// For a worker whose share is already reduced: the busy time, relative to the median, above which the share
+// shrinks further, and below which it grows.
 constexpr double kShrinkRatio = 1.2;
 constexpr double kGrowRatio = 0.7;
 constexpr double kRecoveredSpeed = 0.7;
-// A slow worker gets less than its estimated share, since too much delays everyone and too little only costs
-// the others a fraction of it.
-constexpr double kSpeedMargin = 0.9;
+// A slow worker gets less than its estimated share, since its network thread's work does not shrink with the
+// share, too much delays everyone, and too little only costs the others a fraction of it.
+constexpr double kSpeedMargin = 0.84;
 
-template <typename Range, typename Projection>
-double compute_median_of(const Range& items, Projection projection) {
-  std::vector<double> values;
-  values.reserve(items.size());
-  for (const auto& item : items) {
-    values.push_back(std::invoke(projection, item));
-  }
-  return compute_median(std::move(values));
+double compute_step_ratio(const StepSample& sample) {
+  return sample.step_seconds / sample.longest_busy_seconds;
 }
 
-double compute_unit_seconds(const PartitionTiming& timing) {
-  return timing.expected_seconds > 0 ? timing.busy_seconds / timing.expected_seconds : 0;
+template <typename Samples, typename Predicate>
+bool is_sustained(const Samples& samples, Predicate predicate) {
+  ptrdiff_t exception_count = std::ssize(samples) / kSamplesPerException;
+  return !samples.empty() && std::ranges::all_of(samples, [&](const StepSample& sample) {
+    return predicate(sample) || exception_count-- > 0;
+  });
 }
 
-double compute_spread(std::span<const PartitionTiming> timings) {
-  // A relieved or empty partition has too little work to compare.
-  std::vector<double> values;
-  for (const PartitionTiming& timing : timings) {
-    if (timing.planned_speed == 1 && compute_unit_seconds(timing) > 0) {
-      values.push_back(compute_unit_seconds(timing));
+// The median, over the samples, of the longest busy time among the partitions without a cause.
+template <typename Samples>
+double compute_healthy_pace(const Samples& samples, std::span<const StragglerCause> causes) {
+  return compute_median_of(samples, [&](const StepSample& sample) {
+    double seconds = 0;
+    for (size_t index = 0; index < causes.size(); ++index) {
+      seconds = std::max(seconds,
+                         causes[index] == StragglerCause::kNone ? sample.partitions[index].busy_seconds : 0);
     }
-  }
-  std::ranges::sort(values);
-  return values.empty() ? 1 : compute_median(values) / values[values.size() / 10];
+    return seconds;
+  });
 }
 
 }  // namespace
 
-void StragglerDetector::add_sample(Step step, Instant now, std::span<const PartitionTiming> timings) {
-  const double busy = compute_median_of(timings, &PartitionTiming::busy_seconds);
-  const double unit_seconds = compute_median_of(timings, compute_unit_seconds);
-  if ((!samples_.empty() && step <= samples_.back().step) || !(busy > 0 && unit_seconds > 0)) {
+void StragglerDetector::RunningMean::add_value(double value) {
+  value_count_ = std::min(value_count_ + 1, kRunningMeanLength);
+  mean_ += (value - mean_) / value_count_;
+}
+
+void StragglerDetector::add_step(Step step, Instant now, std::span<const PartitionTiming> timings) {
+  std::optional<StepSample> sample = make_step_sample(step, now, timings);
+  if (!sample) {
     return;
   }
-  const double round_trip = compute_median_of(timings, &PartitionTiming::round_trip_seconds);
-  Sample sample{.step = step, .time = now};
-  spread_ += (samples_.empty() ? 1 : kSpreadSmoothing) * (compute_spread(timings) - spread_);
-  lowest_slowdowns_.resize(timings.size(), kCertainSlowdown);
-  for (const PartitionTiming& timing : timings) {
-    const double step_seconds = timing.busy_seconds + timing.wait_seconds;
-    Observation observation{.slowdown = compute_unit_seconds(timing) / unit_seconds,
-                            .busy_seconds = timing.busy_seconds,
-                            .step_seconds = step_seconds,
-                            .relative_step_time = step_seconds / busy,
-                            .planned_speed = timing.planned_speed};
-    if (observation.slowdown > kStragglerSlowdown && timing.busy_seconds > kStragglerSlowdown * busy &&
-        timing.busy_seconds > std::max(busy + kMinimumDelaySeconds, kBusyStepShare * step_seconds)) {
-      observation.cause = StragglerCause::kCompute;
-    } else if (timing.round_trip_seconds > std::max({kRoundTripRatio * round_trip, kMinimumDelaySeconds,
-                                                     kRoundTripStepShare * step_seconds})) {
-      observation.cause = StragglerCause::kNetwork;
+  latest_timings_.assign(timings.begin(), timings.end());
+  spread_.add_value(sample->spread);
+  usual_slowdowns_.resize(timings.size());
+  for (size_t index = 0; index < timings.size(); ++index) {
+    if (sample->partitions[index].cause != StragglerCause::kCompute) {
+      usual_slowdowns_[index].add_value(sample->partitions[index].slowdown);
     }
-    double& lowest_slowdown = lowest_slowdowns_[sample.observations.size()];
-    lowest_slowdown = std::min(lowest_slowdown, observation.slowdown);
-    sample.observations.push_back(observation);
   }
-  lowest_relative_step_time_ = std::min(
-      lowest_relative_step_time_, compute_median_of(sample.observations, &Observation::relative_step_time));
-  samples_.push_back(std::move(sample));
-  while (samples_.size() > 1 && is_window_full(samples_[1])) {
-    samples_.pop_front();
+  if (std::ranges::count(sample->partitions, StragglerCause::kNetwork, &PartitionObservation::cause) == 0) {
+    usual_step_ratio_.add_value(std::min(compute_step_ratio(*sample), kCertainStepRatio));
+  }
+  samples_.push_back(std::move(*sample));
+  if (const Window window = select_window(get_noise_window_steps(), kMaxWindowDuration); !window.empty()) {
+    samples_.erase(samples_.begin(), window.begin());
   }
 }
 
 StragglerCause StragglerDetector::get_cause(PartitionId partition) const {
-  for (const Sample& sample : std::views::reverse(samples_)) {
-    const StragglerCause cause = sample.observations.at(partition).cause;
-    if (cause != samples_.back().observations[partition].cause) {
-      break;
-    }
-    if (samples_.back().step - sample.step >= kNamingSteps) {
+  for (const StragglerCause cause : {StragglerCause::kCompute, StragglerCause::kNetwork}) {
+    const auto has_cause = [&](const StepSample& sample) {
+      return sample.partitions.at(partition).cause == cause;
+    };
+    if (std::ranges::count_if(samples_ | std::views::reverse | std::views::take(kNamingWindowSteps),
+                              has_cause) >= kNamingSteps) {
       return cause;
     }
   }
   return StragglerCause::kNone;
 }
 
-SpeedEstimate StragglerDetector::estimate_speeds(double threads_per_core) const {
-  if (samples_.empty() || !is_window_full(samples_.front())) {
+SpeedEstimate StragglerDetector::estimate_speeds(Duration move_duration) const {
+  const Duration duration = std::clamp(move_duration, kMinWindowDuration, kMaxWindowDuration);
+  const Window window = select_window(kWindowSteps, duration);
+  if (window.empty()) {
     return {};
   }
+  const Window noise_window = select_window(get_noise_window_steps(), duration);
   SpeedEstimate estimate;
-  const size_t partition_count = lowest_slowdowns_.size();
-  for (PartitionId partition = 0; partition < partition_count; ++partition) {
-    estimate.causes.push_back(find_sustained_cause(partition, threads_per_core));
+  for (PartitionId partition = 0; partition < latest_timings_.size(); ++partition) {
+    estimate.is_starved.push_back(is_starved(window, partition));
+    const bool computes_slowly =
+        estimate.is_starved.back() ||
+        (is_slower_than_usual(noise_window, partition) && is_slower_than_usual(window, partition));
+    estimate.causes.push_back(computes_slowly                       ? StragglerCause::kCompute
+                              : has_slow_network(window, partition) ? StragglerCause::kNetwork
+                                                                    : StragglerCause::kNone);
   }
-  dismiss_minor_stragglers(estimate);
-  for (PartitionId partition = 0; partition < partition_count; ++partition) {
-    const StragglerCause cause = estimate.causes[partition];
-    estimate.speeds.push_back(estimate_speed(partition, cause));
-    estimate.pace_seconds =
-        std::max(estimate.pace_seconds,
-                 compute_typical(partition, cause == StragglerCause::kNetwork ? &Observation::step_seconds
-                                                                              : &Observation::busy_seconds));
+  estimate.pace_seconds = compute_median_of(window, &StepSample::longest_busy_seconds);
+  dismiss_minor_stragglers(window, estimate);
+  estimate.healthy_pace_seconds = compute_healthy_pace(window, estimate.causes);
+  if (std::ranges::count(estimate.causes, StragglerCause::kNetwork) > 0) {
+    estimate.pace_seconds = compute_median_of(window, &StepSample::step_seconds);
+    estimate.healthy_pace_seconds *= usual_step_ratio_.get_value_or(1);
+  }
+  for (PartitionId partition = 0; partition < latest_timings_.size(); ++partition) {
+    estimate.speeds.push_back(estimate_speed(window, noise_window, partition, estimate.causes[partition]));
   }
   return estimate;
 }
 
-bool StragglerDetector::is_window_full(const Sample& first_sample) const {
-  const Step step_count = std::lround(kWindowSteps * std::min(2.0, spread_ * spread_));
-  return samples_.back().step - first_sample.step >= step_count &&
-         samples_.back().time - first_sample.time >= kWindowDuration;
+double StragglerDetector::get_noise_window_steps() const {
+  return std::min(kMaxWindowSteps, kWindowSteps * std::pow(get_spread(), kWindowExponent));
 }
 
-template <typename Predicate>
-bool StragglerDetector::is_sustained(PartitionId partition, Predicate predicate) const {
-  return std::ranges::all_of(samples_,
-                             [&](const Sample& sample) { return predicate(sample.observations[partition]); });
-}
-
-double StragglerDetector::compute_typical(PartitionId partition, double Observation::* member) const {
-  return compute_median_of(samples_,
-                           [&](const Sample& sample) { return sample.observations[partition].*member; });
-}
-
-StragglerCause StragglerDetector::find_sustained_cause(PartitionId partition, double threads_per_core) const {
-  if (threads_per_core > kMaxThreadsPerCore) {
-    return StragglerCause::kNone;
+StragglerDetector::Window StragglerDetector::select_window(double step_count, Duration duration) const {
+  for (auto first = samples_.end(); first != samples_.begin();) {
+    --first;
+    if (samples_.end() - first >= std::lround(step_count) && samples_.back().time - first->time >= duration) {
+      return {first, samples_.end()};
+    }
   }
-  const double explicable_slowdown =
-      std::max(kStragglerSlowdown * lowest_slowdowns_[partition], std::pow(spread_, kSpreadExponent));
+  return {samples_.end(), samples_.end()};
+}
+
+bool StragglerDetector::is_starved(Window window, PartitionId partition) const {
+  return latest_timings_[partition].planned_speed == 1 && is_sustained(window, [&](const StepSample& sample) {
+           const PartitionObservation& observation = sample.partitions[partition];
+           return observation.cause == StragglerCause::kCompute && observation.starvation > kStarvedRatio;
+         });
+}
+
+bool StragglerDetector::is_slower_than_usual(Window window, PartitionId partition) const {
+  const PartitionTiming& timing = latest_timings_[partition];
+  if (timing.planned_speed < 1) {
+    return is_sustained(window, [&](const StepSample& sample) {
+      return sample.partitions[partition].slowdown * timing.planned_speed > kShrinkRatio * get_spread();
+    });
+  }
+  const double factor = timing.is_oversubscribed ? kCertainSlowdown
+                                                 : std::clamp(std::pow(get_spread(), kSlowdownExponent),
+                                                              kStragglerSlowdown, kCertainSlowdown);
+  // What a partition has always shown may be an error of expected_seconds, not a slow worker.
   const double threshold =
-      threads_per_core > 1 ? kCertainSlowdown : std::min(kCertainSlowdown, explicable_slowdown);
-  if (is_sustained(partition, [&](const Observation& item) {
-        return item.planned_speed < 1 ? item.slowdown * item.planned_speed > kShrinkRatio * spread_
-                                      : item.cause == StragglerCause::kCompute && item.slowdown > threshold;
-      })) {
-    return StragglerCause::kCompute;
-  }
-  const double step_threshold =
-      std::min(kCertainRelativeStepTime, kNetworkSlowdown * lowest_relative_step_time_);
-  const bool has_slow_network = is_sustained(partition, [&](const Observation& item) {
-    return item.cause == StragglerCause::kNetwork && item.relative_step_time > step_threshold;
+      std::min(kCertainSlowdown, factor * usual_slowdowns_[partition].get_value_or(kCertainSlowdown));
+  return is_sustained(window, [&](const StepSample& sample) {
+    const PartitionObservation& observation = sample.partitions[partition];
+    return observation.cause == StragglerCause::kCompute && observation.slowdown > threshold;
   });
-  return has_slow_network ? StragglerCause::kNetwork : StragglerCause::kNone;
 }
 
-// Also sets the healthy pace, which each dismissed straggler raises.
-void StragglerDetector::dismiss_minor_stragglers(SpeedEstimate& estimate) const {
-  std::vector<std::tuple<bool, double, PartitionId>> partitions;
+// A partition whose link has always been the bottleneck may only have the most rows to send.
+bool StragglerDetector::has_slow_network(Window window, PartitionId partition) const {
+  const double threshold =
+      std::min(kCertainStepRatio, kNetworkSlowdown * usual_step_ratio_.get_value_or(kCertainStepRatio));
+  return is_sustained(window,
+                      [&](const StepSample& sample) {
+                        return sample.partitions[partition].cause == StragglerCause::kNetwork;
+                      }) &&
+         compute_median_of(window, compute_step_ratio) > threshold;
+}
+
+void StragglerDetector::dismiss_minor_stragglers(Window window, SpeedEstimate& estimate) const {
+  const std::vector<StragglerCause> causes = estimate.causes;
+  const double healthy_pace_seconds = compute_healthy_pace(window, causes);
   for (PartitionId partition = 0; partition < estimate.causes.size(); ++partition) {
-    if (estimate.causes[partition] != StragglerCause::kNetwork) {
-      partitions.emplace_back(estimate.causes[partition] == StragglerCause::kCompute,
-                              compute_typical(partition, &Observation::busy_seconds), partition);
+    if (estimate.causes[partition] != StragglerCause::kCompute) {
+      continue;
     }
-  }
-  std::ranges::sort(partitions);
-  for (const auto& [is_straggler, busy_seconds, partition] : partitions) {
-    const double ratio =
-        samples_.back().observations[partition].planned_speed < 1 ? kShrinkRatio : kPaceRatio;
-    if (!is_straggler || busy_seconds < ratio * estimate.healthy_pace_seconds) {
+    std::vector<StragglerCause> other_causes = causes;
+    other_causes[partition] = StragglerCause::kNone;
+    if (compute_healthy_pace(window, other_causes) < kPaceRatio * healthy_pace_seconds) {
       estimate.causes[partition] = StragglerCause::kNone;
-      estimate.healthy_pace_seconds = std::max(estimate.healthy_pace_seconds, busy_seconds);
+      estimate.is_starved[partition] = false;
     }
   }
 }
 
-double StragglerDetector::estimate_speed(PartitionId partition, StragglerCause cause) const {
-  const double planned_speed = samples_.back().observations[partition].planned_speed;
+double StragglerDetector::estimate_speed(Window window, Window noise_window, PartitionId partition,
+                                         StragglerCause cause) const {
+  const PartitionTiming& timing = latest_timings_[partition];
   if (cause == StragglerCause::kNetwork) {
-    return planned_speed / compute_typical(partition, &Observation::relative_step_time);
+    return timing.planned_speed / compute_median_of(window, compute_step_ratio);
   }
-  const double speed = 1 / compute_typical(partition, &Observation::slowdown);
+  if (cause == StragglerCause::kNone && timing.planned_speed == 1) {
+    return 1;
+  }
+  const auto get_slowdown = [&](const StepSample& sample) { return sample.partitions[partition].slowdown; };
+  const double speed = 1 / compute_median_of(window, get_slowdown);
   if (cause == StragglerCause::kCompute) {
     return kSpeedMargin * speed;
   }
-  if (planned_speed == 1 || speed > kRecoveredSpeed) {
+  // The fixed costs of a step make a small partition look slow, but not starved.
+  const auto has_cpu_time = [&](const StepSample& sample) {
+    return sample.partitions[partition].starvation < kUnstarvedRatio;
+  };
+  if (timing.was_starved && is_sustained(window, has_cpu_time)) {
     return 1;
   }
-  const bool has_time_left = is_sustained(partition, [&](const Observation& item) {
-    return item.slowdown * planned_speed < kGrowRatio / spread_;
-  });
-  return has_time_left ? kSpeedMargin * speed : planned_speed;
+  const auto has_time_left = [&](const StepSample& sample) {
+    return get_slowdown(sample) * timing.planned_speed < kGrowRatio / get_spread();
+  };
+  if (!noise_window.empty() && speed > kRecoveredSpeed &&
+      compute_median_of(noise_window, get_slowdown) * kRecoveredSpeed < 1) {
+    return 1;
+  }
+  return is_sustained(noise_window, has_time_left) ? std::min(1.0, kSpeedMargin * speed)
+                                                   : timing.planned_speed;
 }
 
 double estimate_step_gain(const SpeedEstimate& estimate, std::span<const double> planned_speeds,

@@ -3,84 +3,71 @@
 #pragma once
 
 #include <deque>
-#include <limits>
+#include <ranges>
 #include <span>
 #include <vector>
 
-#include "common/ids.h"
-#include "common/runtime.h"
+#include "coordinator/policy/step_sample.h"
 
 namespace halograph {
 
-struct PartitionTiming {
-  // Medians over the partition's last few steps, so one pause does not show.
-  double busy_seconds = 0;
-  double wait_seconds = 0;
-  double round_trip_seconds = 0;
-  // Proportional to the partition's work.
-  double expected_seconds = 1;
-  // The speed of its worker, at most 1, for which the partition map was balanced.
-  double planned_speed = 1;
-};
-
-enum class StragglerCause : uint8_t { kNone, kCompute, kNetwork };
-
-// What held for every sample of the observation window.
+// What held for nearly every step of the observation window.
 struct SpeedEstimate {
   // By partition. A speed differs from the planned one only if the evidence is sustained.
   std::vector<double> speeds;
   std::vector<StragglerCause> causes;
-  // What sets the pace now, and the busy time of the slowest partition that is no straggler.
+  // By partition: the straggler computes slowly because it gets too little CPU time.
+  std::vector<bool> is_starved;
+  // The part of a step that the slowest worker determines, with and without the stragglers.
   double pace_seconds = 0;
   double healthy_pace_seconds = 0;
 };
 
 // A straggler is named after a few steps, which may be noise. Speeds, which lead to moves, change only after
-// a whole window of steps and of time. Not thread-safe.
+// a whole window of steps and of time. One detector serves one partition map. Not thread-safe.
 class StragglerDetector {
  public:
-  // `timings` has one entry per partition. Ignores a sample whose step is not higher than the last one's.
-  void add_sample(Step step, Instant now, std::span<const PartitionTiming> timings);
+  // `timings` has one entry per partition. Steps must rise.
+  void add_step(Step step, Instant now, std::span<const PartitionTiming> timings);
 
   StragglerCause get_cause(PartitionId partition) const;
 
-  // Empty until the window is full. `threads_per_core` is that of the job's most crowded host: workers that
-  // compete for cores differ in speed for seconds.
-  SpeedEstimate estimate_speeds(double threads_per_core) const;
+  // Empty until the window is full. A slowdown must have lasted about as long as `move_duration`.
+  SpeedEstimate estimate_speeds(Duration move_duration) const;
 
  private:
-  struct Observation {
-    // Seconds per unit of work, relative to the median partition.
-    double slowdown = 1;
-    double busy_seconds = 0;
-    double step_seconds = 0;
-    // The time of a step, relative to the median partition's busy time.
-    double relative_step_time = 1;
-    double planned_speed = 1;
-    StragglerCause cause = StragglerCause::kNone;
+  using Window = std::ranges::subrange<std::deque<StepSample>::const_iterator>;
+
+  // The mean of the values so far, and later of about the last hundred.
+  class RunningMean {
+   public:
+    void add_value(double value);
+    double get_value_or(double fallback) const { return value_count_ > 0 ? mean_ : fallback; }
+
+   private:
+    double mean_ = 0;
+    int value_count_ = 0;
   };
 
-  struct Sample {
-    Step step = 0;
-    Instant time;
-    std::vector<Observation> observations;
-  };
+  // The shortest run of the latest samples that is long enough, or none.
+  Window select_window(double step_count, Duration duration) const;
+  double get_noise_window_steps() const;
+  bool is_starved(Window window, PartitionId partition) const;
+  bool is_slower_than_usual(Window window, PartitionId partition) const;
+  bool has_slow_network(Window window, PartitionId partition) const;
+  void dismiss_minor_stragglers(Window window, SpeedEstimate& estimate) const;
+  double estimate_speed(Window window, Window noise_window, PartitionId partition,
+                        StragglerCause cause) const;
+  double get_spread() const { return spread_.get_value_or(1); }
 
-  bool is_window_full(const Sample& first_sample) const;
-  template <typename Predicate>
-  bool is_sustained(PartitionId partition, Predicate predicate) const;
-  double compute_typical(PartitionId partition, double Observation::* member) const;
-  StragglerCause find_sustained_cause(PartitionId partition, double threads_per_core) const;
-  void dismiss_minor_stragglers(SpeedEstimate& estimate) const;
-  double estimate_speed(PartitionId partition, StragglerCause cause) const;
-
-  std::deque<Sample> samples_;
-  // The median time per unit of work over that of the fastest tenth, smoothed. Stragglers do not raise it.
-  double spread_ = 1;
-  // By partition. What a partition has always shown may be an error of expected_seconds, not a slow worker.
-  std::vector<double> lowest_slowdowns_;
-  // Likewise, a job whose steps have always been mostly waiting may be bound by every link.
-  double lowest_relative_step_time_ = std::numeric_limits<double>::infinity();
+  std::deque<StepSample> samples_;
+  std::vector<PartitionTiming> latest_timings_;
+  RunningMean spread_;
+  // By partition, over the steps in which it was no straggler. It absorbs the machine's own speed and the
+  // error of expected_seconds.
+  std::vector<RunningMean> usual_slowdowns_;
+  // A step's time over its longest busy time, while no link was slow.
+  RunningMean usual_step_ratio_;
 };
 
 // The seconds that each step saves if a map balanced for `planned_speeds` is replaced with one balanced for

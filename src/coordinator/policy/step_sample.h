@@ -1,0 +1,68 @@
+// Compares the workers of a job in one step. journal/stragglers.md has the measurements behind the
+// thresholds.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/runtime.h"
+
+namespace halograph {
+
+// One step of one partition, and what the leader knows of its worker.
+struct PartitionTiming {
+  // As in proto::StepTiming.
+  double busy_seconds = 0;
+  double wait_seconds = 0;
+  double cpu_seconds = 0;
+  double run_queue_seconds = 0;
+  double round_trip_seconds = 0;
+
+  // Proportional to the partition's work.
+  double expected_seconds = 1;
+  // The speed of its worker, at most 1, for which the partition map was balanced.
+  double planned_speed = 1;
+  // Its share was reduced because its thread got too little CPU time.
+  bool was_starved = false;
+  // Equal for workers that share their cores. Absent for a worker that shares them with no other.
+  std::optional<size_t> core_set_index;
+  // The cluster's jobs run more threads on those cores than there are cores.
+  bool is_oversubscribed = false;
+};
+
+enum class StragglerCause : uint8_t { kNone, kCompute, kNetwork };
+
+// The ratios are relative to the median partition. They exclude the time for which a worker waited for a core
+// that it shares with other workers, because another partition map would not shorten it.
+struct PartitionObservation {
+  double busy_seconds = 0;
+  // Of the busy time per unit of work.
+  double slowdown = 1;
+  // Of the busy time per second of CPU time. Another process on the core, a CPU quota or a stop signal raises
+  // it. A slower processor and most of a virtual machine's noise do not.
+  double starvation = 1;
+  StragglerCause cause = StragglerCause::kNone;
+};
+
+struct StepSample {
+  Step step = 0;
+  Instant time;
+  // Of the median partition.
+  double step_seconds = 0;
+  double longest_busy_seconds = 0;
+  // The median time per unit of work over that of the fastest tenth. Stragglers do not raise it.
+  double spread = 1;
+  std::vector<PartitionObservation> partitions;
+};
+
+// The slowdown from which the cause of a partition is kCompute.
+constexpr double kStragglerSlowdown = 1.6;
+// The starvation from which a smaller slowdown suffices. One other process on the core makes it 2.
+constexpr double kStarvedRatio = 1.7;
+
+// `timings` has one entry per partition. Returns nothing if most partitions have no work.
+std::optional<StepSample> make_step_sample(Step step, Instant time, std::span<const PartitionTiming> timings);
+
+}  // namespace halograph
