@@ -1,7 +1,8 @@
 """Times a job with slow workers or a slow link, with and without rebalancing. Needs root.
 
 Run it from the repository's root as `python -m bench.rebalance DATASET`. Every worker has its own network
-namespace and core. A slow worker is stopped and continued many times per step.
+namespace and core. A slow worker is stopped and continued many times per step, or shares its core with
+busy loops.
 """
 
 from __future__ import annotations
@@ -14,25 +15,27 @@ import signal
 import statistics
 import sys
 import tempfile
-import threading
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.namespaces import Topology, create_topology
+from bench.slowdown import compete_for_cores, stop_periodically
 
 SLOWDOWN_STEP = 50
-RUN_SECONDS_PER_PERIOD = 0.004
-POLL_SECONDS = 0.1
+# Each poll starts a client on the workers' cores, so it is frequent only while steps are counted.
+FAST_POLL_SECONDS = 0.1
+SLOW_POLL_SECONDS = 0.5
+FAST_POLL_STEPS = range(SLOWDOWN_STEP - 10, SLOWDOWN_STEP + 20)
 
 
 @dataclass(frozen=True)
 class Scenario:
     slow_worker_count: int = 0
+    has_busy_loops: bool = False
     has_slow_link: bool = False
     rebalance: bool = True
     # The slowdown ends after this share of the steps.
@@ -43,6 +46,7 @@ SCENARIOS = {
     "undisturbed": Scenario(),
     "slow": Scenario(slow_worker_count=1),
     "slow-off": Scenario(slow_worker_count=1, rebalance=False),
+    "shared-core": Scenario(slow_worker_count=1, has_busy_loops=True),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
@@ -69,26 +73,6 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-@contextmanager
-def slow_down_processes(pids: list[int], slowdown: float) -> Iterator[None]:
-    is_finished = threading.Event()
-
-    def run_duty_cycle() -> None:
-        while not is_finished.is_set():
-            for signal_number, period_share in ((signal.SIGSTOP, slowdown - 1), (signal.SIGCONT, 1)):
-                for pid in pids:
-                    os.kill(pid, signal_number)
-                time.sleep(RUN_SECONDS_PER_PERIOD * period_share)
-
-    thread = threading.Thread(target=run_duty_cycle)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_finished.set()
-        thread.join()
-
-
 class Benchmark:
     def __init__(self, arguments: argparse.Namespace, cluster: Cluster, topology: Topology) -> None:
         self.arguments, self.cluster, self.topology = arguments, cluster, topology
@@ -99,13 +83,15 @@ class Benchmark:
             int((directory / f"worker-{index}/lock").read_text())
             for index in range(scenario.slow_worker_count)
         ]
-        stack.enter_context(slow_down_processes(pids, self.arguments.slowdown))
+        if pids:
+            slow_down_processes = compete_for_cores if scenario.has_busy_loops else stop_periodically
+            stack.enter_context(slow_down_processes(pids, self.arguments.slowdown))
         if scenario.has_slow_link:
             self.topology.set_link_rate(0, self.arguments.slow_link_mbit)
             stack.callback(self.topology.set_link_rate, 0, self.arguments.link_mbit)
 
     def follow_job(self, job_id: str, scenario: Scenario) -> dict[str, float]:
-        """Returns the steps until worker-0 was named, and the step time of the job's last quarter."""
+        """Returns the steps until worker-0 was named, the last quarter's step time and the final shares."""
         onset_step = None
         naming_steps = float("nan")
         late_step_seconds = []
@@ -125,8 +111,12 @@ class Benchmark:
                     naming_steps = step - onset_step
                 if step >= 0.75 * self.arguments.steps:
                     late_step_seconds += [item["busy_seconds"] + item["wait_seconds"] for item in partitions]
-                time.sleep(POLL_SECONDS)
-        return {"naming_steps": naming_steps, "late_step_seconds": statistics.median(late_step_seconds)}
+                time.sleep(FAST_POLL_SECONDS if step in FAST_POLL_STEPS else SLOW_POLL_SECONDS)
+        return {
+            "naming_steps": naming_steps,
+            "late_step_seconds": statistics.median(late_step_seconds),
+            "work_shares": sum(item["work_share"] for item in progress["partitions"]),
+        }
 
     def run_scenario(self, scenario: Scenario, output_directory: Path) -> dict[str, Any]:
         flags = ["--workers", self.arguments.workers, "--threads", 1, "--steps", self.arguments.steps]
@@ -147,6 +137,7 @@ def format_row(name: str, runs: list[dict[str, Any]]) -> str:
         f"{name:12}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
         f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
         f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
+        f"{min(run['work_shares'] for run in runs):8.2f}"
         f"{min(run['validation_accuracy'] for run in runs):10.4f}  "
     ) + " ".join(sorted({run["weights_digest"][:6] for run in runs}))
 
@@ -169,7 +160,7 @@ def main() -> None:
             for name, runs in results.items():
                 runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
                 print(format_row(name, runs[-1:]), f"(load {os.getloadavg()[0]:.0f})", file=sys.stderr)
-    print("scenario       job s          range  late step ms  named after  moves  accuracy  digests")
+    print("scenario       job s          range  late step ms  named after  moves  shares  accuracy  digests")
     for name, runs in results.items():
         print(format_row(name, runs))
 

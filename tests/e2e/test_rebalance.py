@@ -1,16 +1,16 @@
 """Slow, lost and draining workers. Slowdowns are imposed from outside the process."""
 
-import contextlib
 import shutil
-import threading
 import time
 
 import numpy as np
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph
 
+from bench.slowdown import stop_periodically
+
 FAILURE_TIMEOUT = ("--failure-timeout", 3)
-# A step must span many periods of the duty cycle below, which needs a wide model.
+# A step must span many periods of the slowdown's duty cycle, which needs a wide model.
 WIDE_MODEL = ("--hidden", 256, "--guard", "off")
 
 
@@ -28,25 +28,8 @@ def make_high_cut_graph():
     return graph
 
 
-@contextlib.contextmanager
 def slow_down_worker(cluster, name):
-    """Lets the process run for about a tenth of the time."""
-    is_finished = threading.Event()
-
-    def run_duty_cycle():
-        while not is_finished.is_set():
-            cluster.pause_process(name)
-            time.sleep(0.009)
-            cluster.resume_process(name)
-            time.sleep(0.001)
-
-    thread = threading.Thread(target=run_duty_cycle)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_finished.set()
-        thread.join()
+    return stop_periodically([cluster.processes[name]["pid"]], slowdown=10)
 
 
 def wait_for_partition(job, index, is_reached):
