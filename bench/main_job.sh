@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 source scripts/packages.sh
 source scripts/python.sh
 
-scripts/build.sh >&2
+scripts/build.sh halograph training_accuracy >&2
 install_packages iproute2 libjemalloc2 >&2
 install_python >&2
 as_root=()

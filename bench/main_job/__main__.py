@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import argparse
 import json
+import math
+import os
 import signal
 import statistics
 import subprocess
@@ -27,7 +29,8 @@ HALOGRAPH_VARIANTS = {
     "no-guard": ["--guard", "off"],
 }
 GLOO_VARIANTS = {"gloo-synchronous": [], "gloo-pipelined": ["--pipelined"]}
-DEFAULT_VARIANTS = ["main", "synchronous", "fresh", "no-checkpoints", *GLOO_VARIANTS]
+KERNEL_STEP_COUNT = 100
+DEFAULT_VARIANTS = ["main", "kernels", "synchronous", "fresh", "no-checkpoints", *GLOO_VARIANTS]
 PHASES = ("load", "setup", "restore", "steps", "evaluation", "snapshot", "results")
 MAX_ACCURACY_GAP = 0.01
 
@@ -59,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--variants",
         nargs="+",
-        choices=[*HALOGRAPH_VARIANTS, *GLOO_VARIANTS],
+        choices=[*HALOGRAPH_VARIANTS, *GLOO_VARIANTS, "kernels"],
         default=DEFAULT_VARIANTS,
         help="jobs",
     )
@@ -102,9 +105,29 @@ class Benchmark:
     def run_command(self, *arguments: object) -> None:
         subprocess.run([self.arguments.binary, *map(str, arguments)], check=True, stdout=sys.stderr)
 
+    def time_kernels(self) -> Summary:
+        """Runs the same partitions as threads of one process, without codec, predictor or network."""
+        arguments = self.arguments
+        config = {
+            "hidden": arguments.hidden,
+            "dropout": 0.1,
+            "steps": min(arguments.steps, KERNEL_STEP_COUNT),
+        }
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: arguments.workers]))
+        command = ["taskset", "-c", cores, arguments.binary.with_name("training_accuracy"), self.dataset]
+        command += ["--workers", arguments.workers, "--config", json.dumps(config), "--ignore-cut-edges"]
+        outcome = json.loads(subprocess.check_output(list(map(str, command))))
+        return {
+            "step_seconds_median": outcome["step_seconds_median"],
+            "job_seconds": math.nan,
+            "checked_accuracy": math.nan,
+        }
+
     def run_variant(
         self, variant: str, cluster: Cluster, topology: Topology, output_directory: Path
     ) -> Summary:
+        if variant == "kernels":
+            return self.time_kernels()
         arguments = self.arguments
         flags = ["--workers", arguments.workers, "--hidden", arguments.hidden, "--steps", arguments.steps]
         flags += [
@@ -148,7 +171,11 @@ class Benchmark:
                     summary = self.run_variant(
                         variant, cluster, topology, Path(scratch) / f"{variant}-{repeat}"
                     )
-                    print(f"{variant}: {summary['job_seconds']:.2f} s", file=sys.stderr)
+                    job_seconds, step_seconds = summary["job_seconds"], summary["step_seconds_median"]
+                    print(
+                        f"{variant}: {job_seconds:.2f} s, {1e3 * step_seconds:.1f} ms per step",
+                        file=sys.stderr,
+                    )
                     print(json.dumps({"variant": variant, **summary}), file=run_log, flush=True)
                     summaries[variant].append(summary)
         return summaries
@@ -159,10 +186,10 @@ def print_table(summaries: dict[str, list[Summary]]) -> None:
     for variant, runs in summaries.items():
         seconds = [run["job_seconds"] for run in runs]
         step_seconds, p99_seconds, link_bytes = (
-            statistics.median(run.get(key, float("nan")) for run in runs)
+            statistics.median(run.get(key, math.nan) for run in runs)
             for key in ("step_seconds_median", "step_seconds_p99", "link_bytes")
         )
-        sent_bytes = runs[0].get("bytes_sent", {}).get("total", float("nan"))
+        sent_bytes = runs[0].get("bytes_sent", {}).get("total", math.nan)
         print(
             f"{variant:17}{statistics.median(seconds):8.2f}{f'{min(seconds):.2f}-{max(seconds):.2f}':>16}"
             f"{1e3 * step_seconds:9.1f}{1e3 * p99_seconds:8.1f}{sent_bytes / 1e6:9.0f}{link_bytes / 1e6:9.0f}"

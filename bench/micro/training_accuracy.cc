@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collective/all_reduce.h"
+#include "common/median.h"
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
@@ -19,41 +20,50 @@
 namespace halograph {
 namespace {
 
+struct StepTimes {
+  std::vector<double> cpu_seconds;  // of the partition's thread
+  std::vector<double> wall_seconds;
+
+  template <typename Body>
+  void measure_step(const Body& body) {
+    const double start_cpu_seconds = read_clock(CLOCK_THREAD_CPUTIME_ID);
+    const double start_wall_seconds = read_clock(CLOCK_MONOTONIC);
+    body();
+    cpu_seconds.push_back(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_seconds);
+    wall_seconds.push_back(read_clock(CLOCK_MONOTONIC) - start_wall_seconds);
+  }
+
+  static double read_clock(clockid_t clock) {
+    timespec time = {};
+    clock_gettime(clock, &time);
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  }
+};
+
 struct PartitionOutcome {
   proto::ModelState state;
-  std::vector<double> step_seconds;  // CPU time of the partition's thread
+  StepTimes times;
 };
 
 struct JobOutcome {
   proto::ModelState state;
   TrafficCounts sent_bytes = {};
-  double step_seconds = 0;  // the sum of the partitions' medians
+  double step_cpu_seconds = 0;  // the sum of the partitions' medians
+  double step_seconds_median = 0;
 };
-
-template <typename Body>
-double measure_thread_seconds(const Body& body) {
-  const auto read_clock = [] {
-    timespec time = {};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
-  };
-  const double start_seconds = read_clock();
-  body();
-  return read_clock() - start_seconds;
-}
 
 PartitionOutcome run_trainer(const TrainerOptions& options, const DatasetInfo& dataset, ShardData shards,
                              Transport& transport, ThreadPool& pool) {
   const auto trainer = make_trainer(options, dataset, std::move(shards), transport, pool);
   trainer->start_generation(transport, 1, {}, {});
-  std::vector<double> step_seconds;
+  StepTimes times;
   while (!trainer->is_finished()) {
-    step_seconds.push_back(measure_thread_seconds([&] { trainer->run_step({}); }));
+    times.measure_step([&] { trainer->run_step({}); });
   }
   trainer->compute_results();
   proto::ModelState state;
   state.ParseFromString(trainer->serialize_model_state());
-  return {std::move(state), std::move(step_seconds)};
+  return {std::move(state), std::move(times)};
 }
 
 // Asks the model for the work of a stale pass, but delivers zeros and sends nothing.
@@ -93,10 +103,11 @@ PartitionOutcome run_without_exchange(const TrainerOptions& options, const Datas
   std::vector<float> gradient(parameters.weights.size());
   PartitionOutcome outcome;
   for (Step step = 0; step < spec.config.steps; ++step) {
-    outcome.step_seconds.push_back(measure_thread_seconds(
-        [&] { model->compute_gradient(parameters.weights, step, boundary, gradient); }));
-    all_reduce(transport, gradient, TrafficClass::kAllReduce);
-    apply_update(spec.config, gradient, parameters.optimizer, parameters.weights);
+    outcome.times.measure_step([&] {
+      model->compute_gradient(parameters.weights, step, boundary, gradient);
+      all_reduce(transport, gradient, TrafficClass::kAllReduce);
+      apply_update(spec.config, gradient, parameters.optimizer, parameters.weights);
+    });
   }
   std::vector<double> sums = model->evaluate_nodes(parameters.weights, boundary, nullptr);
   all_reduce(transport, sums, TrafficClass::kEvaluation);
@@ -112,14 +123,14 @@ JobOutcome run_job(const Dataset& dataset, const TrainerOptions& options, bool i
     ThreadPool pool(static_cast<int>(options.config.threads));
     ShardData shards =
         dataset.read_shards(get_partition_shards(options.partition_map, transport.get_partition()), pool);
-    auto [state, step_seconds] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
+    auto [state, times] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
         options, dataset.get_info(), std::move(shards), transport, pool);
-    std::ranges::sort(step_seconds);
 
     const std::scoped_lock lock(mutex);
     std::ranges::transform(outcome.sent_bytes, transport.get_sent_byte_counts(), outcome.sent_bytes.begin(),
                            std::plus());
-    outcome.step_seconds += step_seconds.empty() ? 0 : step_seconds[step_seconds.size() / 2];
+    outcome.step_cpu_seconds += compute_median(times.cpu_seconds);
+    outcome.step_seconds_median = compute_median(times.wall_seconds);
     outcome.state = std::move(state);
   });
   return outcome;
@@ -135,7 +146,8 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"discarded_step_count", outcome.state.discarded_step_count()},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
-      {"step_cpu_seconds", outcome.step_seconds},
+      {"step_cpu_seconds", outcome.step_cpu_seconds},
+      {"step_seconds_median", outcome.step_seconds_median},
       {"guard_decisions", nlohmann::json::array()}};
   for (const proto::StepRecord& record : outcome.state.history()) {
     if (!record.guard_decision().empty()) {
