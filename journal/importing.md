@@ -75,3 +75,15 @@ of the samples were in the two ID lookups, which are random accesses, and 3% wer
 pages, after the runs above, cut CPU time there from 10.6 and 10.9 s to 9.8 and 9.7 s, with no gain in wall time.
 Not tried: resolving a block's IDs in a batch with prefetching, and fewer system calls for shuffled node rows,
 which take one `pwrite` each (13 of the 28 CPU seconds in the last row are system time).
+
+## Defaults that gave a wrong graph or wrong predictions
+
+| Input | Before | Now |
+|---|---|---|
+| ogbn-products, ogbn-proteins | Half of the edges, with a note to pass `--undirected` | Recognized by the split's name, which survives a renamed directory |
+| A column `distance` or `cost` | The weight, so the farthest neighbor counted most | Unused unless named |
+| `predict` on a table with its columns in another order | Wrong predictions without a message | Refused |
+
+For the last, the dataset stores two hashes of the names instead of the names, because its description is part of
+each job's record in etcd and it may have 2^20 features. The price is that `predict` cannot reorder the columns
+itself. The hashes are outside the checksum, so a graph still has one checksum in every input format.

@@ -12,6 +12,7 @@
 #include "common/large_vector.h"
 #include "common/parallel.h"
 #include "common/task.h"
+#include "dataset/feature_names.h"
 
 namespace halograph {
 
@@ -34,6 +35,8 @@ struct DatasetInfo {
   bool has_node_ids = false;
   // The user's name of each output; empty where the input had none.
   std::vector<std::string> label_names;
+  // Not covered by `checksum`, because the names change no number.
+  FeatureNameHashes feature_name_hashes;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };

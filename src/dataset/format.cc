@@ -46,6 +46,8 @@ DatasetManifest convert_manifest(nlohmann::json object, const std::string& locat
   object.at("auxiliary_files").get_to(manifest.auxiliary_files);
   object.at("checksum").get_to(manifest.info.checksum);
   object.erase("checksum");
+  manifest.info.feature_name_hashes = read_feature_name_hashes(object);
+  object.erase(kFeatureNameHashesKey);
   if (compute_checksum(object.dump()) != manifest.info.checksum) {
     throw_invalid_manifest(location, "its checksum does not match its contents");
   }
@@ -66,6 +68,7 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   // Label names that are not UTF-8 get replacement characters, before the checksum covers them.
   object = nlohmann::json::parse(object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   object["checksum"] = compute_checksum(object.dump());
+  write_feature_name_hashes(manifest.info.feature_name_hashes, object);
   return object.dump(1) + '\n';
 }
 

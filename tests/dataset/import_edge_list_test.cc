@@ -101,6 +101,15 @@ TEST_F(EdgeListImportTest, OptionsResolveAFirstRowOfColumnNumbers) {
   EXPECT_EQ(read_text("node_ids.txt"), "0\n1\n7\n42\n");
 }
 
+TEST_F(EdgeListImportTest, UsesADistanceAsTheWeightOnlyOnRequest) {
+  write_input("edges.csv", "from,to,distance\n7,42,900\n");
+  import_files();
+  EXPECT_FALSE(has_output("edge_weight.npy"));
+  options_.weight_column = "distance";
+  import_files();
+  EXPECT_THAT(read_values("edge_weight.npy"), ElementsAre(900));
+}
+
 TEST_F(EdgeListImportTest, KeepsIdsThatDifferInAnAccent) {
   write_input("edges.csv", "src,dst\nJos\u00e9,Jose\n");
   import_files();

@@ -183,6 +183,29 @@ def test_predict_refuses_other_features_and_the_models_own_directory(finished_ru
     assert "dataset has 5 features" in message
 
 
+def test_predict_refuses_feature_columns_in_another_order(tmp_path):
+    graph = tmp_path / "graph"
+    graph.mkdir()
+    (graph / "edges.csv").write_text("src,dst\n" + "".join(f"{i},{(i + 1) % 20}\n" for i in range(20)))
+
+    def write_nodes(header, row_format):
+        rows = [row_format.format(i, i / 20, -i, i % 2) for i in range(20)]
+        (graph / "nodes.csv").write_text("\n".join([header, *rows]))
+
+    write_nodes("id,age,income,label", "{0},{1},{2},{3}")
+    run_halograph("train", graph, "--workers", 1, "--steps", 2, "--scores", "--output", tmp_path / "run")
+    predict = ("predict", tmp_path / "run", graph, "--scores", "--overwrite", "--output", tmp_path / "output")
+
+    write_nodes("id,Income,Age,label", "{0},{2},{1},{3}")
+    assert "in another order" in run_halograph(*predict, exit_status=1).stderr
+    assert "warning" not in run_halograph(*predict, "--feature-columns", "age,income").stderr
+    scores = [RunDirectory(tmp_path / name).read_array("scores") for name in ("output", "run")]
+    np.testing.assert_allclose(*scores, atol=1e-5)
+
+    write_nodes("id,years,salary,label", "{0},{1},{2},{3}")
+    assert "matched by position" in run_halograph(*predict).stderr
+
+
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
     flags = ("--workers", 2, "--steps", 40, "--guard", "off", "--threads", 1)
     result = run_halograph("compare", small_dataset, *flags, "--seeds", 2, "--json", "--output", tmp_path)

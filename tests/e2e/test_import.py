@@ -138,6 +138,16 @@ def test_ogb_text_equals_numpy_layout(prepare_input, reference, tmp_path):
     assert prepare_input(write_ogb_text(tmp_path / "ogb")) == reference
 
 
+@pytest.mark.parametrize("split_name", ["sales_ranking", "species"])
+def test_undirected_ogb_datasets_get_their_reverse_edges(prepare_input, tmp_path, split_name):
+    directory = write_ogb_text(tmp_path / "ogb")
+    write_table(directory / "raw/edge.csv.gz", [[0, 1], [1, 2]])
+    write_table(directory / "raw/num-edge-list.csv.gz", [2])
+    directed, undirected = prepare_input(directory), prepare_input(directory, "--undirected")
+    (directory / "split/time").rename(directory / "split" / split_name)
+    assert prepare_input(directory) == undirected != directed
+
+
 def test_ogb_binary_equals_numpy_layout(prepare_input, reference, tmp_path):
     assert prepare_input(write_ogb_binary(tmp_path / "ogb", GRAPH.labels)) == reference
 

@@ -246,3 +246,24 @@ def test_dgl_chunks_may_mix_parquet_and_numpy(small_graph, small_dataset, write_
     write_parquet("edges1.parquet", source=[0, 1000], destination=[1, 2])
     with pytest.raises(halograph.InputError, match=r"edges1\.parquet, row 1: 1000 is an unknown node ID"):
         halograph.prepare_dgl_chunks(tmp_path / "metadata.json", tmp_path / "dataset")
+
+
+def test_the_files_of_a_killed_conversion_are_removed_by_the_next(small_graph, tmp_path):
+    arrays = {"edge_index": small_graph.edge_index, "features": small_graph.features}
+    program = f"""
+from halograph.dataset import make_conversion_directory
+with make_conversion_directory({str(tmp_path / "dataset")!r}) as directory:
+    (directory / "edge_weight.npy").write_text("partly written")
+    print(flush=True)
+    input()
+"""
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "cwd": REPOSITORY / "python/src"}
+    with subprocess.Popen([sys.executable, "-c", program], **options) as process:
+        process.stdout.readline()
+        with pytest.raises(halograph.InputError, match="another process is writing"):
+            halograph.prepare_arrays(tmp_path / "dataset", **arrays)
+        process.kill()
+    assert list(tmp_path.rglob("edge_weight.npy"))
+
+    halograph.prepare_arrays(tmp_path / "dataset", **arrays)
+    assert [path.name for path in tmp_path.iterdir()] == ["dataset"]

@@ -1,8 +1,9 @@
 """Prepared datasets, and the steps that all converters share."""
 
 import contextlib
+import fcntl
 import json
-import tempfile
+import shutil
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -56,11 +57,26 @@ def prepare_files(
 
 @contextlib.contextmanager
 def make_conversion_directory(output_directory: StrPath) -> Iterator[Path]:
-    """Yields a temporary directory beside the output, because /tmp is often small or in memory."""
+    """Yields a temporary directory beside the output, because /tmp is often small or in memory.
+
+    Its name depends only on the output, so the next conversion removes what a killed one left.
+    """
     output_path = Path(output_directory).resolve()
-    output_path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=f".{output_path.name}.input-", dir=output_path.parent) as name:
-        yield Path(name)
+    directory = output_path.with_name(f".{output_path.name}.input")
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "lock").open("w") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"another process is writing {output_path}") from None
+        except OSError:
+            pass  # Some cluster file systems are mounted without support for flock.
+        try:
+            shutil.rmtree(directory / "files", ignore_errors=True)
+            (directory / "files").mkdir(mode=0o700)
+            yield directory / "files"
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
 
 
 @contextlib.contextmanager

@@ -26,6 +26,19 @@ struct PredictFlags {
   ClientOptions client;
 };
 
+void check_feature_names(const FeatureNameHashes& training, const FeatureNameHashes& graph) {
+  if (!training.has_names() || !graph.has_names() || graph.ordered == training.ordered) {
+    return;
+  }
+  if (graph.unordered == training.unordered) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the graph has the model's feature columns in another order; list them in the order of the "
+                "training input with --feature-columns");
+  }
+  print_notice(
+      "warning: the graph's feature columns have other names than the model's, and are matched by position");
+}
+
 // Returns the settings with which the model computes on `graph` what it computed on `training`.
 JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, const DatasetInfo& graph) {
   if (graph.feature_count != training.feature_count || graph.task != training.task ||
@@ -36,6 +49,7 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
                 training.feature_count, training.output_count, get_task_name(training.task),
                 graph.feature_count, graph.output_count, get_task_name(graph.task));
   }
+  check_feature_names(training.feature_name_hashes, graph.feature_name_hashes);
   config.edge_weights = config.edge_weights && training.has_edge_weights;
   if (config.edge_weights && !graph.has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,

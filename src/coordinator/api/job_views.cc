@@ -200,12 +200,14 @@ json format_job_summary(const ClusterState& state, const Job& job) {
 }
 
 json format_dataset_info(const DatasetInfo& info) {
-  return {{"checksum", info.checksum},         {"node_count", info.node_count},
-          {"edge_count", info.edge_count},     {"feature_count", info.feature_count},
-          {"output_count", info.output_count}, {"task", get_task_name(info.task)},
-          {"train_count", info.train_count},   {"validation_count", info.validation_count},
-          {"test_count", info.test_count},     {"has_edge_weights", info.has_edge_weights},
-          {"has_node_ids", info.has_node_ids}, {"label_names", info.label_names}};
+  json object = {{"checksum", info.checksum},         {"node_count", info.node_count},
+                 {"edge_count", info.edge_count},     {"feature_count", info.feature_count},
+                 {"output_count", info.output_count}, {"task", get_task_name(info.task)},
+                 {"train_count", info.train_count},   {"validation_count", info.validation_count},
+                 {"test_count", info.test_count},     {"has_edge_weights", info.has_edge_weights},
+                 {"has_node_ids", info.has_node_ids}, {"label_names", info.label_names}};
+  write_feature_name_hashes(info.feature_name_hashes, object);
+  return object;
 }
 
 }  // namespace halograph

@@ -114,6 +114,16 @@ std::vector<size_t> list_other_columns(const Table& table, std::span<const size_
   return columns;
 }
 
+std::vector<std::string> list_column_names(const Table& table, std::span<const size_t> columns) {
+  std::vector<std::string> names;
+  if (table.has_header()) {
+    for (const size_t column : columns) {
+      names.push_back(table.get_layout().column_names[column]);
+    }
+  }
+  return names;
+}
+
 bool is_text_column(const Table& table, size_t column) {
   int64_t balance = 0;
   for (const std::vector<std::string>& row : table.get_layout().sample_rows) {

@@ -52,4 +52,7 @@ std::string describe_columns(const Table& table, std::span<const size_t> columns
 [[noreturn]] void throw_missing_column(const Table& table, std::string_view description,
                                        std::string_view flag);
 
+// Empty for a table without a header.
+std::vector<std::string> list_column_names(const Table& table, std::span<const size_t> columns);
+
 }  // namespace halograph

@@ -17,8 +17,9 @@ constexpr auto kDestinationNames = std::to_array<std::string_view>(
     {"destination", "target", "dst",     "dest",       "tgt",      "to",         "destinationid",
      "targetid",    "dstid",  "destid",  "toid",       "tonodeid", "targetnode", "tonode",
      "id2",         "node2",  "nodeid2", "numericid2", "end",      "endid",      "v"});
+// "distance" and "cost" are absent, because a larger weight gives a neighbor more influence.
 constexpr auto kWeightNames =
-    std::to_array<std::string_view>({"weight", "weights", "edgeweight", "w", "value", "cost", "distance"});
+    std::to_array<std::string_view>({"weight", "weights", "edgeweight", "w", "value"});
 
 constexpr uint64_t kElementsPerRead = uint64_t{1} << 18;
 

@@ -68,6 +68,10 @@ struct ImportContext {
   ProgressCallback report_progress;
   // Receives facts that the user should read, such as the columns in use. One sentence each.
   std::vector<std::string> notes;
+  // Receives the normalized names of the feature columns, if they have names.
+  std::vector<std::string> feature_names;
+  // Becomes true if the format lists each edge of an undirected graph once.
+  bool is_undirected = false;
 
   void report_file_progress(const std::filesystem::path& path, double completed_share) const;
 };

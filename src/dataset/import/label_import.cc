@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
 #include "dataset/import/node_matrix_file.h"
 
@@ -128,16 +129,6 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
   if (!names.empty()) {
     write_file_atomically(context.output_directory / "label_names.txt", text);
   }
-}
-
-std::vector<std::string> list_column_names(const Table& table, std::span<const size_t> columns) {
-  std::vector<std::string> names;
-  if (table.has_header()) {
-    for (const size_t column : columns) {
-      names.push_back(table.get_layout().column_names[column]);
-    }
-  }
-  return names;
 }
 
 }  // namespace

@@ -128,10 +128,14 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
     }
     splits.write_index_files();
   }
-  context.notes.emplace_back(
-      "OGB's files list an undirected edge once and do not say whether a graph is directed; ogbn-products "
-      "and "
-      "ogbn-proteins need --undirected.");
+  // The files do not record direction. OGB's loader adds the reverse edges of ogbn-products and
+  // ogbn-proteins, which are the only datasets with these splits.
+  const std::string name = split_directory.filename();
+  context.is_undirected = name == "sales_ranking" || name == "species";
+  if (context.is_undirected) {
+    context.notes.push_back(
+        fmt::format("The split {} belongs to an undirected graph of OGB, so --undirected is implied.", name));
+  }
 }
 
 }  // namespace halograph

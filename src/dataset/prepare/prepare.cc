@@ -185,33 +185,42 @@ int get_thread_count(const PrepareOptions& options) {
   return options.thread_count > 0 ? options.thread_count : get_core_count();
 }
 
-// Returns the directory of the input's NumPy layout: the input itself, or `import_directory`.
-fs::path convert_input(const PrepareOptions& options, const fs::path& import_directory,
-                       std::vector<std::string>& notes) {
+struct ConvertedInput {
+  // Has the NumPy layout: the input itself, or the directory of the import.
+  fs::path directory;
+  std::vector<std::string> notes;
+  FeatureNameHashes feature_name_hashes;
+  bool is_undirected = false;
+};
+
+ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
   fs::create_directory(import_directory);
   ThreadPool pool(get_thread_count(options));
   ImportContext context{import_directory, pool, options.memory_limit_bytes, options.allows_negative_weights,
                         options.report_progress};
   fs::path directory = import_input(options.input_path, options.import_options, context);
-  notes = std::move(context.notes);
-  return directory;
+  return {std::move(directory), std::move(context.notes), hash_feature_names(context.feature_names),
+          context.is_undirected};
 }
 
-PrepareResult prepare_numpy_layout(const PrepareOptions& options, const fs::path& input_directory,
+PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput& input,
                                    StagingDirectory& staging) {
+  options.is_undirected |= input.is_undirected;
+  const fs::path& input_directory = input.directory;
   const NpyReader features = open_features(input_directory);
   const auto node_count = static_cast<uint32_t>(features.get_row_count());
   const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   Workspace workspace(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
                       compute_reserved_bytes(edges), options.report_progress);
 
-  PrepareResult result;
+  PrepareResult result{.notes = input.notes};
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const LabelInput labels(input_directory, node_count, options.task, options.output_count);
   const LargeVector<Split> splits =
       read_splits(input_directory, node_count, labels, options.seed, result.notes);
   const NodeInput nodes{features, labels, splits};
   DatasetManifest manifest{describe_nodes(nodes)};
+  manifest.info.feature_name_hashes = input.feature_name_hashes;
   copy_node_ids(input_directory, staging.get_path(), manifest);
   write_shards(options, nodes, edges, staging.get_path(), manifest, workspace);
 
@@ -230,14 +239,11 @@ PrepareResult prepare_dataset(const PrepareOptions& options) {
                            {kManifestFileName, kEdgesFileName, kNodesFileName, kShardTableFileName,
                             kShardGraphFileName, kStoredMapsFileName, kNodeIdsFileName});
   const fs::path import_directory = staging.get_scratch_path() / "import";
-  std::vector<std::string> import_notes;
-  const fs::path input_directory = convert_input(options, import_directory, import_notes);
+  const ConvertedInput input = convert_input(options, import_directory);
   try {
-    PrepareResult result = prepare_numpy_layout(options, input_directory, staging);
-    result.notes.insert(result.notes.begin(), import_notes.begin(), import_notes.end());
-    return result;
+    return prepare_numpy_layout(options, input, staging);
   } catch (const Error& error) {
-    if (input_directory != import_directory || error.get_code() != ErrorCode::kInvalidArgument) {
+    if (input.directory != import_directory || error.get_code() != ErrorCode::kInvalidArgument) {
       throw;
     }
     // The user never sees the imported files, so the message names the input instead of their directory.
