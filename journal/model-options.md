@@ -44,6 +44,19 @@ without row-normalized features) gave mean test accuracies of 79.1 to 81.3, agai
 from DGL's `examples/pytorch/graphsage/train_full.py`, which uses the `gcn` aggregator (no separate self weight) and
 dropout on the input. Input dropout was not added: it would end the precomputation of the first aggregate.
 
+The gap is no fault. These are the test accuracies at the best validated step, over seeds 0 to 9 and 200 steps, evaluated
+every 5. The DGL rows are our own script with the example's recipe: hidden 16, dropout 0.5 also on the input, weight decay
+0.0005 and row-normalized features.
+
+| Trainer | Recipe | Mean and standard deviation | Best seed |
+|---|---|---|---|
+| Halograph, one worker | `cora-sage.toml` | 80.9 ± 0.6 | |
+| PyTorch Geometric | The same | 81.0 ± 0.7 | 82.1 |
+| DGL | Its example, with the mean aggregator | 80.9 ± 0.9 | 82.1 |
+| DGL | Its example, with the `gcn` aggregator | 81.9 ± 0.5 | 82.5 |
+
+So the aggregator explains one point. We could not reproduce the other 1.4 with DGL itself.
+
 ## Staleness
 
 On the road-sensor graph (200,000 nodes, 8 workers, 2 seeds) GAT ends at 89.0 synchronously, at 87.3 with `--guard off`
