@@ -45,10 +45,10 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   }
 
   RowForm get_row_form() const override { return form_; }
-  void write_embeddings(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void write_embeddings(int /*point*/, const RowTile& /*tile*/) override {}
   void send_embeddings(int /*point*/) override {}
   void wait_for_embeddings(int point) override { finish_pass(fmt::format("forward_{}", point)); }
-  void read_halo_embeddings(int /*point*/, const RowTile& tile, int /*thread_index*/) override {
+  void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
     std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0.0F);
   }
   RowRange get_required_gradient_rows(int /*point*/) const override {
@@ -57,10 +57,11 @@ class IdleBoundary final : public Boundary, public StaticExchange {
     };
     return {get_begin(phase_), get_begin(phase_ + 1)};
   }
-  void write_halo_gradients(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void write_halo_gradients(int /*point*/, const RowTile& /*tile*/) override {}
   void send_gradients(int point) override { finish_pass(fmt::format("before_send_{}", point)); }
   void wait_for_gradients(int point) override { finish_pass(fmt::format("before_wait_{}", point)); }
-  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/,
+                            const MatrixView* /*activations*/) override {}
 
   void fetch_halo_rows(std::span<const std::byte> /*owned_rows*/, std::span<std::byte> halo_rows,
                        size_t /*row_bytes*/) override {

@@ -72,19 +72,19 @@ class ZeroBoundary final : public Boundary {
   explicit ZeroBoundary(const HaloLayout& layout) : layout_(layout) {}
 
   RowForm get_row_form() const override { return RowForm::kHidden; }
-  void write_embeddings(int, const RowTile&, int) override {}
+  void write_embeddings(int, const RowTile&) override {}
   void send_embeddings(int) override {}
   void wait_for_embeddings(int) override {}
-  void read_halo_embeddings(int, const RowTile& tile, int) override {
+  void read_halo_embeddings(int, const RowTile& tile) override {
     std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0);
   }
   RowRange get_required_gradient_rows(int) const override {
     return {layout_.owned_count, layout_.owned_count + layout_.halo_groups.get_phase_slots({0, 1}).end};
   }
-  void write_halo_gradients(int, const RowTile&, int) override {}
+  void write_halo_gradients(int, const RowTile&) override {}
   void send_gradients(int) override {}
   void wait_for_gradients(int) override {}
-  void add_remote_gradients(int, const RowTile&, int) override {}
+  void add_remote_gradients(int, const RowTile&, const MatrixView*) override {}
 
  private:
   const HaloLayout& layout_;

@@ -101,7 +101,7 @@ void BoundaryExchange::replace_evaluation_rows(int point) {
   }
 }
 
-void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile, int /*thread_index*/) {
+void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
   RowSender& sender = get_embedding_channel(point).sender;
   const SlotIndex& index =
       plan_.is_fresh ? layout_.boundary_index : layout_.phase_indices[plan_.phases.begin];
@@ -144,7 +144,7 @@ void BoundaryExchange::wait_for_embeddings(int point) {
 
 void BoundaryExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); }
 
-void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile, int /*thread_index*/) {
+void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile) {
   const RowRange slots = get_halo_slots(halo_tile);
   const SlotRows& cache_rows = get_embedding_channel(point).cache.get_rows();
   cache_rows.prefetch_next_slots(slots);
@@ -154,9 +154,10 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile,
     fill_with_zeros(tile);
   }
   const MatrixView output = tile.get_columns(0, cached_rows.column_count);
-  copy_rows(cached_rows, output);
-  if (!plan_.is_fresh && !predictors_.empty()) {
-    predictors_[point].add_drift(slots, output);
+  if (!plan_.is_fresh && settings_.corrects_drift) {
+    predictors_[point].predict_rows(slots, output);
+  } else {
+    copy_rows(cached_rows, output);
   }
 }
 
@@ -165,7 +166,7 @@ RowRange BoundaryExchange::get_required_gradient_rows(int point) const {
   return {layout_.owned_count + slots.begin, layout_.owned_count + slots.end};
 }
 
-void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile, int /*thread_index*/) {
+void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile) {
   RowSender& sender = get_gradient_channel(point).sender;
   const RowRange slots = get_halo_slots(halo_tile);
   check_invariant(slots.begin >= sender.get_sent_slots().begin && slots.end <= sender.get_sent_slots().end,
@@ -178,11 +179,12 @@ void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile,
   sender.encode_slots(halo_tile, std::span(entries).first(slots.get_row_count()));
 }
 
-void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile, int /*thread_index*/) {
+void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile,
+                                            const MatrixView* activations) {
   const RowCache& cache = get_gradient_channel(point).cache;
   cache.get_rows().prefetch_next_tile(layout_.boundary_index, owned_tile.rows);
-  add_slot_rows(cache.get_rows().get_view(), layout_.boundary_index.find_entries(owned_tile.rows),
-                owned_tile);
+  add_slot_rows(cache.get_rows().get_view(), layout_.boundary_index.find_entries(owned_tile.rows), owned_tile,
+                activations);
 }
 
 void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {

@@ -69,15 +69,15 @@ class BoundaryExchange final : public Boundary {
   void restore_references();
 
   RowForm get_row_form() const override { return settings_.form; }
-  void write_embeddings(int point, const RowTile& owned_tile, int thread_index) override;
+  void write_embeddings(int point, const RowTile& owned_tile) override;
   void send_embeddings(int point) override;
   void wait_for_embeddings(int point) override;
-  void read_halo_embeddings(int point, const RowTile& halo_tile, int thread_index) override;
+  void read_halo_embeddings(int point, const RowTile& halo_tile) override;
   RowRange get_required_gradient_rows(int point) const override;
-  void write_halo_gradients(int point, const RowTile& halo_tile, int thread_index) override;
+  void write_halo_gradients(int point, const RowTile& halo_tile) override;
   void send_gradients(int point) override;
   void wait_for_gradients(int point) override;
-  void add_remote_gradients(int point, const RowTile& owned_tile, int thread_index) override;
+  void add_remote_gradients(int point, const RowTile& owned_tile, const MatrixView* activations) override;
 
  private:
   // A round that has started and is not applied yet.

@@ -100,21 +100,14 @@ void DriftPredictor::fit_maps(const PassPlan& plan) {
   });
 }
 
-void DriftPredictor::add_phase_drift(uint32_t phase, const MatrixView& cached_rows,
-                                     const MatrixView& output) const {
-  if (regression_ && cached_rows.row_count > 0) {
-    multiply_rows(cached_rows, maps_[phase].transition, output,
-                  {.bias = maps_[phase].bias.data(), .accumulate = true});
-  }
-}
-
-void DriftPredictor::add_drift(RowRange slots, const MatrixView& output) const {
+void DriftPredictor::predict_rows(RowRange slots, const MatrixView& output) const {
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
     const RowRange phase_slots = groups_.get_phase_slots({phase, phase + 1});
     const RowRange part = {std::max(slots.begin, phase_slots.begin), std::min(slots.end, phase_slots.end)};
     if (part.begin < part.end) {
-      add_phase_drift(phase, cache_.get_rows().get_view().get_rows(part),
-                      output.get_rows({part.begin - slots.begin, part.end - slots.begin}));
+      multiply_rows(cache_.get_rows().get_view().get_rows(part), maps_[phase].transition,
+                    output.get_rows({part.begin - slots.begin, part.end - slots.begin}),
+                    {.bias = maps_[phase].bias.data(), .adds_input = true});
     }
   }
 }
@@ -122,8 +115,13 @@ void DriftPredictor::add_drift(RowRange slots, const MatrixView& output) const {
 void DriftPredictor::record_forecasts(const PassPlan& plan) {
   const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
   copy_rows(rows, held_rows_.get_rows({0, rows.row_count}));
-  fill_with_zeros(forecast_drifts_.get_rows({0, rows.row_count}));
-  add_phase_drift(plan.phases.begin, rows, forecast_drifts_.get_rows({0, rows.row_count}));
+  const MatrixView drifts = forecast_drifts_.get_rows({0, rows.row_count});
+  if (regression_ && rows.row_count > 0) {
+    const DriftMap& map = maps_[plan.phases.begin];
+    multiply_rows(rows, map.transition, drifts, {.bias = map.bias.data()});
+  } else {
+    fill_with_zeros(drifts);
+  }
 }
 
 void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums) {

@@ -30,8 +30,8 @@ class DriftPredictor {
 
   void fit_maps(const PassPlan& plan);
 
-  // Adds the predicted drift to `output`, which holds the cached rows of `slots` in fp32. Thread-safe.
-  void add_drift(RowRange slots, const MatrixView& output) const;
+  // Writes the cached rows of `slots` plus their predicted drift. Thread-safe. The predictor must be enabled.
+  void predict_rows(RowRange slots, const MatrixView& output) const;
 
   void record_forecasts(const PassPlan& plan);
   void score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums);
@@ -51,8 +51,6 @@ class DriftPredictor {
     double forecast_times_drift = 0;
     double forecast_squared = 0;
   };
-
-  void add_phase_drift(uint32_t phase, const MatrixView& cached_rows, const MatrixView& output) const;
 
   const SlotGroups& groups_;
   const RowCache& cache_;

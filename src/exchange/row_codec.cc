@@ -180,20 +180,23 @@ void encode_values(const float* values, size_t width, std::byte* wire) {
   }
 }
 
-// The views are passed by value, so that stores to the tile cannot alias them.
-template <typename Format>
-HWY_NOINLINE void add_typed_slot_rows(MatrixView stored, std::span<const SlotEntry> entries, RowTile tile) {
+// MaskFormat is void without a mask. The views are passed by value, so that stores to the tile cannot alias
+// them.
+template <typename Format, typename MaskFormat>
+HWY_NOINLINE void add_typed_slot_rows(MatrixView stored, std::span<const SlotEntry> entries, RowTile tile,
+                                      MatrixView mask) {
   for (const SlotEntry entry : entries) {
     const auto* row = stored.get_row<typename Format::Element>(entry.slot);
     float* values = get_tile_row(tile, entry.row);
-    visit_column_groups(stored.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-      Vectors<kCount> sums = load_vectors<Format, kCount>(row + column);
-      HALOGRAPH_UNROLL
-      for (uint32_t part = 0; part < kCount; ++part) {
-        sums.parts[part] += Float32Format::load_values(values + column + part * kLaneCount);
+    for (size_t column = 0; column < stored.column_count; column += kLaneCount) {
+      FloatVector term = Format::load_values(row + column);
+      if constexpr (!std::is_void_v<MaskFormat>) {
+        const FloatVector mask_values = MaskFormat::load_values(
+            mask.get_row<typename MaskFormat::Element>(entry.row - tile.rows.begin) + column);
+        term = hn::IfThenZeroElse(hn::RebindMask(kFloats, get_bits(mask_values) == hn::Zero(kWords)), term);
       }
-      store_vectors<Float32Format>(sums, values + column);
-    });
+      Float32Format::store_values(term + Float32Format::load_values(values + column), values + column);
+    }
   }
 }
 
@@ -236,9 +239,16 @@ void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scale
   });
 }
 
-void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile) {
-  visit_format(stored.type,
-               [&]<typename Format>(Format) { add_typed_slot_rows<Format>(stored, entries, tile); });
+void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile,
+                   const MatrixView* mask) {
+  visit_format(stored.type, [&]<typename Format>(Format) {
+    if (mask == nullptr) {
+      return add_typed_slot_rows<Format, void>(stored, entries, tile, {});
+    }
+    visit_format(mask->type, [&]<typename MaskFormat>(MaskFormat) {
+      add_typed_slot_rows<Format, MaskFormat>(stored, entries, tile, *mask);
+    });
+  });
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -268,8 +278,9 @@ void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scale
   HALOGRAPH_DISPATCH(decode_rows)(format, wire, scales, row_count, stored);
 }
 
-void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile) {
-  HALOGRAPH_DISPATCH(add_slot_rows)(stored, entries, tile);
+void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile,
+                   const MatrixView* mask) {
+  HALOGRAPH_DISPATCH(add_slot_rows)(stored, entries, tile, mask);
 }
 
 void write_scales(std::span<const ScaleCode> scales, Bytes& output) {

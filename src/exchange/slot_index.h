@@ -33,7 +33,7 @@ class SlotIndex {
   }
 
  private:
-  static constexpr LocalRowId kBlockRows = 16;
+  static constexpr LocalRowId kBlockRows = 128;  // as in a tile, so that most lookups scan nothing
 
   const SlotEntry* find_first_entry(LocalRowId row) const {
     size_t index = block_offsets_[row / kBlockRows];

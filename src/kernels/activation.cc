@@ -127,10 +127,7 @@ HWY_NOINLINE void mask_typed_gradient(MatrixView output, float scale, MatrixView
         bits = hn::And(bits, hn::Set(kWords, kSignBit - 1));
       }
       const auto is_kept = hn::Ne(bits, hn::Set(kWords, kDerivative == Derivative::kDropout ? kSignBit : 0));
-      FloatVector result = hn::LoadU(kFloats, values + column);
-      if constexpr (kDerivative != Derivative::kRelu) {
-        result = hn::Mul(result, hn::Set(kFloats, scale));
-      }
+      const FloatVector result = hn::Mul(hn::LoadU(kFloats, values + column), hn::Set(kFloats, scale));
       hn::StoreU(hn::IfThenElseZero(hn::RebindMask(kFloats, is_kept), result), kFloats, values + column);
     }
   }
@@ -157,7 +154,6 @@ void mask_gradient(Derivative derivative, const Dropout& dropout, const MatrixVi
   visit_format(output.type, [&]<typename Format>(Format) {
     using enum Derivative;
     const auto mask_rows = derivative == kDropout ? mask_typed_gradient<Format, kDropout>
-                           : derivative == kRelu  ? mask_typed_gradient<Format, kRelu>
                                                   : mask_typed_gradient<Format, kReluAndDropout>;
     mask_rows(is_flat ? output.get_flattened() : output, dropout.get_scale(),
               is_flat ? gradient.get_flattened() : gradient);

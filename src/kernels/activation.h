@@ -23,8 +23,8 @@ bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column);
 
 // What the output records for an element that is both inactive and dropped.
 enum class ZeroPriority : uint8_t {
-  kInactive,  // for Derivative::kRelu
-  kDropped,   // for Derivative::kDropout without a later kRelu
+  kInactive,  // +0, so that the output shows where the ReLU is active
+  kDropped,   // -0, for Derivative::kDropout
 };
 
 // Writes the fp32 `values` to `output` after ReLU and dropout. `nodes` has one entry per row; it may be null
@@ -32,7 +32,7 @@ enum class ZeroPriority : uint8_t {
 void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
                             const MatrixView& output, ZeroPriority priority = ZeroPriority::kInactive);
 
-enum class Derivative : uint8_t { kDropout, kRelu, kReluAndDropout };
+enum class Derivative : uint8_t { kDropout, kReluAndDropout };
 
 // Multiplies the fp32 `gradient` by a derivative at `output`, which apply_relu_and_dropout wrote.
 void apply_derivative(Derivative derivative, const Dropout& dropout, const MatrixView& output,

@@ -65,15 +65,26 @@ struct Accumulators {
     } while (panel != panel_end);
   }
 
-  template <bool kAccumulate>
-  HWY_INLINE void store_sums(float* output, size_t stride) const {
+  template <typename RowFormat>
+  HWY_INLINE void add_rows(const MatrixView& rows, uint32_t first_row, uint32_t column) {
+    const auto* input = rows.get_row<typename RowFormat::Element>(first_row) + column;
     HALOGRAPH_UNROLL
-    for (uint32_t row = 0; row < kRowCount; ++row, output += stride) {
+    for (uint32_t row = 0; row < kRowCount; ++row, input += rows.stride) {
+      const Vectors<kVectorCount> values = load_vectors<RowFormat, kVectorCount>(input);
       HALOGRAPH_UNROLL
       for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
-        float* address = output + vector * kLaneCount;
-        const FloatVector sum = sums[row][vector];
-        hn::StoreU(kAccumulate ? hn::Add(sum, hn::LoadU(kFloats, address)) : sum, kFloats, address);
+        sums[row][vector] = hn::Add(sums[row][vector], values.parts[vector]);
+      }
+    }
+  }
+
+  HWY_INLINE void store_sums(const MatrixView& rows, uint32_t first_row, uint32_t column) const {
+    float* output = rows.get_row(first_row) + column;
+    HALOGRAPH_UNROLL
+    for (uint32_t row = 0; row < kRowCount; ++row, output += rows.stride) {
+      HALOGRAPH_UNROLL
+      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+        hn::StoreU(sums[row][vector], kFloats, output + vector * kLaneCount);
       }
     }
   }
@@ -94,10 +105,11 @@ struct RowProduct {
                         weights.words + weights.get_column_offset(column), weights.depth);
     }
     if (options.accumulate) {
-      block.template store_sums<true>(output.get_row(row) + column, output.stride);
-    } else {
-      block.template store_sums<false>(output.get_row(row) + column, output.stride);
+      block.template add_rows<Float32Format>(output, row, column);
+    } else if (options.adds_input) {
+      block.template add_rows<Format>(terms[0].rows, row, column);
     }
+    block.store_sums(output, row, column);
   }
 };
 
@@ -112,7 +124,8 @@ struct TransposedProduct {
     Accumulators<Format, kRowCount, kVectorCount> block(nullptr);
     block.add_product(left_panel + row, 1, kPanelWidth, right.words + right.get_column_offset(column),
                       right.depth);
-    block.template store_sums<true>(output.get_row(row) + column, output.stride);
+    block.template add_rows<Float32Format>(output, row, column);
+    block.store_sums(output, row, column);
   }
 };
 

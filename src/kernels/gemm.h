@@ -62,6 +62,7 @@ struct ProductTerm {
 struct ProductOptions {
   const float* bias = nullptr;  // [output.column_count], added to every row
   bool accumulate = false;      // whether to add to the values of `output`
+  bool adds_input = false;      // whether to add the first term's rows instead, which are as wide as `output`
 };
 
 // output = the sum of rows * weights over `terms`. `output` is fp32.

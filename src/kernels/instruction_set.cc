@@ -13,7 +13,17 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kNames = {"portable", "avx2", "avx512", "avx512_bf16"};
 
-InstructionSet read_environment_limit() {
+bool has_avx512_bf16() {
+#if HWY_ARCH_X86
+  return __builtin_cpu_supports("avx512bf16");
+#else
+  return false;
+#endif
+}
+
+}  // namespace
+
+InstructionSet internal::read_environment_limit() {
   const char* name = std::getenv("HALOGRAPH_INSTRUCTION_SET");
   if (name == nullptr || *name == '\0') {
     return InstructionSet::kAvx512Bf16;
@@ -26,15 +36,7 @@ InstructionSet read_environment_limit() {
   return static_cast<InstructionSet>(match - kNames.begin());
 }
 
-bool has_avx512_bf16() {
-#if HWY_ARCH_X86
-  return __builtin_cpu_supports("avx512bf16");
-#else
-  return false;
-#endif
-}
-
-InstructionSet select_instruction_set(InstructionSet limit) {
+InstructionSet internal::select_instruction_set(InstructionSet limit) {
   hwy::DisableTargets((limit < InstructionSet::kAvx512 ? HWY_AVX3 | HWY_AVX3_DL : 0) |
                       (limit < InstructionSet::kAvx2 ? HWY_AVX2 : 0));
   const int64_t targets = hwy::SupportedTargets();
@@ -45,18 +47,9 @@ InstructionSet select_instruction_set(InstructionSet limit) {
   return (targets & HWY_AVX2) != 0 ? InstructionSet::kAvx2 : InstructionSet::kPortable;
 }
 
-InstructionSet& get_selection() {
-  static InstructionSet selection = select_instruction_set(read_environment_limit());
-  return selection;
-}
-
-}  // namespace
-
-InstructionSet get_instruction_set() { return get_selection(); }
-
 void limit_instruction_set(InstructionSet limit) {
-  InstructionSet& selection = get_selection();
-  selection = select_instruction_set(limit);
+  InstructionSet& selection = internal::get_selection();
+  selection = internal::select_instruction_set(limit);
 }
 
 std::string_view format_instruction_set(InstructionSet instruction_set) {

@@ -51,8 +51,12 @@ MatrixView Aggregation::select_own_rows(const Tile& tile, const Matrix& sources,
   if (destination_count_ == context_.owned_count) {
     return sources.get_rows(tile.get_rows());
   }
-  copy_rows(sources.get_view(), buffer, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
+  copy_own_rows(tile, sources, buffer);
   return buffer;
+}
+
+void Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
+  copy_rows(sources.get_view(), output, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
 }
 
 void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,

@@ -30,6 +30,8 @@ class Aggregation {
   // For a destination tile: the destinations' own rows of `sources`. `buffer` receives them unless they are
   // consecutive.
   MatrixView select_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& buffer) const;
+  // The same for training rows, always into `output`.
+  void copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const;
 
   // For a destination tile: stores `gradient`, multiplied by the scales, in `scaled_gradients`.
   void store_gradient(const Tile& tile, const MatrixView& gradient, const Matrix& scaled_gradients) const;

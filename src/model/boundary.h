@@ -6,6 +6,7 @@
 #include <span>
 
 #include "common/ids.h"
+#include "kernels/matrix.h"
 
 namespace halograph {
 
@@ -42,7 +43,7 @@ enum class RowForm : uint8_t {
 //   wait_for_gradients, add_remote_gradients (owned rows below interior_begin)
 //
 // Methods that take a tile see each row once per pass, in any order. They run concurrently on disjoint rows,
-// with the thread_index of the ThreadPool; a tile may include interior rows. The other methods are called by
+// and a tile may include interior rows. The other methods are called by
 // one thread while no tile method runs. Halo tiles use LocalGraph's row numbers, from owned_count on.
 class Boundary {
  public:
@@ -50,18 +51,20 @@ class Boundary {
 
   virtual RowForm get_row_form() const = 0;
 
-  virtual void write_embeddings(int point, const RowTile& owned_tile, int thread_index) = 0;
+  virtual void write_embeddings(int point, const RowTile& owned_tile) = 0;
   virtual void send_embeddings(int point) = 0;
   virtual void wait_for_embeddings(int point) = 0;
   // Fills every column of the stride.
-  virtual void read_halo_embeddings(int point, const RowTile& halo_tile, int thread_index) = 0;
+  virtual void read_halo_embeddings(int point, const RowTile& halo_tile) = 0;
 
   // The halo rows whose gradients are sent in this pass. The model need not compute the others.
   virtual RowRange get_required_gradient_rows(int point) const = 0;
-  virtual void write_halo_gradients(int point, const RowTile& halo_tile, int thread_index) = 0;
+  virtual void write_halo_gradients(int point, const RowTile& halo_tile) = 0;
   virtual void send_gradients(int point) = 0;
   virtual void wait_for_gradients(int point) = 0;
-  virtual void add_remote_gradients(int point, const RowTile& owned_tile, int thread_index) = 0;
+  // Adds nothing to an element that is +0 in `activations`, which has the tile's shape or is null. That is
+  // the ReLU's derivative, applied to the few rows that have remote readers.
+  virtual void add_remote_gradients(int point, const RowTile& owned_tile, const MatrixView* activations) = 0;
 };
 
 // Collective operations for values that never change, such as input features and degrees. Every partition

@@ -198,15 +198,17 @@ class DestinationSideConvolution final : public Convolution {
   void compute_output(Tile tile, const MatrixView& output) override {
     const MatrixView aggregate = aggregates_.get_rows(tile.get_rows());
     aggregation_.aggregate_rows(tile, input_, aggregate);
-    transform_rows(aggregate, select_own_rows(tile), output);
+    if (self_weight_ != nullptr) {
+      aggregation_.copy_own_rows(tile, input_, get_own_rows(tile));
+    }
+    transform_rows(aggregate, get_own_rows(tile), output);
   }
 
   // Replaces the stored aggregates and own rows with their gradients.
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
     const MatrixView converted_gradient = tile.convert_rows(gradient, product_type_);
-    add_weight_gradients(tile, converted_gradient, aggregates_.get_rows(tile.get_rows()),
-                         select_own_rows(tile));
+    add_weight_gradients(tile, converted_gradient, aggregates_.get_rows(tile.get_rows()), get_own_rows(tile));
     const MatrixView product = tile.allocate_rows(ElementType::kFloat32, input_width_);
     multiply_rows(converted_gradient, *neighbor_weight_.backward, product);
     aggregation_.store_gradient(tile, product, aggregates_);
@@ -227,9 +229,8 @@ class DestinationSideConvolution final : public Convolution {
   }
 
  private:
-  MatrixView select_own_rows(const Tile& tile) const {
-    return self_weight_ ? aggregation_.select_own_rows(tile, input_, own_rows_.get_rows(tile.get_rows()))
-                        : MatrixView();
+  MatrixView get_own_rows(const Tile& tile) const {
+    return self_weight_ ? own_rows_.get_rows(tile.get_rows()) : MatrixView();
   }
 
   Matrix aggregates_;

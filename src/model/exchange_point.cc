@@ -75,7 +75,7 @@ void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings
   producer_.compute_output(tile, values);
   const bool has_remote_readers = rows.begin < boundary_rows_.end;
   if (has_remote_readers && !has_messages()) {
-    boundary_.write_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
+    boundary_.write_embeddings(point_, make_row_tile(rows, values));
   }
   apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
   if (embeddings != nullptr) {
@@ -86,14 +86,14 @@ void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings
   if (has_remote_readers && has_messages()) {
     const MatrixView messages = allocate_exchanged_rows(tile);
     copy_rows(consumer_.get_messages().get_rows(rows), messages);
-    boundary_.write_embeddings(point_, make_row_tile(rows, messages), tile.get_thread_index());
+    boundary_.write_embeddings(point_, make_row_tile(rows, messages));
   }
 }
 
 void ExchangePoint::read_halo_tile(Tile tile) const {
   const RowRange rows = tile.get_rows();
   const MatrixView values = allocate_exchanged_rows(tile);
-  boundary_.read_halo_embeddings(point_, make_row_tile(rows, values), tile.get_thread_index());
+  boundary_.read_halo_embeddings(point_, make_row_tile(rows, values));
   if (has_messages()) {
     copy_rows(values, consumer_.get_messages().get_rows(rows));
   } else {
@@ -136,16 +136,12 @@ void ExchangePoint::write_halo_gradient(Tile tile, RowRange required_rows) const
     apply_derivative(Derivative::kDropout, dropout_, activations_.get_rows(rows), gradient);
   }
   const RowRange sent_rows{std::max(rows.begin, required_rows.begin), std::min(rows.end, required_rows.end)};
-  boundary_.write_halo_gradients(point_,
-                                 {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride},
-                                 tile.get_thread_index());
+  boundary_.write_halo_gradients(
+      point_, {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride});
 }
 
 void ExchangePoint::propagate_owned_tile(Tile tile) const {
   const RowRange rows = tile.get_rows();
-  const auto add_remote_gradients = [&](const MatrixView& values) {
-    boundary_.add_remote_gradients(point_, make_row_tile(rows, values), tile.get_thread_index());
-  };
   const bool has_remote_readers = rows.begin < boundary_rows_.end;
   const MatrixView activations = activations_.get_rows(rows);
   const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
@@ -153,17 +149,14 @@ void ExchangePoint::propagate_owned_tile(Tile tile) const {
   if (has_remote_readers && has_messages()) {
     gradients.remote_messages = allocate_exchanged_rows(tile);
     fill_with_zeros(*gradients.remote_messages);
-    add_remote_gradients(*gradients.remote_messages);
+    boundary_.add_remote_gradients(point_, make_row_tile(rows, *gradients.remote_messages), nullptr);
   }
   tile.prefetch_next_rows(activations_);
   consumer_.propagate_gradient(tile, gradients);
+  apply_derivative(Derivative::kReluAndDropout, dropout_, activations, gradient);
   if (has_remote_readers && !has_messages()) {
     // Remote gradients already include the dropout mask.
-    apply_derivative(Derivative::kDropout, dropout_, activations, gradient);
-    add_remote_gradients(gradient);
-    apply_derivative(Derivative::kRelu, dropout_, activations, gradient);
-  } else {
-    apply_derivative(Derivative::kReluAndDropout, dropout_, activations, gradient);
+    boundary_.add_remote_gradients(point_, make_row_tile(rows, gradient), &activations);
   }
   producer_.accept_output_gradient(tile, gradient);
 }

@@ -18,14 +18,13 @@ namespace halograph {
 // return.
 class Tile {
  public:
-  Tile(RowRange rows, uint32_t chunk_index, int thread_index, std::span<std::byte> scratch)
-      : rows_(rows), chunk_index_(chunk_index), thread_index_(thread_index), scratch_(scratch) {}
+  Tile(RowRange rows, uint32_t chunk_index, std::span<std::byte> scratch)
+      : rows_(rows), chunk_index_(chunk_index), scratch_(scratch) {}
 
   RowRange get_rows() const { return rows_; }
   uint32_t get_row_count() const { return rows_.get_row_count(); }
   // The tiles of one chunk run in order on one thread, so sums per chunk are deterministic.
   uint32_t get_chunk_index() const { return chunk_index_; }
-  int get_thread_index() const { return thread_index_; }
 
   // Queues the rows of `matrix` that the following tile will use.
   void prefetch_next_rows(const Matrix& matrix) const {
@@ -71,7 +70,6 @@ class Tile {
  private:
   RowRange rows_;
   uint32_t chunk_index_;
-  int thread_index_;
   std::span<std::byte> scratch_;
 };
 

@@ -32,8 +32,7 @@ class TileScheduler {
       const size_t end = (chunk_index + 1) * tile_count / chunk_count;
       for (size_t tile_index = chunk_index * tile_count / chunk_count; tile_index < end; ++tile_index) {
         get_prefetch_queue().clear_rows();
-        body(Tile(get_tile_rows(rows, tile_row_count_, tile_index), chunk_index, thread_index,
-                  scratch_[thread_index]));
+        body(Tile(get_tile_rows(rows, tile_row_count_, tile_index), chunk_index, scratch_[thread_index]));
       }
     });
   }

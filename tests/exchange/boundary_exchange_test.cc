@@ -57,7 +57,7 @@ class ExchangeDriver {
       exchange_.send_gradients(point);
       exchange_.wait_for_gradients(point);
       std::fill_n(outputs_.begin(), owned.end * kWidth, 0);
-      call_on_tiles(&Boundary::add_remote_gradients, point, owned, outputs_);
+      call_on_tiles(&Boundary::add_remote_gradients, point, owned, outputs_, nullptr);
     }
   }
 
@@ -72,12 +72,13 @@ class ExchangeDriver {
                            graph.read_partition(map, transport.get_partition()), transport, pool_);
   }
 
-  template <typename Method>
-  void call_on_tiles(Method method, int point, RowRange rows, std::vector<float>& values) {
+  template <typename Method, typename... Arguments>
+  void call_on_tiles(Method method, int point, RowRange rows, std::vector<float>& values,
+                     Arguments... arguments) {
     constexpr LocalRowId kTileRows = 37;
     for (LocalRowId row = rows.begin; row < rows.end; row += kTileRows) {
       (exchange_.*method)(point, {{row, std::min(row + kTileRows, rows.end)}, &values[row * kWidth], kWidth},
-                          0);
+                          arguments...);
     }
   }
 

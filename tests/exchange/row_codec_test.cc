@@ -135,5 +135,24 @@ TEST(ScaleTest, TakesOneByteWithin63OctavesAndTwoBeyond) {
   }
 }
 
+TEST(SlotRowsTest, AddsNothingWhereTheMaskIsPositiveZero) {
+  const std::vector<float> stored(32, 2);
+  std::vector<float> mask_values(32, 1);
+  mask_values[16] = 0.0F;
+  mask_values[17] = -0.0F;
+  std::vector<float> expected(32, 1);
+  std::fill(expected.begin() + 17, expected.end(), 5);
+  for (const ElementType type : {ElementType::kFloat32, ElementType::kBfloat16}) {
+    const Matrix mask(type, 2, 16);
+    copy_rows(view_matrix(mask_values.data(), 2, 16), mask.get_view());
+    std::vector<float> values(32, 1);
+
+    add_slot_rows(view_matrix(stored.data(), 2, 16), std::array{SlotEntry{8, 0}, SlotEntry{8, 1}},
+                  {{7, 9}, values.data(), 16}, &mask.get_view());
+
+    EXPECT_EQ(values, expected);
+  }
+}
+
 }  // namespace
 }  // namespace halograph

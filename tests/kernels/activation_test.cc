@@ -33,8 +33,7 @@ void expect_activation(ElementType type, Derivative derivative) {
       const float value = draw_small_integer(1, row, column);
       const float relu_slope = value > 0 ? 1 : 0;
       const float dropout_slope = is_dropped(kDropout, nodes[row], column) ? 0 : 2;
-      const float slope = (derivative == Derivative::kDropout ? 1 : relu_slope) *
-                          (derivative == Derivative::kRelu ? 1 : dropout_slope);
+      const float slope = (derivative == Derivative::kDropout ? 1 : relu_slope) * dropout_slope;
       ASSERT_EQ(get_element(output.get_view(), row, column), value * relu_slope * dropout_slope);
       ASSERT_EQ(get_element(gradient.get_view(), row, column), draw_small_integer(2, row, column) * slope);
     }
@@ -44,8 +43,7 @@ void expect_activation(ElementType type, Derivative derivative) {
 TEST(ActivationTest, AppliesTheSameMaskAndItsDerivativesOnEachInstructionSet) {
   run_on_each_instruction_set([] {
     for (const ElementType type : kElementTypes) {
-      for (const Derivative derivative :
-           {Derivative::kDropout, Derivative::kRelu, Derivative::kReluAndDropout}) {
+      for (const Derivative derivative : {Derivative::kDropout, Derivative::kReluAndDropout}) {
         expect_activation(type, derivative);
       }
     }

@@ -54,6 +54,29 @@ TEST(GemmTest, AddsTermsOfEitherTypeToTheBiasAndTheOutput) {
   });
 }
 
+TEST(GemmTest, AddsTheInputToItsProduct) {
+  run_on_each_shape([](ElementType type, const Shape& shape) {
+    const uint32_t width = shape.input_count;
+    const Matrix input = make_integer_matrix(type, shape.row_count, width, 1);
+    const Matrix values = make_integer_matrix(ElementType::kFloat32, width, width, 2);
+    const Matrix output = make_integer_matrix(ElementType::kFloat32, shape.row_count, width, 3);
+    PackedWeights weights(type, width, width);
+    weights.assign_values(values.get_view().get_row(0), 1, values.get_view().stride);
+
+    multiply_rows(input.get_view(), weights, output.get_view(), {.adds_input = true});
+
+    for (uint32_t row = 0; row < shape.row_count; ++row) {
+      for (uint32_t column = 0; column < width; ++column) {
+        float expected = draw_small_integer(1, row, column);
+        for (uint32_t inner = 0; inner < width; ++inner) {
+          expected += draw_small_integer(1, row, inner) * draw_small_integer(2, column, inner);
+        }
+        ASSERT_EQ(get_element(output.get_view(), row, column), expected);
+      }
+    }
+  });
+}
+
 TEST(GemmTest, AddsTheTransposedProduct) {
   run_on_each_shape([](ElementType type, const Shape& shape) {
     const Matrix left = make_integer_matrix(type, shape.row_count, shape.input_count, 1);

@@ -14,19 +14,20 @@ constexpr uint32_t kHiddenWidth = 64;
 class InactiveHaloBoundary final : public Boundary, public StaticExchange {
  public:
   RowForm get_row_form() const override { return RowForm::kHidden; }
-  void write_embeddings(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void write_embeddings(int /*point*/, const RowTile& /*tile*/) override {}
   void send_embeddings(int /*point*/) override {}
   void wait_for_embeddings(int /*point*/) override {}
-  void read_halo_embeddings(int /*point*/, const RowTile& tile, int /*thread_index*/) override {
+  void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
     std::fill_n(tile.values, kHiddenWidth, -1.0F);
   }
   RowRange get_required_gradient_rows(int /*point*/) const override { return {1, 2}; }
-  void write_halo_gradients(int /*point*/, const RowTile& tile, int /*thread_index*/) override {
+  void write_halo_gradients(int /*point*/, const RowTile& tile) override {
     halo_gradient.assign(tile.values, tile.values + kHiddenWidth);
   }
   void send_gradients(int /*point*/) override {}
   void wait_for_gradients(int /*point*/) override {}
-  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, int /*thread_index*/) override {}
+  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/,
+                            const MatrixView* /*activations*/) override {}
   void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                        size_t /*row_bytes*/) override {
     std::ranges::copy(owned_rows, halo_rows.begin());

@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <atomic>
 #include <barrier>
+#include <bit>
 #include <cstring>
 #include <numeric>
 #include <set>
 #include <thread>
+
+#include "kernels/rows.h"
 
 namespace halograph {
 namespace {
@@ -100,7 +103,7 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
 
   RowForm get_row_form() const override { return shared_.options.row_form; }
 
-  void write_embeddings(int point, const RowTile& tile, int /*thread_index*/) override {
+  void write_embeddings(int point, const RowTile& tile) override {
     store_rows(point, tile, embeddings_);
     count_rows(tile, interior_begin_);
   }
@@ -119,7 +122,7 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
     shared_.barrier.arrive_and_wait();
   }
 
-  void read_halo_embeddings(int /*point*/, const RowTile& tile, int /*thread_index*/) override {
+  void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
     std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0);
     add_rows(embeddings_, tile);
   }
@@ -131,7 +134,7 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
     return {get_phase_begin(shared_.gradient_phase), get_phase_begin(shared_.gradient_phase + 1)};
   }
 
-  void write_halo_gradients(int point, const RowTile& tile, int /*thread_index*/) override {
+  void write_halo_gradients(int point, const RowTile& tile) override {
     store_rows(point, tile, gradients_[point]);
     count_rows(tile, halo_rows_.end);
   }
@@ -142,9 +145,17 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
 
   void wait_for_gradients(int /*point*/) override { shared_.barrier.arrive_and_wait(); }
 
-  void add_remote_gradients(int point, const RowTile& tile, int /*thread_index*/) override {
+  void add_remote_gradients(int point, const RowTile& tile, const MatrixView* activations) override {
     for (const auto& reader : shared_.partitions) {
       add_rows(reader->gradients_[point], tile);
+    }
+    if (activations != nullptr) {
+      const Matrix mask(ElementType::kFloat32, activations->row_count, activations->column_count);
+      copy_rows(*activations, mask.get_view());
+      for (size_t index = 0; index < tile.rows.get_row_count() * tile.stride; ++index) {
+        tile.values[index] =
+            std::bit_cast<uint32_t>(mask.get_view().get_row(0)[index]) == 0 ? 0 : tile.values[index];
+      }
     }
   }
 
