@@ -4,16 +4,21 @@
 #include "coordinator/api/router.h"
 #include "coordinator/leader/leader.h"
 #include "coordinator/leader/worker_registry.h"
+#include "coordinator/reachability_monitor.h"
 
 namespace halograph {
 namespace {
 
 constexpr Duration kLeadershipPollInterval = std::chrono::milliseconds(20);
 
-// Passes heartbeats to the present leader. A follower ignores them: a worker without a leader repeats its
-// heartbeat to every coordinator.
+// Passes heartbeats to the present leader. A follower only counts their senders: a worker without a leader
+// repeats its heartbeat to every coordinator.
 class ControlHandler : public ConnectionHandler {
  public:
+  ControlHandler(Runtime& runtime, Duration failure_timeout) : contacts_(runtime, failure_timeout) {}
+
+  WorkerContacts& get_contacts() { return contacts_; }
+
   std::shared_ptr<Leader> get_leader() {
     const std::lock_guard lock(mutex_);
     return leader_;
@@ -25,16 +30,21 @@ class ControlHandler : public ConnectionHandler {
   }
 
   void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
-    const std::shared_ptr<Leader> leader = get_leader();
-    if (!leader) {
-      return;
-    }
     proto::Heartbeat heartbeat;
     if (!heartbeat.ParseFromString(message)) {
       throw_error(ErrorCode::kCorruption, "a control message of {} bytes is not a heartbeat", message.size());
     }
+    if (heartbeat.is_leader_query()) {
+      proto::FollowerStatus status;
+      status.set_worker_count(contacts_.count_workers());
+      connection->send_message(status.SerializeAsString());
+      return;
+    }
     validate_worker_info(heartbeat.worker());
-    leader->post_heartbeat(connection, std::move(heartbeat));
+    contacts_.record_heartbeat(heartbeat.worker().name());
+    if (const std::shared_ptr<Leader> leader = get_leader()) {
+      leader->post_heartbeat(connection, std::move(heartbeat));
+    }
   }
 
   void handle_close(const std::shared_ptr<Connection>& connection, CloseReason /*reason*/) override {
@@ -44,6 +54,7 @@ class ControlHandler : public ConnectionHandler {
   }
 
  private:
+  WorkerContacts contacts_;
   std::mutex mutex_;
   std::shared_ptr<Leader> leader_;
 };
@@ -120,7 +131,9 @@ class ElectedCoordinator : public Coordinator {
 
   const CoordinatorOptions options_;
   const CoordinatorEnvironment environment_;
-  const std::shared_ptr<ControlHandler> control_handler_ = std::make_shared<ControlHandler>();
+  const std::shared_ptr<ControlHandler> control_handler_ = std::make_shared<ControlHandler>(
+      environment_.runtime, convert_to_duration(options_.cluster.failure_timeout_seconds));
+  ReachabilityMonitor reachability_monitor_{options_.cluster, environment_, control_handler_->get_contacts()};
   std::mutex mutex_;
   std::unique_ptr<ConditionVariable> stop_condition_;
   bool is_stopping_ = false;

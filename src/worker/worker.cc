@@ -8,6 +8,7 @@
 #include "checkpoint/store_maintainer.h"
 #include "worker/job_runner.h"
 #include "worker/leader_link.h"
+#include "worker/machine_list_store.h"
 
 namespace halograph {
 namespace {
@@ -21,6 +22,7 @@ constexpr int kHeartbeatsPerSecondPerJob = 2500;
 // Peers need this worker's last frames for their snapshots, and an exit would discard those not yet sent.
 constexpr Duration kArchiveExitDelay = 1s;
 constexpr std::string_view kDatasetCacheName = "dataset-cache";
+constexpr std::string_view kMachineListName = "cluster";
 
 WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& environment) {
   options.info.set_address(environment.network.get_address());
@@ -45,6 +47,7 @@ class Worker::Implementation {
         shutdown_condition_(runtime_.make_condition_variable()),
         loop_(runtime_, "control"),
         store_(environment_.file_system, options_.directory, make_notifier()),
+        machine_list_(runtime_, environment_.file_system, options_.directory / kMachineListName),
         server_(environment_.network, runtime_, store_),
         maintainer_(environment_.network, runtime_, store_, options_.failure_timeout),
         checkpoint_writer_(environment_.network, runtime_, store_, options_.failure_timeout, make_notifier()),
@@ -114,6 +117,9 @@ class Worker::Implementation {
     if (directive.keep_previous()) {
       return;
     }
+    if (directive.has_machine_list()) {
+      machine_list_.set_list(directive.machine_list());
+    }
     const bool is_same_run =
         directive.job_id() == directive_.job_id() && directive.generation() == directive_.generation();
     const bool has_assignment = !directive.job_id().empty() &&
@@ -169,6 +175,7 @@ class Worker::Implementation {
         *message.add_stored_jobs() = std::move(job);
       }
     };
+    *heartbeat.mutable_machine_list() = machine_list_.get_list(are_manifests_requested_);
     if (std::exchange(are_manifests_requested_, false)) {
       for (proto::Manifest& manifest : store_.get_manifests()) {
         *heartbeat.add_stored_manifests() = std::move(manifest);
@@ -234,6 +241,7 @@ class Worker::Implementation {
   // Declared before the components, whose threads wake it until they are destroyed.
   BackgroundLoop loop_;
   ReplicaStore store_;
+  MachineListStore machine_list_;
   ReplicaServer server_;
   StoreMaintainer maintainer_;
   CheckpointWriter checkpoint_writer_;

@@ -9,6 +9,7 @@
 
 #include "coordinator/etcd/member_directory.h"
 #include "coordinator/etcd/restart_rules.h"
+#include "coordinator/etcd/supervisor_peers.h"
 #include "tests/coordinator/etcd_test_cluster.h"
 
 namespace halograph {
@@ -89,6 +90,18 @@ class EtcdRollbackTest : public testing::TestWithParam<Loss> {
     }
   }
 
+  void expect_20_after_a_restart_with_a_last() {
+    commit_20_without_c();
+    cluster_.kill_all_stores();
+    lose_directory_of_b();
+    cluster_.start_store(b_);
+    cluster_.start_store(c_);
+    expect_b_to_wait_for_a();
+
+    cluster_.start_store(a_);
+    expect_20_on({0, 1, 2});
+  }
+
   EtcdTestCluster cluster_{3};
   int a_ = 0;
   int b_ = 1;
@@ -163,15 +176,7 @@ TEST_P(EtcdRollbackTest, KeepsTheWriteWithADownAndCUp) {
 
 TEST_P(EtcdRollbackTest, KeepsTheWriteWithADownAndCStartingAfterB) {
   start_with_saved_10();
-  commit_20_without_c();
-  cluster_.kill_all_stores();
-  lose_directory_of_b();
-  cluster_.start_store(b_);
-  cluster_.start_store(c_);
-  expect_b_to_wait_for_a();
-
-  cluster_.start_store(a_);
-  expect_20_on({0, 1, 2});
+  expect_20_after_a_restart_with_a_last();
 }
 
 TEST_P(EtcdRollbackTest, KeepsTheWriteWhenAllThreeRestartAtOnce) {
@@ -209,19 +214,33 @@ TEST_P(EtcdRollbackTest, WaitsForAMemberThatRejoinedAfterTheCopyWasMade) {
   back_up_directory_of_b();
   cluster_.start_store(a_);
   cluster_.wait_for_voters({0, 1, 2});
-  commit_20_without_c();
-  cluster_.kill_all_stores();
-  lose_directory_of_b();
-  cluster_.start_store(b_);
-  cluster_.start_store(c_);
-  expect_b_to_wait_for_a();
-
-  cluster_.start_store(a_);
-  expect_20_on({0, 1, 2});
+  expect_20_after_a_restart_with_a_last();
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, EtcdRollbackTest, testing::Values(Loss::kEmpty, Loss::kOldCopy),
                          testing::PrintToStringParamName());
+
+TEST(EtcdCreationTest, EveryMemberVotesFromTheStart) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  std::vector<EtcdMember> first_members;
+  wait_until("the first member", [&] {
+    for (const CoordinatorConfig& coordinator : cluster.get_config().coordinators) {
+      first_members =
+          std::max(first_members, fetch_applied_members(cluster.get_http_client(), coordinator),
+                   [](const auto& left, const auto& right) { return left.size() < right.size(); });
+    }
+    return first_members.size() == 3;
+  });
+  cluster.wait_for_leader();
+  wait_until("every member's start", [&] {
+    return std::ranges::count(cluster.make_client(0, 1s).list_members(), true, &EtcdMember::has_started) == 3;
+  });
+  // A member that was replaced, and was a learner meanwhile, would have another ID.
+  for (const EtcdMember& member : cluster.make_client(0).list_members()) {
+    EXPECT_THAT(first_members, testing::Contains(testing::Field(&EtcdMember::id, member.id)));
+  }
+}
 
 TEST(EtcdRestartTest, ReplacesTheMostAdvancedMemberIfItsDatabaseIsDamaged) {
   EtcdTestCluster cluster(3);

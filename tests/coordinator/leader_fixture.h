@@ -28,7 +28,9 @@ class LeaderTest : public testing::Test {
   // The new leader has heard no worker.
   void start_term() {
     const Instant now = state_.now + std::chrono::seconds(1);
-    state_ = ClusterState{.now = now, .guard = {.trust = StoreTrust::kContinuous, .start_time = now}};
+    state_ = ClusterState();
+    state_.now = state_.guard.start_time = now;
+    state_.guard.trust = StoreTrust::kContinuous;
     load_cluster_state(store_, state_);
     state_.guard.previous_leader_term = state_.record.leader_term();
     state_.record.set_leader_term(state_.record.leader_term() + 1);

@@ -221,18 +221,18 @@ TEST(FairQueueTest, LargeJobStartsDespiteAnEndlessSupplyOfSmallOnes) {
 
 TEST(RollbackGuardTest, RestartedLeaderNeverProceedsWithTwoMachinesMissing) {
   for (const StoreTrust trust : {StoreTrust::kUnknown, StoreTrust::kRolledBack}) {
-    EXPECT_FALSE(is_rollback_excluded({trust, 2, /*has_jobs=*/true, /*has_timeout_elapsed=*/true}));
-    EXPECT_FALSE(is_rollback_excluded({trust, 1, true, false}));
-    EXPECT_TRUE(is_rollback_excluded({trust, 1, true, true}));
+    EXPECT_FALSE(is_rollback_excluded({trust, 2, /*has_timeout_elapsed=*/true}));
+    EXPECT_FALSE(is_rollback_excluded({trust, 1, false}));
+    EXPECT_TRUE(is_rollback_excluded({trust, 1, true}));
   }
-  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kUnknown, 0, true, false}));
-  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kRolledBack, 0, true, false}));
+  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kUnknown, 0, false}));
+  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kRolledBack, 0, false}));
 }
 
 TEST(RollbackGuardTest, FailoverWaitsForAllMachinesButOneUpToTheTimeout) {
-  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 1, true, false}));
-  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kContinuous, 2, true, false}));
-  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 2, true, true}));
+  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 1, false}));
+  EXPECT_FALSE(is_rollback_excluded({StoreTrust::kContinuous, 2, false}));
+  EXPECT_TRUE(is_rollback_excluded({StoreTrust::kContinuous, 2, true}));
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 """What the leader does when workers or coordinators fail."""
 
+import contextlib
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
-from e2e_support import EndlessJob, find_processes_using, is_process_running, wait_until
+from e2e_support import EndlessJob, find_processes_using, is_process_running, send_request, wait_until
 
 FAILURE_TIMEOUT = ("--failure-timeout", 3)
 
@@ -148,6 +150,48 @@ def test_jobs_return_after_the_only_coordinator_loses_its_directory(start_cluste
         20,
     )
     assert cluster.export_job(job_id, tmp_path / "after").read_digest() == expected.read_digest()
+
+
+def test_an_emptied_store_denies_no_job_while_its_workers_are_down(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 1, machines=4)
+    body = {"dataset": str(small_dataset), "workers": 2, "config": {"steps": 20, "threads": 1}}
+    submission = {"body": body, "headers": {"Idempotency-Key": "key"}}
+    job_id = cluster.send_request("POST", "/v1/jobs", **submission).parse_json()["job_id"]
+    cluster.run_command("wait", job_id)
+    workers = cluster.get_process_names("worker")
+    for name in workers:
+        wait_until(lambda name=name: any(get_directory(cluster, name).glob("cluster/*.piece")), "its list")
+    kill_coordinator(cluster, "coordinator-0")
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+    for name in workers:
+        cluster.kill_process(name)
+    # The first two then know the other machines, but not the job.
+    for name in workers[:2]:
+        shutil.rmtree(get_directory(cluster, name) / "jobs", ignore_errors=True)
+
+    def assert_refusals(reason):
+        def is_refused(method, path, **options):
+            with contextlib.suppress(OSError):
+                url = cluster.config["coordinator_urls"][0]
+                response = send_request(url, method, path, token=cluster.token, **options)
+                assert response.status == 503, response.body
+                return reason in response.body.decode()
+
+        # The first answers come from before the failure timeout, and the last ones from after it.
+        for delay in (0, 2):
+            time.sleep(delay)
+            wait_until(lambda: is_refused("GET", f"/v1/jobs/{job_id}/progress"), "a refusal")
+            wait_until(lambda: is_refused("POST", "/v1/jobs", **submission), "a refusal")
+
+    cluster.restart_process("coordinator-0")
+    assert_refusals("start the workers")
+    for name in workers[:2]:
+        cluster.restart_process(name)
+    assert_refusals("waits for machines [machine-2, machine-3]")
+    for name in workers[2:]:
+        cluster.restart_process(name)
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 4, "the workers to return")
+    assert cluster.send_request("POST", "/v1/jobs", **submission).parse_json()["job_id"] == job_id
 
 
 def test_sigterm_to_every_process_saves_a_checkpoint(start_cluster, small_dataset, tmp_path):

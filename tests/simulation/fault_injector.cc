@@ -106,9 +106,6 @@ void FaultInjector::inject_fault(Node* suggested_node) {
       spdlog::warn("FAULT {}: {} (worker: {} on {})", remaining_fault_count_, kind.name, worker.name,
                    worker.machine);
       record_event(get_fault_event(kind.name));
-      if (kind.inject != &FaultInjector::roll_back_store) {
-        workload_.handle_other_fault();
-      }
       break;
     }
   }

@@ -69,6 +69,7 @@ class FaultInjector {
   bool isolate_minority(Node& worker);
   bool cut_one_direction(Node& worker);
   bool cut_single_link(Node& worker);
+  bool block_coordinator_port(Node& worker);
   bool reset_connections(Node& worker);
   bool empty_directory(Node& worker);
   bool restore_old_directory(Node& worker);

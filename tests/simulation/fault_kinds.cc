@@ -41,6 +41,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"minority with the leader", &FaultInjector::isolate_minority, 2, {kBrief}},
       {"one-way cut", &FaultInjector::cut_one_direction, 2, {kBrief, kLasting}},
       {"cut of a single link", &FaultInjector::cut_single_link, 3, {kBrief, kLasting}},
+      {"unreachable coordinator", &FaultInjector::block_coordinator_port, 2, {kBrief, kLasting}},
       {"connection resets", &FaultInjector::reset_connections, 3, {kBrief}},
       {"empty directory", &FaultInjector::empty_directory, 3},
       {"old directory", &FaultInjector::restore_old_directory, 3},
@@ -245,6 +246,24 @@ bool FaultInjector::cut_single_link(Node& worker) {
   return true;
 }
 
+// The coordinator still reaches the store and every node, and the workers of its own machine may reach it.
+bool FaultInjector::block_coordinator_port(Node& /*worker*/) {
+  const Node& coordinator = draw_coordinator();
+  const Nodes sources =
+      get_other_nodes(random_.draw_chance(0.5) ? get_machine_nodes(coordinator.machine) : Nodes{});
+  Fabric& fabric = cluster_.get_fabric();
+  for (const Node* source : sources) {
+    fabric.block_connections(source->name, coordinator.name);
+  }
+  fabric.reset_connections(coordinator.name, 1);
+  undo_later([&fabric, &coordinator, sources] {
+    for (const Node* source : sources) {
+      fabric.unblock_connections(source->name, coordinator.name);
+    }
+  });
+  return true;
+}
+
 bool FaultInjector::reset_connections(Node& worker) {
   const Node& node = random_.draw_chance(0.7) ? worker : draw_coordinator();
   for (int index = random_.draw_integer(0, 5); index >= 0; --index) {
@@ -328,17 +347,10 @@ bool FaultInjector::roll_back_store(Node& /*worker*/) {
   if (!durability_checker_.are_manifests_replicated()) {
     return false;
   }
-  const bool has_other_fault =
-      pending_undo_count_ > 0 || std::ranges::any_of(cluster_.get_workers(), [](const Node* node) {
-        return node->is_shutdown_requested;
-      });
   stop_temporarily(cluster_.select_nodes(&Node::is_coordinator), /*loses_power=*/false);
   const bool is_emptied = random_.draw_chance(0.3);
   cluster_.get_etcd().roll_back(is_emptied, /*keeps_terms_rising=*/random_.draw_chance(0.7));
   workload_.handle_store_rollback();
-  if (has_other_fault) {
-    workload_.handle_other_fault();
-  }
   if (scenario_.defect == Defect::kLostManifests) {
     stop_temporarily(cluster_.get_workers(), /*loses_power=*/false);
     for (Node* worker : cluster_.get_workers()) {

@@ -47,7 +47,11 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
         handler_(std::move(handler)) {}
 
   void start_handshake(uint16_t port, Service service) {
-    send_segment([this, port, service] { arrive_at_listener(port, service); });
+    send_segment([this, port, service] {
+      if (!fabric_.blocked_connections_.contains({network_.address.host, remote_host_})) {
+        arrive_at_listener(port, service);
+      }
+    });
     fabric_.scheduler_.schedule_action(kHandshakeTimeout, &network_.process, [reference = weak_from_this()] {
       if (const auto endpoint = reference.lock(); endpoint && !endpoint->is_established_) {
         endpoint->close_connection();
@@ -241,6 +245,14 @@ void Fabric::detach_process(const std::string& host) {
       endpoint->send_close();
     }
   }
+}
+
+void Fabric::block_connections(const std::string& source, const std::string& host) {
+  blocked_connections_.emplace(source, host);
+}
+
+void Fabric::unblock_connections(const std::string& source, const std::string& host) {
+  blocked_connections_.extract({source, host});
 }
 
 void Fabric::set_power(const std::string& host, bool has_power) {

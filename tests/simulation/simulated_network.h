@@ -30,6 +30,10 @@ class Fabric {
   void heal_link(const std::string& source, const std::string& destination);
   bool can_deliver(const std::string& source, const std::string& destination) const;
 
+  // As a firewall does: `host` accepts no connection from `source`, but may open one to it. These nest too.
+  void block_connections(const std::string& source, const std::string& host);
+  void unblock_connections(const std::string& source, const std::string& host);
+
   // Resets each connection of the host with `probability`.
   void reset_connections(const std::string& host, double probability);
 
@@ -47,6 +51,7 @@ class Fabric {
   std::vector<std::shared_ptr<HostNetwork>> all_networks_;
   std::set<std::string> unpowered_hosts_;
   std::multiset<std::pair<std::string, std::string>> cuts_;
+  std::multiset<std::pair<std::string, std::string>> blocked_connections_;
   // With the time since which each has been blocked.
   std::vector<std::pair<std::shared_ptr<Endpoint>, Instant>> blocked_endpoints_;
 };

@@ -46,6 +46,8 @@ class SimulatedEtcd::Client final : public MetadataStore {
     }
   }
 
+  void suspend_campaigns(Duration duration) override { next_campaign_time_ = process_.get_time() + duration; }
+
   bool confirm_leadership(uint64_t term) override {
     wait_for_quorum();
     const bool is_current = etcd_.lease_ && etcd_.lease_->term == term && is_leading(term);
@@ -124,6 +126,10 @@ class SimulatedEtcd::Client final : public MetadataStore {
       leadership_.reset();
       return;
     }
+    if (!lease && now < next_campaign_time_) {
+      leadership_.reset();
+      return;
+    }
     if (!lease) {
       lease = Lease{&process_, ++etcd_.state_.last_term};
       record_event("election");
@@ -144,6 +150,7 @@ class SimulatedEtcd::Client final : public MetadataStore {
   Process& process_;
   std::optional<Leadership> leadership_;
   Instant own_deadline_;
+  Instant next_campaign_time_ = Instant::min();
 };
 
 SimulatedEtcd::SimulatedEtcd(Scheduler& scheduler, Duration max_latency, QuorumTest reaches_quorum)

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "coordinator/metadata_store.h"
+#include "coordinator/interfaces/metadata_store.h"
 #include "tests/simulation/scheduler.h"
 
 namespace halograph::simulation {

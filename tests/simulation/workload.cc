@@ -48,6 +48,9 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
       } else if (job.id.empty()) {
         submit_job(coordinator, job);
       } else {
+        if (job.is_unseen_since_rollback && job.progress_checker.get_reported().saved_step >= 0) {
+          submit_job(coordinator, job);  // The idempotency key must still give this job.
+        }
         poll_job(process, coordinator, job);
       }
     }
@@ -154,11 +157,8 @@ bool Workload::poll_checkpoint(Coordinator& coordinator, Job& job) {
 // A store that is rolled back may lose a job for good, but only one that has not saved a step.
 void Workload::handle_missing_job(Job& job) {
   const Step saved_step = job.progress_checker.get_reported().saved_step;
-  if (!job.is_unseen_since_rollback || (saved_step >= 0 && !may_workers_be_hidden_)) {
+  if (!job.is_unseen_since_rollback || saved_step >= 0) {
     report_violation("progress", "job {} vanished after saved_step={}", job.id, saved_step);
-  }
-  if (saved_step >= 0) {
-    return;
   }
   record_event("unsaved job submitted again");
   job.id.clear();
@@ -173,7 +173,6 @@ void Workload::send_drain_requests(Coordinator& coordinator) {
 }
 
 void Workload::handle_store_rollback() {
-  may_workers_be_hidden_ &= !has_recovered_from_rollback();
   for (Job& job : jobs_) {
     job.progress_checker.forget_unsaved_progress();
     job.is_unseen_since_rollback = true;

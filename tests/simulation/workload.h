@@ -26,9 +26,6 @@ class Workload {
 
   void handle_permanent_loss(int worker_count) { remaining_worker_count_ -= worker_count; }
   void handle_store_rollback();
-  // A leader whose store has lost a job learns of it only from the workers, so it may deny the job for as
-  // long as a fault hides them. It must never report a lower step, though.
-  void handle_other_fault() { may_workers_be_hidden_ = !has_recovered_from_rollback(); }
   // Whether a leader has reported every job since the latest rollback.
   bool has_recovered_from_rollback() const;
 
@@ -77,7 +74,6 @@ class Workload {
   int remaining_worker_count_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
-  bool may_workers_be_hidden_ = false;
   bool is_deleting_ = false;
   Instant last_progress_time_;
   std::string last_refusal_;

@@ -122,10 +122,8 @@ nlohmann::json ApiCall::parse_json_body(const std::vector<std::string_view>& all
 
 Job& ApiCall::get_job(ClusterState& state) const {
   const auto entry = state.jobs.find(get_path_parameter(0));
-  if (entry == state.jobs.end() && may_job_be_adopted(state, get_path_parameter(0))) {
-    throw_error(ErrorCode::kUnavailable,
-                "job {} is not in the metadata store, but a worker may still report it",
-                get_path_parameter(0));
+  if (entry == state.jobs.end()) {
+    require_absent_job(state, get_path_parameter(0));
   }
   if (entry == state.jobs.end() || entry->second.record.state() == proto::JobRecord::UPLOADING) {
     throw_error(ErrorCode::kNotFound, "job '{}' does not exist; `halograph list` shows the jobs",

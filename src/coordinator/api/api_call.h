@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "coordinator/interfaces/api_message.h"
 #include "coordinator/leader/leader.h"
 
 namespace halograph {

@@ -3,7 +3,8 @@
 
 #include <memory>
 
-#include "coordinator/coordinator.h"
+#include "coordinator/interfaces/api_message.h"
+#include "coordinator/interfaces/coordinator_environment.h"
 #include "coordinator/leader/leader.h"
 
 namespace halograph {

@@ -11,6 +11,7 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/rollback_recovery.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -141,6 +142,7 @@ bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upl
 
 std::string accept_submission(ClusterState& state, const ApiCall& call, const Submission& submission,
                               Instant request_time) {
+  require_known_machines(state);
   require_memory_for_layout(state, submission.layout);
   const std::string& owner = call.get_caller().name();
   if (!is_upload_replicated(state, submission.upload)) {

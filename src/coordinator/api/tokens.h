@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "coordinator/coordinator.h"
+#include "coordinator/interfaces/coordinator_environment.h"
 
 namespace halograph {
 

@@ -68,8 +68,8 @@ json format_write(const EtcdWrite& write) {
 std::vector<EtcdMember> parse_members(const json& response) {
   std::vector<EtcdMember> members;
   for (const json& member : response.at("members")) {
-    members.push_back(
-        {get_integer(member, "ID"), member.at("peerURLs").at(0), member.value("isLearner", false)});
+    members.push_back({get_integer(member, "ID"), member.at("peerURLs").at(0),
+                       member.value("isLearner", false), member.contains("clientURLs")});
   }
   return members;
 }

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "common/http_client.h"
-#include "coordinator/metadata_store.h"
+#include "coordinator/interfaces/metadata_store.h"
 
 namespace halograph {
 
@@ -30,6 +30,8 @@ struct EtcdMember {
   uint64_t id = 0;
   std::string peer_url;
   bool is_learner = false;
+  // Its process has published its client URL, at any time since the member was added.
+  bool has_started = false;
 
   bool operator==(const EtcdMember&) const = default;
 };

@@ -103,6 +103,8 @@ class GatewayStore final : public EtcdStore {
 
   void resign_leadership(uint64_t term) override { election_.resign_leadership(term); }
 
+  void suspend_campaigns(Duration duration) override { election_.suspend_campaigns(duration); }
+
   bool confirm_leadership(uint64_t term) override { return election_.confirm_leadership(term); }
 
   std::map<std::string, Bytes> read_prefix(const std::string& prefix) override {

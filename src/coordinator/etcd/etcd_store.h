@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/cluster_config.h"
-#include "coordinator/metadata_store.h"
+#include "coordinator/interfaces/metadata_store.h"
 
 namespace halograph {
 

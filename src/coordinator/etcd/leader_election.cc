@@ -91,6 +91,8 @@ void LeaderElection::resign_leadership(uint64_t term) {
   }
 }
 
+void LeaderElection::suspend_campaigns(Duration duration) { next_campaign_time_ = get_time() + duration; }
+
 std::optional<LeaderElection::LeaderRecord> LeaderElection::read_leader_record(EtcdClient& client) {
   const std::optional<EtcdValue> value = client.read_value(leader_key_);
   return value ? std::optional(LeaderRecord::parse_value(*value)) : std::nullopt;
@@ -181,7 +183,9 @@ void LeaderElection::observe_leader() {
     election_client_.revoke_lease(record->lease_id);
   }
   set_leader(std::nullopt);
-  start_campaign();
+  if (get_time() >= next_campaign_time_.load()) {
+    start_campaign();
+  }
 }
 
 void LeaderElection::start_campaign() {

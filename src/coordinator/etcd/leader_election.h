@@ -1,6 +1,7 @@
 // Elects one coordinator through a key with a lease, and fences the writes of the others.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -31,6 +32,7 @@ class LeaderElection {
 
   std::optional<Leadership> get_leadership();
   void resign_leadership(uint64_t term);
+  void suspend_campaigns(Duration duration);
   bool confirm_leadership(uint64_t term);
   bool commit_writes(uint64_t term, std::vector<EtcdWrite> writes);
 
@@ -66,6 +68,7 @@ class LeaderElection {
   EtcdClient data_client_;
   StopSignal stop_signal_;
   std::mutex commit_mutex_;
+  std::atomic<Instant> next_campaign_time_ = Instant::min();
 
   std::mutex mutex_;
   std::optional<LeaderRecord> leader_;

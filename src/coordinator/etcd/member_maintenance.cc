@@ -76,8 +76,8 @@ bool MemberMaintenance::is_member_down(const EtcdMember& member) {
     unreachable_since_.erase(member.id);
     return false;
   }
-  // A voter whose process has ended is replaced when it returns, whereas a learner may be about to start.
-  if (reachability == Reachability::kRefused && !member.is_learner) {
+  // A voter whose process has ended is replaced when it returns, whereas a new member may be about to start.
+  if (reachability == Reachability::kRefused && !member.is_learner && member.has_started) {
     return true;
   }
   const Instant now = get_system_runtime().get_time();

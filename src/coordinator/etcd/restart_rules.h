@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "coordinator/etcd/member_directory.h"
@@ -15,9 +16,10 @@ struct SupervisorStatus {
   // Nonzero while the member is stopped and its supervisor waits for a safe way to start it. It is random
   // and new for each wait.
   uint64_t wait_id = 0;
-  // The wait_id of the one supervisor that may start its member to give this one a quorum.
-  uint64_t invited_wait_id = 0;
-  // With an invitation: nonzero if the two create the cluster. It is random, so that a directory of an
+  // The wait_id of the one supervisor that may start its member to give this one a quorum, or of all that
+  // create the cluster.
+  std::set<uint64_t> invited_wait_ids;
+  // With an invitation: nonzero if it is to create the cluster. It is random, so that a directory of an
   // earlier cluster is recognized.
   uint64_t new_cluster_token = 0;
   // As of the start of the wait.

@@ -6,6 +6,7 @@
 // - Otherwise the supervisors stop their members and compare logs (restart_rules.h). The member with every
 //   committed entry starts and invites one other, so it alone can win the election. The third then joins as
 //   a learner.
+// - If no member has data, all three start together as voters of a new cluster.
 #pragma once
 
 #include <memory>

@@ -10,7 +10,7 @@ namespace halograph {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberLog, cluster_id, member_id, position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SupervisorStatus, wait_id, invited_wait_id, new_cluster_token, log,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SupervisorStatus, wait_id, invited_wait_ids, new_cluster_token, log,
                                    is_damaged, is_learner, is_removed, member_ids)
 
 namespace {

@@ -13,8 +13,8 @@
 
 #include "common/cluster_config.h"
 #include "common/runtime.h"
+#include "coordinator/interfaces/metadata_store.h"
 #include "coordinator/leader/job.h"
-#include "coordinator/metadata_store.h"
 #include "coordinator/policy/replica_index.h"
 #include "coordinator/policy/rollback_guard.h"
 #include "metadata.pb.h"
@@ -50,6 +50,7 @@ struct Worker {
   std::pair<std::string, Generation> prepared_run;
   // Its inventory shows a manifest that is later than the leader's.
   bool has_unknown_manifests = false;
+  uint64_t machine_list_version = 0;
 };
 
 struct RollbackGuard {
@@ -60,8 +61,10 @@ struct RollbackGuard {
   bool is_active = true;
   // The highest term of an earlier leader that the store or a worker knew.
   uint64_t previous_leader_term = 0;
-  // Named by manifests, although the store lists no worker on them.
+  // Named by manifests or by a worker's MachineList, although the store lists no worker on them.
   std::set<std::string> unlisted_machines;
+  // Of the latest MachineList whose machines were added to those.
+  uint64_t adopted_machine_list_version = 0;
 };
 
 struct PendingChanges {
@@ -92,6 +95,9 @@ struct ClusterState {
   std::map<std::string, uint64_t> tombstones;  // the sequence number of each deleted job
   ReplicaIndex replicas;
   RollbackGuard guard;
+  // The latest one of this term, and when it may be replaced.
+  proto::MachineList machine_list;
+  Instant next_machine_list_time = Instant::min();
 
   // Raised whenever the set of usable workers changes.
   uint64_t membership_version = 1;

@@ -6,6 +6,7 @@
 #include "checkpoint/replica_store.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/rollback_recovery.h"
 
 namespace halograph {
 namespace {
@@ -191,6 +192,9 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     add_repairs(state, state.jobs.at(job_id), worker, directive);
   }
   add_retentions(state, worker, directive);
+  if (worker.machine_list_version < state.machine_list.version()) {
+    *directive.mutable_machine_list() = state.machine_list;
+  }
   directive.set_may_exit(worker.is_shutting_down && !state.is_shutdown_checkpoint_pending);
   return directive;
 }
@@ -199,7 +203,7 @@ proto::Directive build_keep_alive_directive(const ClusterState& state, const Wor
   proto::Directive directive;
   directive.set_leader_term(state.record.leader_term());
   directive.set_keep_previous(true);
-  directive.set_request_stored_manifests(worker.has_unknown_manifests);
+  directive.set_request_stored_manifests(has_unknown_metadata(state, worker));
   return directive;
 }
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "common/job_config.h"
-#include "coordinator/coordinator.h"
+#include "coordinator/interfaces/coordinator_environment.h"
 #include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
 

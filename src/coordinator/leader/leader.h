@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "coordinator/coordinator.h"
+#include "coordinator/interfaces/coordinator_environment.h"
 #include "coordinator/leader/cluster_state.h"
 #include "coordinator/leader/worker_sessions.h"
 

@@ -88,6 +88,7 @@ void run_periodic_checks(ClusterState& state) {
     repair_replicas(state, state.jobs.at(job_id));
   }
   forget_expired_workers(state);
+  update_machine_list(state);
   delete_expired_uploads(state);
 }
 

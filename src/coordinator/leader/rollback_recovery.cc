@@ -6,6 +6,7 @@
 #include <regex>
 #include <tuple>
 
+#include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/state_persistence.h"
 
@@ -26,6 +27,18 @@ bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
   }
   const proto::Manifest& manifest = *entry->second.manifest;
   return version > ManifestVersion(manifest.step(), manifest.generation(), manifest.revision());
+}
+
+uint64_t get_known_machine_list_version(const ClusterState& state) {
+  return std::max(state.record.machine_list_version(), state.guard.adopted_machine_list_version);
+}
+
+std::set<std::string> list_machines(const ClusterState& state) {
+  std::set<std::string> machines;
+  for (const auto& [name, worker] : state.workers) {
+    machines.insert(worker.info.machine());
+  }
+  return machines;
 }
 
 void report_rollback(ClusterState& state, const Worker& worker, const std::string& evidence) {
@@ -120,6 +133,47 @@ void compare_inventory_with_store(ClusterState& state, Worker& worker) {
   }
 }
 
+void compare_machine_list_with_store(ClusterState& state, Worker& worker, const proto::MachineList& list) {
+  const uint64_t version = list.cluster_id() == state.config.cluster_id ? list.version() : 0;
+  worker.machine_list_version = version;
+  if (version <= get_known_machine_list_version(state)) {
+    return;
+  }
+  report_rollback(state, worker, fmt::format("version={} of the list of machines", version));
+  state.pending.outdated_workers.insert(worker.info.name());
+  if (!list.machines().empty()) {
+    state.guard.unlisted_machines.insert(list.machines().begin(), list.machines().end());
+    state.guard.adopted_machine_list_version = version;
+  }
+}
+
+bool has_unknown_metadata(const ClusterState& state, const Worker& worker) {
+  return worker.has_unknown_manifests || worker.machine_list_version > get_known_machine_list_version(state);
+}
+
+void update_machine_list(ClusterState& state) {
+  if (state.now < state.next_machine_list_time) {
+    return;
+  }
+  const std::set<std::string> machines = list_machines(state);
+  const bool is_current = state.machine_list.version() == get_known_machine_list_version(state) &&
+                          std::ranges::equal(machines, state.machine_list.machines());
+  if (machines.size() < 2 || is_current) {
+    return;
+  }
+  state.next_machine_list_time = state.now + get_failure_timeout(state) / 10;
+  state.machine_list.set_cluster_id(state.config.cluster_id);
+  // Terms follow the wall clock, so the version usually rises even if every earlier one is lost.
+  state.machine_list.set_version(
+      std::max(get_known_machine_list_version(state) + 1, state.record.leader_term()));
+  state.machine_list.mutable_machines()->Assign(machines.begin(), machines.end());
+  state.record.set_machine_list_version(state.machine_list.version());
+  state.pending.is_cluster_record_changed = true;
+  for (const auto& [name, worker] : state.workers) {
+    state.pending.outdated_workers.insert(name);
+  }
+}
+
 void adopt_stored_manifests(ClusterState& state, Worker& worker,
                             const google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) {
   for (const proto::Manifest& manifest : manifests) {
@@ -142,7 +196,7 @@ std::set<std::string> list_missing_machines(const ClusterState& state) {
   std::set<std::string> machines;
   for (const auto& [name, worker] : state.workers) {
     unlisted_machines.erase(worker.info.machine());
-    const bool has_replied = worker.status == WorkerStatus::kLive && !worker.has_unknown_manifests &&
+    const bool has_replied = worker.status == WorkerStatus::kLive && !has_unknown_metadata(state, worker) &&
                              worker.highest_leader_term == state.record.leader_term();
     // An earlier leader re-created the replicas of a worker that it had lost, if the store is right.
     const bool is_excused = state.guard.trust == StoreTrust::kContinuous &&
@@ -156,13 +210,12 @@ std::set<std::string> list_missing_machines(const ClusterState& state) {
 }
 
 void update_rollback_guard(ClusterState& state) {
-  const bool is_manifest_outstanding = std::ranges::any_of(state.workers, [](const auto& item) {
-    return item.second.status == WorkerStatus::kLive && item.second.has_unknown_manifests;
+  const bool is_manifest_outstanding = std::ranges::any_of(state.workers, [&](const auto& item) {
+    return item.second.status == WorkerStatus::kLive && has_unknown_metadata(state, item.second);
   });
   const GuardStatus status{
       .trust = state.guard.trust,
       .missing_machine_count = list_missing_machines(state).size(),
-      .has_jobs = !state.jobs.empty(),
       .has_timeout_elapsed = state.now - state.guard.start_time >= get_failure_timeout(state)};
   if (is_manifest_outstanding || !is_rollback_excluded(status)) {
     return;
@@ -183,11 +236,25 @@ void update_rollback_guard(ClusterState& state) {
   mark_membership_changed(state);
 }
 
-bool may_job_be_adopted(const ClusterState& state, const std::string& job_id) {
+void require_known_machines(const ClusterState& state) {
+  if (const size_t machine_count = list_machines(state).size(); machine_count < 2) {
+    throw_error(ErrorCode::kUnavailable,
+                "the leader knows workers on {} machines, expected at least 2; start the workers, which may "
+                "hold jobs that the metadata store lacks",
+                machine_count);
+  }
+}
+
+void require_absent_job(const ClusterState& state, const std::string& job_id) {
   static const std::regex job_id_pattern("job-[0-9a-f]{12}");
-  return state.now - state.guard.start_time < get_failure_timeout(state) &&
-         !state.tombstones.contains(job_id) && job_id.size() <= 16 &&
-         std::regex_match(job_id, job_id_pattern);
+  if (state.tombstones.contains(job_id) || job_id.size() > 16 || !std::regex_match(job_id, job_id_pattern)) {
+    return;
+  }
+  require_known_machines(state);
+  if (state.now - state.guard.start_time < get_failure_timeout(state)) {
+    throw_error(ErrorCode::kUnavailable,
+                "job {} is not in the metadata store, but a worker may still report it", job_id);
+  }
 }
 
 void distrust_saved_step(ClusterState& state, Job& job) {

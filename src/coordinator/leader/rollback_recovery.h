@@ -8,9 +8,16 @@
 
 namespace halograph {
 
-// Both start the rollback guard again if the worker knows more than the store does.
+// Each starts the rollback guard again if the worker knows more than the store does.
 void compare_term_with_store(ClusterState& state, const Worker& worker);
 void compare_inventory_with_store(ClusterState& state, Worker& worker);
+void compare_machine_list_with_store(ClusterState& state, Worker& worker, const proto::MachineList& list);
+
+// Whether the worker has a manifest or a list of machines that the leader must ask for.
+bool has_unknown_metadata(const ClusterState& state, const Worker& worker);
+
+// Issues a MachineList if the machines have changed. A burst of changes gives few lists.
+void update_machine_list(ClusterState& state);
 
 // Replaces the record and the manifest of every job of which `manifests` has a later one.
 void adopt_stored_manifests(ClusterState& state, Worker& worker,
@@ -28,8 +35,11 @@ void distrust_saved_step(ClusterState& state, Job& job);
 // Whether an earlier leader may have reported a higher saved step of `job` than this one can confirm.
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job);
 
-// Whether a worker that has had no time to connect may hold the manifest of this unknown job. A store that
-// has lost everything looks like that of a new cluster, for which the guard ends at once.
-bool may_job_be_adopted(const ClusterState& state, const std::string& job_id);
+// Throws kUnavailable unless the store lists workers on two machines. Until then it looks like a new
+// cluster's, for which the guard ends at once, but it may have lost jobs whose workers are down.
+void require_known_machines(const ClusterState& state);
+
+// Throws kUnavailable if a worker that has not connected yet may hold the manifest of this unknown job.
+void require_absent_job(const ClusterState& state, const std::string& job_id);
 
 }  // namespace halograph

@@ -66,6 +66,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   }
   worker.highest_leader_term = heartbeat.highest_leader_term();
   compare_term_with_store(state, worker);
+  compare_machine_list_with_store(state, worker, heartbeat.machine_list());
   if (std::exchange(worker.is_shutting_down, heartbeat.is_shutting_down()) != worker.is_shutting_down) {
     state.last_shutdown_time = state.now;
     state.pending.outdated_workers.insert(name);

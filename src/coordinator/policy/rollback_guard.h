@@ -23,7 +23,6 @@ struct GuardStatus {
   StoreTrust trust = StoreTrust::kUnknown;
   // Known machines of which some worker has not sent its inventory and the manifests that the leader lacks.
   size_t missing_machine_count = 0;
-  bool has_jobs = false;
   // Whether the guard has lasted one failure timeout, in which every reachable worker has connected.
   bool has_timeout_elapsed = false;
 };
@@ -34,11 +33,10 @@ inline bool is_rollback_excluded(const GuardStatus& status) {
     case StoreTrust::kContinuous:
       return is_one_missing_at_most || status.has_timeout_elapsed;
     case StoreTrust::kUnknown:
-      return status.missing_machine_count == 0 ||
-             (status.has_timeout_elapsed && (is_one_missing_at_most || !status.has_jobs));
+      return status.missing_machine_count == 0 || (status.has_timeout_elapsed && is_one_missing_at_most);
     case StoreTrust::kRolledBack:
-      // The list of machines came from the same store, so it may be incomplete.
-      return status.has_timeout_elapsed && (is_one_missing_at_most || !status.has_jobs);
+      // A worker that has yet to connect may know further machines.
+      return status.has_timeout_elapsed && is_one_missing_at_most;
   }
   return false;
 }

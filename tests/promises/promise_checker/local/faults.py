@@ -12,6 +12,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from e2e_support import wait_until
+
 from ..recorder import start_thread
 from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, MACHINES, Cluster, Node, send_signal
 from .network import Network
@@ -20,6 +22,7 @@ Injection = Iterator[list[Node]]
 SHORT = (0.0, FAILURE_TIMEOUT / 2)
 LONG = (FAILURE_TIMEOUT * 1.7, FAILURE_TIMEOUT * 2.7)
 BEYOND_GRACE_PERIOD = (FAILURE_TIMEOUT * 3.5, FAILURE_TIMEOUT * 5.0)
+COORDINATOR_PORTS = f"1024-{FIRST_WORKER_PORT - 1}"
 ANY = (0.0, FAILURE_TIMEOUT * 2.0)
 
 
@@ -176,6 +179,16 @@ def isolate_machines(targets: Targets, machines: list[str], directions: str = "i
         yield targets.get_nodes(*machines)
 
 
+def block_leader_ports(targets: Targets) -> Injection:
+    """The leader's machine still connects out. Another coordinator must take over while that lasts."""
+    cluster = targets.cluster
+    leader = cluster.find_leader()
+    others = [machine for machine in MACHINES if machine != leader.machine]
+    with targets.network.drop_packets(others, [leader.machine], f"tcp dport {COORDINATOR_PORTS}"):
+        wait_until(lambda: cluster.find_leader() is not leader, f"{leader.name} to resign")
+        yield [leader]
+
+
 def cut_worker_link(targets: Targets) -> Injection:
     """Cuts the workers of two machines from each other, preferably two that share a job."""
     workers = targets.cluster.client.retry_request("GET", "/v1/workers").body["workers"]
@@ -291,6 +304,7 @@ FAULTS = {
         needs_namespaces=True,
         can_overlap=True,
     ),
+    "block_leader_ports": Fault(block_leader_ports, LONG, needs_namespaces=True),
     "cut_worker_link": Fault(cut_worker_link, LONG, needs_namespaces=True),
     "limit_bandwidth": Fault(limit_bandwidth, LONG, needs_namespaces=True),
 }

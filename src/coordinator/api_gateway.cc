@@ -1,4 +1,4 @@
-#include "coordinator/http/api_gateway.h"
+#include "coordinator/api_gateway.h"
 
 #include <strings.h>
 

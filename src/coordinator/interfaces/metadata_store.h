@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/runtime.h"
 
 namespace halograph {
 
@@ -35,6 +36,9 @@ class MetadataStore {
 
   // Ends this coordinator's term, if it still leads in `term`. The store then campaigns again.
   virtual void resign_leadership(uint64_t term) = 0;
+
+  // Starts no campaign for `duration`, so that another coordinator wins the next election.
+  virtual void suspend_campaigns(Duration duration) = 0;
 
   // A linearizable check that `term` is still this coordinator's. Concurrent callers may share one request
   // if it starts after their calls.

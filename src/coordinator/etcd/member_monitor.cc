@@ -1,0 +1,126 @@
+#include "coordinator/etcd/member_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/etcd/member_maintenance.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMonitorInterval = 200ms;
+// A member without a quorum stops, so that logs can be compared: soon if another supervisor waits for that.
+constexpr Duration kQuorumTimeoutWithWaitingPeer = 3s;
+constexpr Duration kQuorumTimeout = 30s;
+
+bool promote_learner(SupervisedMember& member) {
+  // A restart of two members relies on their records to tell whether the third can be a voter.
+  const auto has_recorded_learner = [&](const auto& entry) {
+    const MemberIds& member_ids = entry.second.member_ids;
+    return member_ids.contains(member.self.name) && member_ids.at(member.self.name) == member.learner_id;
+  };
+  if (std::ranges::count_if(member.fetch_statuses(), has_recorded_learner) < 2) {
+    return false;
+  }
+  const std::vector<EtcdMember> members = member.peer_client.list_members();
+  if (const EtcdMember* own_member = member.find_own_member(members);
+      own_member != nullptr && own_member->is_learner) {
+    member.peer_client.promote_learner(*member.learner_id);
+  }
+  spdlog::info("the etcd member has caught up and votes");
+  member.learner_id.reset();
+  return true;
+}
+
+void record_members(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+  MemberIds member_ids;
+  for (const EtcdMember& other : members) {
+    member_ids[find_coordinator(member.cluster, other).name] = other.id;
+  }
+  if (member_ids != member.get_status().member_ids) {
+    member.directory.write_member_ids(member_ids);
+    member.update_status([&](SupervisorStatus& status) { status.member_ids = member_ids; });
+  }
+}
+
+// Returns whether the member is a voter with a quorum.
+bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
+  try {
+    if (member.learner_id && !promote_learner(member)) {
+      return false;
+    }
+    const std::vector<EtcdMember> members = member.own_client.list_members();
+    // The last founder of a cluster may still start, as long as it has not been replaced.
+    const bool awaits_founder = members.size() == member.cluster.coordinators.size() &&
+                                std::ranges::none_of(members, &EtcdMember::is_learner) &&
+                                !std::ranges::all_of(members, &EtcdMember::has_started);
+    member.update_status([&](SupervisorStatus& status) {
+      if (status.new_cluster_token == 0 || !awaits_founder) {
+        status.invited_wait_ids.clear();
+      }
+    });
+    record_members(member, members);
+    maintenance.run_checks(members);
+    return true;
+  } catch (const Error& error) {
+    spdlog::debug("etcd check failed: {}", error.what());
+    return false;
+  }
+}
+
+bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
+  // A slow machine gets longer after each attempt that reached no quorum.
+  const int backoff_factor = get_backoff_factor(member.stop_count);
+  if (time_without_quorum < kQuorumTimeoutWithWaitingPeer * backoff_factor) {
+    return false;
+  }
+  const SupervisorStatuses statuses = member.fetch_statuses();
+  const MemberIds& member_ids = statuses.at(member.self.name).member_ids;
+  // A running member is trusted and a stopped one is not, so it stops only if the comparison can finish.
+  const bool can_compare_logs =
+      std::ranges::all_of(member.cluster.coordinators, [&](const auto& coordinator) {
+        return statuses.contains(coordinator.name) ||
+               (!member_ids.empty() && !member_ids.contains(coordinator.name));
+      });
+  const bool has_waiting_peer =
+      std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.wait_id != 0; });
+  return can_compare_logs && (has_waiting_peer || time_without_quorum > kQuorumTimeout * backoff_factor);
+}
+
+}  // namespace
+
+void monitor_member(SupervisedMember& member) {
+  Runtime& runtime = get_system_runtime();
+  MemberMaintenance maintenance(member.cluster, member.self, member.http_client);
+  Instant quorum_loss_time = kNoDeadline;
+  bool has_had_quorum = false;
+  while (member.process->is_running() &&
+         member.stop_signal.sleep_for(member.learner_id ? kSupervisorWaitInterval : kMonitorInterval)) {
+    if (check_member(member, maintenance)) {
+      has_had_quorum = true;
+      member.is_learner = member.is_removed = false;
+      member.failed_start_count = member.stop_count = 0;
+      quorum_loss_time = kNoDeadline;
+      continue;
+    }
+    quorum_loss_time = std::min(quorum_loss_time, runtime.get_time());
+    if (!member.is_sole_member() && should_stop_member(member, runtime.get_time() - quorum_loss_time)) {
+      spdlog::warn("stopping the etcd member, which has no quorum, to compare the coordinators' logs");
+      const std::vector<EtcdMember> members = fetch_applied_members(member.http_client, member.self);
+      const EtcdMember* own_member = member.find_own_member(members);
+      member.is_learner = own_member != nullptr && own_member->is_learner;
+      ++member.stop_count;
+      return;
+    }
+  }
+  member.is_removed |= member.process->was_removed();
+  if (!has_had_quorum && !member.process->is_running() && !member.process->was_removed()) {
+    ++member.failed_start_count;
+    member.set_wait_reason(fmt::format("etcd ended during its start; see the log of {}", member.self.name));
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,236 @@
+#include "coordinator/etcd/member_startup.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/etcd/member_maintenance.h"
+
+namespace halograph {
+namespace {
+
+constexpr int kFailedStartsOfDamagedDirectory = 3;
+constexpr Duration kDamagedDirectoryRetryInterval = std::chrono::seconds(30);
+
+uint64_t generate_nonzero_id() { return get_system_runtime().generate_random_number() | 1; }
+
+void end_wait(SupervisedMember& member) {
+  member.update_status([](SupervisorStatus& status) { status.wait_id = 0; });
+}
+
+void start_process(SupervisedMember& member, const std::vector<CoordinatorConfig>& initial_members,
+                   uint64_t new_cluster_token = 0) {
+  member.process.emplace(MemberOptions{.credentials_directory = member.cluster.credentials_directory,
+                                       .data_directory = member.directory.get_data_path(),
+                                       .coordinator = member.self,
+                                       .initial_members = initial_members,
+                                       .new_cluster_token = new_cluster_token,
+                                       .is_sole_member = member.is_sole_member()});
+  member.set_wait_reason("");
+}
+
+void discard_directory(SupervisedMember& member) {
+  member.directory.discard_contents();
+  member.update_status([](SupervisorStatus& status) { status.member_ids.clear(); });
+  member.failed_start_count = 0;
+  member.is_learner = member.is_removed = false;
+}
+
+void join_with_empty_directory(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+  std::vector<CoordinatorConfig> coordinators;
+  coordinators.reserve(members.size());
+  for (const EtcdMember& other : members) {
+    coordinators.push_back(find_coordinator(member.cluster, other));
+  }
+  discard_directory(member);
+  start_process(member, coordinators);
+}
+
+// No member has acknowledged anything, so all of them start as voters.
+void create_cluster(SupervisedMember& member, const SupervisorStatuses& statuses) {
+  spdlog::info("creating an etcd cluster, because no coordinator has data");
+  const uint64_t token = generate_nonzero_id();
+  member.directory.discard_contents();
+  member.update_status([&](SupervisorStatus& status) {
+    status.wait_id = 0;
+    status.new_cluster_token = token;
+    for (const auto& [name, other] : statuses) {
+      status.invited_wait_ids.insert(other.wait_id);
+    }
+  });
+  start_process(member, member.cluster.coordinators, token);
+}
+
+// Such a directory must not pass for an empty one, from which a new cluster would be created.
+bool is_log_unreadable(const SupervisedMember& member, const MemberLog& log) {
+  return !log.has_data() && !member.directory.read_member_ids().empty();
+}
+
+void start_sole_member(SupervisedMember& member) {
+  const MemberLog log = member.directory.read_log();
+  if (is_log_unreadable(member, log)) {
+    throw_error(ErrorCode::kCorruption, "the log in {} is unreadable; restore the directory, or empty it",
+                member.directory.get_data_path().native());
+  }
+  log.has_data() ? start_process(member, member.cluster.coordinators) : create_cluster(member, {});
+}
+
+std::string describe_wait(const ClusterConfig& cluster, const SupervisorStatuses& statuses) {
+  std::vector<std::string> missing_names;
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    if (!statuses.contains(coordinator.name)) {
+      missing_names.push_back(coordinator.name);
+    }
+  }
+  if (!missing_names.empty()) {
+    return fmt::format("etcd has no quorum, and waits for {}, which may hold the latest writes",
+                       fmt::join(missing_names, " and "));
+  }
+  return std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_damaged; })
+             ? "etcd has no quorum, and cannot start on a coordinator's directory; see the coordinators' logs"
+             : "etcd has no quorum yet; the coordinators are restarting it from the most advanced log";
+}
+
+const CoordinatorConfig* find_inviting_coordinator(const ClusterConfig& cluster,
+                                                   const SupervisorStatuses& statuses, uint64_t wait_id) {
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    const auto entry = statuses.find(coordinator.name);
+    if (entry != statuses.end() && entry->second.invited_wait_ids.contains(wait_id)) {
+      return &coordinator;
+    }
+  }
+  return nullptr;
+}
+
+// Nothing unless the other two members have a quorum.
+std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMember& member,
+                                                                 const SupervisorStatuses& statuses) {
+  if (std::ranges::count_if(statuses, [](const auto& entry) { return entry.second.wait_id == 0; }) < 2) {
+    return std::nullopt;
+  }
+  try {
+    return member.peer_client.list_members();
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& old_members) {
+  end_wait(member);
+  if (const EtcdMember* old_member = member.find_own_member(old_members)) {
+    member.peer_client.remove_member(old_member->id);
+  }
+  // Both other members have committed this change, so they hold all that the directory does.
+  const std::vector<EtcdMember> members = member.peer_client.add_learner(get_etcd_peer_url(member.self));
+  // A starting member reads its ID from either of them, so both must have applied the change too.
+  for (const std::string& url : member.get_other_client_urls()) {
+    EtcdClient(member.http_client, {url}, kSupervisorRequestTimeout).list_members();
+  }
+  spdlog::info("joining etcd as a learner");
+  join_with_empty_directory(member, members);
+  member.learner_id = member.find_own_member(members)->id;
+}
+
+// Returns the members once they have stopped changing, or none if the process ends.
+std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member) {
+  std::vector<EtcdMember> members;
+  while (member.process->is_running() && member.stop_signal.sleep_for(kSupervisorWaitInterval)) {
+    const std::vector<EtcdMember> previous =
+        std::exchange(members, fetch_applied_members(member.http_client, member.self));
+    if (members.size() > 1 && members == previous) {
+      return members;
+    }
+  }
+  return {};
+}
+
+void start_as_source(SupervisedMember& member, const SupervisorStatuses& statuses) {
+  end_wait(member);
+  start_process(member, member.cluster.coordinators);
+  const auto get_rank = [](const SupervisorStatus& status) {
+    return std::pair(!status.is_removed, status.log.position);
+  };
+  const SupervisorStatus* partner = nullptr;
+  for (const EtcdMember& other : wait_for_log_replay(member)) {
+    const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
+    if (!other.is_learner && entry != statuses.end() && entry->first != member.self.name &&
+        (partner == nullptr || get_rank(entry->second) > get_rank(*partner))) {
+      partner = &entry->second;
+    }
+  }
+  if (partner != nullptr) {
+    member.update_status([&](SupervisorStatus& status) { status.invited_wait_ids = {partner->wait_id}; });
+  }
+}
+
+bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source,
+                       const SupervisorStatus& status) {
+  // The wait ends before the invitation is confirmed, so no later comparison of logs can count on it.
+  end_wait(member);
+  const std::vector<EtcdMember> members = fetch_applied_members(member.http_client, source);
+  const std::optional<SupervisorStatus> source_status = fetch_supervisor_status(member.http_client, source);
+  if (!source_status || !source_status->invited_wait_ids.contains(status.wait_id)) {
+    return false;
+  }
+  if (source_status->new_cluster_token != 0) {
+    spdlog::info("creating an etcd cluster with {}", source.name);
+    discard_directory(member);
+    start_process(member, member.cluster.coordinators, source_status->new_cluster_token);
+    return true;
+  }
+  const EtcdMember* own_member = member.find_own_member(members);
+  if (own_member == nullptr) {
+    return false;
+  }
+  spdlog::info("restarting etcd from the log of {}", source.name);
+  if (own_member->id == status.log.member_id && !status.log.is_empty() && !status.is_damaged) {
+    start_process(member, member.cluster.coordinators);
+  } else {
+    join_with_empty_directory(member, members);
+  }
+  return true;
+}
+
+SupervisorStatus begin_wait(SupervisedMember& member) {
+  SupervisorStatus status{.wait_id = generate_nonzero_id(),
+                          .log = member.directory.read_log(),
+                          .is_learner = member.is_learner,
+                          .is_removed = member.is_removed,
+                          .member_ids = member.directory.read_member_ids()};
+  status.is_damaged =
+      member.failed_start_count >= kFailedStartsOfDamagedDirectory || is_log_unreadable(member, status.log);
+  member.update_status([&](SupervisorStatus& published_status) { published_status = status; });
+  return status;
+}
+
+}  // namespace
+
+bool start_member_safely(SupervisedMember& member) {
+  if (member.is_sole_member()) {
+    start_sole_member(member);
+    return true;
+  }
+  Runtime& runtime = get_system_runtime();
+  const SupervisorStatus status = begin_wait(member);
+  const Instant deadline =
+      status.is_damaged ? runtime.get_time() + kDamagedDirectoryRetryInterval : kNoDeadline;
+  do {
+    const SupervisorStatuses statuses = member.fetch_statuses();
+    if (const auto* source = find_inviting_coordinator(member.cluster, statuses, status.wait_id)) {
+      return accept_invitation(member, *source, status);
+    }
+    if (select_restart_source(statuses) == member.self.name) {
+      status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
+      return true;
+    }
+    if (const auto members = list_members_without_self(member, statuses)) {
+      join_as_learner(member, *members);
+      return true;
+    }
+    member.set_wait_reason(describe_wait(member.cluster, statuses));
+  } while (runtime.get_time() < deadline && member.stop_signal.sleep_for(kSupervisorWaitInterval));
+  member.failed_start_count = 0;
+  return false;
+}
+
+}  // namespace halograph

@@ -1,0 +1,72 @@
+#include "coordinator/etcd/supervised_member.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace halograph {
+
+int get_backoff_factor(int attempt_count) {
+  constexpr int kMaxExponent = 4;
+  return 1 << std::min(attempt_count, kMaxExponent);
+}
+
+SupervisedMember::SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
+                                   const std::filesystem::path& path)
+    : cluster(std::move(cluster_config)),
+      self(std::move(coordinator)),
+      directory(path),
+      http_client(make_member_client_options(cluster)),
+      own_client(http_client, {get_etcd_client_url(self)}, kSupervisorRequestTimeout),
+      peer_client(http_client, get_other_client_urls(), kSupervisorRequestTimeout) {}
+
+std::vector<std::string> SupervisedMember::get_other_client_urls() const {
+  std::vector<std::string> urls;
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    if (coordinator.name != self.name) {
+      urls.push_back(get_etcd_client_url(coordinator));
+    }
+  }
+  return urls;
+}
+
+const EtcdMember* SupervisedMember::find_own_member(const std::vector<EtcdMember>& members) const {
+  const auto member = std::ranges::find(members, get_etcd_peer_url(self), &EtcdMember::peer_url);
+  return member != members.end() ? &*member : nullptr;
+}
+
+SupervisorStatus SupervisedMember::get_status() {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+void SupervisedMember::update_status(const std::function<void(SupervisorStatus&)>& change_status) {
+  const std::lock_guard lock(mutex_);
+  change_status(status_);
+}
+
+SupervisorStatuses SupervisedMember::fetch_statuses() {
+  SupervisorStatuses statuses;
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    if (coordinator.name == self.name) {
+      statuses[self.name] = get_status();
+    } else if (auto status = fetch_supervisor_status(http_client, coordinator)) {
+      statuses[coordinator.name] = std::move(*status);
+    }
+  }
+  return statuses;
+}
+
+std::string SupervisedMember::get_wait_reason() {
+  const std::lock_guard lock(mutex_);
+  return wait_reason_;
+}
+
+void SupervisedMember::set_wait_reason(const std::string& reason) {
+  const std::lock_guard lock(mutex_);
+  if (reason != std::exchange(wait_reason_, reason) && !reason.empty()) {
+    spdlog::info("{}", reason);
+  }
+}
+
+}  // namespace halograph

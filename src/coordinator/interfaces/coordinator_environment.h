@@ -1,0 +1,37 @@
+// The settings of a coordinator, and everything outside it that it uses.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/cluster_config.h"
+#include "common/runtime.h"
+#include "coordinator/interfaces/metadata_store.h"
+#include "dataset/dataset.h"
+#include "net/network.h"
+
+namespace halograph {
+
+struct CoordinatorOptions {
+  // Of this, the coordinator reads cluster_id, the coordinators' control addresses, dataset_roots,
+  // failure_timeout_seconds and is_simulated.
+  ClusterConfig cluster;
+  std::string administrator_token;
+  // A secret that all coordinators share. Users' tokens are signed with it.
+  std::string token_signing_key;
+};
+
+// Everything that a coordinator takes from outside. The references must outlive it.
+struct CoordinatorEnvironment {
+  Runtime& runtime;
+  Network& network;
+  MetadataStore& store;
+  // As halograph::open_dataset. Never called on the control thread.
+  std::function<std::unique_ptr<Dataset>(const std::string& location, const DatasetOptions& options)>
+      open_dataset;
+  // Seconds since the Unix epoch. No decision depends on it.
+  std::function<double()> get_wall_time;
+};
+
+}  // namespace halograph

@@ -1,0 +1,78 @@
+#include "worker/machine_list_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "checkpoint/piece_writer.h"
+
+namespace halograph {
+namespace {
+
+// The generation in the file's name is the list's version.
+constexpr std::string_view kPieceName = "machines";
+
+proto::MachineList read_latest_list(FileSystem& file_system, const std::filesystem::path& directory) {
+  proto::MachineList latest_list;
+  for (const proto::Piece& piece : list_piece_files(file_system, directory)) {
+    try {
+      proto::MachineList list;
+      if (list.ParseFromString(read_piece_payload(file_system, directory, piece)) &&
+          list.version() > latest_list.version()) {
+        latest_list = std::move(list);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("read the list of machines: {}", error.what());
+    }
+  }
+  return latest_list;
+}
+
+}  // namespace
+
+MachineListStore::MachineListStore(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      list_(read_latest_list(file_system, directory_)),
+      loop_(runtime, "machine-list") {
+  loop_.start_loop([this] { return write_list(); });
+}
+
+void MachineListStore::set_list(const proto::MachineList& list) {
+  const std::lock_guard lock(mutex_);
+  if (list.version() != list_.version() || list.cluster_id() != list_.cluster_id()) {
+    list_ = list;
+    is_list_durable_ = false;
+    loop_.wake_loop();
+  }
+}
+
+proto::MachineList MachineListStore::get_list(bool includes_machines) const {
+  const std::lock_guard lock(mutex_);
+  if (includes_machines) {
+    return list_;
+  }
+  proto::MachineList list;
+  list.set_cluster_id(list_.cluster_id());
+  list.set_version(list_.version());
+  return list;
+}
+
+Instant MachineListStore::write_list() {
+  std::unique_lock lock(mutex_);
+  if (is_list_durable_) {
+    return kNoDeadline;
+  }
+  const EncodedPiece encoded = encode_piece(kPieceName, 0, list_.version(), list_.SerializeAsString());
+  lock.unlock();
+  create_durable_directory(file_system_, directory_);
+  PieceWriter(file_system_, directory_, encoded.piece).write_encoded_piece(encoded);
+  for (const std::string& name : file_system_.list_directory(directory_)) {
+    if (name != get_piece_file_name(encoded.piece)) {
+      file_system_.remove_path(directory_ / name);
+    }
+  }
+  lock.lock();
+  is_list_durable_ = list_.version() == encoded.piece.generation();
+  return kNoDeadline;
+}
+
+}  // namespace halograph
