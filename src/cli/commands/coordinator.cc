@@ -1,6 +1,7 @@
 // The `coordinator` command.
 #include "coordinator/coordinator.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -22,6 +23,9 @@ namespace {
 constexpr Duration kShutdownReportDelay = std::chrono::milliseconds(500);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(25);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(100);
+// By default each handler thread gets a malloc arena, which keeps the memory of the largest request that the
+// thread has served. The resident size then rises for hours. See journal/step-history.md.
+constexpr int kMaxArenaCount = 2;
 
 struct CoordinatorArguments {
   std::filesystem::path cluster_file;
@@ -67,6 +71,7 @@ void wait_for_shutdown_checkpoints(ApiGateway& gateway) {
 void run_coordinator(const CoordinatorArguments& arguments) {
   const sigset_t signals = block_termination_signals();
   raise_descriptor_limit();
+  ::mallopt(M_ARENA_MAX, kMaxArenaCount);
   const CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
   const CoordinatorConfig& self = get_coordinator_config(options.cluster, arguments.name);
   const DirectoryLock directory_lock(arguments.directory);
