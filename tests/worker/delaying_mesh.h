@@ -10,17 +10,25 @@
 
 namespace halograph {
 
-// Thread-safe. Holds the row frames from one partition to another; reductions and other pairs are unaffected.
+// The channels that share a frame: one direction's, from one partition to another.
+struct FrameStream {
+  PartitionId sender = 0;
+  PartitionId receiver = 0;
+  bool has_gradients = false;
+};
+
+// Thread-safe. Holds the row frames of one stream; reductions and other streams are unaffected. It must be
+// closed between two steps, whose embeddings precede their gradients.
 class FrameGate {
  public:
-  void close_gate(PartitionId sender, PartitionId receiver) {
+  void close_gate(const FrameStream& stream) {
     const std::lock_guard lock(mutex_);
-    closed_pair_ = {sender, receiver};
+    closed_stream_ = stream;
   }
 
   void open_gate() {
     const std::lock_guard lock(mutex_);
-    closed_pair_.reset();
+    closed_stream_.reset();
     for (const auto& send_frame : std::exchange(held_frames_, {})) {
       send_frame();
     }
@@ -31,9 +39,13 @@ class FrameGate {
     return held_frames_.size();
   }
 
-  void pass_frame(PartitionId sender, PartitionId receiver, std::function<void()> send_frame) {
+  void pass_frame(PartitionId sender, PartitionId receiver, uint8_t tag, std::function<void()> send_frame) {
     const std::lock_guard lock(mutex_);
-    if (closed_pair_ == std::pair(sender, receiver)) {
+    if (closed_stream_ && !embeddings_tag_) {
+      embeddings_tag_ = tag;
+    }
+    if (closed_stream_ && closed_stream_->sender == sender && closed_stream_->receiver == receiver &&
+        closed_stream_->has_gradients == (tag != embeddings_tag_)) {
       held_frames_.push_back(std::move(send_frame));
     } else {
       send_frame();
@@ -42,7 +54,8 @@ class FrameGate {
 
  private:
   std::mutex mutex_;
-  std::optional<std::pair<PartitionId, PartitionId>> closed_pair_;
+  std::optional<FrameStream> closed_stream_;
+  std::optional<uint8_t> embeddings_tag_;
   std::vector<std::function<void()>> held_frames_;
 };
 
@@ -55,7 +68,7 @@ class DelayingMesh final : public PeerMesh {
       mesh->send_message(peer, lane, tag, message, traffic);
     };
     if (lane == Lane::kRows && traffic == TrafficClass::kBoundary) {
-      gate_.pass_frame(get_partition(), peer, std::move(send_frame));
+      gate_.pass_frame(get_partition(), peer, tag, std::move(send_frame));
     } else {
       send_frame();
     }

@@ -105,14 +105,22 @@ TEST_F(WorkerRecoveryTest, ARunRestoredAtItsLastStepSendsAFinalReceipt) {
   expect_reference_result();
 }
 
-TEST_F(WorkerRecoveryTest, AReaderWaitsForHeldRowFramesAndReachesTheSameWeights) {
+// The parameters are the sender, the receiver's distance from it, and whether the frames hold gradients.
+class HeldFramesTest : public WorkerRecoveryTest,
+                       public testing::WithParamInterface<std::tuple<PartitionId, PartitionId, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(EveryStream, HeldFramesTest,
+                         testing::Combine(testing::Values(0, 1, 2), testing::Values(1, 2), testing::Bool()));
+
+TEST_P(HeldFramesTest, AReaderWaitsAndReachesTheSameWeights) {
+  const auto [sender, distance, has_gradients] = GetParam();
   run_until_checkpoint(12);
-  gate_.close_gate(0, 1);
+  gate_.close_gate({sender, static_cast<PartitionId>((sender + distance) % kMemberCount), has_gradients});
   update_directives([](proto::Directive& directive) { directive.set_pause_at_checkpoint(false); });
   ASSERT_TRUE(wait_for_reports([](const proto::RunReport& report) { return report.step() > 12; }));
+  ASSERT_TRUE(wait_until([&] { return gate_.get_held_frame_count() > 0; }));
   get_system_runtime().sleep_for(std::chrono::milliseconds(500));
 
-  EXPECT_GT(gate_.get_held_frame_count(), 0);
   for (const size_t index : members_) {
     EXPECT_LE(get_heartbeat(index).run().step(), 12 + config_.staleness);
     EXPECT_LE(get_heartbeat(index).run().max_staleness(), config_.staleness);
