@@ -27,6 +27,7 @@ Only the last was built; the others were rejected on paper.
 ## Failures and wrong guesses
 
 - An empty member cannot join with `existing` before the cluster has had a leader (`incompatible with current running cluster`: no version is decided). The first two members therefore both start with `new` and a token that the first publishes.
+- At first the third member took no part in that. The other two removed it because its port refused connections, and it joined as a learner, so a new cluster had two voters for a moment; `cluster up` merely waited that out. With no data there is nothing to protect, so the founder now invites both others, and a member that has never started gets 30 s like a learner.
 - All scripted cases passed, and then 4 of the first 8 runs of `EtcdRandomFaultsTest` never regained a quorum. A crash during a promotion left the learner with the most advanced log, and a learner cannot campaign. Learners are now passed over; 40 of 40 runs passed. No run of either version lost a write.
 - That leaves one hole. An entry can be committed by the leader and the just-promoted member before that member has stored its own promotion. If all three crash then and the leader's directory is lost too, the entry is lost. The workers' manifests cover saved steps in that case.
 - Killing the three about 50 ms apart left a real cluster without a quorum for over three minutes. A survivor had proposed the removal of the first victim. etcd does not flush a commit index alone, so every restart saw the removed member as a voter with the longest log, started it, committed the removal again and lost the quorum with it. A member that exits because it was removed is now passed over, which costs one more round of about 5 s. `RegainsAQuorumAfterACrashDuringARemoval` builds that state; the old code looped in it too, but escaped within 36 s.

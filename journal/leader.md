@@ -64,6 +64,39 @@ The simulation found four faults here: a crash on a finished job's stale reports
 instead of 503 from a store that was empty; a "verified" flag that itself came from the old copy, which let
 `saved_step` fall from 46 to 15 and is now a term; and a requeued job that never shrank.
 
+## An emptied store
+
+An empty store lists no machine, so "all but one" was nobody. With the job's workers down, the API answered 404 after one
+timeout, and a repeated submission made a second job. A store without jobs was also excused from waiting.
+
+| Option | Consequence |
+|---|---|
+| List the workers' machines in `cluster.json` | A new worker would need a registration, and a batch script knows no names in advance |
+| Every worker stores every job's ID and key | Each submission waits for all workers, or the gap stays |
+| Only the number of machines | A new machine would stand in for a missing one, and the message could name none |
+| **Every worker stores the list of machines, with a version** | Any one survivor names all others. A heartbeat carries only the version, and a burst of arrivals gives ten lists per timeout at most |
+
+A version above the store's is evidence of a rollback, like a later manifest. The list carries the cluster's ID, because a
+batch system may leave a worker's directory to the next allocation. Without any worker the leader still knows nothing, so
+it accepts and denies no job until it lists two machines; no job could run before that anyway. What remains cannot be
+decided: an empty store, and only workers with empty directories.
+
+## A leader that cannot be reached
+
+A coordinator behind a firewall connects out, so it renews its lease, but no worker reaches it. It resigned only if it
+had heard workers before, and then won the next election itself, since it campaigned first.
+
+| Option | Consequence |
+|---|---|
+| Resign after a timeout without workers | While all workers are down, the leadership rotates and the API answers 503 |
+| Followers revoke the lease of a leader that they cannot reach | One follower with a bad link deposes every leader |
+| Resign if no worker is heard and a follower hears one | Built first. The worker on the leader's own machine passes the firewall, so the usual deployment stayed down |
+| **Resign if a follower hears more workers** | Workers contact followers only while they have no leader, so the count is zero in normal operation. Each change raises the number of workers that reach the leader |
+
+The leader then skips elections for three timeouts. It resigns after three quarters of a timeout, before it would evict
+the workers. Only the control port is judged: a leader whose HTTP port alone is blocked keeps its jobs running, and the
+API names it in every 503.
+
 ## Cost at 1,000 workers
 
 One coordinator and 1,000 worker processes on one loaded host (26 cores), 1 million nodes, 999 partitions, a failure

@@ -41,7 +41,7 @@ was reported. `falsifications.py` keeps 21 edits of correct records, at least on
 | etcd had no quorum for over 3 minutes after all coordinators were killed | The kills were 50 ms apart, and the last coordinator removed the first one's member in between. That member had the longest log, was invited at every restart, applied its own removal and exited. | A removed member is passed over. 42 staggered kills on the old build did not hit the window again, so the regression test is a deterministic one in `tests/coordinator`. |
 | A worker grew by 0.7 KB per step in the soak | The history was held as parsed protobuf records | `StepHistory` keeps it serialized. At step 97,000 of a small job with one recovery: 69 MB before, 48 MB after, from about 24 MB. Checkpoints have the same bytes. |
 
-The history still grows, on disk too. Moving it into append-only pieces would end that, and was not built.
+The history still grew, on disk too, until it moved into [append-only pieces](step-history.md).
 
 ## Where the checker was wrong
 
@@ -94,10 +94,13 @@ Exporting these long jobs took from 31 to 203 s on the saturated host, which was
 
 ## Review of the two corrections
 
-An independent review found both slightly less strict than what they replaced. Neither is fixed yet.
+An independent review found both slightly less strict than what they replaced. Both were then tightened.
 
-- A transient file makes a case undecided whatever its checksum and generation, and counts from the start of the
-  previous scan (41 ms at the median). It should have to match the piece, and carry the time of its event. It can never
-  make a case confirmed.
-- An export that wrongly exits with status 5 once is retried without a record. A persistent status 5 is still a
-  violation.
+- A transient file made a case undecided whatever its checksum and generation, and counted from the start of the
+  previous scan (41 ms at the median). It must now match the piece's generation and checksum; the API gives no checksum
+  of a manifest, so any revision of the right generation counts. inotify events have no timestamp. The time of reading
+  one would raise false alarms whenever the auditor is descheduled, so a thread polls every 2 ms and records when it last
+  found the queue empty. Three falsifications cover the checksum, the generation and the time.
+- An export that wrongly exited with status 5 once was retried without a record, and had lost its `--retry-timeout`. It
+  has the timeout again. Each retry is recorded with requests to every coordinator during the export, and is a violation
+  if one of them answered throughout.

@@ -48,6 +48,16 @@ void restrict_faults(Scenario& scenario, FaultMix mix) {
   }
 }
 
+// Without a spare, the job can only move shards, which random faults seldom make it do.
+void add_straggler(Scenario& scenario) {
+  scenario.initial_slowdown = 4;
+  scenario.jobs.resize(1);
+  JobScenario& job = scenario.jobs[0];
+  job.worker_count = scenario.worker_count;
+  job.config.rebalance = true;
+  job.config.steps = job.submitted_step_count = 100;
+}
+
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed) {
@@ -77,6 +87,9 @@ Scenario draw_scenario(uint64_t seed) {
                                                              FaultMix::kLasting, FaultMix::kLasting}));
   }
   scenario.history_piece_record_count = random.draw_element<int>({1, 7, 20, 1000});
+  if (scenario.fault_mix == FaultMix::kAny && random.draw_chance(0.08)) {
+    add_straggler(scenario);
+  }
   return scenario;
 }
 

@@ -53,6 +53,8 @@ struct Scenario {
   Duration failure_timeout{};
   // Of one worker for the whole graph.
   Duration step_time{};
+  // Of worker 0, from the start.
+  int initial_slowdown = 1;
   Duration max_network_latency{};
   Duration max_store_latency{};
   Duration max_sync_time{};

@@ -37,6 +37,7 @@ SimulatedCluster::SimulatedCluster(const Scenario& scenario, Scheduler& schedule
     Node& node = nodes_.emplace_back();
     node.name = fmt::format("worker-{}", index);
     node.machine = fmt::format("machine-{}", index % scenario.machine_count);
+    node.slowdown = index == 0 ? scenario.initial_slowdown : 1;
     node.disk.set_max_sync_time(scenario.max_sync_time);
     if (scenario.defect == Defect::kIgnoredSync) {
       node.disk.ignore_file_syncs();
