@@ -74,6 +74,33 @@ These choices were made from counts before any code, so they have no measurement
 
 16-bit column indices were not built. They save 85 bytes of 1,390, but need a copy of each tile's distinct rows, and the larger saving above gained nothing.
 
+## A second round, after the stalls in the network were gone
+
+With [BBR replaced](congestion-control.md), the cores were busy for 80% of a step, so the kernels counted again. The host's other tenants changed a core's speed by up to 1.8 times within a minute, and a partition that fits in the cache slowed down as much as a large one. Versions therefore ran **at the same time on the same core**, on four cores, and thread CPU time was compared. Two copies of one program agreed within 1% on a calm host and within 5% on a busy one.
+
+| Change | Measured with | Result |
+|---|---|---|
+| Contiguous tiles count as one row in copies and masks, and the mask compares raw bits | `model_step` | 0.97 (0.95 to 0.99) |
+| Hash a tile's nodes in a vector loop before the dropout loop | `model_step`, sum of the passes' minima | 0.95 |
+| Both together | the trainer, 4 partitions of 1 million nodes | 0.99 (0.98 to 1.01) |
+| Mask remote gradients as they are added instead of masking every tile twice; add the cached row inside the drift product; inline the instruction set lookup; index slots by tile. Not timed apart; leaving out the second mask alone gave 0.97 | the trainer, 16 partitions | 0.95 (0.92 to 0.97) |
+
+All are bit-identical to the code before them. These did not help:
+
+| Attempt | Result |
+|---|---|
+| Prefetch aggregated rows once per slice instead of once per 8 entries | 1.01 |
+| A compile-time row stride, which removes a multiplication per entry | 1.00, in the cache and outside it |
+| Interleave two source rows and add both with each `vdpbf16ps` | 1.00 and 1.01 |
+| No prefetching in the aggregation | 0.97 in the cache, 1.27 outside it |
+| Queue the scattered slots' prefetches and issue them during products | 1.03 |
+| Read remote gradients in row order instead of wire order (upper bound, with wrong results) | 0.99 |
+| Tiles of 64 and of 32 rows | 1.02 and 1.11 |
+
+Leaving out the halo rows' share of the weight gradient gives 0.95, so that is the most that reordering its random reads could gain. It was not built.
+
+**Not built: computing the first layer's halo rows locally.** A reader could keep `X` and `AX` of its halo rows, compute their first layer exactly, and add their share of that layer's weight gradient. The first exchange point would vanish. By count, that adds 12% to the products of the main job and removes half of the codec and predictor, about 6% of its step, so a stale step gains nothing. It would cut a synchronous step's bytes to a third, so it is the first thing to try for jobs that must run fresh on a slow network; the ratios against synchronous exchange would fall accordingly.
+
 ## Precision
 
 The guess was that bf16 pays only with bf16 instructions. On Zen 3 it ties on one core and wins once the cores share the memory bandwidth, so it is automatic from AVX2 on.

@@ -50,4 +50,4 @@ On the AVX2 host a stale step takes 880 ns per node whether a worker has 125,000
 On an idle Zen 5 host the capped job's step took 147 to 160 ms. The guess was that cores 0 to 15 are pairs of
 hardware threads, so that pinned workers share cores while the kernel benchmark did not. But 16 copies of
 `model_step` took 180 to 265 ns per node pinned and 207 to 262 ns unpinned, which is 83 ms on the slowest. About
-65 ms of each step is still unexplained.
+65 ms of each step was unexplained. The cause turned out to be [TCP's congestion control](congestion-control.md).
