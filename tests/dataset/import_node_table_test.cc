@@ -101,6 +101,7 @@ TEST_F(NodeTableImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"id,label\n7,EU\n42,NA\n900,EU\n", "line 3: the label \"NA\" may be a class or a missing value"},
            {"id,label\n7,spam\n42,Spam\n900,ham\n", "only in letter case"},
            {"id,label\n7,caf\u00e9\n42,cafe\u0301\n900,bar\n", "Unicode form"},
+           {"id,label\n7,spam\n42,spam.\n900,ham\n", "a final period"},
            {"id;label\n7;1,5\n42;2,5\n900;3,5\n", "is not a number of the form"},
            {"id,label\n7,1\n42,-1\n900,1\n", "the labels are -1 and 1"},
            {"id,label,split\n7,1,train\n42,,test\n900,0,\n",
@@ -138,6 +139,14 @@ TEST_F(NodeTableImportTest, ReadsIdListsAndRefusesOverlap) {
 
   write_input("Test.TXT", "42\n900\n");
   expect_error("line 2: node ID \"900\" is in the test split but also in the train split");
+}
+
+TEST_F(NodeTableImportTest, DoesNotTakeADamagedIdForTheHeaderOfAList) {
+  write_input("labels.csv", "7,0\n42,1\n900,1\n");
+  for (const std::string first_line : {"#REF!", "\uff17"}) {
+    write_input("train.txt", first_line + "\n42\n900\n");
+    expect_error("is an unknown node ID");
+  }
 }
 
 TEST_F(NodeTableImportTest, SkipsUnknownEdgesOnRequest) {

@@ -128,6 +128,11 @@ std::string fold_unicode_text(std::string_view text) {
   return {reinterpret_cast<const char*>(folded_text.get()), byte_count};
 }
 
+std::string fold_spelling(std::string_view text) {
+  std::string folded_text = fold_unicode_text(text);
+  return folded_text.erase(folded_text.find_last_not_of(". ") + 1);
+}
+
 std::string normalize_name(std::string_view name) {
   std::string result = convert_to_lower_case(name);
   std::erase_if(result, [](unsigned char character) { return character < 0x80 && !std::isalnum(character); });

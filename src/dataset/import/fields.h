@@ -55,6 +55,9 @@ std::string convert_to_lower_case(std::string_view text);
 // decomposed accents, or in variants such as full-width letters and no-break spaces.
 std::string fold_unicode_text(std::string_view text);
 
+// Removes the differences that typing and copying cause: those of fold_unicode_text, and a final period.
+std::string fold_spelling(std::string_view text);
+
 // Lower case without spaces and ASCII punctuation, so that "Node ID" and "node_id" are equal.
 std::string normalize_name(std::string_view name);
 

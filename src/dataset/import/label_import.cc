@@ -70,7 +70,7 @@ LabelSurvey survey_labels(const Table& table, size_t column, const TableOptions&
 void check_label_names(const Table& table, const LabelSurvey& survey) {
   std::map<std::string, std::string_view> names_by_folded_name;
   for (const auto& [name, line_number] : survey.name_lines) {
-    const auto [entry, is_new] = names_by_folded_name.emplace(fold_unicode_text(name), name);
+    const auto [entry, is_new] = names_by_folded_name.emplace(fold_spelling(name), name);
     std::string cause;
     if (survey.has_numbers()) {
       cause = is_missing_value(name) ? "" : "is not a number, but other labels are";
@@ -79,7 +79,8 @@ void check_label_names(const Table& table, const LabelSurvey& survey) {
     } else if (name.find_first_not_of("0123456789,.- %$") == std::string::npos) {
       cause = "is not a number of the form -1234.5";
     } else if (!is_new) {
-      cause = "differs from " + quote_text(entry->second) + " only in letter case or Unicode form";
+      cause = "differs from " + quote_text(entry->second) +
+              " only in letter case, Unicode form or a final period";
     }
     if (!cause.empty()) {
       table.throw_line_error(line_number,

@@ -31,12 +31,6 @@ bool is_total(std::string_view text) {
   return name == "total" || name == "totals" || name == "grandtotal" || name == "sum";
 }
 
-// Removes the differences that typing and copying cause: letter case, Unicode form and a final period.
-std::string fold_spelling(std::string_view id) {
-  std::string text = fold_unicode_text(id);
-  return text.erase(text.find_last_not_of(". ") + 1);
-}
-
 }  // namespace
 
 void NodeCollector::check_text_id(const Row& row, size_t column) const {

@@ -129,9 +129,21 @@ size_t count_columns(std::span<const Fields> rows) {
   return largest_group.second;
 }
 
+bool starts_with_spreadsheet_error(std::string_view text) {
+  constexpr auto kErrors =
+      std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});
+  return std::ranges::any_of(kErrors, [&](std::string_view error) { return text.starts_with(error); });
+}
+
 bool is_number(const std::string& field) { return parse_number(field).has_value(); }
 
 bool starts_with_number(const Fields& row) { return !row.empty() && is_number(row[0]); }
+
+// False for a damaged value, which would otherwise be dropped as the header of a list.
+bool is_column_name(const std::string& field) {
+  return !is_missing_value(field) && !starts_with_spreadsheet_error(field) &&
+         !parse_number_or_boolean(fold_unicode_text(field));
+}
 
 // Whether rows[0] has text above a column of numbers. pandas names unnamed columns 0, 1, 2 and so on.
 bool has_names_above_numbers(std::span<const Fields> rows) {
@@ -140,9 +152,8 @@ bool has_names_above_numbers(std::span<const Fields> rows) {
   bool has_text_above_numbers = false;
   for (size_t column = 0; column < names.size(); ++column) {
     if (!is_number(names[column])) {
-      const bool is_name = names[column].empty() ? column == 0 : !is_missing_value(names[column]);
-      has_text_above_numbers |=
-          is_name && !parse_boolean(names[column]) && is_numeric_column(rows.subspan(1), column);
+      const bool is_name = names[column].empty() ? column == 0 : is_column_name(names[column]);
+      has_text_above_numbers |= is_name && is_numeric_column(rows.subspan(1), column);
     } else if (column == 0 || names[column] != std::to_string(numbered_count++)) {
       return false;
     }
@@ -252,11 +263,7 @@ bool has_comment_prefix(std::string_view line) {
   if (first == line.end() || (*first != '#' && *first != '%')) {
     return false;
   }
-  constexpr auto kSpreadsheetErrors =
-      std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});
-  line.remove_prefix(first - line.begin());
-  return std::ranges::none_of(kSpreadsheetErrors,
-                              [&](std::string_view value) { return line.starts_with(value); });
+  return !starts_with_spreadsheet_error(line.substr(first - line.begin()));
 }
 
 bool is_numeric_column(std::span<const std::vector<std::string>> rows, size_t column) {
@@ -286,8 +293,8 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   // SNAP and numpy.savetxt write the header as a comment.
   const Fields comment = split_fields(trim_spaces(sample.last_comment), layout.delimiter);
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
-  const bool has_unnamed_columns =
-      rows.size() > first_row + 1 && count_column_numbers(rows[first_row]) == count_used_fields(rows[first_row]);
+  const bool has_unnamed_columns = rows.size() > first_row + 1 && count_column_numbers(rows[first_row]) ==
+                                                                      count_used_fields(rows[first_row]);
   if (header && !has_unnamed_columns) {
     layout.column_names = rows[first_row];
     layout.column_count = count_used_fields(layout.column_names);
