@@ -17,6 +17,7 @@ from typing import Any
 
 import numpy as np
 
+from bench.binary import add_binary_flag
 from bench.main_job.accuracy import AccuracyChecker
 
 MEMORY_POLL_SECONDS = 0.1
@@ -185,7 +186,7 @@ def format_row(name: str, summary: dict[str, Any]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=CASES)
-    parser.add_argument("--binary", type=Path, default=Path("build/release/halograph"))
+    add_binary_flag(parser)
     parser.add_argument("--directory", type=Path, default=Path("build/bench"), help="keeps graphs and runs")
     parser.add_argument("--flags", default="", help="more flags for train, such as --flags='--staleness 0'")
     parser.add_argument("--steps", type=int, help="replaces the step count of every case")

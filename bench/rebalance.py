@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from bench.binary import add_binary_flag
 from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.namespaces import Topology, create_topology
 from bench.slowdown import compete_for_cores, stop_periodically
@@ -59,9 +60,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("dataset", type=Path, help="a prepared dataset")
-    parser.add_argument(
-        "--binary", type=Path, default=Path("build/release/halograph"), help="program under test"
-    )
+    add_binary_flag(parser)
     parser.add_argument("--workers", type=int, default=16, help="one-thread workers")
     parser.add_argument("--steps", type=int, default=400, help="steps per job")
     parser.add_argument("--slowdown", type=float, default=3, help="of a slow worker")

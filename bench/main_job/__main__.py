@@ -15,6 +15,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
+from bench.binary import add_binary_flag
 from bench.main_job.accuracy import AccuracyChecker
 from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.gloo_peer import run_gloo_peer
@@ -41,9 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         "bench/main_job.sh", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument(
-        "--binary", type=Path, default=Path("build/release/halograph"), help="program under test"
-    )
+    add_binary_flag(parser)
     parser.add_argument(
         "--directory", type=Path, default=Path("build/bench"), help="keeps graphs between runs"
     )

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import ipaddress
-import os
 import subprocess
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 SUBNET = ipaddress.ip_network("10.211.0.0/16")
 INTERFACE = "link0"
@@ -15,11 +15,12 @@ INTERFACE = "link0"
 
 @dataclass(frozen=True)
 class Host:
-    namespace: str
+    # A process in the host's namespace.
+    pid: int
     address: str
 
     def wrap_command(self, command: Sequence[object]) -> list[str]:
-        return ["ip", "netns", "exec", self.namespace, *map(str, command)]
+        return ["nsenter", "--net", "--target", str(self.pid), *map(str, command)]
 
     def run_command(self, command: str) -> None:
         subprocess.run(self.wrap_command(command.split()), check=True)
@@ -44,8 +45,8 @@ class Topology:
 
     def count_sent_bytes(self) -> int:
         """Returns the bytes that the machines' interfaces have sent, with IP and TCP headers."""
-        paths = [f"/sys/class/net/port{index}/statistics/rx_bytes" for index in range(len(self.machines))]
-        return sum(map(int, subprocess.check_output(self.switch.wrap_command(["cat", *paths])).split()))
+        rows = [line.split() for line in Path(f"/proc/{self.switch.pid}/net/dev").read_text().splitlines()]
+        return sum(int(row[1]) for row in rows if row[0].startswith("port"))
 
 
 def configure_interface(host: Host, interface: str) -> None:
@@ -54,25 +55,33 @@ def configure_interface(host: Host, interface: str) -> None:
     host.run_command("ip link set lo up")
 
 
+def create_namespace(stack: ExitStack) -> int:
+    """Returns the pid of its first process, which ends when `stack` closes or this process dies."""
+    command = ["unshare", "--net", "sh", "-c", "echo && exec cat"]
+    # In its own session, Ctrl-C does not end it before the processes that enter its namespace.
+    process = stack.enter_context(
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+    )
+    stack.callback(process.kill)
+    assert process.stdout is not None
+    if not process.stdout.readline():
+        raise subprocess.CalledProcessError(process.wait(), command)
+    return process.pid
+
+
 @contextmanager
-def create_topology(machine_count: int) -> Iterator[Topology]:
-    """Creates an isolated network with no route to the host's, and deletes it on exit."""
-    hosts = [
-        Host(f"halograph-{os.getpid()}-{index}", str(SUBNET[index + 1])) for index in range(machine_count + 1)
-    ]
-    switch, *machines = hosts
-    try:
-        for host in hosts:
-            subprocess.run(["ip", "netns", "add", host.namespace], check=True)
+def create_topology(machine_count: int, switch_pid: int | None = None) -> Iterator[Topology]:
+    """Creates an isolated network with no route to the host's. The kernel deletes it with its last process.
+
+    With `switch_pid`, the bridge is in that process's namespace, which must not be the host's.
+    """
+    with ExitStack() as stack:
+        switch = Host(switch_pid or create_namespace(stack), str(SUBNET[1]))
         switch.run_command("ip link add bridge0 type bridge")
         configure_interface(switch, "bridge0")
+        machines = [Host(create_namespace(stack), str(SUBNET[index + 2])) for index in range(machine_count)]
         for index, machine in enumerate(machines):
-            switch.run_command(
-                f"ip link add port{index} type veth peer name {INTERFACE} netns {machine.namespace}"
-            )
+            switch.run_command(f"ip link add port{index} type veth peer name {INTERFACE} netns {machine.pid}")
             switch.run_command(f"ip link set port{index} master bridge0 up")
             configure_interface(machine, INTERFACE)
         yield Topology(switch, machines)
-    finally:
-        for host in hosts:
-            subprocess.run(["ip", "netns", "delete", host.namespace], check=False)

@@ -8,14 +8,13 @@ best validation result.
 
 import argparse
 import json
-import os
 import statistics
 import subprocess
 import tempfile
 from pathlib import Path
 from typing import Any
 
-BINARY = os.environ.get("HALOGRAPH_BINARY", str(Path(__file__).parents[2] / "build/release/halograph"))
+from bench.binary import BINARY
 
 
 def run_halograph(*arguments: object) -> str:

@@ -16,8 +16,9 @@ import numpy as np
 import numpy.typing as npt
 import scipy.sparse
 
+from bench.binary import add_binary_flag
+
 NODE_LOAD = 24
-DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/halograph"
 
 
 def partition_with_metis(edges: npt.NDArray[Any], node_count: int, part_count: int) -> npt.NDArray[np.int32]:
@@ -57,7 +58,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("inputs", nargs="+", type=Path)
     parser.add_argument("--workers", nargs="+", type=int, default=[4, 16, 48, 64])
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    add_binary_flag(parser)
     arguments = parser.parse_args()
     print("| Graph | Workers | Cut | METIS cut | Ratio | Load imbalance |\n|---|---|---|---|---|---|")
     for input_directory in arguments.inputs:

@@ -20,7 +20,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/halograph"
+from bench.binary import add_binary_flag
+
 VALUES_PER_TASK = 1 << 22
 
 
@@ -124,7 +125,7 @@ def main() -> None:
     parser.add_argument("--features", type=int, default=32)
     parser.add_argument("--memory-limit-gib", type=float, default=4)
     parser.add_argument("--scratch-directory", type=Path)
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    add_binary_flag(parser)
     arguments = parser.parse_args()
     print("| Nodes | Edges | Seconds | Core-seconds | Memory, GiB | Disk, GB | Boundary | Cut | Imbalance |")
     print("|---" * 9 + "|")

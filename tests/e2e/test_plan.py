@@ -5,7 +5,7 @@ import json
 
 import numpy as np
 import pytest
-from e2e_support import REPOSITORY, SHARED_DATA, prepare_graph, run_halograph
+from e2e_support import SHARED_DATA, prepare_graph, run_halograph
 
 
 def run_plan(*arguments):
@@ -93,14 +93,13 @@ def test_a_bad_assignment_is_named(small_graph, tmp_path, text, expected_text):
 
 
 @pytest.mark.parametrize("name", ["cora", "minesweeper", "amazon-computers"])
-def test_cut_is_close_to_that_of_metis(tmp_path, monkeypatch, name):
+def test_cut_is_close_to_that_of_metis(tmp_path, name):
     path = SHARED_DATA / f"{name}.npz"
     if not path.exists():
         pytest.skip(f"{path} is absent")
     arrays = np.load(path)
     pytest.importorskip("scipy")
-    monkeypatch.syspath_prepend(REPOSITORY / "bench/prepare")
-    compare_cuts = importlib.import_module("compare_cuts")
+    compare_cuts = importlib.import_module("bench.prepare.compare_cuts")
     edges = arrays["edge_index"].astype(np.int64)
     parts = compare_cuts.partition_with_metis(edges, len(arrays["labels"]), 16)
     run_halograph("prepare", path, "--output", tmp_path / "dataset")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from promise_checker.command_line import run_command
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
+tests_directory = Path(__file__).resolve().parents[1]
+sys.path += [str(tests_directory / "e2e"), str(tests_directory.parent)]
 signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
 sys.exit(run_command())

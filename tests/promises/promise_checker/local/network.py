@@ -7,13 +7,12 @@ import subprocess
 import sys
 from collections.abc import Iterator
 
-from e2e_support import wait_until
+from bench.main_job.namespaces import create_topology
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount"]
 NAMESPACE_VARIABLE = "HALOGRAPH_PROMISES_HAS_NAMESPACES"
 # The kernel ends such a child with the thread that started it, even after a SIGKILL.
 CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
-SUBNET = "10.213.0"
 
 
 def can_create_namespaces() -> bool:
@@ -33,51 +32,18 @@ def enter_namespaces() -> bool:
     os.execvpe("unshare", [*UNSHARE_COMMAND, *sys.orig_argv], os.environ | {NAMESPACE_VARIABLE: "1"})
 
 
-def run_ip_commands(prefix: list[str], *commands: str) -> None:
-    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
-
 class Network:
     """This process reaches every machine, whatever is cut between them."""
 
     def __init__(self, machines: list[str], stack: contextlib.ExitStack) -> None:
-        self.addresses = {machine: f"{SUBNET}.{index + 1}" for index, machine in enumerate(machines)}
-        self._pids: dict[str, int] = {}
+        topology = stack.enter_context(create_topology(len(machines), switch_pid=os.getpid()))
+        self._hosts = dict(zip(machines, topology.machines, strict=True))
+        self._ports = {machine: f"port{index}" for index, machine in enumerate(machines)}
+        self.addresses = {machine: host.address for machine, host in self._hosts.items()}
         self._table_count = 0
-        run_ip_commands(
-            [],
-            "link set lo up",
-            "link add name switch type bridge",
-            f"address add {SUBNET}.254/24 dev switch",
-            "link set switch up",
-        )
-        for machine in machines:
-            self._add_machine(machine, stack)
-
-    def _add_machine(self, machine: str, stack: contextlib.ExitStack) -> None:
-        holder = stack.enter_context(
-            subprocess.Popen([*CHILD_PREFIX, "unshare", "--net", "sleep", "infinity"])
-        )
-        stack.callback(holder.kill)
-        self._pids[machine] = holder.pid
-        own_namespace = os.readlink("/proc/self/ns/net")
-        wait_until(
-            lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != own_namespace, f"{machine}'s namespace"
-        )
-        run_ip_commands(
-            [],
-            f"link add name {machine} type veth peer name eth0 netns {holder.pid}",
-            f"link set {machine} master switch up",
-        )
-        run_ip_commands(
-            self.get_command_prefix(machine),
-            "link set lo up",
-            f"address add {self.addresses[machine]}/24 dev eth0",
-            "link set eth0 up",
-        )
 
     def get_command_prefix(self, machine: str) -> list[str]:
-        return ["nsenter", "--net", "--target", str(self._pids[machine])]
+        return self._hosts[machine].wrap_command([])
 
     def _run_command(self, machine: str, *command: str) -> None:
         subprocess.run([*self.get_command_prefix(machine), *command], check=True)
@@ -99,6 +65,6 @@ class Network:
     def limit_bandwidth(self, machine: str, megabits_per_second: int) -> Iterator[None]:
         """Limits what `machine` receives, so that replicas arrive long after the local copy is written."""
         limit = ["tbf", "rate", f"{megabits_per_second}mbit", "burst", "16kb", "latency", "400ms"]
-        subprocess.run(["tc", "qdisc", "add", "dev", machine, "root", *limit], check=True)
+        subprocess.run(["tc", "qdisc", "add", "dev", self._ports[machine], "root", *limit], check=True)
         yield
-        subprocess.run(["tc", "qdisc", "delete", "dev", machine, "root"], check=True)
+        subprocess.run(["tc", "qdisc", "delete", "dev", self._ports[machine], "root"], check=True)

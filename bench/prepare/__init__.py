@@ -1,0 +1,1 @@
+"""Benchmarks of `halograph prepare`: its time and memory, and the cut of its partitions."""
