@@ -21,6 +21,28 @@ With real processes one report remained: the last release of an exception that t
 
 Now each request has a new handle. Connections belong to the multi handle and are still reused: `ss` showed no closed connection to etcd on an idle cluster.
 
+## SIGTERM inside METIS
+
+For the length of each call, METIS installs a handler of SIGTERM that `longjmp`s to a thread-local buffer. A test that stops the process inside METIS and then sends the signal made `prepare` end with SIGSEGV, and `plan` report a METIS failure.
+
+| Option | Result |
+|---|---|
+| Restore our handler after the call | The first version. It does nothing for a signal during the call. |
+| Block the signal on the calling thread | Not enough: the kernel then picks another thread, whose buffer is not set. |
+| Interpose `gk_sigtrap` | Not tried: that function also sets the index of the buffer, which METIS then writes. |
+| Run METIS in a child process | Not tried: the shard order takes thousands of calls. |
+| Block it in every thread and receive it with `sigwait` | Chosen, as the coordinator already did. Children must reset the mask. |
+
+## Reading the code against each library's contract
+
+| Library | Checked | Mismatch |
+|---|---|---|
+| libcurl | Option types and lifetimes, redirects, `NOSIGNAL` and SIGPIPE, empty bodies, the multi interface | `curl_multi_remove_handle` waits for the resolver's thread, so with a silent name server a request with a timeout of 200 ms lasted as long as the lookup. Coordinators address each other by name. `CURLOPT_QUICK_EXIT` detaches the thread. |
+| METIS | Symmetric adjacency after sampling, positive weights, 32-bit sums, one part, its use of `rand` | The signal handler above |
+| NumPy format | Versions 1 to 3, byte order, Fortran order, Python 2's `L`, header padding | None. Bytes after the array, which NumPy ignores, are refused on purpose. |
+| safetensors | Header length and padding, `__metadata__`, offsets without holes or overlap | The reader accepts a repeated key and takes the last. It is left: the offsets must still cover the data exactly. |
+| etcd | 128 operations and distinct keys per transaction, request and response sizes, paging at one revision, compaction, an expired lease's reply | None |
+
 ## The fixtures of stored formats
 
 A job records its dataset's location, and etcd its peer URL. A fixed path and port would make parallel test runs collide. So the saved job reads a constant URL through a proxy that the test starts, and a sole coordinator accepts its member at any address.

@@ -137,6 +137,8 @@ class HttpClient::Session {
   void set_client_options() {
     const HttpClientOptions& options = client_.options_;
     set_option(CURLOPT_NOSIGNAL, 1L);
+    // Otherwise a request outlasts its timeout until getaddrinfo returns. The lookup's thread ends by itself.
+    set_option(CURLOPT_QUICK_EXIT, 1L);
     set_option(CURLOPT_PROTOCOLS_STR, "http,https");
     set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     set_option(CURLOPT_USERAGENT, "halograph");
@@ -209,7 +211,7 @@ class HttpClient::Session {
 
   CURLcode run_transfer(const HttpRequest& request) {
     error_text_[0] = '\0';
-    curl_multi_add_handle(multi_.get(), easy_.get());
+    check_invariant(curl_multi_add_handle(multi_.get(), easy_.get()) == CURLM_OK, "libcurl adds the handle");
     CURLcode result = CURLE_ABORTED_BY_CALLBACK;
     while (!client_.is_aborted_ && !request.is_cancelled()) {
       int count = 0;
