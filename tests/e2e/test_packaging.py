@@ -49,6 +49,19 @@ def installed_prefix(tmp_path_factory):
     return prefix
 
 
+def test_systemd_accepts_the_units(tmp_path):
+    if not shutil.which("systemd-analyze"):
+        pytest.skip("systemd-analyze is absent")
+    for unit in (REPOSITORY / "examples/deployment").glob("*.service"):
+        (tmp_path / unit.name).write_text(unit.read_text().replace("/usr/bin/halograph", str(BINARY)))
+    units = ["./halograph-worker.service", "./halograph-coordinator@coordinator-0.service"]
+    result = subprocess.run(
+        ["systemd-analyze", "verify", *units], cwd=tmp_path, capture_output=True, text=True
+    )
+    # An unknown key is only a warning.
+    assert result.returncode == 0 and "halograph" not in result.stderr, result.stderr
+
+
 def test_the_cmake_installation_trains(installed_prefix, tmp_path):
     check_installation(installed_prefix, tmp_path)
 

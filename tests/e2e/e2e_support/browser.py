@@ -1,6 +1,5 @@
 """Drives headless Chromium through ChromeDriver's WebDriver protocol."""
 
-import base64
 import contextlib
 import os
 import re
@@ -108,9 +107,6 @@ class Browser:
     def read_console(self) -> list[dict[str, Any]]:
         """Returns the entries since the last call, each with "source" and "message"."""
         return list(self._send_command("/se/log", type="browser"))
-
-    def save_screenshot(self, path: Path) -> None:
-        path.write_bytes(base64.b64decode(self._send_devtools_command("Page.captureScreenshot")["data"]))
 
 
 @contextlib.contextmanager
