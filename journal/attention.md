@@ -23,8 +23,7 @@ Only the last was built; the others were rejected on paper.
 The forward pass stores the difference `q`, not its two terms: they cancel wherever a node's edges share one slope,
 and subtracting after rounding to bf16 would leave only noise.
 
-Lanes are heads, and a permutation spreads them over the columns, so any head count and width work without padding
-each head. Sums over a head's columns are products with a constant matrix in the GEMM kernel. The mean over heads was
+A permutation spreads an edge's heads over the columns, so any head count and width work without padding each head. Sums over a head's columns are products with a constant matrix in the GEMM kernel. The mean over heads was
 one too at first, but that matrix grows with the square of the class count.
 
 Attention dropout hashes the two endpoints' node IDs, so both passes and every partitioning derive the same mask.
@@ -41,5 +40,22 @@ Duplicate edges therefore share a mask, unlike in PyTorch; telling them apart wo
 | GAT, 4 heads | 2,177 | 755 |
 
 GAT cannot precompute its first aggregate, so it visits the edges of three layers instead of two. The edge kernels are
-about 60% of its user time. One head costs as much as four, because lanes are idle. Packing several edges into a vector
-was estimated at 15% of the kernels and not built.
+about 60% of its user time. In that version a vector held the heads of one edge, so one head cost as much as four.
+
+## Several edges per vector
+
+GAT was the slowest of the shapes that had not been tuned: 13 times GraphSAGE at hidden 32. The kernel now copies the
+terms of up to 64 edges next to each other, computes their coefficients with every lane in use, and broadcasts a
+coefficient from memory where a vector's columns share a head. The earlier estimate for this was 15% of the kernels.
+
+Both versions ran at the same time on the same core, on four cores, with 100,000 rows. Thread CPU time, ns per node:
+
+| Shape | Before | After |
+|---|---|---|
+| Hidden 32, 1 head | 1,417 | 1,080 |
+| Hidden 32, 4 heads | 1,728 | 1,450 |
+| Hidden 64, 4 heads | 2,488 | 2,091 |
+| Hidden 32, 1 head, AVX2 | 2,169 | 1,821 |
+
+The edge kernels are still half of the step. Most of that is now one dependency chain per row (maximum, exponential,
+sum, logarithm), which staging several rows at a time would overlap. That was not built.

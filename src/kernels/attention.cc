@@ -1,7 +1,10 @@
-// The lanes of a coefficient vector are heads. A permutation spreads them over the columns of a row.
+// The terms of a row's edges are first copied next to each other, so that a vector of coefficients holds all
+// heads of several edges. A broadcast or a permutation then spreads an edge's heads over the columns of a
+// row.
 #include "kernels/attention.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "kernels/attention_mask.h"
@@ -50,13 +53,15 @@ class HeadGroup {
   HeadGroup(const AttentionOperands& operands, uint32_t first_head)
       : first_head_(first_head),
         head_count_(std::min(operands.heads.count - first_head, kLaneCount)),
+        slot_count_(std::bit_ceil(head_count_)),
+        has_whole_vectors_(operands.heads.count == 1 || operands.heads.width % kLaneCount == 0),
         first_column_(first_head * operands.heads.width),
         end_column_(first_head + head_count_ == operands.heads.count
                         ? operands.values.column_count
                         : first_column_ + kLaneCount * operands.heads.width),
         column_heads_(operands.heads.column_heads.data()),
         neighbors_(operands.edges.columns.data()),
-        last_entry_(operands.edges.columns.size() - 1),
+        neighbors_end_(neighbors_ + operands.edges.columns.size()),
         values_(operands.values),
         own_terms_(kIsGradient ? operands.source_terms : operands.destination_terms, first_head),
         neighbor_terms_(kIsGradient ? operands.destination_terms : operands.source_terms, first_head),
@@ -69,21 +74,25 @@ class HeadGroup {
     float* terms = own_terms_.get_row(row);
     RowState state{.score = load_heads(terms + own_terms_.score), .mask_key = read_mask_key(terms)};
     if constexpr (!kIsGradient) {
-      state.maximum = apply_leaky_relu(hn::Add(state.score, find_max_score(begin, end)));
+      state.maximum = apply_leaky_relu(hn::Add(state.score, find_max_score(begin, end, state.mask_key)));
     }
     float* sums = outputs.sums.get_row(output_row);
     float* sloped_sums = kHasSlopes ? outputs.sloped_sums.get_row(output_row) : nullptr;
     for (EdgeIndex entry = begin; entry < end; entry += kBlockEdgeCount) {
       const size_t edge_count = std::min<size_t>(end - entry, kBlockEdgeCount);
-      compute_coefficients(entry, edge_count, state);
-      size_t column = first_column_;
-      for (; column + 2 * kLaneCount <= end_column_; column += 2 * kLaneCount) {
-        add_rows<2>(neighbors_ + entry, edge_count, column, sums, sloped_sums);
+      // find_max_score has left the terms of a row that has only one block.
+      if (kIsGradient || end - begin > kBlockEdgeCount) {
+        gather_terms(entry, edge_count, state.mask_key);
       }
-      if (column < end_column_) {
-        add_rows<1>(neighbors_ + entry, edge_count, column, sums, sloped_sums);
+      compute_coefficients(edge_count, state);
+      if (has_whole_vectors_) {
+        add_columns<true>(neighbors_ + entry, edge_count, sums, sloped_sums);
+      } else {
+        add_columns<false>(neighbors_ + entry, edge_count, sums, sloped_sums);
       }
     }
+    state.total = reduce_edges</*kIsMaximum=*/false>(state.total);
+    state.sloped_total = reduce_edges</*kIsMaximum=*/false>(state.sloped_total);
     if constexpr (kIsGradient) {
       store_heads(hn::Neg(state.sloped_total), outputs.score_offsets.get_row(output_row) + first_head_);
     } else {
@@ -116,7 +125,8 @@ class HeadGroup {
     size_t alignment;
   };
 
-  // Lanes from head_count_ on hold arbitrary values, which reach no output.
+  // Lane i belongs to head i % slot_count_. Heads from head_count_ on hold arbitrary values, which reach no
+  // output.
   struct RowState {
     FloatVector score;
     uint32_t mask_key;
@@ -135,78 +145,148 @@ class HeadGroup {
         kFloats, hn::And(hn::LoadU(kIndices, column_heads_ + column), hn::Set(kIndices, kLaneCount - 1)));
   }
 
-  // Zeroing the unused lanes keeps slow subnormal values out of the arithmetic.
+  HWY_INLINE WordVector get_lane_slots() const {
+    return hn::And(get_lane_indices(), hn::Set(kWords, slot_count_ - 1));
+  }
+
+  // Repeats the first slot_count_ lanes.
+  HWY_INLINE FloatVector repeat_heads(FloatVector heads) const {
+    return hn::TableLookupLanes(heads, hn::IndicesFromVec(kFloats, get_lane_slots()));
+  }
+
   HWY_INLINE FloatVector load_heads(const float* terms) const {
-    return hn::MaskedLoad(hn::FirstN(kFloats, head_count_), kFloats, terms);
+    return repeat_heads(hn::MaskedLoad(hn::FirstN(kFloats, head_count_), kFloats, terms));
   }
 
-  HWY_INLINE FloatVector find_max_score(EdgeIndex begin, EdgeIndex end) const {
-    FloatVector maximum = hn::Set(kFloats, std::numeric_limits<float>::lowest());
-    for (EdgeIndex entry = begin; entry < end; ++entry) {
-      maximum =
-          hn::Max(maximum, load_heads(neighbor_terms_.get_row(neighbors_[entry]) + neighbor_terms_.score));
+  // The lanes of the gathered vector at `index` that hold a head of one of `edge_count` edges.
+  HWY_INLINE auto find_used_lanes(size_t index, size_t edge_count) const {
+    const auto is_edge = hn::Lt(get_lane_indices(), hn::Set(kWords, edge_count * slot_count_ - index));
+    return hn::RebindMask(kFloats, hn::And(is_edge, hn::Lt(get_lane_slots(), hn::Set(kWords, head_count_))));
+  }
+
+  // Gives every lane the maximum or the sum of the lanes of its head.
+  template <bool kIsMaximum>
+  HWY_INLINE FloatVector reduce_edges(FloatVector values) const {
+    for (uint32_t distance = slot_count_; distance < kLaneCount; distance *= 2) {
+      const WordVector partners = hn::Xor(get_lane_indices(), hn::Set(kWords, distance));
+      const FloatVector others = hn::TableLookupLanes(values, hn::IndicesFromVec(kFloats, partners));
+      values = kIsMaximum ? hn::Max(values, others) : hn::Add(values, others);
     }
-    return maximum;
+    return values;
   }
 
-  HWY_INLINE void prefetch_neighbor(EdgeIndex entry) const {
-    const uint32_t neighbor = neighbors_[std::min(entry, last_entry_)];
-    __builtin_prefetch(neighbor_terms_.get_row(neighbor));
-    const Element* row = values_.get_row<Element>(neighbor);
-    for (size_t column = first_column_; column < end_column_; column += kCacheLineBytes / sizeof(Element)) {
-      __builtin_prefetch(row + column, 0, kLevel2Locality);
+  HWY_INLINE FloatVector find_max_score(EdgeIndex begin, EdgeIndex end, uint32_t mask_key) {
+    FloatVector maximum = hn::Set(kFloats, std::numeric_limits<float>::lowest());
+    for (EdgeIndex entry = begin; entry < end; entry += kBlockEdgeCount) {
+      const size_t edge_count = std::min<size_t>(end - entry, kBlockEdgeCount);
+      gather_terms(entry, edge_count, mask_key);
+      for (size_t index = 0; index < edge_count * slot_count_; index += kLaneCount) {
+        const FloatVector scores = hn::Load(kFloats, scores_ + index);
+        maximum = hn::Max(maximum, hn::IfThenElse(find_used_lanes(index, edge_count), scores, maximum));
+      }
+    }
+    return reduce_edges</*kIsMaximum=*/true>(maximum);
+  }
+
+  // Copies slot_count_ values of each term of each edge.
+  template <uint32_t kSlotCount = kLaneCount>
+  HWY_INLINE void gather_terms(EdgeIndex first_entry, size_t edge_count, uint32_t mask_key) {
+    if constexpr (kSlotCount > 1) {
+      if (slot_count_ < kSlotCount) {
+        return gather_terms<kSlotCount / 2>(first_entry, edge_count, mask_key);
+      }
+    }
+    constexpr size_t kTermBytes = kSlotCount * sizeof(float);
+    // Stores to the block cannot alias local copies.
+    const Terms neighbor_terms = neighbor_terms_;
+    const uint32_t* neighbors = neighbors_ + first_entry;
+    for (size_t edge = 0; edge < edge_count; ++edge) {
+      const float* terms = neighbor_terms.get_row(neighbors[edge]);
+      std::memcpy(scores_ + edge * kSlotCount, terms + neighbor_terms.score, kTermBytes);
+      if constexpr (kIsGradient) {
+        std::memcpy(log_normalizers_ + edge * kSlotCount, terms + neighbor_terms.log_normalizer, kTermBytes);
+        std::memcpy(alignments_ + edge * kSlotCount, terms + neighbor_terms.alignment, kTermBytes);
+      }
+      if constexpr (kHasSlopes) {
+        constexpr hn::CappedTag<uint32_t, kSlotCount> kSlots;
+        hn::StoreU(hn::Set(kSlots, hash_edge(mask_key, read_mask_key(terms))), kSlots,
+                   edge_hashes_ + edge * kSlotCount);
+      }
     }
   }
 
   // In the forward passes the coefficients still lack the softmax's denominator.
-  HWY_INLINE void compute_coefficients(EdgeIndex first_entry, size_t edge_count, RowState& state) {
-    const WordVector multipliers = load_words(&kHeadMultipliers[first_head_]);
-    for (size_t edge = 0; edge < edge_count; ++edge) {
-      prefetch_neighbor(first_entry + edge + kPrefetchEdgeCount);
-      const float* terms = neighbor_terms_.get_row(neighbors_[first_entry + edge]);
-      const FloatVector score = hn::Add(state.score, load_heads(terms + neighbor_terms_.score));
+  HWY_INLINE void compute_coefficients(size_t edge_count, RowState& state) {
+    const WordVector multipliers =
+        get_bits(repeat_heads(get_floats(load_words(&kHeadMultipliers[first_head_]))));
+    for (size_t index = 0; index < edge_count * slot_count_; index += kLaneCount) {
+      // Zeroing the unused lanes keeps slow subnormal values out of the arithmetic.
+      const auto is_used = find_used_lanes(index, edge_count);
+      const FloatVector score = hn::Add(state.score, hn::MaskedLoad(is_used, kFloats, scores_ + index));
       const FloatVector shift =
-          kIsGradient ? load_heads(terms + neighbor_terms_.log_normalizer) : state.maximum;
-      FloatVector attention = compute_probability(hn::Sub(apply_leaky_relu(score), shift));
+          kIsGradient ? hn::MaskedLoad(is_used, kFloats, log_normalizers_ + index) : state.maximum;
+      FloatVector attention =
+          hn::IfThenElseZero(is_used, compute_probability(hn::Sub(apply_leaky_relu(score), shift)));
       state.total = hn::Add(state.total, attention);
       if constexpr (kHasSlopes) {
         const FloatVector slope = hn::IfThenElse(hn::Gt(score, hn::Zero(kFloats)), hn::Set(kFloats, 1),
                                                  hn::Set(kFloats, kNegativeSlope));
         const FloatVector factor =
-            kIsGradient ? hn::Mul(slope, load_heads(terms + neighbor_terms_.alignment)) : slope;
+            kIsGradient ? hn::Mul(slope, hn::MaskedLoad(is_used, kFloats, alignments_ + index)) : slope;
         state.sloped_total = hn::MulAdd(attention, factor, state.sloped_total);
-        const WordVector bits =
-            hn::Mul(hn::Set(kWords, hash_edge(state.mask_key, read_mask_key(terms))), multipliers);
+        const WordVector bits = hn::Mul(load_words(edge_hashes_ + index), multipliers);
         attention = hn::IfThenZeroElse(hn::RebindMask(kFloats, hn::Lt(bits, hn::Set(kWords, threshold_))),
                                        hn::Mul(attention, hn::Set(kFloats, mask_scale_)));
-        hn::StoreU(hn::Mul(attention, slope), kFloats, sloped_coefficients_[edge]);
+        hn::Store(hn::Mul(attention, slope), kFloats, sloped_coefficients_ + index);
       }
-      hn::StoreU(attention, kFloats, coefficients_[edge]);
+      hn::Store(attention, kFloats, coefficients_ + index);
     }
   }
 
-  template <uint32_t kCount>
+  // With kHasWholeVectors, the columns of a vector belong to one head.
+  template <bool kHasWholeVectors>
+  HWY_INLINE void add_columns(const uint32_t* neighbors, size_t edge_count, float* sums,
+                              float* sloped_sums) const {
+    size_t column = first_column_;
+    for (; column + 2 * kLaneCount <= end_column_; column += 2 * kLaneCount) {
+      add_rows<2, kHasWholeVectors>(neighbors, edge_count, column, sums, sloped_sums);
+    }
+    if (column < end_column_) {
+      add_rows<1, kHasWholeVectors>(neighbors, edge_count, column, sums, sloped_sums);
+    }
+  }
+
+  template <uint32_t kCount, bool kHasWholeVectors>
   HWY_INLINE void add_rows(const uint32_t* neighbors, size_t edge_count, size_t column, float* sum_row,
                            float* sloped_sum_row) const {
     Vectors<kCount> sums = load_vectors<Float32Format, kCount>(sum_row + column);
     Vectors<kCount> sloped_sums =
         kHasSlopes ? load_vectors<Float32Format, kCount>(sloped_sum_row + column) : sums;
-    const auto first_heads = load_lane_heads(column);
-    const auto last_heads = load_lane_heads(column + size_t{kCount - 1} * kLaneCount);
+    // The sums are one dependency chain, which leaves time to prefetch a later edge.
+    const size_t distance =
+        neighbors + edge_count + kPrefetchEdgeCount <= neighbors_end_ ? kPrefetchEdgeCount : 0;
     for (size_t edge = 0; edge < edge_count; ++edge) {
+      const uint32_t later_neighbor = neighbors[edge + distance];
+      __builtin_prefetch(neighbor_terms_.get_row(later_neighbor));
+      for (size_t offset = 0; offset < kCount * kLaneCount; offset += kCacheLineBytes / sizeof(Element)) {
+        __builtin_prefetch(values_.get_row<Element>(later_neighbor) + column + offset, 0, kLevel2Locality);
+      }
       const Vectors<kCount> values =
           load_vectors<Format, kCount>(values_.get_row<Element>(neighbors[edge]) + column);
       const auto add_products = [&](const float* coefficients, Vectors<kCount>& totals) HALOGRAPH_INLINE {
         HALOGRAPH_UNROLL
         for (uint32_t part = 0; part < kCount; ++part) {
+          const size_t part_column = column + size_t{part} * kLaneCount;
           const FloatVector factors =
-              hn::TableLookupLanes(hn::LoadU(kFloats, coefficients), part == 0 ? first_heads : last_heads);
+              kHasWholeVectors
+                  ? hn::Set(kFloats, coefficients[column_heads_[part_column] & (kLaneCount - 1)])
+                  : hn::TableLookupLanes(hn::LoadU(kFloats, coefficients), load_lane_heads(part_column));
           totals.parts[part] = hn::MulAdd(factors, values.parts[part], totals.parts[part]);
         }
       };
-      add_products(coefficients_[edge], sums);
+      add_products(coefficients_ + edge * slot_count_, sums);
       if constexpr (kHasSlopes) {
-        add_products(sloped_coefficients_[edge], sloped_sums);
+        add_products(sloped_coefficients_ + edge * slot_count_, sloped_sums);
       }
     }
     store_vectors<Float32Format>(sums, sum_row + column);
@@ -235,18 +315,26 @@ class HeadGroup {
 
   uint32_t first_head_;
   uint32_t head_count_;
+  uint32_t slot_count_;  // the lanes of one edge
+  bool has_whole_vectors_;
   size_t first_column_;
   size_t end_column_;
   const int32_t* column_heads_;
   const uint32_t* neighbors_;
-  EdgeIndex last_entry_;
+  const uint32_t* neighbors_end_;
   MatrixView values_;
   Terms own_terms_;
   Terms neighbor_terms_;
   uint32_t threshold_;
   float mask_scale_;
-  alignas(kCacheLineBytes) float coefficients_[kBlockEdgeCount][kLaneCount];
-  alignas(kCacheLineBytes) float sloped_coefficients_[kBlockEdgeCount][kLaneCount];
+  // One block of edges, with slot_count_ values each. A whole vector can be read at any edge.
+  static constexpr size_t kBlockSize = kBlockEdgeCount * kLaneCount;
+  alignas(kCacheLineBytes) float scores_[kBlockSize];
+  float log_normalizers_[kBlockSize];
+  float alignments_[kBlockSize];
+  uint32_t edge_hashes_[kBlockSize];
+  float coefficients_[kBlockSize];
+  float sloped_coefficients_[kBlockSize];
 };
 
 template <Pass kPass>

@@ -160,6 +160,7 @@ const std::vector<NetworkCase> kCases = {
      kSparseGraph},
     {"GatOneHead", {.model = "gat", .hidden = 32}},
     {"GatFourHeads", {.model = "gat", .hidden = 32, .heads = 4, .dropout = 0.25}, kMultilabelGraph},
+    {"GatHeadsOfWholeVectors", {.model = "gat", .layers = 2, .hidden = 48, .heads = 3, .dropout = 0.25}},
     {"GatOneLayer",
      {.model = "gat", .layers = 1, .hidden = 6, .heads = 3, .dropout = 0.25, .residual = true}},
     {"GatMoreHeadsThanLanes",
