@@ -49,7 +49,8 @@ void run_partition(const Options& options, PartitionId partition, const std::fil
     }
   }
   const Instant setup_start = runtime.get_time();
-  const auto mesh = make_peer_mesh(*network, runtime, membership);
+  ConnectionPool pool(*network);
+  const auto mesh = make_peer_mesh(pool, runtime, membership);
   AllToAll all_to_all(
       *mesh, neighbors,
       options.declared_byte_count > 0 ? options.declared_byte_count : options.round_byte_count);

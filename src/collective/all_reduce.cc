@@ -1,9 +1,10 @@
 // A recursive reduce-scatter and all-gather. The members split into groups. Within a group, the first few
 // members each sum one slice of the values. The owners of the same slice in all groups then reduce it
-// recursively, and each returns the result to its group. 64 partitions take 3 rounds, and 1,000 take 5.
+// recursively, and each returns the result to its group.
 //
-// The groups fix the order of additions. The number of slices does not affect it, so it can follow the
-// network: many slices spread the bytes over all links, and one slice is a tree with the fewest messages.
+// The groups fix the order of additions, and the number of slices does not affect it. A large vector has a
+// slice per member, which spreads its bytes over all links. A small one has one slice, which makes a tree:
+// most members then send one message and receive one. See journal/collectives.md.
 #include "collective/all_reduce.h"
 
 #include <algorithm>
@@ -19,8 +20,7 @@ constexpr size_t kMaxGroupSize = 16;
 // Below this many bytes sent per member, one round of whole vectors is faster than two rounds of slices.
 constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
 // The size at which a message's bytes take about as long as its fixed cost.
-constexpr size_t kMinNetworkSliceBytes = size_t{2} << 10;
-constexpr size_t kMinSingleHostSliceBytes = size_t{64} << 10;
+constexpr size_t kMinSliceBytes = size_t{16} << 10;
 constexpr uint8_t kTag = 0;
 
 // Part `index` of `values` divided into `part_count` nearly equal parts.
@@ -63,10 +63,8 @@ class Reduction {
       ++group_index;
     }
     const Members group = get_part(members, group_index, group_count);
-    const size_t min_slice_bytes =
-        transport_.is_single_host() ? kMinSingleHostSliceBytes : kMinNetworkSliceBytes;
     const Members owners = group.first(
-        std::clamp<size_t>(values.size_bytes() / min_slice_bytes, 1, members.size() / group_count));
+        std::clamp<size_t>(values.size_bytes() / kMinSliceBytes, 1, members.size() / group_count));
     const auto get_slice = [&](size_t index) { return get_part(values, index, owners.size()); };
 
     send_to_members(owners, get_slice);
@@ -80,9 +78,10 @@ class Reduction {
       reduce_values(slice_owners, slice);
       send_to_members(group, [&](size_t /*index*/) { return slice; });
     }
+    const std::vector<Bytes> results = receive_from_members(owners);
     for (size_t index = 0; index < owners.size(); ++index) {
       if (owners[index] != self_) {
-        receive_values(owners[index], get_slice(index));
+        copy_values(owners[index], results[index], get_slice(index));
       }
     }
   }
@@ -103,8 +102,18 @@ class Reduction {
     }
   }
 
-  void receive_values(PartitionId peer, std::span<T> values) {
-    const Bytes message = transport_.receive_message(peer, Lane::kReduction, kTag);
+  // Element i is the message of members[i], or empty for this partition.
+  std::vector<Bytes> receive_from_members(Members members) {
+    std::vector<PartitionId> peers(members.begin(), members.end());
+    const bool is_member = std::erase(peers, self_) > 0;
+    std::vector<Bytes> messages = transport_.receive_messages(peers, Lane::kReduction, kTag);
+    if (is_member) {
+      messages.emplace(messages.begin() + find_own_index(members));
+    }
+    return messages;
+  }
+
+  static void copy_values(PartitionId peer, ByteView message, std::span<T> values) {
     if (message.size() != values.size_bytes()) {
       throw_error(ErrorCode::kCorruption, "all_reduce: partition {} sent {} bytes, expected {}", peer,
                   message.size(), values.size_bytes());
@@ -116,9 +125,11 @@ class Reduction {
   void sum_from_members(Members members, std::span<T> values) {
     std::vector<T> sums(values.size());
     std::vector<T> received(values.size());
-    for (const PartitionId member : members) {
+    const std::vector<Bytes> messages = receive_from_members(members);
+    for (size_t index = 0; index < members.size(); ++index) {
+      const PartitionId member = members[index];
       if (member != self_) {
-        receive_values(member, received);
+        copy_values(member, messages[index], received);
       }
       const T* terms = member == self_ ? values.data() : received.data();
       std::transform(sums.begin(), sums.end(), terms, sums.begin(), std::plus<>());

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <deque>
-#include <map>
 
 #include "collective/all_reduce.h"
 #include "collective/radix.h"
-#include "collective/relay.h"
+#include "common/arithmetic.h"
 
 namespace halograph {
 namespace {
@@ -15,22 +13,29 @@ namespace {
 // Up to this many neighbors, direct messages are cheap and overlap fully with computation.
 constexpr double kMaxAlwaysDirectNeighbors = 100;
 constexpr size_t kMaxHopCount = 3;
-// Costs in the time of one byte on a 400 Mbit/s link: 80 microseconds of CPU time to send and receive a
-// message, and 0.75 ms of latency.
-constexpr double kMessageCost = 4'000;
-constexpr double kHopCost = 37'500;
-constexpr uint8_t kSetupTag = 255;
+// Costs in the time of one byte on a 400 Mbit/s link. See journal/collectives.md.
+constexpr double kMessageCost = 10'000;      // 0.2 ms of CPU time to send and receive
+constexpr double kConnectionCost = 150'000;  // 3 ms of CPU time for the handshakes
+constexpr double kHopCost = 37'500;          // 0.75 ms of latency
 
-size_t choose_hop_count(uint32_t partition_count, double neighbor_count, double round_byte_count) {
-  if (neighbor_count <= kMaxAlwaysDirectNeighbors) {
-    return 1;
-  }
+constexpr uint8_t kSetupTag = AllToAll::kTagCount;
+
+// The transport's tag of a round's direct messages. Those of its hops follow.
+uint8_t get_transport_tag(uint8_t tag) {
+  static_assert((kSetupTag + 1) * (kMaxHopCount + 1) <= 256);
+  check_invariant(tag <= kSetupTag, "tag < kTagCount");
+  return tag * (kMaxHopCount + 1);
+}
+
+// For payloads whose destinations are among `member_count` partitions.
+size_t choose_hop_count(uint32_t member_count, const RoundSize& size) {
+  const double message_cost = size.is_single_use ? kConnectionCost : kMessageCost;
   size_t best_hop_count = 1;
-  double best_cost = neighbor_count * kMessageCost + round_byte_count;
+  double best_cost = size.payload_count * message_cost + size.byte_count + kHopCost;
   for (size_t hop_count = 2; hop_count <= kMaxHopCount; ++hop_count) {
-    const double radix = compute_radix(partition_count, hop_count);
-    const double cost = hop_count * ((radix - 1) * (kMessageCost + round_byte_count / radix) + kHopCost);
-    if (cost < best_cost) {
+    const double radix = compute_radix(member_count, hop_count);
+    const double cost = hop_count * ((radix - 1) * (message_cost + size.byte_count / radix) + kHopCost);
+    if (radix > 1 && cost < best_cost) {
       best_cost = cost;
       best_hop_count = hop_count;
     }
@@ -38,102 +43,127 @@ size_t choose_hop_count(uint32_t partition_count, double neighbor_count, double 
   return best_hop_count;
 }
 
-// The rounds of one AllToAll over a fixed route.
-class Router {
- public:
-  Router(Transport& transport, std::vector<PartitionId> neighbors, size_t hop_count)
-      : transport_(transport), neighbors_(std::move(neighbors)), hop_count_(hop_count) {}
+RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
+                              bool is_single_use) {
+  std::array<double, 2> totals = {static_cast<double>(payload_count), static_cast<double>(byte_count)};
+  all_reduce(transport, totals, TrafficClass::kSetup);
+  const uint32_t partition_count = transport.get_partition_count();
+  return {totals[0] / partition_count, totals[1] / partition_count, is_single_use};
+}
 
-  std::span<const PartitionId> get_neighbors() const { return neighbors_; }
+}  // namespace
 
-  bool is_relayed() const { return hop_count_ > 1; }
+AllToAll::AllToAll(Transport& transport, std::vector<PartitionId> neighbors, uint64_t round_byte_count,
+                   bool is_single_use)
+    : AllToAll(transport, neighbors,
+               agree_on_round_size(transport, neighbors.size(), round_byte_count, is_single_use)) {}
 
-  void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic, bool is_sparse = false) {
-    check_invariant(payloads.size() == neighbors_.size(), "one payload per neighbor");
-    if (is_relayed()) {
-      relay_rounds_[tag].emplace_back(transport_, hop_count_, tag, traffic, neighbors_, payloads);
-      return;
-    }
-    // Starts after this partition, so that the partitions do not all send to the same one first.
-    const size_t first_index = find_neighbor_index(transport_.get_partition());
-    for (size_t offset = 0; offset < neighbors_.size(); ++offset) {
-      const size_t index = (first_index + offset) % neighbors_.size();
-      if (!is_sparse || !payloads[index].empty()) {
-        transport_.send_message(neighbors_[index], Lane::kRows, tag, std::move(payloads[index]), traffic);
-      }
+AllToAll::AllToAll(Transport& transport, std::vector<PartitionId> neighbors, RoundSize round_size)
+    : transport_(transport),
+      neighbors_(std::move(neighbors)),
+      round_size_(round_size),
+      is_relayed_(round_size.payload_count > kMaxAlwaysDirectNeighbors &&
+                  choose_hop_count(transport.get_partition_count(), round_size) > 1) {}
+
+void AllToAll::start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
+  send_payloads(tag, std::move(payloads), traffic, {}, /*is_sparse=*/false);
+}
+
+std::vector<Bytes> AllToAll::finish_round(uint8_t tag) {
+  return finish_sparse_round(tag, [](size_t /*index*/) { return true; });
+}
+
+void AllToAll::start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
+                                  Pairing pairing) {
+  send_payloads(tag, std::move(payloads), traffic, pairing, /*is_sparse=*/true);
+}
+
+void AllToAll::send_payloads(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic, Pairing pairing,
+                             bool is_sparse) {
+  check_invariant(payloads.size() == neighbors_.size(), "one payload per neighbor");
+  std::deque<Round>& rounds = unfinished_rounds_[tag];
+  for (const Round& earlier : rounds) {
+    if (earlier.relay && earlier.pairing != pairing) {
+      earlier.relay->wait_for_deliveries();
     }
   }
-
-  std::vector<Bytes> finish_round(uint8_t tag, const std::function<bool(size_t)>& has_payload = nullptr) {
-    std::vector<Bytes> payloads(neighbors_.size());
-    if (!is_relayed()) {
-      for (size_t index = 0; index < neighbors_.size(); ++index) {
-        if (!has_payload || has_payload(index)) {
-          payloads[index] = transport_.receive_message(neighbors_[index], Lane::kRows, tag);
-        }
-      }
-      return payloads;
+  Round& round = rounds.emplace_back(Round{pairing});
+  if (std::shared_ptr<const RelayRoute> route = get_route(pairing)) {
+    round.relay =
+        std::make_shared<RelayRound>(transport_, std::move(route), get_transport_tag(tag) + 1, traffic);
+  }
+  // Starts after this partition, so that the partitions do not all send to the same one first.
+  const size_t first_index = find_neighbor_index(transport_.get_partition());
+  for (size_t offset = 0; offset < neighbors_.size(); ++offset) {
+    const size_t index = (first_index + offset) % neighbors_.size();
+    Bytes payload = std::move(payloads[index]);
+    if (payload.empty() && (is_sparse || round.relay)) {
+      continue;
     }
-    std::deque<RelayRound>& rounds = relay_rounds_[tag];
-    check_invariant(!rounds.empty(), "finish_round follows start_round");
-    rounds.front().finish_relay([&](PartitionId source, ByteView payload) {
+    if (is_relayed_to(round, index)) {
+      round.relay->add_payload(neighbors_[index], payload);
+    } else {
+      transport_.send_message(neighbors_[index], Lane::kRows, get_transport_tag(tag), std::move(payload),
+                              traffic);
+    }
+  }
+  if (round.relay) {
+    round.relay->start_relay();
+  }
+}
+
+std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
+                                                 const std::function<bool(size_t)>& has_payload) {
+  std::deque<Round>& rounds = unfinished_rounds_[tag];
+  check_invariant(!rounds.empty(), "finish_round follows start_round");
+  const Round round = std::move(rounds.front());
+  rounds.pop_front();
+
+  std::vector<PartitionId> senders;
+  for (size_t index = 0; index < neighbors_.size(); ++index) {
+    if (!is_relayed_to(round, index) && has_payload(index)) {
+      senders.push_back(neighbors_[index]);
+    }
+  }
+  std::vector<Bytes> messages = transport_.receive_messages(senders, Lane::kRows, get_transport_tag(tag));
+  std::vector<Bytes> payloads(neighbors_.size());
+  for (size_t index = 0; index < senders.size(); ++index) {
+    payloads[find_neighbor_index(senders[index])] = std::move(messages[index]);
+  }
+  if (round.relay) {
+    for (auto& [source, payload] : round.relay->wait_for_deliveries()) {
       const size_t index = find_neighbor_index(source);
       if (index == neighbors_.size() || neighbors_[index] != source) {
         throw_error(ErrorCode::kCorruption, "received a payload from partition {}, which is no neighbor",
                     source);
       }
-      payloads[index] = payload;
-    });
-    rounds.pop_front();
-    return payloads;
+      payloads[index] = std::move(payload);
+    }
   }
+  return payloads;
+}
 
- private:
-  size_t find_neighbor_index(PartitionId partition) const {
-    return std::ranges::lower_bound(neighbors_, partition) - neighbors_.begin();
+std::shared_ptr<const RelayRoute> AllToAll::get_route(Pairing pairing) {
+  const auto [entry, is_new] = routes_.try_emplace(pairing);
+  if (is_new && is_relayed_) {
+    const uint32_t partition_count = transport_.get_partition_count();
+    RoundSize size = round_size_;
+    size.payload_count /= pairing.modulus;
+    if (const size_t hop_count = choose_hop_count(divide_rounding_up(partition_count, pairing.modulus), size);
+        hop_count > 1) {
+      entry->second =
+          std::make_shared<RelayRoute>(transport_.get_partition(), partition_count, pairing, hop_count);
+    }
   }
-
-  Transport& transport_;
-  std::vector<PartitionId> neighbors_;
-  size_t hop_count_;
-  std::map<uint8_t, std::deque<RelayRound>> relay_rounds_;
-};
-
-}  // namespace
-
-struct AllToAll::State : Router {
-  using Router::Router;
-};
-
-AllToAll::AllToAll(Transport& transport, std::vector<PartitionId> neighbors, uint64_t round_byte_count) {
-  const uint32_t partition_count = transport.get_partition_count();
-  std::array<double, 2> totals = {static_cast<double>(neighbors.size()),
-                                  static_cast<double>(round_byte_count)};
-  all_reduce(transport, totals, TrafficClass::kSetup);
-  const size_t hop_count =
-      choose_hop_count(partition_count, totals[0] / partition_count, totals[1] / partition_count);
-  state_ = std::make_unique<State>(transport, std::move(neighbors), hop_count);
+  return entry->second;
 }
 
-AllToAll::~AllToAll() = default;
-
-std::span<const PartitionId> AllToAll::get_neighbors() const { return state_->get_neighbors(); }
-
-bool AllToAll::is_relayed() const { return state_->is_relayed(); }
-
-void AllToAll::start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
-  state_->start_round(tag, std::move(payloads), traffic);
+bool AllToAll::is_relayed_to(const Round& round, size_t neighbor_index) const {
+  return round.relay && round.pairing.contains_pair(transport_.get_partition(), neighbors_[neighbor_index]);
 }
 
-std::vector<Bytes> AllToAll::finish_round(uint8_t tag) { return state_->finish_round(tag); }
-
-void AllToAll::start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
-  state_->start_round(tag, std::move(payloads), traffic, /*is_sparse=*/true);
-}
-
-std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
-                                                 const std::function<bool(size_t)>& has_payload) {
-  return state_->finish_round(tag, has_payload);
+size_t AllToAll::find_neighbor_index(PartitionId partition) const {
+  return std::ranges::lower_bound(neighbors_, partition) - neighbors_.begin();
 }
 
 std::vector<Bytes> exchange_with_all(Transport& transport, std::vector<Bytes> payloads,
@@ -150,9 +180,10 @@ std::vector<Bytes> exchange_with_all(Transport& transport, std::vector<Bytes> pa
   Bytes own_payload = std::move(payloads[partition]);
   payloads.erase(payloads.begin() + partition);
 
-  Router router(transport, std::move(others), choose_hop_count(partition_count, partition_count - 1, 0));
-  router.start_round(kSetupTag, std::move(payloads), traffic);
-  std::vector<Bytes> received = router.finish_round(kSetupTag);
+  AllToAll all_to_all(transport, std::move(others),
+                      RoundSize{.payload_count = partition_count - 1.0, .is_single_use = true});
+  all_to_all.start_round(kSetupTag, std::move(payloads), traffic);
+  std::vector<Bytes> received = all_to_all.finish_round(kSetupTag);
   received.insert(received.begin() + partition, std::move(own_payload));
   return received;
 }

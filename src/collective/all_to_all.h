@@ -2,34 +2,50 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "collective/relay.h"
 #include "net/transport.h"
 
 namespace halograph {
 
+// The mean over the partitions of what one sends in a round.
+struct RoundSize {
+  double payload_count = 0;
+  double byte_count = 0;
+  // Whether the route serves so few rounds that opening its connections costs more than its messages.
+  bool is_single_use = false;
+};
+
 // Payloads go directly to their receivers when they are large or the partitions are few. Otherwise they are
-// combined and relayed along a grid of partitions, which bounds connections and messages per partition.
+// combined and relayed, which bounds connections and messages per partition.
 //
 // A round is one start_round and one finish_round with the same tag, on every partition. Partitions make
 // these calls in the same order, and rounds with the same tag finish in the order in which they started.
-// Tag 255 belongs to exchange_with_all.
+// Tags are below kTagCount.
 class AllToAll {
  public:
+  static constexpr uint8_t kTagCount = 63;
+
   // A collective call. The neighbor relation must be symmetric, and `neighbors` ascending without this
   // partition. `round_byte_count` is about what this partition sends in a typical round; the route depends
-  // on its sum over the partitions. `transport` must outlive the object.
-  AllToAll(Transport& transport, std::vector<PartitionId> neighbors, uint64_t round_byte_count);
-  ~AllToAll();
+  // on its sum over the partitions. `transport` must outlive every call.
+  AllToAll(Transport& transport, std::vector<PartitionId> neighbors, uint64_t round_byte_count,
+           bool is_single_use = false);
 
-  std::span<const PartitionId> get_neighbors() const;
+  // The same without communication. All partitions pass the same `round_size`.
+  AllToAll(Transport& transport, std::vector<PartitionId> neighbors, RoundSize round_size);
 
-  // Whether each round relays payloads. Rounds then cost several network latencies, so callers with slack
-  // should combine their payloads into few rounds.
-  bool is_relayed() const;
+  std::span<const PartitionId> get_neighbors() const { return neighbors_; }
+
+  // Whether rounds may relay payloads. They then cost several network latencies, so callers with slack should
+  // combine their payloads into few rounds.
+  bool is_relayed() const { return is_relayed_; }
 
   // Sends payloads[i] to get_neighbors()[i] without waiting. A payload may be empty.
   void start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic);
@@ -38,13 +54,32 @@ class AllToAll {
   std::vector<Bytes> finish_round(uint8_t tag);
 
   // The same for a round whose receivers know which payloads are empty, so that those cost no message.
-  // has_payload(i) tells whether get_neighbors()[i] sent this partition any bytes.
-  void start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic);
+  // has_payload(i) tells whether get_neighbors()[i] sent this partition any bytes. Only payloads between the
+  // pairs of `pairing` are relayed, with fewer messages the larger its modulus is; each other one is a
+  // message. The start waits for an unfinished round that has the same tag and another pairing.
+  void start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
+                          Pairing pairing = {});
   std::vector<Bytes> finish_sparse_round(uint8_t tag, const std::function<bool(size_t)>& has_payload);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct Round {
+    Pairing pairing;
+    std::shared_ptr<RelayRound> relay;  // null if every payload is sent directly
+  };
+
+  void send_payloads(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic, Pairing pairing,
+                     bool is_sparse);
+  // Null for direct messages.
+  std::shared_ptr<const RelayRoute> get_route(Pairing pairing);
+  bool is_relayed_to(const Round& round, size_t neighbor_index) const;
+  size_t find_neighbor_index(PartitionId partition) const;
+
+  Transport& transport_;
+  std::vector<PartitionId> neighbors_;
+  RoundSize round_size_;
+  bool is_relayed_;
+  std::map<Pairing, std::shared_ptr<const RelayRoute>> routes_;
+  std::map<uint8_t, std::deque<Round>> unfinished_rounds_;  // by tag
 };
 
 // One round between all partitions, for set-up, where the neighbors are not known yet. `payloads` and the

@@ -1,39 +1,57 @@
-// Bruck's all-to-all algorithm in any radix. The distance from a payload's source to its destination, modulo
-// the partition count, is written with one digit per hop. In hop h the payload moves by digit h times
-// radix^h, in one message with every other payload that makes the same move.
+// One round of relayed payloads. Each hop is forwarded as soon as its inputs are complete, from within
+// whatever wait of the transport is running then, so a round that starts before an all-reduce travels during
+// it.
 #pragma once
 
-#include <functional>
-#include <span>
+#include <memory>
 #include <vector>
 
+#include "collective/relay_route.h"
 #include "net/transport.h"
 
 namespace halograph {
 
-// One round of relayed payloads. Every partition constructs it and later calls finish_relay.
-class RelayRound {
+// Every partition constructs one, starts it and later waits for it. The transport's handlers share it.
+class RelayRound : public std::enable_shared_from_this<RelayRound> {
  public:
-  // Sends the first hop. payloads[i] is for destinations[i]; empty ones are not sent.
-  RelayRound(Transport& transport, size_t hop_count, uint8_t tag, TrafficClass traffic,
-             std::span<const PartitionId> destinations, std::span<const Bytes> payloads);
+  struct Delivery {
+    PartitionId source = 0;
+    Bytes payload;
+  };
 
-  // Runs the remaining hops and calls `deliver` with each payload for this partition.
-  void finish_relay(const std::function<void(PartitionId source, ByteView payload)>& deliver);
+  // Hop h uses the tag first_tag + h. Rounds with the same tags that overlap in time must have the same
+  // route.
+  RelayRound(Transport& transport, std::shared_ptr<const RelayRoute> route, uint8_t first_tag,
+             TrafficClass traffic);
+
+  // Precedes start_relay. The route must have a path to `destination`.
+  void add_payload(PartitionId destination, ByteView payload);
+
+  // Sends the first hop.
+  void start_relay();
+
+  // Waits until every hop has been forwarded and received. Returns the payloads for this partition.
+  std::vector<Delivery>& wait_for_deliveries();
 
  private:
-  void route_payload(size_t first_hop, PartitionId source, PartitionId destination, ByteView payload);
-  void send_hop(size_t hop);
-  size_t get_hop_distance(size_t hop, size_t digit) const;
+  struct HopState {
+    std::vector<Bytes> outgoing_messages;  // by receiver
+    std::vector<bool> has_arrived;         // by sender
+  };
+
+  QueueId get_queue(size_t hop_index, size_t sender_index) const;
+  void route_payload(size_t first_hop_index, PartitionId source, PartitionId destination, ByteView payload);
+  void handle_message(size_t hop_index, size_t sender_index, ByteView message);
+  void send_ready_hops();
 
   Transport& transport_;
-  size_t hop_count_;
-  uint8_t tag_;
+  std::shared_ptr<const RelayRoute> route_;
+  uint8_t first_tag_;
   TrafficClass traffic_;
-  uint32_t partition_;
-  uint32_t partition_count_;
-  uint32_t radix_;
-  std::vector<Bytes> outgoing_messages_;  // [hop_count, radix]
+  PartitionId partition_;
+  std::vector<HopState> hops_;
+  size_t sent_hop_count_ = 0;
+  std::vector<Delivery> deliveries_;
 };
 
 }  // namespace halograph

@@ -198,8 +198,11 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   if (trace_ != nullptr) {
     trace_->trace_frames("send", plan_, channels, frames);
   }
+  const Pairing pairing =
+      plan_.is_fresh ? Pairing{} : Pairing{layout_.halo_groups.phase_count, plan_.phases.begin};
   all_to_all_.start_sparse_round(
-      tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation);
+      tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation,
+      pairing);
   pending_rounds_.push_back({tag, channels, plan_});
   pending_rounds_.back().plan.wire_bits = channels.front()->sender.get_wire_bits();
 }

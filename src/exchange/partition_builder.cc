@@ -192,7 +192,8 @@ class PartitionBuilder {
           owner_count <= kOwnersPerPhase
               ? phase_count
               : std::clamp<size_t>(nodes.size() * kOwnersPerPhase * phase_count / halo_count, 1, phase_count);
-      // Spreads both the owners of a reader and the readers of an owner evenly over the phases.
+      // Spreads both the owners of a reader and the readers of an owner evenly over the phases. The Pairing
+      // of a stale round relies on this sum.
       const size_t first_phase = owner + transport_.get_partition();
       lists[owner].resize(phase_count);
       for (size_t index = 0; index < nodes.size(); ++index) {

@@ -26,7 +26,8 @@ void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_r
       }
     }
   }
-  AllToAll all_to_all(transport_, layout_.neighbors, boundary.get_slot_count() * row_bytes);
+  AllToAll all_to_all(transport_, layout_.neighbors, boundary.get_slot_count() * row_bytes,
+                      /*is_single_use=*/true);
   all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
   payloads = all_to_all.finish_round(kStaticRowsTag);
   for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {

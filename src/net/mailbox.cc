@@ -1,42 +1,65 @@
 #include "net/mailbox.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace halograph {
+namespace {
+
+template <typename Value>
+std::optional<Value> take_oldest_entry(std::multimap<QueueId, Value>& entries, QueueId queue) {
+  const auto oldest = entries.lower_bound(queue);
+  if (oldest == entries.end() || oldest->first != queue) {
+    return std::nullopt;
+  }
+  return std::move(entries.extract(oldest).mapped());
+}
+
+}  // namespace
 
 void Mailbox::push_message(QueueId queue, Bytes message) {
   std::unique_lock lock(mutex_);
-  messages_.emplace(queue, std::move(message));
-  if (awaited_queue_ == queue) {
-    lock.unlock();
-    condition_->notify_all();
+  std::optional<ReceiveHandler> handler = take_oldest_entry(unmatched_handlers_, queue);
+  if (!handler) {
+    unmatched_messages_.emplace(queue, std::move(message));
+    return;
   }
+  matches_.emplace_back(std::move(*handler), std::move(message));
+  lock.unlock();
+  condition_->notify_all();
 }
 
-Bytes Mailbox::pop_message(QueueId queue) {
-  std::unique_lock lock(mutex_);
-  awaited_queue_ = queue;
-  std::optional<Bytes> message;
-  condition_->wait_until(lock, kNoDeadline, [&] { return (message = take_message(queue)).has_value(); });
-  awaited_queue_.reset();
-  return std::move(*message);
-}
-
-std::optional<Bytes> Mailbox::try_pop_message(QueueId queue) {
+void Mailbox::post_receive(QueueId queue, ReceiveHandler handler) {
   const std::lock_guard lock(mutex_);
-  return take_message(queue);
+  if (std::optional<Bytes> message = take_oldest_entry(unmatched_messages_, queue)) {
+    matches_.emplace_back(std::move(handler), std::move(*message));
+  } else {
+    unmatched_handlers_.emplace(queue, std::move(handler));
+  }
 }
 
-std::optional<Bytes> Mailbox::take_message(QueueId queue) {
-  if (is_aborted_) {
-    throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
-                queue.peer);
+bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block) {
+  while (!is_done()) {
+    std::unique_lock lock(mutex_);
+    condition_->wait_until(lock, kNoDeadline, [&] { return !may_block || is_aborted_ || !matches_.empty(); });
+    if (is_aborted_) {
+      throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
+                  awaited_peer);
+    }
+    if (matches_.empty()) {
+      return false;
+    }
+    auto [handler, message] = std::move(matches_.front());
+    matches_.pop_front();
+    lock.unlock();
+    try {
+      handler(std::move(message));
+    } catch (...) {
+      abort_waits();  // The other handlers may refer to the stack frames that the exception unwinds.
+      throw;
+    }
   }
-  const auto oldest = messages_.lower_bound(queue);
-  if (oldest == messages_.end() || oldest->first != queue) {
-    return std::nullopt;
-  }
-  return std::move(messages_.extract(oldest).mapped());
+  return true;
 }
 
 void Mailbox::abort_waits() {

@@ -2,42 +2,37 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
-#include <optional>
 
 #include "common/runtime.h"
 #include "net/transport.h"
 
 namespace halograph {
 
-struct QueueId {
-  PartitionId peer = 0;
-  Lane lane = Lane::kRows;
-  uint8_t tag = 0;
-
-  auto operator<=>(const QueueId&) const = default;
-};
-
-// Thread-safe, with one consumer. A message wakes the consumer only if it waits for that queue.
+// Matches messages with posted receives. Thread-safe, with one consumer, which posts receives and runs their
+// handlers. A message wakes the consumer only if a receive is posted for it.
 class Mailbox {
  public:
   explicit Mailbox(Runtime& runtime) : condition_(runtime.make_condition_variable()) {}
 
   void push_message(QueueId queue, Bytes message);
+  void post_receive(QueueId queue, ReceiveHandler handler);
 
-  // Both throw kAborted after abort_waits.
-  Bytes pop_message(QueueId queue);
-  std::optional<Bytes> try_pop_message(QueueId queue);
+  // Runs handlers until `is_done()`, and returns true. Unless `may_block`, it returns false instead of
+  // waiting for a message. Throws kAborted, naming `awaited_peer`, after abort_waits or a handler's
+  // exception.
+  bool run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block);
 
   void abort_waits();
 
  private:
-  std::optional<Bytes> take_message(QueueId queue);  // Requires mutex_.
-
   std::mutex mutex_;
   std::unique_ptr<ConditionVariable> condition_;
-  std::multimap<QueueId, Bytes> messages_;  // Equal keys keep their insertion order.
-  std::optional<QueueId> awaited_queue_;
+  // A queue has entries in one of these two at most. Equal keys keep their insertion order.
+  std::multimap<QueueId, Bytes> unmatched_messages_;
+  std::multimap<QueueId, ReceiveHandler> unmatched_handlers_;
+  std::deque<std::pair<ReceiveHandler, Bytes>> matches_;
   bool is_aborted_ = false;
 };
 

@@ -12,15 +12,12 @@ namespace {
 
 class MemoryTransport final : public Transport {
  public:
-  MemoryTransport(PartitionId partition, const std::vector<std::unique_ptr<Mailbox>>& mailboxes,
-                  bool is_single_host)
-      : partition_(partition), mailboxes_(mailboxes), is_single_host_(is_single_host) {}
+  MemoryTransport(PartitionId partition, const std::vector<std::unique_ptr<Mailbox>>& mailboxes)
+      : partition_(partition), mailboxes_(mailboxes) {}
 
   PartitionId get_partition() const override { return partition_; }
 
   uint32_t get_partition_count() const override { return mailboxes_.size(); }
-
-  bool is_single_host() const override { return is_single_host_; }
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     check_invariant(peer != partition_ && peer < mailboxes_.size(), "peer is another partition");
@@ -28,8 +25,12 @@ class MemoryTransport final : public Transport {
     mailboxes_[peer]->push_message({partition_, lane, tag}, std::move(message));
   }
 
-  Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag) override {
-    return mailboxes_[partition_]->pop_message({peer, lane, tag});
+  void post_receive(QueueId queue, ReceiveHandler handler) override {
+    mailboxes_[partition_]->post_receive(queue, std::move(handler));
+  }
+
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    mailboxes_[partition_]->run_handlers(queue.peer, is_done, /*may_block=*/true);
   }
 
   void abort_transport() override { mailboxes_[partition_]->abort_waits(); }
@@ -39,14 +40,12 @@ class MemoryTransport final : public Transport {
  private:
   PartitionId partition_;
   const std::vector<std::unique_ptr<Mailbox>>& mailboxes_;
-  bool is_single_host_;
   TrafficCounter traffic_;
 };
 
 }  // namespace
 
-void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body,
-                              bool is_single_host) {
+void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body) {
   std::vector<std::unique_ptr<Mailbox>> mailboxes(partition_count);
   for (auto& mailbox : mailboxes) {
     mailbox = std::make_unique<Mailbox>(get_system_runtime());
@@ -55,7 +54,7 @@ void run_partitions_in_memory(uint32_t partition_count, const std::function<void
   std::exception_ptr first_exception;
   const auto run_partition = [&](PartitionId partition) {
     try {
-      MemoryTransport transport(partition, mailboxes, is_single_host);
+      MemoryTransport transport(partition, mailboxes);
       body(transport);
     } catch (...) {
       if (!has_failed.test_and_set()) {

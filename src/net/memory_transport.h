@@ -8,8 +8,7 @@
 namespace halograph {
 
 // Runs `body` on one thread per partition and joins them. If one throws, the transports of the others are
-// aborted and the first exception is rethrown. By default the collectives behave as on a network.
-void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body,
-                              bool is_single_host = false);
+// aborted and the first exception is rethrown.
+void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body);
 
 }  // namespace halograph

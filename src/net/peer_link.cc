@@ -21,6 +21,8 @@ constexpr Duration kConnectInterval = 1s;
 constexpr Duration kFirstRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr size_t kMaxConnections = 8;
+// Beyond this, a handshake takes less time than the frames that the next generation would queue behind.
+constexpr size_t kMaxReleasedBacklogBytes = size_t{1} << 20;
 
 constexpr Duration kHoldTimeUnit = 50us;
 constexpr uint16_t kUnknownHoldTime = UINT16_MAX;
@@ -80,10 +82,9 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
 
   Delivery delivery{.round_trip_time =
                         apply_acknowledgment(trailer.received_chunk_count, trailer.hold_time, now)};
-  const auto state = std::ranges::find(connections_, connection, &ConnectionState::connection);
   // A probe means that the peer waits, perhaps for chunks that are stuck in the current connection.
-  const bool is_probed_elsewhere = kind == FrameKind::kProbe && connection != current_connection_;
-  if (state != connections_.end() && (!std::exchange(state->has_answered, true) || is_probed_elsewhere)) {
+  if (kind == FrameKind::kProbe && connection != current_connection_ &&
+      std::ranges::count(connections_, connection, &ConnectionState::connection) > 0) {
     switch_connection(connection, now);
   }
   if (connection == current_connection_) {
@@ -111,20 +112,23 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
   return delivery;
 }
 
-void PeerLink::add_opened_connection(std::shared_ptr<Connection> connection, Instant now) {
-  add_connection({.connection = std::move(connection)});
+void PeerLink::add_greeted_connection(std::shared_ptr<Connection> connection, Instant now) {
+  add_connection(std::move(connection));
   next_connect_time_ = now + kConnectInterval;
 }
 
-void PeerLink::add_accepted_connection(const std::shared_ptr<Connection>& connection, Instant now) {
-  add_connection({.connection = connection, .has_answered = true});
-  send_control_frame(*connection, FrameKind::kAcknowledgment, now);
+void PeerLink::add_answered_connection(const std::shared_ptr<Connection>& connection, Instant now) {
+  add_connection(connection).has_answered = true;
   switch_connection(connection, now);
 }
 
 void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, Instant now) {
-  closed_socket_byte_count_ += connection->get_sent_byte_count();
-  std::erase_if(connections_, [&](const ConnectionState& state) { return state.connection == connection; });
+  const auto removed = std::ranges::find(connections_, connection, &ConnectionState::connection);
+  if (removed == connections_.end()) {
+    return;
+  }
+  closed_socket_byte_count_ += removed->get_sent_byte_count();
+  connections_.erase(removed);
   if (connection == current_connection_) {
     current_connection_.reset();
     const auto newest = std::find_if(connections_.rbegin(), connections_.rend(),
@@ -139,11 +143,20 @@ void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, 
   }
 }
 
-void PeerLink::close_connections() {
-  for (const ConnectionState& state : std::exchange(connections_, {})) {
-    state.connection->close_connection();
+std::shared_ptr<Connection> PeerLink::release_connection() {
+  size_t backlog_byte_count = 0;
+  for (const SentChunk& chunk : unacknowledged_chunks_) {
+    backlog_byte_count += chunk.frame->size();
   }
-  current_connection_.reset();
+  if (backlog_byte_count > kMaxReleasedBacklogBytes) {
+    current_connection_.reset();
+  }
+  for (const ConnectionState& state : std::exchange(connections_, {})) {
+    if (state.connection != current_connection_) {
+      state.connection->close_connection();
+    }
+  }
+  return std::exchange(current_connection_, nullptr);
 }
 
 void PeerLink::set_awaited(bool is_awaited, Instant now) {
@@ -162,7 +175,10 @@ Instant PeerLink::get_connect_time() const {
   if (current_connection_) {
     return is_awaited_ ? std::max(next_connect_time_, silence_start_ + kReconnectSilence) : kNoDeadline;
   }
-  return is_awaited_ || !unacknowledged_chunks_.empty() ? next_connect_time_ : kNoDeadline;
+  // Only the awaited link repeats an attempt that is still pending. If every link did, the handshakes of an
+  // overloaded machine would multiply until none finished.
+  const bool needs_connection = is_connection_requested_ || !unacknowledged_chunks_.empty();
+  return is_awaited_ || (needs_connection && connections_.empty()) ? next_connect_time_ : kNoDeadline;
 }
 
 Duration PeerLink::get_silence(Instant now) const {
@@ -176,23 +192,30 @@ void PeerLink::discount_pause(Duration pause, Instant now) {
 uint64_t PeerLink::get_socket_byte_count() const {
   uint64_t byte_count = closed_socket_byte_count_;
   for (const ConnectionState& state : connections_) {
-    byte_count += state.connection->get_sent_byte_count();
+    byte_count += state.get_sent_byte_count();
   }
   return byte_count;
 }
 
-void PeerLink::add_connection(ConnectionState state) {
+PeerLink::ConnectionState& PeerLink::add_connection(std::shared_ptr<Connection> connection) {
+  if (const auto state = std::ranges::find(connections_, connection, &ConnectionState::connection);
+      state != connections_.end()) {
+    return *state;
+  }
   if (connections_.size() >= kMaxConnections) {
     const auto oldest =
         connections_.begin() + (connections_.front().connection == current_connection_ ? 1 : 0);
+    closed_socket_byte_count_ += oldest->get_sent_byte_count();
     oldest->connection->close_connection();
     connections_.erase(oldest);
   }
-  connections_.push_back(std::move(state));
+  const uint64_t initial_byte_count = connection->get_sent_byte_count();
+  return connections_.emplace_back(ConnectionState{std::move(connection), initial_byte_count});
 }
 
 void PeerLink::switch_connection(const std::shared_ptr<Connection>& connection, Instant now) {
   current_connection_ = connection;
+  is_connection_requested_ = false;
   silence_start_ = now;
   retry_delay_ = kFirstRetryDelay;
   for (const SentChunk& chunk : unacknowledged_chunks_) {

@@ -32,14 +32,18 @@ class PeerLink {
   // Processes one frame from `connection`. Throws kCorruption.
   Delivery receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame, Instant now);
 
-  // Registers a connection that this end opened. The peer's first frame on it makes it the current one.
-  void add_opened_connection(std::shared_ptr<Connection> connection, Instant now);
-  // Makes a connection that the peer opened the current one, and answers on it.
-  void add_accepted_connection(const std::shared_ptr<Connection>& connection, Instant now);
+  // Registers a connection on which this end has sent its greeting, and the peer's is still to come.
+  void add_greeted_connection(std::shared_ptr<Connection> connection, Instant now);
+  // Makes a connection on which both ends have sent their greetings the current one.
+  void add_answered_connection(const std::shared_ptr<Connection>& connection, Instant now);
   void remove_connection(const std::shared_ptr<Connection>& connection, Instant now);
-  void close_connections();
+  // Closes every connection but the current one, which it returns. It closes that too, and returns null, if
+  // much is still to be sent on it.
+  std::shared_ptr<Connection> release_connection();
 
-  // Whether a receive_message call waits for this link.
+  // Asks for a connection although there is nothing to send and nothing is awaited yet.
+  void request_connection() { is_connection_requested_ = !current_connection_; }
+  // Whether the partition waits for a message of this link.
   void set_awaited(bool is_awaited, Instant now);
 
   // Sends a probe if the link is awaited and has been silent for a while.
@@ -63,10 +67,14 @@ class PeerLink {
 
   struct ConnectionState {
     std::shared_ptr<Connection> connection;
+    uint64_t initial_byte_count = 0;  // sent by earlier generations
     bool has_answered = false;
+
+    uint64_t get_sent_byte_count() const { return connection->get_sent_byte_count() - initial_byte_count; }
   };
 
-  void add_connection(ConnectionState state);
+  // Registers `connection` unless it is registered already.
+  ConnectionState& add_connection(std::shared_ptr<Connection> connection);
   void switch_connection(const std::shared_ptr<Connection>& connection, Instant now);
   void append_trailer(Bytes& frame, FrameKind kind, uint8_t tag, Instant now);
   void send_control_frame(Connection& connection, FrameKind kind, Instant now);
@@ -79,6 +87,7 @@ class PeerLink {
   Instant next_connect_time_;
   Duration retry_delay_;
 
+  bool is_connection_requested_ = false;
   bool is_awaited_ = false;
   Instant silence_start_;
   Instant last_probe_time_;

@@ -31,11 +31,11 @@ size_t get_framing_byte_count(size_t frame_byte_count, bool uses_tls) {
          (uses_tls ? (frame_byte_count / kRecordPayloadBytes + 1) * kRecordOverheadBytes : 0);
 }
 
-// The links of one mesh. The network may call it after the mesh is destroyed, so it is shared. Thread-safe.
-class LinkTable final : public ConnectionHandler, public std::enable_shared_from_this<LinkTable> {
+// The links of one mesh. Thread-safe.
+class LinkTable final : public ConnectionPool::User {
  public:
-  LinkTable(Network& network, Runtime& runtime, MeshMembership membership)
-      : network_(network),
+  LinkTable(ConnectionPool& pool, Runtime& runtime, MeshMembership membership)
+      : pool_(pool),
         runtime_(runtime),
         membership_(std::move(membership)),
         mailbox_(runtime),
@@ -54,6 +54,14 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
     connect_if_due(id, link, now);
   }
 
+  void request_connection(LinkId id) {
+    const std::lock_guard lock(mutex_);
+    const Instant now = runtime_.get_time();
+    Link& link = get_link(id, now);
+    link.stream.request_connection();
+    connect_if_due(id, link, now);
+  }
+
   void set_awaited(LinkId id, bool is_awaited) {
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
@@ -66,15 +74,47 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
     connect_if_due(id, link, now);
   }
 
-  void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
-    std::unique_lock lock(mutex_);
-    const auto entry = connection_links_.find(connection.get());
-    if (is_stopped_ || entry == connection_links_.end()) {
-      accept_connection(connection, message);
-      return;
+  void adopt_connections(std::vector<IdleConnection> connections) override {
+    const std::lock_guard lock(mutex_);
+    const Instant now = runtime_.get_time();
+    for (IdleConnection& idle : connections) {
+      const auto peer =
+          std::ranges::find(membership_.addresses, idle.address) - membership_.addresses.begin();
+      if (is_peer(peer)) {
+        const LinkId id(peer, idle.lane);
+        send_greeting(id, *idle.connection);
+        get_link(id, now).stream.add_greeted_connection(std::move(idle.connection), now);
+      } else {
+        idle.connection->close_connection();
+      }
     }
-    const LinkId id = entry->second;
-    auto delivery = links_.at(id).stream.receive_frame(connection, std::move(message), runtime_.get_time());
+  }
+
+  // Refusing the greetings of other jobs and generations fences their senders.
+  bool handle_greeting(const std::shared_ptr<Connection>& connection, const Greeting& greeting) override {
+    if (greeting.job_id != membership_.job_id || greeting.generation != membership_.generation ||
+        greeting.receiver != membership_.partition) {
+      return false;
+    }
+    const std::lock_guard lock(mutex_);
+    const LinkId id(greeting.sender, greeting.lane);
+    const auto entry = connection_links_.find(connection.get());
+    if (!is_peer(greeting.sender) || (entry != connection_links_.end() && entry->second != id)) {
+      connection->close_connection();
+      return false;
+    }
+    if (entry == connection_links_.end()) {
+      send_greeting(id, *connection);
+    }
+    const Instant now = runtime_.get_time();
+    get_link(id, now).stream.add_answered_connection(connection, now);
+    return true;
+  }
+
+  void handle_frame(const std::shared_ptr<Connection>& connection, Bytes frame) override {
+    std::unique_lock lock(mutex_);
+    const LinkId id = connection_links_.at(connection.get());
+    auto delivery = links_.at(id).stream.receive_frame(connection, std::move(frame), runtime_.get_time());
     if (delivery.round_trip_time) {
       round_trip_times_[round_trip_count_++ % kRoundTripSampleCount] = *delivery.round_trip_time;
     }
@@ -84,15 +124,28 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
     }
   }
 
-  void handle_close(const std::shared_ptr<Connection>& connection, CloseReason /*reason*/) override {
+  void handle_close(const std::shared_ptr<Connection>& connection) override {
     const std::lock_guard lock(mutex_);
-    if (const auto entry = connection_links_.extract(connection.get()); entry && !is_stopped_) {
+    if (const auto entry = connection_links_.extract(connection.get())) {
       links_.at(entry.mapped()).stream.remove_connection(connection, runtime_.get_time());
       maintenance_condition_->notify_all();
     }
   }
 
-  // Probes and reconnects until stop_links.
+  std::vector<IdleConnection> release_connections() override {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+    std::vector<IdleConnection> connections;
+    for (auto& [id, link] : std::exchange(links_, {})) {
+      if (std::shared_ptr<Connection> connection = link.stream.release_connection()) {
+        connections.push_back({std::move(connection), membership_.addresses[id.first], id.second});
+      }
+    }
+    maintenance_condition_->notify_all();
+    return connections;
+  }
+
+  // Probes and reconnects until release_connections.
   void maintain_links() {
     std::unique_lock lock(mutex_);
     while (!is_stopped_) {
@@ -108,15 +161,6 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
       }
       maintenance_condition_->wait_for_notification(lock, deadline);
     }
-  }
-
-  void stop_links() {
-    const std::lock_guard lock(mutex_);
-    is_stopped_ = true;
-    for (auto& [id, link] : std::exchange(links_, {})) {
-      link.stream.close_connections();
-    }
-    maintenance_condition_->notify_all();
   }
 
   std::vector<PartitionId> get_unreachable_peers(Duration timeout) const {
@@ -139,7 +183,8 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
     std::nth_element(samples.begin(), samples.begin() + sample_count / 2, samples.begin() + sample_count);
     return {
         .wait_time = finished_wait_time_ + (wait_start_ ? runtime_.get_time() - *wait_start_ : Duration{}),
-        .round_trip_time = std::max(samples[sample_count / 2], Duration{})};
+        .round_trip_time = std::max(samples[sample_count / 2], Duration{}),
+        .boundary_byte_count = traffic_.get_counts()[static_cast<size_t>(TrafficClass::kBoundary)]};
   }
 
   // What the sockets carried beyond the messages (handshakes, acknowledgments, resends) counts as set-up.
@@ -168,12 +213,15 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
     return delay >= kMinPause ? delay : Duration{};
   }
 
+  bool is_peer(size_t partition) const {
+    return partition != membership_.partition && partition < membership_.addresses.size();
+  }
+
   Link& get_link(LinkId id, Instant now) {
     auto entry = links_.find(id);
     if (entry == links_.end()) {
       const PartitionId peer = id.first;
-      check_invariant(peer != membership_.partition && peer < membership_.addresses.size(),
-                      "peer is a member");
+      check_invariant(is_peer(peer), "peer is a member");
       // The parity spreads the client side of the handshakes evenly over the partitions.
       const bool connects_first = (membership_.partition < peer) == ((membership_.partition + peer) % 2 == 0);
       const bool uses_tls = !is_loopback_address(membership_.addresses[peer]);
@@ -182,53 +230,21 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
     return entry->second;
   }
 
-  // The first message on a connection. Its last two fields are the sender and the lane.
-  Bytes make_greeting_prefix(PartitionId receiver) const {
-    Bytes greeting;
-    ByteWriter writer(greeting);
-    writer.write_sized(membership_.job_id);
-    writer.write_varint(membership_.generation);
-    writer.write_varint(receiver);
-    return greeting;
+  void send_greeting(LinkId id, Connection& connection) {
+    connection.send_message(encode_greeting(
+        {membership_.job_id, membership_.generation, membership_.partition, id.first, id.second}));
+    connection_links_[&connection] = id;
   }
 
   void connect_if_due(LinkId id, Link& link, Instant now) {
-    if (link.stream.get_connect_time() > now) {
-      return;
+    if (link.stream.get_connect_time() <= now) {
+      std::shared_ptr<Connection> connection = pool_.open_connection(membership_.addresses[id.first]);
+      send_greeting(id, *connection);
+      link.stream.add_greeted_connection(std::move(connection), now);
     }
-    auto connection =
-        network_.open_connection(membership_.addresses[id.first], Service::kMesh, shared_from_this());
-    Bytes greeting = make_greeting_prefix(id.first);
-    ByteWriter writer(greeting);
-    writer.write_varint(membership_.partition);
-    writer.write_value(id.second);
-    connection->send_message(std::move(greeting));
-    connection_links_[connection.get()] = id;
-    link.stream.add_opened_connection(std::move(connection), now);
   }
 
-  // Closing connections of other jobs and generations fences their senders.
-  void accept_connection(const std::shared_ptr<Connection>& connection, ByteView greeting) {
-    const Bytes prefix = make_greeting_prefix(membership_.partition);
-    if (is_stopped_ || !greeting.starts_with(prefix)) {
-      connection->close_connection();
-      return;
-    }
-    ByteReader reader(greeting.substr(prefix.size()), "mesh greeting");
-    const uint64_t peer = reader.read_varint();
-    const auto lane = reader.read_value<uint8_t>();
-    reader.expect_end();
-    if (peer >= membership_.addresses.size() || peer == membership_.partition || lane >= kLaneCount) {
-      throw_error(ErrorCode::kCorruption, "mesh greeting has partition={} and lane={}, which name no link",
-                  peer, lane);
-    }
-    const LinkId id(peer, static_cast<Lane>(lane));
-    const Instant now = runtime_.get_time();
-    connection_links_[connection.get()] = id;
-    get_link(id, now).stream.add_accepted_connection(connection, now);
-  }
-
-  Network& network_;
+  ConnectionPool& pool_;
   Runtime& runtime_;
   const MeshMembership membership_;
   Mailbox mailbox_;
@@ -248,61 +264,56 @@ class LinkTable final : public ConnectionHandler, public std::enable_shared_from
 
 class NetworkMesh final : public PeerMesh {
  public:
-  NetworkMesh(Network& network, Runtime& runtime, MeshMembership membership)
-      : network_(network),
-        is_single_host_(std::ranges::all_of(membership.addresses, is_loopback_address)),
-        links_(std::make_shared<LinkTable>(network, runtime, std::move(membership))) {
-    maintenance_thread_ = runtime.start_thread("mesh", [this] { links_->maintain_links(); });
-    network.set_service_handler(Service::kMesh, links_);
+  NetworkMesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership)
+      : pool_(pool), links_(pool, runtime, std::move(membership)) {
+    maintenance_thread_ = runtime.start_thread("mesh", [this] { links_.maintain_links(); });
+    pool.attach_user(links_);
   }
 
-  ~NetworkMesh() override {
-    network_.set_service_handler(Service::kMesh, nullptr);
-    links_->stop_links();
-  }
+  ~NetworkMesh() override { pool_.detach_user(); }
 
-  PartitionId get_partition() const override { return links_->get_membership().partition; }
+  PartitionId get_partition() const override { return links_.get_membership().partition; }
 
-  uint32_t get_partition_count() const override { return links_->get_membership().addresses.size(); }
-
-  bool is_single_host() const override { return is_single_host_; }
+  uint32_t get_partition_count() const override { return links_.get_membership().addresses.size(); }
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
-    links_->send_message({peer, lane}, tag, message, traffic);
+    links_.send_message({peer, lane}, tag, message, traffic);
   }
 
-  Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag) override {
-    Mailbox& mailbox = links_->get_mailbox();
-    std::optional<Bytes> message = mailbox.try_pop_message({peer, lane, tag});
-    if (!message) {
-      links_->set_awaited({peer, lane}, true);
-      message = mailbox.pop_message({peer, lane, tag});
-      links_->set_awaited({peer, lane}, false);
+  void post_receive(QueueId queue, ReceiveHandler handler) override {
+    links_.request_connection({queue.peer, queue.lane});
+    links_.get_mailbox().post_receive(queue, std::move(handler));
+  }
+
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    Mailbox& mailbox = links_.get_mailbox();
+    if (!mailbox.run_handlers(queue.peer, is_done, /*may_block=*/false)) {
+      links_.set_awaited({queue.peer, queue.lane}, true);
+      mailbox.run_handlers(queue.peer, is_done, /*may_block=*/true);
+      links_.set_awaited({queue.peer, queue.lane}, false);
     }
-    return std::move(*message);
   }
 
-  void abort_transport() override { links_->get_mailbox().abort_waits(); }
+  void abort_transport() override { links_.get_mailbox().abort_waits(); }
 
-  TrafficCounts get_sent_byte_counts() const override { return links_->get_sent_byte_counts(); }
+  TrafficCounts get_sent_byte_counts() const override { return links_.get_sent_byte_counts(); }
 
   std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
-    return links_->get_unreachable_peers(timeout);
+    return links_.get_unreachable_peers(timeout);
   }
 
-  MeshStatistics get_statistics() const override { return links_->get_statistics(); }
+  MeshStatistics get_statistics() const override { return links_.get_statistics(); }
 
  private:
-  Network& network_;
-  bool is_single_host_;
-  std::shared_ptr<LinkTable> links_;
+  ConnectionPool& pool_;
+  LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
 };
 
 }  // namespace
 
-std::unique_ptr<PeerMesh> make_peer_mesh(Network& network, Runtime& runtime, MeshMembership membership) {
-  return std::make_unique<NetworkMesh>(network, runtime, std::move(membership));
+std::unique_ptr<PeerMesh> make_peer_mesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
+  return std::make_unique<NetworkMesh>(pool, runtime, std::move(membership));
 }
 
 }  // namespace halograph

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/runtime.h"
-#include "net/network.h"
+#include "net/connection_pool.h"
 #include "net/transport.h"
 
 namespace halograph {
@@ -19,12 +19,14 @@ struct MeshMembership {
 };
 
 struct MeshStatistics {
-  // The total time spent in receive_message, the current wait included.
+  // The total time spent in wait_for_receives, the current wait included.
   Duration wait_time{};
   // The median, over recent messages and all peers, of the time on the network there and back. It includes
   // queueing behind other traffic and excludes the peer's computation, so a slow link raises it on the worker
   // behind that link alone.
   Duration round_trip_time{};
+  // The element of get_sent_byte_counts for TrafficClass::kBoundary.
+  uint64_t boundary_byte_count = 0;
 };
 
 // Connects to a peer when it is first used, reconnects, and resends by sequence number. It accepts only
@@ -36,13 +38,13 @@ class PeerMesh : public Transport {
   // were probed. A peer that merely computes for a long time answers probes. Thread-safe.
   virtual std::vector<PartitionId> get_unreachable_peers(Duration timeout) const = 0;
 
-  // Thread-safe.
+  // Thread-safe, and cheap enough for every step.
   virtual MeshStatistics get_statistics() const = 0;
 };
 
-// Takes over Service::kMesh of `network` until it is destroyed, so a process has one mesh at a time.
-// Create it before loading data, since peers that find no mesh must retry and report it as unreachable.
-// `network` and `runtime` must outlive the mesh.
-std::unique_ptr<PeerMesh> make_peer_mesh(Network& network, Runtime& runtime, MeshMembership membership);
+// Uses the connections of `pool` until it is destroyed, so a process has one mesh at a time. Create it before
+// loading data, since peers report a partition without a mesh as unreachable. `pool` and `runtime` must
+// outlive the mesh.
+std::unique_ptr<PeerMesh> make_peer_mesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership);
 
 }  // namespace halograph

@@ -3,6 +3,9 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
 
 #include "common/bytes.h"
 #include "common/ids.h"
@@ -18,8 +21,20 @@ enum class TrafficClass : uint8_t { kBoundary, kAllReduce, kEvaluation, kCheckpo
 constexpr size_t kTrafficClassCount = 5;
 using TrafficCounts = std::array<uint64_t, kTrafficClassCount>;
 
-// Messages with the same sender, receiver, lane and tag arrive once and in order, whatever happens to the
-// connections. One thread sends and receives; any thread may abort and read the counters.
+// The messages from one peer that have the same lane and tag.
+struct QueueId {
+  PartitionId peer = 0;
+  Lane lane = Lane::kRows;
+  uint8_t tag = 0;
+
+  auto operator<=>(const QueueId&) const = default;
+};
+
+// May send messages and post receives, but not wait.
+using ReceiveHandler = std::function<void(Bytes message)>;
+
+// The messages of a queue arrive once and in order, whatever happens to the connections. One thread sends and
+// receives; any thread may abort and read the counters.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -27,17 +42,23 @@ class Transport {
   virtual PartitionId get_partition() const = 0;
   virtual uint32_t get_partition_count() const = 0;
 
-  // Whether all partitions share one host, where bytes are cheap and messages are not. All give one answer.
-  virtual bool is_single_host() const { return false; }
-
   // Returns without blocking. `message` may have any size. `peer` differs from get_partition().
   virtual void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message,
                             TrafficClass traffic) = 0;
 
-  // Waits for as long as it takes. Throws kAborted after abort_transport.
-  virtual Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag) = 0;
+  // Reserves the oldest unreserved message of `queue` for `handler`, and returns without calling it.
+  virtual void post_receive(QueueId queue, ReceiveHandler handler) = 0;
 
-  // Makes every current and later receive_message throw.
+  // Runs the handlers of all queues as their messages arrive, until `is_done()`, however long that takes.
+  // `queue` has a posted receive that `is_done` depends on; its peer is the one reported if it is silent.
+  // Throws what a handler throws, and kAborted after abort_transport. The transport is then unusable.
+  virtual void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) = 0;
+
+  // These post one receive per peer and wait for all of them.
+  std::vector<Bytes> receive_messages(std::span<const PartitionId> peers, Lane lane, uint8_t tag);
+  Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag);
+
+  // Makes every current and later wait throw.
   virtual void abort_transport() = 0;
 
   virtual TrafficCounts get_sent_byte_counts() const = 0;

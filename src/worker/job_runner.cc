@@ -41,6 +41,7 @@ JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& envi
       shard_loader_(shard_loader),
       notify_change_(std::move(notify_change)),
       trace_writer_(environment.file_system, options.directory),
+      connection_pool_(environment.network),
       loop_(environment.runtime, "training") {
   loop_.start_loop([this] { return run_latest_assignment(); });
 }
@@ -88,8 +89,7 @@ void JobRunner::execute_run(RunState& run) {
   });
   try {
     accept_assignment(assignment);
-    mesh =
-        environment_.make_peer_mesh(environment_.network, environment_.runtime, get_membership(assignment));
+    mesh = environment_.make_peer_mesh(connection_pool_, environment_.runtime, get_membership(assignment));
     run.set_mesh(mesh.get());
     train_partition(run, *mesh);
   } catch (const std::exception& error) {

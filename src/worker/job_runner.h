@@ -64,6 +64,7 @@ class JobRunner {
   std::string job_id_;
   Instant last_snapshot_time_{};
   TraceWriter trace_writer_;
+  ConnectionPool connection_pool_;
   std::optional<LoadedGraph> graph_;
 
   BackgroundLoop loop_;

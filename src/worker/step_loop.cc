@@ -79,20 +79,20 @@ void StepLoop::run_step() {
                                     .checkpoint_pending = is_checkpoint_pending(orders)};
   const proto::ModelState& state = context_.trainer.get_model_state();
   const int64_t discarded_step_count = state.discarded_step_count();
-  const uint64_t boundary_byte_count = get_boundary_byte_count();
-  const Duration wait_time = context_.mesh.get_statistics().wait_time;
+  const MeshStatistics mesh_before = context_.mesh.get_statistics();
   const ThreadTimes thread_times = context_.get_thread_times();
 
   const Instant step_start_time = runtime.get_time();
   const StepRequests requests = context_.trainer.run_step(local_requests);
-  const MeshStatistics mesh_statistics = context_.mesh.get_statistics();
-  StepMeasurement measurement{.step = state.step(),
-                              .is_fresh = get_last_record(state).is_fresh(),
-                              .step_time = runtime.get_time() - step_start_time,
-                              .wait_time = mesh_statistics.wait_time - wait_time,
-                              .thread_times = context_.get_thread_times() - thread_times,
-                              .round_trip_time = mesh_statistics.round_trip_time,
-                              .boundary_byte_count = get_boundary_byte_count() - boundary_byte_count};
+  const MeshStatistics mesh_after = context_.mesh.get_statistics();
+  StepMeasurement measurement{
+      .step = state.step(),
+      .is_fresh = get_last_record(state).is_fresh(),
+      .step_time = runtime.get_time() - step_start_time,
+      .wait_time = mesh_after.wait_time - mesh_before.wait_time,
+      .thread_times = context_.get_thread_times() - thread_times,
+      .round_trip_time = mesh_after.round_trip_time,
+      .boundary_byte_count = mesh_after.boundary_byte_count - mesh_before.boundary_byte_count};
   if (state.discarded_step_count() != discarded_step_count) {
     measurement.kind = StepMeasurement::Kind::kGuardTrial;
   } else if (!get_last_record(state).metrics().empty()) {
@@ -198,10 +198,6 @@ void StepLoop::report_step(const StepMeasurement& measurement) {
     }
     statistics.add_step(measurement);
   });
-}
-
-uint64_t StepLoop::get_boundary_byte_count() const {
-  return context_.mesh.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)];
 }
 
 }  // namespace halograph

@@ -51,7 +51,6 @@ class StepLoop {
   void report_step(const StepMeasurement& measurement);
   PiecePayload make_model_payload(Bytes model_state) const;
   Step get_step() const { return context_.trainer.get_model_state().step(); }
-  uint64_t get_boundary_byte_count() const;
 
   StepLoopContext context_;
   Step first_step_;

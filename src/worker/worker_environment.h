@@ -44,7 +44,7 @@ struct WorkerEnvironment {
   std::function<std::unique_ptr<Trainer>(const TrainerOptions&, const DatasetInfo&, ShardData, Transport&,
                                          ThreadPool&)>
       make_trainer;
-  std::function<std::unique_ptr<PeerMesh>(Network&, Runtime&, MeshMembership)> make_peer_mesh;
+  std::function<std::unique_ptr<PeerMesh>(ConnectionPool&, Runtime&, MeshMembership)> make_peer_mesh;
 
   // The largest resident size since the last call of release_memory.
   std::function<uint64_t()> get_peak_memory_bytes = [] { return uint64_t{0}; };

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <numeric>
+#include <set>
 
 #include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
@@ -27,16 +29,9 @@ TEST_P(CollectiveTest, AllReduceGivesEveryPartitionTheSameAccurateSums) {
         values[index] = get_term(transport.get_partition(), index);
       }
       all_reduce(transport, values, TrafficClass::kAllReduce);
-      if (!transport.is_single_host()) {
-        EXPECT_LE(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)],
-                  3 * sizeof(float) * value_count + (64 << 10));
-      }
     };
-    run_partitions_in_memory(GetParam(), reduce_values, /*is_single_host=*/false);
-    const std::vector<float> network_result = results[0];
-    EXPECT_THAT(results, testing::Each(network_result));
-    run_partitions_in_memory(GetParam(), reduce_values, /*is_single_host=*/true);
-    EXPECT_THAT(results, testing::Each(network_result));
+    run_partitions_in_memory(GetParam(), reduce_values);
+    EXPECT_THAT(results, testing::Each(results[0]));
     for (size_t index = 0; index < value_count; ++index) {
       double expected = 0;
       for (PartitionId partition = 0; partition < GetParam(); ++partition) {
@@ -45,6 +40,29 @@ TEST_P(CollectiveTest, AllReduceGivesEveryPartitionTheSameAccurateSums) {
       ASSERT_NEAR(results[0][index], expected, 1e-4);
     }
   }
+}
+
+// The bytes that each partition sends in one all-reduce, ascending, in units of the vector's size.
+std::vector<double> measure_sent_vectors(uint32_t partition_count, size_t value_count) {
+  std::vector<double> sent_vectors(partition_count);
+  run_partitions_in_memory(partition_count, [&](Transport& transport) {
+    std::vector<float> values(value_count);
+    all_reduce(transport, values, TrafficClass::kAllReduce);
+    sent_vectors[transport.get_partition()] =
+        static_cast<double>(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)]) /
+        static_cast<double>(view_bytes(values).size());
+  });
+  std::ranges::sort(sent_vectors);
+  return sent_vectors;
+}
+
+TEST(AllReduceTest, SpreadsALargeVectorOverAllLinksAndSendsASmallOneAlongATree) {
+  for (const uint32_t partition_count : {3, 16, 17, 64, 131}) {
+    EXPECT_LE(measure_sent_vectors(partition_count, 100'000).back(), 3);
+  }
+  const std::vector<double> tree = measure_sent_vectors(64, 5'000);
+  EXPECT_EQ(std::ranges::count(tree, 1.0), 56);
+  EXPECT_EQ(tree.back(), 14);
 }
 
 Bytes make_payload(PartitionId source, PartitionId destination, int round) {
@@ -77,6 +95,118 @@ TEST_P(CollectiveTest, OverlappingRoundsDeliverEachPayloadToItsNeighbor) {
       }
     }
   });
+}
+
+std::vector<PartitionId> list_other_partitions(const Transport& transport) {
+  std::vector<PartitionId> others(transport.get_partition_count());
+  std::iota(others.begin(), others.end(), 0);
+  others.erase(others.begin() + transport.get_partition());
+  return others;
+}
+
+TEST_P(CollectiveTest, PairedRoundsDeliverPayloadsInsideAndOutsideThePairing) {
+  const auto make_sparse_payload = [](Pairing pairing, PartitionId source, PartitionId destination) {
+    const bool is_sent =
+        pairing.contains_pair(source, destination) || hash_keys(source, destination) % 30 == 0;
+    return is_sent ? make_payload(source, destination, static_cast<int>(pairing.residue)) : "";
+  };
+  const std::vector<Pairing> pairings = {{8, 0}, {8, 3}, {1, 0}, {5, 4}, {5, 4}, {300, 7}};
+  run_partitions_in_memory(GetParam(), [&](Transport& transport) {
+    const PartitionId partition = transport.get_partition();
+    const std::vector<PartitionId> others = list_other_partitions(transport);
+    AllToAll all_to_all(transport, others, 1000);
+    for (const Pairing pairing : pairings) {
+      std::vector<Bytes> payloads(others.size());
+      std::ranges::transform(others, payloads.begin(), [&](PartitionId other) {
+        return make_sparse_payload(pairing, partition, other);
+      });
+      all_to_all.start_sparse_round(2, payloads, TrafficClass::kBoundary, pairing);
+    }
+    for (const Pairing pairing : pairings) {
+      std::vector<Bytes> expected(others.size());
+      std::ranges::transform(others, expected.begin(), [&](PartitionId other) {
+        return make_sparse_payload(pairing, other, partition);
+      });
+      EXPECT_EQ(all_to_all.finish_sparse_round(2, [&](size_t index) { return !expected[index].empty(); }),
+                expected);
+    }
+  });
+}
+
+// Partition 0 can finish only if all others forward its payloads while they wait in the all-reduce.
+TEST(AllToAllTest, RelaysWhileWaitingInAnAllReduce) {
+  run_partitions_in_memory(131, [&](Transport& transport) {
+    const std::vector<PartitionId> others = list_other_partitions(transport);
+    AllToAll all_to_all(transport, others, 1000);
+    ASSERT_TRUE(all_to_all.is_relayed());
+    const std::vector<Bytes> payloads(others.size(), "rows");
+    std::vector<float> values(1);
+    all_to_all.start_round(0, payloads, TrafficClass::kBoundary);
+    if (transport.get_partition() != 0) {
+      all_reduce(transport, values, TrafficClass::kAllReduce);
+    }
+    EXPECT_EQ(all_to_all.finish_round(0), payloads);
+    if (transport.get_partition() == 0) {
+      all_reduce(transport, values, TrafficClass::kAllReduce);
+    }
+  });
+}
+
+void check_routes(uint32_t partition_count, Pairing pairing, size_t hop_count) {
+  std::vector<RelayRoute> routes;
+  routes.reserve(partition_count);
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    routes.emplace_back(partition, partition_count, pairing, hop_count);
+  }
+  for (size_t hop_index = 0; hop_index < hop_count; ++hop_index) {
+    std::set<std::pair<PartitionId, PartitionId>> sent_messages;
+    std::set<std::pair<PartitionId, PartitionId>> expected_messages;
+    for (PartitionId partition = 0; partition < partition_count; ++partition) {
+      for (const PartitionId receiver : routes[partition].get_hops()[hop_index].receivers) {
+        sent_messages.emplace(partition, receiver);
+      }
+      for (const PartitionId sender : routes[partition].get_hops()[hop_index].senders) {
+        expected_messages.emplace(sender, partition);
+      }
+    }
+    ASSERT_EQ(sent_messages, expected_messages);
+  }
+  for (uint32_t pair = 0; pair < partition_count * partition_count; ++pair) {
+    const PartitionId source = pair / partition_count;
+    const PartitionId destination = pair % partition_count;
+    PartitionId holder = source;
+    for (size_t hop_index = 0; hop_index < hop_count && pairing.contains_pair(source, destination);
+         ++hop_index) {
+      const PartitionId next_holder = routes[holder].find_next_holder(hop_index, source, destination);
+      ASSERT_TRUE(next_holder == holder ||
+                  std::ranges::count(routes[holder].get_hops()[hop_index].receivers, next_holder) == 1);
+      holder = next_holder;
+    }
+    ASSERT_EQ(holder, pairing.contains_pair(source, destination) ? destination : source);
+  }
+}
+
+TEST(RelayRouteTest, EveryPathEndsAtItsDestinationAndEveryMessageIsExpected) {
+  for (uint32_t partition_count = 8; partition_count < 70; ++partition_count) {
+    for (const Pairing pairing : {Pairing{1, 0}, {3, 1}, {8, 0}, {8, 5}}) {
+      check_routes(partition_count, pairing, 2);
+      check_routes(partition_count, pairing, 3);
+    }
+  }
+  check_routes(998, {8, 3}, 3);
+}
+
+TEST(RelayRouteTest, APairingHalvesTheMessagesOfAThousandPartitions) {
+  const auto count_messages = [](Pairing pairing) {
+    const RelayRoute route(17, 1000, pairing, 3);
+    size_t message_count = 0;
+    for (const RelayRoute::Hop& hop : route.get_hops()) {
+      message_count += hop.receivers.size();
+    }
+    return message_count;
+  };
+  EXPECT_EQ(count_messages({}), 27);
+  EXPECT_EQ(count_messages({8, 3}), 13);
 }
 
 TEST(AllToAllTest, SparseRoundsSendNoMessageForAnEmptyPayload) {

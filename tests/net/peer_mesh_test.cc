@@ -1,5 +1,6 @@
 #include "net/peer_mesh.h"
 
+#include <climits>
 #include <future>
 #include <thread>
 
@@ -7,6 +8,7 @@
 #include "net/peer_link.h"
 #include "tests/net/network_fixture.h"
 #include "tests/support/error_matchers.h"
+#include "tests/support/wait_until.h"
 
 namespace halograph {
 namespace {
@@ -39,44 +41,65 @@ class DisconnectingHandler final : public ConnectionHandler {
 
 class DisconnectingNetwork final : public Network {
  public:
-  static constexpr int kPeriod = 37;
+  DisconnectingNetwork(std::unique_ptr<Network> network, int period)
+      : period_(period), network_(std::move(network)) {}
 
-  explicit DisconnectingNetwork(std::unique_ptr<Network> network) : network_(std::move(network)) {}
-
-  int get_disconnect_count() const { return message_count_ / kPeriod; }
+  int get_message_count() const { return message_count_; }
+  int get_disconnect_count() const { return message_count_ / period_; }
+  int get_opened_connection_count() const { return opened_connection_count_; }
   std::string get_address() const override { return network_->get_address(); }
   void set_service_handler(Service service, std::shared_ptr<ConnectionHandler> handler) override {
     network_->set_service_handler(service, handler ? wrap_handler(handler) : nullptr);
   }
   std::shared_ptr<Connection> open_connection(const std::string& address, Service service,
                                               std::shared_ptr<ConnectionHandler> handler) override {
+    ++opened_connection_count_;
     return network_->open_connection(address, service, wrap_handler(handler));
   }
 
  private:
   std::shared_ptr<ConnectionHandler> wrap_handler(const std::shared_ptr<ConnectionHandler>& handler) {
-    return std::make_shared<DisconnectingHandler>(handler, message_count_, kPeriod);
+    return std::make_shared<DisconnectingHandler>(handler, message_count_, period_);
   }
 
+  int period_;
   std::atomic<int> message_count_ = 0;
+  std::atomic<int> opened_connection_count_ = 0;
   std::unique_ptr<Network> network_;
 };
 
 class PeerMeshTest : public NetworkFixture {
  protected:
   std::unique_ptr<PeerMesh> make_mesh(PartitionId partition, Generation generation = 1) {
+    if (!pools_[partition]) {
+      pools_[partition].emplace(*networks_[partition]);
+    }
     return make_peer_mesh(
-        *networks_[partition], get_system_runtime(),
+        *pools_[partition], get_system_runtime(),
         {"job", generation, partition, {networks_[0]->get_address(), networks_[1]->get_address()}});
   }
 
+  void wrap_networks(int disconnect_period = INT_MAX) {
+    for (auto& network : networks_) {
+      network = std::make_unique<DisconnectingNetwork>(std::move(network), disconnect_period);
+    }
+  }
+
+  DisconnectingNetwork& get_wrapped_network(PartitionId partition) {
+    return static_cast<DisconnectingNetwork&>(*networks_[partition]);
+  }
+
+  int count_opened_connections() {
+    return get_wrapped_network(0).get_opened_connection_count() +
+           get_wrapped_network(1).get_opened_connection_count();
+  }
+
   std::array<std::unique_ptr<Network>, 2> networks_ = {make_network(), make_network()};
+  std::array<std::optional<ConnectionPool>, 2> pools_;
 };
 
 TEST_F(PeerMeshTest, DeliversEachMessageOnceAndInOrderAcrossDisconnects) {
-  for (auto& network : networks_) {
-    network = std::make_unique<DisconnectingNetwork>(std::move(network));
-  }
+  wrap_networks(/*disconnect_period=*/37);
   const auto make_message = [](PartitionId sender, int index) {
     return std::to_string(index) + Bytes(hash_keys(sender, index) % (index % 20 == 0 ? 900'000 : 100), 'x');
   };
@@ -95,7 +118,7 @@ TEST_F(PeerMeshTest, DeliversEachMessageOnceAndInOrderAcrossDisconnects) {
   };
   const std::jthread peer(exchange_messages, 1);
   exchange_messages(0);
-  EXPECT_GE(static_cast<DisconnectingNetwork&>(*networks_[0]).get_disconnect_count(), 8);
+  EXPECT_GE(get_wrapped_network(0).get_disconnect_count(), 8);
 }
 
 TEST_F(PeerMeshTest, FencesAnotherGenerationAndReportsItsPeerAsUnreachable) {
@@ -121,6 +144,47 @@ TEST_F(PeerMeshTest, DeliversToAPeerThatStartsLater) {
   EXPECT_EQ(sender->get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)], 4 + 12 + 4);
 }
 
+TEST_F(PeerMeshTest, LaterGenerationsReuseTheConnectionAndReceiveNoEarlierMessage) {
+  wrap_networks();
+  constexpr Generation kGenerationCount = 20;
+  std::array meshes = {make_mesh(0), make_mesh(1)};
+  for (Generation generation = 1; generation <= kGenerationCount; ++generation) {
+    const Bytes text = std::to_string(generation);
+    for (const PartitionId sender : {0, 1}) {
+      meshes[sender]->send_message(1 - sender, Lane::kRows, 0, text, TrafficClass::kBoundary);
+    }
+    for (const PartitionId receiver : {0, 1}) {
+      EXPECT_EQ(meshes[receiver]->receive_message(1 - receiver, Lane::kRows, 0), text);
+    }
+    // The partition that restarts last goes on sending on the shared connection.
+    const PartitionId first = generation % 2;
+    meshes[first].reset();
+    meshes[first] = make_mesh(first, generation + 1);
+    const int message_count = get_wrapped_network(first).get_message_count();
+    meshes[1 - first]->send_message(first, Lane::kRows, 0, "fenced", TrafficClass::kBoundary);
+    if (generation % 3 == 0) {
+      ASSERT_TRUE(wait_until([&] { return get_wrapped_network(first).get_message_count() > message_count; }));
+    }
+    meshes[1 - first].reset();
+    meshes[1 - first] = make_mesh(1 - first, generation + 1);
+  }
+  // A slow machine may add a connection whenever an answer takes a second.
+  EXPECT_LT(count_opened_connections(), kGenerationCount / 2);
+}
+
+TEST_F(PeerMeshTest, RunsAPostedReceiveWhileWaitingForAnotherQueue) {
+  const std::array meshes = {make_mesh(0), make_mesh(1)};
+  meshes[0]->post_receive({1, Lane::kRows, 5}, [&](const Bytes& message) {
+    meshes[0]->send_message(1, Lane::kRows, 5, "forwarded " + message, TrafficClass::kBoundary);
+  });
+  const std::jthread peer([&] {
+    meshes[1]->send_message(0, Lane::kRows, 5, "rows", TrafficClass::kBoundary);
+    meshes[1]->send_message(0, Lane::kReduction, 0, meshes[1]->receive_message(0, Lane::kRows, 5),
+                            TrafficClass::kAllReduce);
+  });
+  EXPECT_EQ(meshes[0]->receive_message(1, Lane::kReduction, 0), "forwarded rows");
+}
+
 class RecordingConnection final : public Connection {
  public:
   void send_message(std::shared_ptr<const Bytes> message) override { frames.push_back(*message); }
@@ -134,8 +198,7 @@ class PeerLinkTest : public testing::Test {
  protected:
   PeerLinkTest() {
     for (const int end : {0, 1}) {
-      links_[end].add_accepted_connection(connections_[end], kStart);
-      connections_[end]->frames.clear();
+      links_[end].add_answered_connection(connections_[end], kStart);
     }
   }
 
@@ -165,6 +228,24 @@ TEST_F(PeerLinkTest, APeerThatAnswersProbesIsNotSilent) {
   deliver_last_frame(1, 2s);
   EXPECT_EQ(links_[0].get_silence(kStart + 2500ms), 500ms);
   EXPECT_EQ(links_[0].get_connect_time(), kStart + 5s);
+}
+
+TEST_F(PeerLinkTest, OnlyAnAwaitedLinkRepeatsAPendingConnectionAttempt) {
+  PeerLink link(/*connects_first=*/true, kStart);
+  EXPECT_EQ(link.get_connect_time(), kNoDeadline);
+  link.send_message(0, "rows", kStart);
+  EXPECT_EQ(link.get_connect_time(), kStart);
+  link.add_greeted_connection(connections_[0], kStart);
+  EXPECT_EQ(link.get_connect_time(), kNoDeadline);
+  link.set_awaited(true, kStart);
+  EXPECT_EQ(link.get_connect_time(), kStart + 1s);
+}
+
+TEST_F(PeerLinkTest, ReleasesItsConnectionUnlessMuchIsUnacknowledged) {
+  links_[0].send_message(0, "rows", kStart);
+  EXPECT_EQ(links_[0].release_connection(), connections_[0]);
+  links_[1].send_message(0, Bytes(2 << 20, 'x'), kStart);
+  EXPECT_EQ(links_[1].release_connection(), nullptr);
 }
 
 TEST_F(PeerLinkTest, SurvivesEveryTruncationAndBitFlipOfAFrame) {

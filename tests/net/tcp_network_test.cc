@@ -33,6 +33,13 @@ class RecordingHandler final : public ConnectionHandler {
     close_reason.set_value(reason);
   }
 
+  Bytes pop_message() {
+    std::optional<Bytes> message;
+    messages.post_receive({}, [&](Bytes received) { message = std::move(received); });
+    messages.run_handlers(0, [&] { return message.has_value(); }, /*may_block=*/true);
+    return message.value_or("");
+  }
+
   Mailbox messages{get_system_runtime()};
   std::promise<CloseReason> close_reason;
 };
@@ -58,7 +65,7 @@ TEST_F(TcpNetworkTest, DeliversMessagesOfEverySizeInOrder) {
     connection->send_message(message);
   }
   for (const Bytes& message : messages) {
-    EXPECT_TRUE(recorder_->messages.pop_message({}) == message);
+    EXPECT_TRUE(recorder_->pop_message() == message);
   }
   EXPECT_GT(connection->get_sent_byte_count(), kMaxMessageBytes);
 }
@@ -66,7 +73,7 @@ TEST_F(TcpNetworkTest, DeliversMessagesOfEverySizeInOrder) {
 TEST_F(TcpNetworkTest, UsesLossBasedCongestionControlOnEverySocket) {
   const auto connection = client_->open_connection(server_->get_address(), Service::kReplica, recorder_);
   connection->send_message("request");
-  recorder_->messages.pop_message({});
+  recorder_->pop_message();
   std::vector<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());

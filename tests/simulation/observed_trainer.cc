@@ -138,10 +138,10 @@ class ObservedTrainer final : public Trainer {
 void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvironment& environment) {
   // Only the mesh, which a worker makes first, is told the job.
   const auto job_id = std::make_shared<std::string>();
-  environment.make_peer_mesh = [job_id](Network& network, Runtime& runtime, MeshMembership membership) {
+  environment.make_peer_mesh = [job_id](ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
     record_event("assignment");
     *job_id = membership.job_id;
-    return make_peer_mesh(network, runtime, std::move(membership));
+    return make_peer_mesh(pool, runtime, std::move(membership));
   };
   environment.make_trainer = [observers, &node, job_id](const TrainerOptions& options,
                                                         const DatasetInfo& dataset, ShardData shards,

@@ -74,8 +74,11 @@ class DelayingMesh final : public PeerMesh {
     }
   }
 
-  Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag) override {
-    return mesh_->receive_message(peer, lane, tag);
+  void post_receive(QueueId queue, ReceiveHandler handler) override {
+    mesh_->post_receive(queue, std::move(handler));
+  }
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    mesh_->wait_for_receives(queue, is_done);
   }
   PartitionId get_partition() const override { return mesh_->get_partition(); }
   uint32_t get_partition_count() const override { return mesh_->get_partition_count(); }

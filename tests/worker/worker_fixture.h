@@ -65,8 +65,8 @@ class WorkerFixture : public NetworkFixture {
       run_open_hook_();
       return std::make_unique<MemoryDataset>(graph_);
     };
-    environment.make_peer_mesh = [this](Network& network, Runtime& runtime, MeshMembership membership) {
-      return std::make_unique<DelayingMesh>(make_peer_mesh(network, runtime, std::move(membership)), gate_);
+    environment.make_peer_mesh = [this](ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
+      return std::make_unique<DelayingMesh>(make_peer_mesh(pool, runtime, std::move(membership)), gate_);
     };
     node.worker = std::make_unique<Worker>(options, environment);
     ASSERT_TRUE(
