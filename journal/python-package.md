@@ -25,6 +25,17 @@ Road-sensor tables with 32 features in one row group each, one run each, on a ma
 At 11 bytes per value, 300 million nodes with 256 features would need about 850 GB of CSV. At that size, use memory
 maps or DGL chunks, which stay binary.
 
+Formatting the CSV on one thread made Parquet the slowest way in: 13 to 17 s for the larger graph, against 6 to 9 s for the
+same tables as CSV and 4.6 s as arrays. Batches are now formatted on four threads. Three alternating runs on 16 cores of a
+busy machine, with equal checksums:
+
+| Formatting threads | Conversion | Whole `prepare_parquet` | Peak memory of Python |
+|---|---|---|---|
+| 1 | 5.6 to 6.9 s | 12.6 to 14.2 s | 434 to 443 MiB |
+| 4 | 1.3 to 2.0 s | 7.2 to 10.0 s | 628 to 652 MiB |
+
+Why one thread took twice the memory of the earlier measurement, which used other files, was not examined.
+
 Text loses what Parquet's types know, and each loss would have been a silent misread:
 
 | Loss | Remedy |

@@ -2,7 +2,9 @@
 
 import contextlib
 import re
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +21,7 @@ from .errors import InputError
 READ_BUFFER_BYTES = 1 << 16
 MAX_BATCH_ROW_COUNT = 1 << 16
 WIDTH_SEARCH_ROW_COUNT = 256
+FORMAT_THREAD_COUNT = 4
 
 
 def get_value_type(column_type: Any) -> Any:
@@ -68,10 +71,22 @@ class ParquetTable:
 
     def write_csv(self, path: Path, header: Sequence[str], id_names: Sequence[str]) -> None:
         """Row i is on line i + 2. The columns `id_names` must have a value in every row."""
-        with path.open("wb") as file:
-            for first_row, columns in self._read_batches(id_names):
-                options = pyarrow.csv.WriteOptions(include_header=first_row == 0)
-                pyarrow.csv.write_csv(pa.record_batch(columns, names=list(header)), file, options)
+
+        def format_batch(first_row: int, columns: list[Any]) -> Any:
+            stream = pa.BufferOutputStream()
+            options = pyarrow.csv.WriteOptions(include_header=first_row == 0)
+            pyarrow.csv.write_csv(pa.record_batch(columns, names=list(header)), stream, options)
+            return stream.getvalue()
+
+        # Formatting numbers takes most of the time, and Arrow releases the interpreter's lock for it.
+        with path.open("wb") as file, ThreadPoolExecutor(FORMAT_THREAD_COUNT) as executor:
+            pending_batches: deque[Future[Any]] = deque()
+            for batch in self._read_batches(id_names):
+                pending_batches.append(executor.submit(format_batch, *batch))
+                if len(pending_batches) > FORMAT_THREAD_COUNT:
+                    file.write(pending_batches.popleft().result())
+            for pending_batch in pending_batches:
+                file.write(pending_batch.result())
 
     def write_npy(self, path: Path, dtype: type[np.generic]) -> None:
         """Writes a matrix. A null becomes NaN, and is an error for an integer `dtype`."""
