@@ -45,8 +45,21 @@ remedy, sampling edges by weight, failed because the light edges are so many tha
 
 - I expected the cut to be hard on the main graph. METIS is the weak one there: 13.2% against our 9.8%.
 - A regular grid stays at 1.15 to 1.34 (under 2.4% of its edges). Only region borders are refined node by node.
-  Refining shard borders as well is the untried remedy.
+  More label propagation does not close the gap, as the table below shows, so the defaults stay. The untried
+  remedy is a refinement of region and shard borders that accepts moves with a loss, such as Fiduccia-Mattheyses.
 - Cora at 256 workers (10 nodes each) is 1.16, against 1.13 before halo rows were balanced.
+
+Cut edges in percent on a shuffled 1,000 by 1,000 grid, one seed:
+
+| Setting | 4 workers | 16 | 64 | 256 | CPU seconds |
+|---|---|---|---|---|---|
+| METIS on the whole graph | 0.119 | 0.356 | 0.824 | 1.782 | |
+| Defaults | 0.136 | 0.418 | 0.963 | 2.364 | 3.8 |
+| 100 refinement rounds instead of 12 | 0.130 | 0.409 | 0.909 | 2.389 | 9.2 |
+| 400 refinement rounds | 0.145 | 0.434 | 0.885 | 2.303 | 16.7 |
+| 60 clustering rounds instead of 12 | 0.134 | 0.422 | 0.966 | 2.325 | 9.7 |
+| 100 refinement and 60 clustering rounds | 0.132 | 0.414 | 0.906 | 2.301 | 12.9 |
+| First clusters of 8 nodes instead of 96 | 0.141 | 0.431 | 0.982 | 2.552 | 4.7 |
 
 ## Time
 

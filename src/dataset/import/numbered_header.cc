@@ -160,8 +160,11 @@ std::optional<Verdict> judge_id_list(const NodeTable& list, bool has_list_withou
   return std::nullopt;
 }
 
-void apply_verdict(Table& table, const std::optional<Verdict>& verdict, ImportContext& context) {
+void apply_verdict(Table& table, std::optional<Verdict> verdict, ImportContext& context) {
   const TableLayout& layout = table.get_layout();
+  if (!verdict && layout.column_count > 1 && layout.delimiter == kWhitespaceDelimiter) {
+    verdict = {false, "pandas separates fields by commas unless told otherwise"};
+  }
   const std::string subject = fmt::format("{}: line {}, {},", table.get_path().native(),
                                           layout.column_numbers_line, quote_text(layout.column_numbers_text));
   if (!verdict) {
@@ -184,14 +187,9 @@ bool has_column_numbers(const Table& table) { return table.get_layout().column_n
 }  // namespace
 
 void resolve_numbered_header(EdgeTable& edges, bool has_node_list, ImportContext& context) {
-  if (!has_column_numbers(edges.table)) {
-    return;
+  if (has_column_numbers(edges.table)) {
+    apply_verdict(edges.table, judge_edges(survey_edges(edges, context), has_node_list), context);
   }
-  std::optional<Verdict> verdict = judge_edges(survey_edges(edges, context), has_node_list);
-  if (!verdict && edges.table.get_layout().delimiter == kWhitespaceDelimiter) {
-    verdict = {false, "pandas separates fields by commas unless told otherwise"};
-  }
-  apply_verdict(edges.table, verdict, context);
 }
 
 void resolve_numbered_header(NodeTable& nodes, const EdgeTable& edges, ImportContext& context) {
