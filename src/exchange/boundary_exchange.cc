@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 #include "common/checksum.h"
 #include "exchange/frame.h"
@@ -48,10 +49,14 @@ StalenessEffects BoundaryExchange::take_effects() {
 
 void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   check_invariant(!has_rows_ || step == plan_.step + 1, "passes have consecutive steps");
-  const bool is_fresh = !has_rows_ || settings_.staleness_bound == 0;
+  const uint32_t phase_count = layout_.halo_groups.phase_count;
+  if (!has_rows_) {
+    first_stale_step_ = settings_.staleness_bound > 0 ? get_first_stale_step(step, phase_count)
+                                                      : std::numeric_limits<Step>::max();
+  }
   plan_ = {.step = step,
-           .is_fresh = is_fresh,
-           .phases = get_sent_phases(step, is_fresh, layout_.halo_groups.phase_count),
+           .is_fresh = step < first_stale_step_,
+           .phases = get_sent_phases(step, first_stale_step_, phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
   // The threads share the first touch of the pages.
   for (size_t index = 0; index < channels_.size() && !has_rows_ && settings_.has_gradients; ++index) {
@@ -103,10 +108,14 @@ void BoundaryExchange::replace_evaluation_rows(int point) {
 
 void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
   RowSender& sender = get_embedding_channel(point).sender;
-  const SlotIndex& index =
-      plan_.is_fresh ? layout_.boundary_index : layout_.phase_indices[plan_.phases.begin];
-  sender.get_references().prefetch_next_tile(index, owned_tile.rows);
-  sender.encode_slots(owned_tile, index.find_entries(owned_tile.rows));
+  const std::span<const SlotIndex> indices =
+      is_fresh_pass()
+          ? std::span(&layout_.boundary_index, 1)
+          : std::span(layout_.phase_indices).subspan(plan_.phases.begin, plan_.phases.get_phase_count());
+  for (const SlotIndex& index : indices) {
+    sender.get_references().prefetch_next_tile(index, owned_tile.rows);
+    sender.encode_slots(owned_tile, index.find_entries(owned_tile.rows));
+  }
   if (!predictors_.empty()) {
     predictors_[point].sample_owned_rows(owned_tile);
   }
@@ -154,7 +163,7 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile)
     fill_with_zeros(tile);
   }
   const MatrixView output = tile.get_columns(0, cached_rows.column_count);
-  if (!plan_.is_fresh && settings_.corrects_drift) {
+  if (!is_fresh_pass() && settings_.corrects_drift) {
     predictors_[point].predict_rows(slots, output);
   } else {
     copy_rows(cached_rows, output);
@@ -309,6 +318,7 @@ void BoundaryExchange::save_state(Bytes& output) {
   // The neighbors' checksums travel during the copy.
   all_to_all_.start_round(kCacheStateTag, hash_channel_ends(/*hashes_references=*/true),
                           TrafficClass::kCheckpoint);
+  writer.write_value(first_stale_step_);
   writer.write_value(effects_.cache_errors);
   writer.write_sized(effects_.curvatures);
   for (const DriftPredictor& predictor : predictors_) {
@@ -330,6 +340,11 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
   plan_.step = step - 1;
   if (!has_rows_) {
     return;
+  }
+  first_stale_step_ = reader.read_value<Step>();
+  if (first_stale_step_ < 1) {
+    throw_error(ErrorCode::kCorruption, "cache state has first_stale_step={}, expected at least 1",
+                first_stale_step_);
   }
   effects_.cache_errors = reader.read_value<CacheErrorSums>();
   reader.read_sized_into(std::span(effects_.curvatures));

@@ -20,7 +20,7 @@ struct ExchangeSettings {
   RowForm form = RowForm::kTransformed;
   std::vector<uint32_t> widths;  // by exchange point
   uint32_t wire_bits = 32;
-  // With 0, every pass is fresh. Otherwise only the first one is, and this is at least the phase count.
+  // With 0, every pass is fresh. Otherwise this is at least the phase count; see schedule.h.
   int64_t staleness_bound = 0;
   bool corrects_drift = false;
   // Without gradients the exchange serves forward passes only, and counts as evaluation traffic.
@@ -42,7 +42,8 @@ class BoundaryExchange final : public Boundary {
   // a stale exchange, the first point's rows travel with its bits, as differences from its caches.
   void start_evaluation_pass(Step step, BoundaryExchange& training);
 
-  bool is_fresh_pass() const { return plan_.is_fresh; }
+  // Whether the pass uses no row of an earlier step.
+  bool is_fresh_pass() const { return plan_.is_fresh && plan_.phases.begin == 0; }
 
   // The largest age among the rows that this pass has used, from their version stamps.
   int64_t get_max_staleness() const { return max_staleness_; }
@@ -117,6 +118,7 @@ class BoundaryExchange final : public Boundary {
   // The training channel from whose rows the first point of this evaluation pass starts, if any.
   Channel* base_channel_ = nullptr;
   bool has_rows_ = false;
+  Step first_stale_step_ = 0;
   PassPlan plan_;
   const RowTrace* trace_ = nullptr;
   std::deque<Round> pending_rounds_;

@@ -16,7 +16,7 @@ namespace halograph {
 // What a pass sends. Both ends derive it from the job and the step.
 struct PassPlan {
   Step step = 0;
-  // Whether the rows are used in the step that computes them.
+  // Whether the sent rows are used in the step that computes them.
   bool is_fresh = true;
   PhaseRange phases;
   uint32_t wire_bits = 32;

@@ -2,30 +2,35 @@
 
 #include <algorithm>
 
+#include "exchange/schedule.h"
+
 namespace halograph {
 namespace {
 
-constexpr Step kFirstTrialInterval = 200;
+constexpr Step kMinTrialInterval = 32;
 constexpr Step kMaxTrialInterval = 6'400;
-constexpr Step kTrialSteps = 48;
-constexpr Step kComparedSteps = 16;
+constexpr Step kTrialIntervalGrowth = 3;
+// A trial has the start-up passes and then this many stale ones, or two per phase if that is more.
+constexpr Step kMinStaleTrialSteps = 24;
 constexpr double kTrialLimitFactor = 0.5;
-constexpr double kMaxTrialLossExcess = 0.02;
-// A shorter stale period would not repay its trial.
-constexpr Step kMinStaleSteps = 200;
-// A job that has gone fresh ends with this many fresh steps, or with a twentieth of its steps if that is
-// more.
-constexpr Step kMinFinalFreshSteps = 200;
+// This many stale steps shorten the interval by one, so that rare alarms in a long job cost few fresh steps.
+constexpr Step kStaleStepsPerIntervalStep = 8;
 
 }  // namespace
 
-Guard::Guard(const ModelSpec& spec, ByteView state) : spec_(spec), monitor_(spec) {
-  if (!state.empty()) {
-    ByteReader reader(state, "guard state");
-    schedule_ = reader.read_value<Schedule>();
-    monitor_.restore_state(reader);
-    reader.expect_end();
+Guard::Guard(const ModelSpec& spec, ByteView state)
+    : phase_count_(get_phase_count(spec.config)), monitor_(spec) {
+  if (state.empty()) {
+    return;
   }
+  ByteReader reader(state, "guard state");
+  schedule_ = reader.read_value<Schedule>();
+  if (schedule_.trial_interval < 0 || schedule_.trial_interval > kMaxTrialInterval) {
+    throw_error(ErrorCode::kCorruption, "guard state has trial_interval={}, expected 0 to {}",
+                schedule_.trial_interval, kMaxTrialInterval);
+  }
+  monitor_.restore_state(reader);
+  reader.expect_end();
 }
 
 Bytes Guard::serialize_state() const {
@@ -36,76 +41,44 @@ Bytes Guard::serialize_state() const {
   return state;
 }
 
-Step Guard::get_final_fresh_step() const {
-  return spec_.config.steps - std::max(kMinFinalFreshSteps, spec_.config.steps / 20);
-}
-
+// Start-up is shortest from a multiple of the phase count.
 void Guard::schedule_next_trial(Step step) {
   schedule_.trial_interval =
-      2 * std::clamp(schedule_.trial_interval, kFirstTrialInterval / 2, kMaxTrialInterval / 2);
-  schedule_.next_trial_step = step + schedule_.trial_interval;
-}
-
-bool Guard::is_trial_due(Step step) const {
-  return is_fresh() && step >= schedule_.next_trial_step &&
-         step + kTrialSteps + kMinStaleSteps <= get_final_fresh_step();
+      std::clamp(kTrialIntervalGrowth * schedule_.trial_interval, kMinTrialInterval, kMaxTrialInterval);
+  schedule_.next_trial_step =
+      static_cast<Step>(divide_rounding_up(step + schedule_.trial_interval, phase_count_) * phase_count_);
 }
 
 std::string Guard::run_trial(Step step, const TrialStepFunction& run_stale_step) {
-  schedule_next_trial(step);
-  StalenessMonitor trial_monitor(spec_);
-  double trial_loss = 0;
-  for (Step index = 0; index < kTrialSteps; ++index) {
-    const StepObservation observation = run_stale_step(step + index);
-    trial_monitor.add_step(observation.loss, observation.curvatures);
+  monitor_.start_stale_period();
+  StalenessMonitor trial_monitor = monitor_;
+  const Step step_count = phase_count_ + std::max(kMinStaleTrialSteps, 2 * Step{phase_count_});
+  for (Step index = 0; index < step_count; ++index) {
+    trial_monitor.add_step(run_stale_step(step + index));
     if (const std::string excess = trial_monitor.describe_excess(kTrialLimitFactor); !excess.empty()) {
+      schedule_next_trial(step);
       return fmt::format("stays fresh: after {} discarded stale steps, {}", index + 1, excess);
     }
-    trial_loss += index >= kTrialSteps - kComparedSteps ? observation.loss / kComparedSteps : 0;
   }
-  schedule_.comparison_end_step = step + kTrialSteps;
-  schedule_.trial_loss = trial_loss;
-  schedule_.fresh_loss = 0;
-  return fmt::format(
-      "trial: {} discarded stale steps were within the limits; their loss is compared at step {}",
-      kTrialSteps, schedule_.comparison_end_step);
+  schedule_.next_trial_step = 0;
+  return fmt::format("returns to stale: {} discarded stale steps were within {}% of the limits", step_count,
+                     100 * kTrialLimitFactor);
 }
 
 std::string Guard::observe_step(Step step, const StepObservation& observation) {
-  return is_fresh() ? observe_fresh_step(step, observation.loss) : observe_stale_step(step, observation);
-}
-
-std::string Guard::observe_stale_step(Step step, const StepObservation& observation) {
-  monitor_.add_step(observation.loss, observation.curvatures);
-  std::string reason = monitor_.describe_excess(1);
-  if (reason.empty() && schedule_.return_count > 0 && step + 1 >= get_final_fresh_step()) {
-    reason = "a job that needed fresh exchange before also ends with it";
-  }
-  if (reason.empty()) {
+  monitor_.add_step(observation);
+  if (is_fresh()) {
     return {};
   }
-  ++schedule_.fresh_period_count;
+  const std::string excess = monitor_.describe_excess(1);
+  if (excess.empty()) {
+    if (schedule_.trial_interval > 0 && step % kStaleStepsPerIntervalStep == 0) {
+      --schedule_.trial_interval;
+    }
+    return {};
+  }
   schedule_next_trial(step + 1);
-  return "switches to fresh: " + reason;
-}
-
-std::string Guard::observe_fresh_step(Step step, double loss) {
-  if (step >= schedule_.comparison_end_step || step < schedule_.comparison_end_step - kComparedSteps) {
-    return {};
-  }
-  schedule_.fresh_loss += loss / kComparedSteps;
-  if (step + 1 < schedule_.comparison_end_step) {
-    return {};
-  }
-  const double excess =
-      (schedule_.trial_loss - schedule_.fresh_loss) / monitor_.get_loss_scale(schedule_.fresh_loss);
-  if (excess <= kMaxTrialLossExcess) {
-    ++schedule_.return_count;
-    monitor_ = StalenessMonitor(spec_);
-  }
-  return fmt::format(
-      "{}: the trial's loss differs from the fresh one by {:+.1f}% of the loss scale (limit {:+.1f}%)",
-      is_fresh() ? "stays fresh" : "returns to stale", 100 * excess, 100 * kMaxTrialLossExcess);
+  return "switches to fresh: " + excess;
 }
 
 }  // namespace halograph

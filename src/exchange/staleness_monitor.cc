@@ -8,9 +8,15 @@
 namespace halograph {
 namespace {
 
-// The limits are relative to get_loss_scale. journal/guard.md has the measurements behind them.
+// The limits are relative to the loss scale. journal/guard.md has the measurements behind them.
 constexpr double kMaxCurvature = 0.04;
+// Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss. Only
+// more than that is an overshoot.
+constexpr double kCurvaturePerDecrease = 2;
 constexpr double kMaxLossIncrease = 0.03;
+// Adam's first updates move every weight by the full learning rate, which raises the loss of a wide model in
+// any exchange mode. The lowest loss is that of later steps.
+constexpr int64_t kInitialSteps = 8;
 // Dropout noise in stale rows makes the sum negative. Its magnitude is then the part of the loss that this
 // noise causes and that stale gradients, which belong to other masks, cannot reduce.
 constexpr double kMaxNegativeCurvature = 0.06;
@@ -23,35 +29,49 @@ double get_min_loss_scale(const ModelSpec& spec) {
   return spec.task == Task::kMulticlass ? kLossPerBit * std::bit_width(spec.output_count - 1) : 0;
 }
 
+double update_average(double average, double value, double decay) {
+  return decay * average + (1 - decay) * value;
+}
+
 }  // namespace
 
 StalenessMonitor::StalenessMonitor(const ModelSpec& spec)
-    : curvature_decay_(1 - 1.0 / get_phase_count(spec.config)),
-      keep_probability_(1 - spec.config.dropout),
+    : window_decay_(1 - 1.0 / get_phase_count(spec.config)),
+      dropout_(spec.config.dropout),
       min_loss_scale_(get_min_loss_scale(spec)),
       average_curvatures_(spec.config.layers - 1) {}
 
-void StalenessMonitor::add_step(double loss, std::span<const double> curvatures) {
+void StalenessMonitor::add_step(const StepObservation& observation) {
   for (size_t point = 0; point < average_curvatures_.size(); ++point) {
     average_curvatures_[point] =
-        curvature_decay_ * average_curvatures_[point] + (1 - curvature_decay_) * curvatures[point];
+        update_average(average_curvatures_[point], observation.curvatures[point], window_decay_);
   }
-  const bool is_first_step = losses_.step_count++ == 0;
-  losses_.average = is_first_step ? loss : kLossDecay * losses_.average + (1 - kLossDecay) * loss;
-  losses_.lowest_average = is_first_step ? loss : std::min(losses_.lowest_average, losses_.average);
+  if (losses_.step_count == 0) {
+    losses_.average = losses_.window_average = observation.loss;
+  }
+  losses_.average = update_average(losses_.average, observation.loss, kLossDecay);
+  losses_.window_average = update_average(losses_.window_average, losses_.average, window_decay_);
+  losses_.lowest_average = ++losses_.step_count <= kInitialSteps
+                               ? losses_.average
+                               : std::min(losses_.lowest_average, losses_.average);
 }
 
-double StalenessMonitor::get_loss_scale(double loss) const {
-  return std::max({loss, min_loss_scale_, 1e-30});
+void StalenessMonitor::start_stale_period() {
+  std::ranges::fill(average_curvatures_, 0);
+  losses_.lowest_average = losses_.average;
 }
 
 // The comparisons count NaN as an excess.
 std::string StalenessMonitor::describe_excess(double limit_factor) const {
-  const double scale = get_loss_scale(losses_.lowest_average);
+  const double scale = std::max({losses_.lowest_average, min_loss_scale_, 1e-30});
+  const double decrease = std::max(losses_.window_average - losses_.average, 0.0) / scale;
+  // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
+  const double upper_limit =
+      (1 - dropout_) * kMaxCurvature + std::max(1 - 2 * dropout_, 0.0) * kCurvaturePerDecrease * decrease;
+  const double lower_limit = (1 - dropout_) * -kMaxNegativeCurvature;
   for (size_t point = 0; point < average_curvatures_.size(); ++point) {
     const double curvature = average_curvatures_[point] / scale;
-    const double limit =
-        limit_factor * keep_probability_ * (curvature < 0 ? -kMaxNegativeCurvature : kMaxCurvature);
+    const double limit = limit_factor * (curvature < 0 ? lower_limit : upper_limit);
     if (!(curvature / limit <= 1)) {
       return fmt::format(
           "the curvature behind the stale rows of layer {} is {:.1f}% of the loss scale (limit {:.1f}%)",

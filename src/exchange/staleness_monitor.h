@@ -1,8 +1,7 @@
-// Judges from the steps of one stale period whether staleness harms the optimization.
+// Judges from the steps of a stale period whether staleness harms the optimization.
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -11,18 +10,24 @@
 
 namespace halograph {
 
+// Sums over all partitions.
+struct StepObservation {
+  double loss = 0;
+  std::vector<double> curvatures;  // by exchange point; zeros in a fresh step
+};
+
 class StalenessMonitor {
  public:
   explicit StalenessMonitor(const ModelSpec& spec);
 
-  // Both arguments are sums over all partitions.
-  void add_step(double loss, std::span<const double> curvatures);
+  // Follows every step of the job, so that a stale period starts from the smoothed loss of the steps before.
+  void add_step(const StepObservation& observation);
+
+  // Forgets the curvatures and the lowest loss of earlier steps.
+  void start_stale_period();
 
   // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.
   std::string describe_excess(double limit_factor) const;
-
-  // The loss that differences are relative to.
-  double get_loss_scale(double loss) const;
 
   void save_state(ByteWriter& writer) const;
   void restore_state(ByteReader& reader);
@@ -30,13 +35,14 @@ class StalenessMonitor {
  private:
   struct Losses {
     double average = 0;
+    // The average of `average` over a staleness window. It is higher by the window's decrease of the loss.
+    double window_average = 0;
     double lowest_average = 0;
     int64_t step_count = 0;
   };
 
-  double curvature_decay_;
-  // Dropout inflates the loss and weakens the curvature, so the curvature limits shrink with this.
-  double keep_probability_;
+  double window_decay_;
+  double dropout_;
   double min_loss_scale_;
   std::vector<double> average_curvatures_;  // by exchange point
   Losses losses_;

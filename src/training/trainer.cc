@@ -12,6 +12,7 @@
 #include "training/model_state.h"
 #include "training/node_results.h"
 #include "training/step_reduction.h"
+#include "training/weight_rounding.h"
 
 namespace halograph {
 namespace {
@@ -52,6 +53,9 @@ class PartitionTrainer final : public Trainer {
                          transport.get_partition_count() > 1) {
     TransportStaticExchange static_exchange(layout_, transport);
     model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
+    if (has_bf16_products(spec_.config)) {
+      rounding_.emplace(spec_, transport.get_partition(), transport.get_partition_count());
+    }
   }
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
@@ -66,7 +70,8 @@ class PartitionTrainer final : public Trainer {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
     }
     all_to_all_ = std::make_unique<AllToAll>(transport, layout_.neighbors, estimate_round_bytes());
-    exchange_ = make_exchange(get_training_purpose());
+    purpose_ = get_training_purpose();
+    exchange_ = make_exchange(purpose_);
     return restore_caches(cache_state);
   }
 
@@ -74,6 +79,7 @@ class PartitionTrainer final : public Trainer {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
     const Step step = state_.step();
     std::string guard_decision = guard_ && guard_->is_trial_due(step) ? run_trial() : "";
+    apply_exchange_mode();
     const StepTotals totals = update_weights(requests);
     const std::optional<Metrics> metrics = evaluate_if_due(step + 1);
     record_step(totals);
@@ -181,8 +187,10 @@ class PartitionTrainer final : public Trainer {
   // Runs the pass that `exchange` has started, and leaves the whole graph's gradient in reduction_.
   StepTotals compute_gradient(BoundaryExchange& exchange, const Parameters& parameters,
                               StepRequests requests) {
-    const double loss = model_->compute_gradient(parameters.weights, parameters.optimizer.step_count,
-                                                 exchange, reduction_->get_gradient());
+    const std::span<const float> weights =
+        rounding_ ? rounding_->round_weights(parameters.weights) : parameters.weights;
+    const double loss = model_->compute_gradient(weights, parameters.optimizer.step_count, exchange,
+                                                 reduction_->get_gradient());
     return reduction_->reduce_step(*transport_,
                                    {loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
                                    weights_digest_);
@@ -219,17 +227,21 @@ class PartitionTrainer final : public Trainer {
     return decision;
   }
 
-  // A new mode starts with empty caches, which its first pass fills.
   std::string consult_guard(Step step, const StepTotals& totals) {
-    const ExchangePurpose previous_purpose = get_training_purpose();
     std::string decision = guard_->observe_step(step, {totals.loss, totals.effects.curvatures});
     state_.set_guard_state(guard_->serialize_state());
-    if (get_training_purpose() != previous_purpose) {
+    apply_exchange_mode();
+    return decision;
+  }
+
+  // A new mode starts with empty caches, which its first pass fills.
+  void apply_exchange_mode() {
+    if (get_training_purpose() != purpose_) {
+      purpose_ = get_training_purpose();
       exchange_->apply_pending_frames();
       exchange_.reset();
-      exchange_ = make_exchange(get_training_purpose());
+      exchange_ = make_exchange(purpose_);
     }
-    return decision;
   }
 
   void record_step(const StepTotals& totals) {
@@ -285,13 +297,15 @@ class PartitionTrainer final : public Trainer {
   const std::vector<InputNodeId> input_node_ids_;
   const bool uses_stale_rows_;
   std::unique_ptr<Model> model_;
+  std::optional<WeightRounding> rounding_;
 
   Transport* transport_ = nullptr;
   Generation generation_ = 0;
   std::optional<RowTrace> trace_;
   std::unique_ptr<AllToAll> all_to_all_;
   std::unique_ptr<BoundaryExchange> exchange_;
-  std::unique_ptr<BoundaryExchange> evaluation_exchange_;  // kept, because new pages are slow to touch
+  ExchangePurpose purpose_ = ExchangePurpose::kFreshTraining;  // of exchange_
+  std::unique_ptr<BoundaryExchange> evaluation_exchange_;      // kept, because new pages are slow to touch
 
   proto::ModelState state_;
   StepHistory history_;

@@ -132,6 +132,29 @@ TEST(BoundaryExchangeTest, RowsHaveEveryAgeUpToTheBoundAndNoOther) {
   }
 }
 
+// From step 13, passes are fresh up to step 16, and then one more phase ages in each step.
+TEST(BoundaryExchangeTest, ALaterStartNeverRepeatsTheRowsOfOneStep) {
+  const MemoryGraph graph = make_memory_graph(600);
+  run_partitions_in_memory(4, [&](Transport& transport) {
+    ExchangeDriver driver(graph, make_settings(8, 32), transport);
+    const LocalGraph& local = driver.get_graph();
+    for (Step step = 13; step < 24; ++step) {
+      driver.run_pass(step, describe_row);
+      for (uint32_t phase = 0; phase < 8; ++phase) {
+        const RowRange slots = driver.get_layout().halo_groups.get_phase_slots({phase, phase + 1});
+        for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
+          EXPECT_EQ(driver.get_row(local.owned_count + slot)[1], std::min<Step>(step, 16 + phase));
+        }
+      }
+      EXPECT_EQ(driver.get_exchange().is_fresh_pass(), step <= 16);
+    }
+    for (Step step = 24; step < 40; ++step) {
+      driver.run_pass(step, describe_row);
+      check_ages(driver, step, 8);
+    }
+  });
+}
+
 TEST(BoundaryExchangeTest, RelayedRoundsKeepTheSchedule) {
   const MemoryGraph graph = make_memory_graph(2400, 60);
   run_partitions_in_memory(120, [&](Transport& transport) {
@@ -191,6 +214,17 @@ TEST(DriftCorrectionTest, FollowsAnOscillatingAffineDrift) {
   EXPECT_LT(corrected, 0.15 * uncorrected);
   EXPECT_EQ(corrected_before, uncorrected_before);
   EXPECT_LT(corrected_after, 0.3 * corrected_before);
+}
+
+TEST(DriftCorrectionTest, CorrectsTheFirstStalePass) {
+  const MemoryGraph graph = make_memory_graph(600);
+  run_partitions_in_memory(2, [&](Transport& transport) {
+    ExchangeDriver driver(graph, make_settings(8, 32, true), transport);
+    for (const Step step : {0, 1}) {
+      driver.run_pass(step, [](InputNodeId, Step row_step, uint32_t) { return 1.0F + row_step; });
+    }
+    EXPECT_THAT(driver.get_row(driver.get_graph().owned_count), testing::Each(testing::FloatNear(2, 0.01)));
+  });
 }
 
 TEST(DriftCorrectionTest, SwitchesItselfOffWhereOwnRowsMoveTheOtherWay) {

@@ -11,8 +11,10 @@
 namespace halograph {
 namespace {
 
+using testing::_;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using testing::Pair;
 using testing::StartsWith;
 
@@ -20,8 +22,9 @@ using testing::StartsWith;
 using Scenario = std::function<StepObservation(Step step)>;
 
 // Returns the decisions by step. The guard is rebuilt from its serialized state at every step.
-std::map<Step, std::string> run_guard(Step step_count, const Scenario& observe_stale_step) {
-  const ModelSpec spec = {.config = {.steps = step_count}, .output_count = 16};
+std::map<Step, std::string> run_guard(Step step_count, const Scenario& observe_stale_step,
+                                      double dropout = 0) {
+  const ModelSpec spec = {.config = {.dropout = dropout, .steps = step_count}, .output_count = 16};
   std::map<Step, std::string> decisions;
   Bytes state;
   for (Step step = 0; step < step_count; ++step) {
@@ -40,41 +43,73 @@ std::map<Step, std::string> run_guard(Step step_count, const Scenario& observe_s
 StepObservation observe_curvature(double curvature) { return {1, {-0.02, curvature}}; }
 
 TEST(GuardTest, NeverInterruptsAJobWithinTheLimits) {
-  EXPECT_THAT(run_guard(20'000, [](Step) { return observe_curvature(0.039); }), testing::IsEmpty());
+  EXPECT_THAT(run_guard(20'000, [](Step) { return observe_curvature(0.039); }), IsEmpty());
 }
 
 TEST(GuardTest, NoticesCurvatureOrARisingLossLateInALongJob) {
-  EXPECT_THAT(run_guard(10'000, [](Step step) { return observe_curvature(step >= 9'900 ? 0.5 : 0); }),
+  EXPECT_THAT(run_guard(9'920, [](Step step) { return observe_curvature(step >= 9'900 ? 0.5 : 0); }),
               ElementsAre(Pair(9'900, HasSubstr("curvature behind the stale rows of layer 1"))));
-  EXPECT_THAT(run_guard(10'000, [](Step step) { return StepObservation{step >= 9'900 ? 1.2 : 1, {0, 0}}; }),
+  EXPECT_THAT(run_guard(9'920, [](Step step) { return StepObservation{step >= 9'900 ? 1.2 : 1, {0, 0}}; }),
               ElementsAre(Pair(9'900, HasSubstr("training loss has risen by 5.0%"))));
 }
 
 TEST(GuardTest, NegativeCurvatureHasItsOwnLimit) {
-  EXPECT_THAT(run_guard(400, [](Step) { return observe_curvature(-0.059); }), testing::IsEmpty());
-  EXPECT_THAT(run_guard(400, [](Step) { return observe_curvature(-0.061); }),
-              ElementsAre(Pair(testing::_, HasSubstr("(limit -6.0%)"))));
+  EXPECT_THAT(run_guard(400, [](Step) { return observe_curvature(-0.059); }), IsEmpty());
+  EXPECT_THAT(run_guard(50, [](Step) { return observe_curvature(-0.061); }),
+              ElementsAre(Pair(_, HasSubstr("(limit -6.0%)"))));
+}
+
+// The first losses of 256 features and hidden 256 are like these, in synchronous training too.
+TEST(GuardTest, IgnoresTheRisingLossOfTheFirstUpdates) {
+  EXPECT_THAT(run_guard(400, [](Step step) { return StepObservation{step == 1 ? 4.5 : 2.8, {0, 0}}; }),
+              IsEmpty());
+}
+
+// The loss falls by 0.16 per staleness window until step 100.
+TEST(GuardTest, AllowsCurvatureOnlyWhileTheLossFallsAccordingly) {
+  const Scenario observe_step = [](Step step) {
+    return StepObservation{3 - 0.02 * static_cast<double>(std::min<Step>(step, 100)), {0.25, 0}};
+  };
+  EXPECT_THAT(run_guard(130, observe_step), ElementsAre(Pair(testing::Gt(100), HasSubstr("curvature"))));
+  EXPECT_THAT(run_guard(30, observe_step, 0.5), ElementsAre(Pair(testing::Lt(10), HasSubstr("curvature"))));
 }
 
 TEST(GuardTest, FailedTrialsBecomeRarer) {
   const auto stays_fresh = StartsWith("stays fresh: after 1 discarded");
   EXPECT_THAT(run_guard(3'000, [](Step) { return observe_curvature(std::nan("")); }),
-              ElementsAre(Pair(0, StartsWith("switches to fresh")), Pair(201, stays_fresh),
-                          Pair(601, stays_fresh), Pair(1'401, stays_fresh)));
+              ElementsAre(Pair(0, StartsWith("switches to fresh")), Pair(40, stays_fresh),
+                          Pair(136, stays_fresh), Pair(424, stays_fresh), Pair(1'288, stays_fresh)));
 }
 
-TEST(GuardTest, ReturnsAfterATrialAndStillEndsFresh) {
+TEST(GuardTest, RareAlarmsCostFewFreshStepsEach) {
+  const auto switches = StartsWith("switches to fresh");
+  const auto returns = StartsWith("returns to stale");
+  const auto alarm_every = [](Step interval) {
+    return [interval](Step step) { return observe_curvature(step % interval == 7 ? 1 : 0); };
+  };
+  EXPECT_THAT(run_guard(900, alarm_every(400)),
+              ElementsAre(Pair(7, switches), Pair(40, returns), Pair(407, switches), Pair(440, returns),
+                          Pair(807, switches), Pair(840, returns)));
+  EXPECT_THAT(run_guard(160, alarm_every(80)),
+              ElementsAre(Pair(7, switches), Pair(40, returns), Pair(87, switches)));
+}
+
+TEST(GuardTest, ReturningNeedsHalfTheLimits) {
+  EXPECT_THAT(run_guard(100, [](Step step) { return observe_curvature(step == 9 ? 1 : 0.03); }),
+              ElementsAre(_, Pair(48, HasSubstr("(limit 2.0%)"))));
   EXPECT_THAT(
-      run_guard(1'000, [](Step step) { return observe_curvature(step == 9 ? 1 : 0); }),
-      ElementsAre(Pair(9, StartsWith("switches to fresh")), Pair(210, StartsWith("trial")),
-                  Pair(257, StartsWith("returns to stale")), Pair(799, HasSubstr("also ends with it"))));
+      run_guard(100,
+                [](Step step) { return StepObservation{step > 9 ? 1.02 : 1, {step == 9 ? 1.0 : 0, 0}}; }),
+      ElementsAre(_, Pair(48, HasSubstr("(limit 1.5%)"))));
 }
 
-TEST(GuardTest, ReturningNeedsHalfTheLimitAndALossThatKeepsUp) {
-  EXPECT_THAT(run_guard(700, [](Step step) { return observe_curvature(step == 9 ? 1 : 0.03); }),
-              ElementsAre(testing::_, Pair(210, HasSubstr("(limit 2.0%)"))));
-  EXPECT_THAT(run_guard(700, [](Step step) { return StepObservation{1.03, {step == 9 ? 1.0 : 0, 0}}; }),
-              ElementsAre(testing::_, Pair(210, StartsWith("trial")), Pair(257, StartsWith("stays fresh"))));
+TEST(GuardTest, DecisionsDoNotDependOnTheStepCount) {
+  const Scenario observe_step = [](Step step) { return observe_curvature(step % 150 == 9 ? 1 : 0); };
+  const std::map<Step, std::string> decisions = run_guard(3'000, observe_step);
+  for (const Step step_count : {50, 200, 700, 2'000}) {
+    EXPECT_EQ(run_guard(step_count, observe_step),
+              std::map(decisions.begin(), decisions.lower_bound(step_count)));
+  }
 }
 
 TEST(GuardTest, RefusesTheStateOfAnotherModel) {

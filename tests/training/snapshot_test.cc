@@ -74,7 +74,7 @@ TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
 // The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
 TEST(GuardSnapshotTest, RestoringDuringATrialAndTheReturnToStaleChangesNothing) {
   const MemoryGraph graph = make_memory_graph(200);
-  const JobConfig config = {.hidden = 16, .steps = 660, .learning_rate = 1e-4};
+  const JobConfig config = {.hidden = 16, .steps = 70, .learning_rate = 1e-4};
   const ModelSpec spec = make_model_spec(config, graph.get_info());
   Guard guard(spec, {});
   guard.observe_step(0, {.loss = 1, .curvatures = {1, 1}});
@@ -90,13 +90,36 @@ TEST(GuardSnapshotTest, RestoringDuringATrialAndTheReturnToStaleChangesNothing) 
     });
   };
   const proto::ModelState expected = run_from_initial_state(false).state;
-  ASSERT_THAT(join_guard_decisions(expected),
-              testing::MatchesRegex("trial.*returns to stale.*also ends with it"));
-  EXPECT_EQ(expected.history(400).max_staleness(), config.staleness);
+  ASSERT_THAT(join_guard_decisions(expected), testing::StartsWith("returns to stale"));
+  EXPECT_EQ(expected.history(60).max_staleness(), config.staleness);
   EXPECT_EQ(expected.history_size(), config.steps);
   EXPECT_EQ(expected.optimizer_step_count(), config.steps);
-  EXPECT_EQ(expected.discarded_step_count(), 48);
+  EXPECT_EQ(expected.discarded_step_count(), 32);
   EXPECT_TRUE(serialize_message(run_from_initial_state(true).state) == serialize_message(expected));
+}
+
+TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
+  const MemoryGraph graph = make_memory_graph(300);
+  JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2};
+  const proto::ModelState expected = run_job(graph, config, 3).state;
+  ASSERT_THAT(join_guard_decisions(expected), testing::MatchesRegex("switches to fresh.*returns to stale.*"));
+  for (const Step step_count : {30, 60, 90, 120}) {
+    config.steps = step_count;
+    std::vector<Snapshot> snapshots(3);
+    run_job(graph, config, 3, [&](Trainer& trainer, Transport& transport) {
+      if (trainer.get_model_state().step() + 1 == step_count) {
+        snapshots[transport.get_partition()] = trainer.take_snapshot();
+      }
+    });
+    config.steps = expected.step();
+    const JobOutcome extended = run_job(graph, config, 3, [&](Trainer& trainer, Transport& transport) {
+      if (trainer.get_model_state().step() == 0) {
+        const Snapshot& snapshot = snapshots[transport.get_partition()];
+        EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
+      }
+    });
+    EXPECT_TRUE(extended.state.weights() == expected.weights()) << "step_count=" << step_count;
+  }
 }
 
 const JobConfig kStale = {.hidden = 16, .steps = 30, .guard = false};
@@ -117,14 +140,16 @@ JobOutcome run_with_changed_caches(const std::function<Bytes(const Bytes&, const
   });
 }
 
-TEST(CacheRebuildTest, OneMissingOrOlderCacheRebuildsAllWithAFreshStep) {
+TEST(CacheRebuildTest, OneMissingOrOlderCacheRebuildsAllWithFreshSteps) {
   const JobOutcome missing = run_with_changed_caches([](const Bytes&, const Bytes&) { return Bytes(); });
   const JobOutcome older =
       run_with_changed_caches([](const Bytes& earlier, const Bytes&) { return earlier; });
   EXPECT_TRUE(missing.state.weights() == older.state.weights());
   EXPECT_TRUE(missing.state.history(12).is_fresh());
   EXPECT_EQ(missing.state.history(12).generation(), 2);
-  EXPECT_EQ(missing.state.history(13).max_staleness(), 1);
+  EXPECT_TRUE(missing.state.history(16).is_fresh());
+  EXPECT_FALSE(missing.state.history(17).is_fresh());
+  EXPECT_EQ(missing.state.history(17).max_staleness(), 1);
   EXPECT_THAT(
       missing.get_losses(),
       testing::Pointwise(testing::DoubleNear(0.03), run_job(make_memory_graph(600), kStale, 3).get_losses()));
