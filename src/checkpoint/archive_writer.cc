@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/checkpoint_directory.h"
+#include "checkpoint/piece_reader.h"
 
 namespace halograph {
 namespace {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "checkpoint/piece_writer.h"
 
 namespace halograph {

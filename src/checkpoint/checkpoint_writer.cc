@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint_writer.h"
 
 #include <array>
+#include <limits>
 
 #include "checkpoint/manifest.h"
 
@@ -37,6 +38,7 @@ struct CheckpointWriter::Session {
 // Only the writer's thread uses it, except for input.name.
 struct CheckpointWriter::PendingPiece {
   PiecePayload input;
+  Duration min_transfer_duration;
   std::optional<EncodedPiece> encoded;
   std::optional<proto::Member> remote_holder;
 };
@@ -54,6 +56,7 @@ struct CheckpointWriter::PendingCheckpoint {
   PieceList pieces;
   bool is_complete = false;
   bool is_urgent = false;
+  double max_bytes_per_second = std::numeric_limits<double>::infinity();
 
   // Only the writer's thread uses these.
   bool is_archive_finished = false;
@@ -129,10 +132,17 @@ void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
   const std::lock_guard lock(mutex_);
   for (PiecePayload& payload : payloads) {
-    checkpoint_->pieces.push_back(std::make_shared<PendingPiece>(PendingPiece{std::move(payload)}));
+    const Duration duration =
+        convert_to_duration(static_cast<double>(payload.payload.size()) / checkpoint_->max_bytes_per_second);
+    checkpoint_->pieces.push_back(std::make_shared<PendingPiece>(PendingPiece{std::move(payload), duration}));
   }
   checkpoint_->is_complete = is_last;
   loop_.wake_loop();
+}
+
+void CheckpointWriter::limit_transfer_rate(double bytes_per_second) {
+  const std::lock_guard lock(mutex_);
+  checkpoint_->max_bytes_per_second = bytes_per_second;
 }
 
 void CheckpointWriter::expedite_checkpoint() {
@@ -237,7 +247,10 @@ std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(Pen
   try {
     for (const auto& pending : pieces) {
       if (!store_.has_piece(job_id, pending->encoded->piece)) {
-        store_.store_piece(job_id, *pending->encoded);
+        store_.store_piece(job_id, *pending->encoded, [&] {
+          const std::lock_guard lock(mutex_);
+          throw_if_abandoned(checkpoint);
+        });
       }
     }
     current_target = target.worker();
@@ -320,15 +333,16 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
                 destination.local_member.machine());
   }
   const auto get_pace = [&] {
-    loop_.throw_if_stopping();
     const std::lock_guard lock(mutex_);
-    if (checkpoint_.get() != &checkpoint || !is_same_member(target, replica_target_)) {
-      throw_error(ErrorCode::kAborted, "the checkpoint or its replica target was replaced");
+    throw_if_abandoned(checkpoint);
+    if (!is_same_member(target, replica_target_)) {
+      throw_error(ErrorCode::kAborted, "the replica target was replaced");
     }
     return checkpoint.is_urgent ? TransferPace::kUrgent : TransferPace::kBackground;
   };
   const EncodedPiece& encoded = *pending.encoded;
-  const PieceTransfer transfer{target.address(), destination.job_id, encoded.piece, get_pace};
+  const PieceTransfer transfer{target.address(), destination.job_id, encoded.piece, get_pace,
+                               pending.min_transfer_duration};
   ReplicaClient& client = *checkpoint.session->client;
   if (pending.remote_holder && is_same_member(*pending.remote_holder, target)) {
     try {
@@ -343,6 +357,13 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
   pending.remote_holder.reset();
   client.write_range(transfer, 0, std::array<ByteView, 2>{encoded.header, encoded.payload});
   pending.remote_holder = target;
+}
+
+void CheckpointWriter::throw_if_abandoned(const PendingCheckpoint& checkpoint) const {
+  loop_.throw_if_stopping();
+  if (checkpoint_.get() != &checkpoint) {
+    throw_error(ErrorCode::kAborted, "the checkpoint of step {} was replaced", checkpoint.step);
+  }
 }
 
 void CheckpointWriter::publish_status(const PendingCheckpoint& checkpoint,

@@ -57,6 +57,8 @@ class CheckpointWriter {
   void begin_checkpoint(Step step, bool is_final);
   // The receipt follows the call with `is_last`.
   void add_pieces(std::vector<PiecePayload> payloads, bool is_last);
+  // Limits the rate at which the pieces that are added later travel to the replica target.
+  void limit_transfer_rate(double bytes_per_second);
   // Transfers the rest of the current checkpoint at the link's full speed.
   void expedite_checkpoint();
 
@@ -88,6 +90,8 @@ class CheckpointWriter {
   bool archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
   void archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
+  // Throws kAborted if `checkpoint` has been abandoned. Requires mutex_.
+  void throw_if_abandoned(const PendingCheckpoint& checkpoint) const;
   // Applies `update_status` unless `checkpoint` has been abandoned.
   void publish_status(const PendingCheckpoint& checkpoint,
                       const std::function<void(CheckpointStatus&)>& update_status);

@@ -27,9 +27,20 @@ class SystemWritableFile final : public WritableFile {
   explicit SystemWritableFile(const std::filesystem::path& path)
       : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
 
+  // New pages of the cache cost five times the processor time of a direct write. See
+  // journal/checkpoint-replication.md.
+  void bypass_page_cache() override {
+    if (set_direct_flag(true)) {
+      direct_block_.reserve(kHugePageBytes);
+    }
+  }
+
   void append_bytes(ByteView bytes) override {
-    file_.write_at(byte_count_, bytes);
-    byte_count_ += bytes.size();
+    if (direct_block_.capacity() > 0) {
+      append_to_direct_blocks(bytes);
+      return;
+    }
+    write_bytes(bytes);
     if (byte_count_ - submitted_byte_count_ >= kWritebackBytes) {
       // Starts writeback without waiting, so that sync_to_disk has little left to do. That call reports any
       // failure.
@@ -39,14 +50,46 @@ class SystemWritableFile final : public WritableFile {
     }
   }
 
-  void sync_to_disk() override { file_.sync_to_disk(); }
+  void sync_to_disk() override {
+    if (direct_block_.capacity() > 0) {
+      // A direct write must be a multiple of the device's block size.
+      if (!set_direct_flag(false)) {
+        throw_system_error("end direct writes to", file_.get_path().native());
+      }
+      write_bytes(view_bytes(std::exchange(direct_block_, LargeVector<char>())));
+    }
+    file_.sync_to_disk();
+  }
 
  private:
   static constexpr uint64_t kWritebackBytes = uint64_t{4} << 20;
 
+  // Fails on a file system without direct I/O.
+  bool set_direct_flag(bool is_direct) {
+    return ::fcntl(file_.get_descriptor(), F_SETFL, is_direct ? O_DIRECT : 0) == 0;
+  }
+
+  void append_to_direct_blocks(ByteView bytes) {
+    while (!bytes.empty()) {
+      const size_t offset = direct_block_.size();
+      direct_block_.resize(std::min(offset + bytes.size(), kHugePageBytes));
+      bytes.remove_prefix(bytes.copy(&direct_block_[offset], direct_block_.size() - offset));
+      if (direct_block_.size() == kHugePageBytes) {
+        write_bytes(view_bytes(direct_block_));
+        direct_block_.clear();
+      }
+    }
+  }
+
+  void write_bytes(ByteView bytes) {
+    file_.write_at(byte_count_, bytes);
+    byte_count_ += bytes.size();
+  }
+
   File file_;
   uint64_t byte_count_ = 0;
   uint64_t submitted_byte_count_ = 0;
+  LargeVector<char> direct_block_;  // page-aligned; without capacity unless writes are direct
 };
 
 class SystemFileSystem final : public FileSystem {

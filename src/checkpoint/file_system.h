@@ -17,6 +17,10 @@ class WritableFile {
  public:
   virtual ~WritableFile() = default;
 
+  // A hint before the first append_bytes: the file is large and is unlikely to be read soon. Its last bytes
+  // may then be invisible, and a failure to write them unreported, until sync_to_disk.
+  virtual void bypass_page_cache() {}
+
   virtual void append_bytes(ByteView bytes) = 0;
 
   // Makes the contents durable, but not the file's name. After a failure the contents are undefined.

@@ -68,22 +68,4 @@ void remove_temporary_files(FileSystem& file_system, const std::filesystem::path
   }
 }
 
-Bytes read_piece_payload(FileSystem& file_system, const std::filesystem::path& directory,
-                         const proto::Piece& piece) {
-  return decode_piece(piece,
-                      file_system.read_range(directory / get_piece_file_name(piece), 0, piece.byte_count()));
-}
-
-std::vector<proto::Piece> list_piece_files(FileSystem& file_system, const std::filesystem::path& directory) {
-  std::vector<proto::Piece> pieces;
-  for (const std::string& file_name : file_system.list_directory(directory)) {
-    std::optional<proto::Piece> piece = parse_piece_file_name(file_name);
-    if (const auto byte_count = piece ? file_system.get_file_size(directory / file_name) : std::nullopt) {
-      piece->set_byte_count(*byte_count);
-      pieces.push_back(std::move(*piece));
-    }
-  }
-  return pieces;
-}
-
 }  // namespace halograph

@@ -24,6 +24,9 @@ class PieceWriter {
   const proto::Piece& get_piece() const { return piece_; }
   uint64_t get_written_byte_count() const { return written_byte_count_; }
 
+  // See WritableFile::bypass_page_cache.
+  void bypass_page_cache() { file_->bypass_page_cache(); }
+
   // Throws kCorruption if `bytes` would exceed the piece's byte_count.
   void append_bytes(ByteView bytes);
 
@@ -45,12 +48,5 @@ class PieceWriter {
 
 // Removes the files that unfinished PieceWriters left in `directory`.
 void remove_temporary_files(FileSystem& file_system, const std::filesystem::path& directory);
-
-// Returns the payload of the file of `piece` in `directory`. Throws kNotFound, or as decode_piece does.
-Bytes read_piece_payload(FileSystem& file_system, const std::filesystem::path& directory,
-                         const proto::Piece& piece);
-
-// The piece files in `directory`, with their actual sizes. Their contents are not verified.
-std::vector<proto::Piece> list_piece_files(FileSystem& file_system, const std::filesystem::path& directory);
 
 }  // namespace halograph

@@ -19,7 +19,7 @@ struct FlowLimits {
 // A background chunk occupies a 400 Mbit/s link for 1.3 ms. See journal/checkpoint-replication.md.
 FlowLimits get_flow_limits(TransferPace pace) {
   return pace == TransferPace::kBackground ? FlowLimits{size_t{64} << 10, 1}
-                                           : FlowLimits{size_t{256} << 10, 8};
+                                           : FlowLimits{size_t{256} << 10, 16};
 }
 
 class ResponseQueue final : public ConnectionHandler {
@@ -67,6 +67,7 @@ class ReplicaClient::Session {
   Session(ReplicaClient& client, const PieceTransfer& transfer)
       : client_(client),
         transfer_(transfer),
+        next_chunk_time_(client.runtime_.get_time()),
         responses_(std::make_shared<ResponseQueue>(client.runtime_)),
         connection_(client.network_.open_connection(transfer.address, Service::kReplica, responses_)) {
     request_.set_job_id(transfer.job_id);
@@ -83,7 +84,7 @@ class ReplicaClient::Session {
 
   // Receives responses until the pace allows another request, and returns the size of its chunk.
   size_t wait_for_window(const std::function<void(ByteView)>& consume_chunk) {
-    const FlowLimits limits = get_flow_limits(transfer_.get_pace());
+    const FlowLimits limits = get_flow_limits(wait_for_schedule());
     receive_responses(limits.max_unanswered_count - 1, consume_chunk);
     return limits.chunk_bytes;
   }
@@ -91,11 +92,13 @@ class ReplicaClient::Session {
   void send_read_request(uint64_t offset, uint64_t byte_count) {
     request_.set_read_byte_count(byte_count);
     send_request(offset, byte_count);
+    schedule_next_chunk(byte_count);
   }
 
   void send_write_request(uint64_t offset, ByteView bytes) {
     request_.set_write_data(bytes.data(), bytes.size());
     send_request(offset, 0);
+    schedule_next_chunk(bytes.size());
   }
 
   void receive_responses(size_t max_unanswered_count, const std::function<void(ByteView)>& consume_chunk) {
@@ -116,6 +119,22 @@ class ReplicaClient::Session {
   }
 
  private:
+  void schedule_next_chunk(uint64_t chunk_size) {
+    const double share = static_cast<double>(chunk_size) / std::max<double>(transfer_.piece.byte_count(), 1);
+    next_chunk_time_ += convert_to_duration(share * convert_to_seconds(transfer_.min_background_duration));
+  }
+
+  TransferPace wait_for_schedule() {
+    while (true) {
+      const TransferPace pace = transfer_.get_pace();
+      const Duration delay = next_chunk_time_ - client_.runtime_.get_time();
+      if (pace == TransferPace::kUrgent || delay <= Duration{}) {
+        return pace;
+      }
+      client_.runtime_.sleep_for(std::min<Duration>(delay, kCancellationInterval));
+    }
+  }
+
   void send_request(uint64_t offset, uint64_t expected_size) {
     request_.set_offset(offset);
     connection_->send_message(request_.SerializeAsString());
@@ -142,6 +161,7 @@ class ReplicaClient::Session {
 
   ReplicaClient& client_;
   const PieceTransfer& transfer_;
+  Instant next_chunk_time_;
   std::shared_ptr<ResponseQueue> responses_;
   std::shared_ptr<Connection> connection_;
   proto::ReplicaRequest request_;

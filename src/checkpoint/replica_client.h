@@ -25,6 +25,8 @@ struct PieceTransfer {
   proto::Piece piece;
   // Called before each chunk and several times a second while waiting. It may throw to cancel the transfer.
   std::function<TransferPace()> get_pace = [] { return TransferPace::kUrgent; };
+  // At the background pace, the piece's chunks are spread evenly over at least this time.
+  Duration min_background_duration{};
 };
 
 // Thread-safe. Each call blocks and uses its own connection. Calls throw kNotFound if the worker has no

@@ -2,49 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 
 namespace halograph {
 namespace {
 
-// The generation in this piece's name is the highest that the worker has started. Its payload is empty.
-constexpr std::string_view kGenerationPieceName = "generation";
-constexpr uint64_t kVerificationBlockBytes = uint64_t{256} << 10;
-
-EncodedPiece encode_generation(Generation generation) {
-  return encode_piece(kGenerationPieceName, 0, generation, {});
-}
-
-bool is_metadata(const proto::Piece& piece) {
-  return piece.name() == kManifestPieceName || piece.name() == kGenerationPieceName;
-}
-
-bool is_deletable(const proto::Piece& piece, const proto::Retention& retention) {
-  if (is_history_piece(piece)) {
-    return std::ranges::any_of(retention.obsolete_history_pieces(),
-                               [&](const proto::Piece& obsolete) { return is_same_piece(obsolete, piece); });
-  }
-  return !is_metadata(piece) && is_checkpoint_obsolete(piece, retention);
-}
+constexpr size_t kStoreBlockBytes = size_t{16} << 20;
+constexpr uint64_t kMinUncachedBytes = uint64_t{4} << 20;
 
 }  // namespace
-
-bool is_checkpoint_obsolete(const proto::Piece& piece, const proto::Retention& retention) {
-  const bool is_retained = std::ranges::any_of(retention.retained(), [&](const proto::CheckpointId& id) {
-    return id.step() == piece.step() && id.generation() == piece.generation();
-  });
-  return !is_retained &&
-         (piece.step() < retention.saved_step() || piece.generation() < retention.generation());
-}
-
-const proto::Manifest* ReplicaStore::Job::find_durable_manifest() const {
-  if (files.contains(manifest_file_name)) {
-    return manifest.get();
-  }
-  return files.contains(previous_manifest_file_name) ? previous_manifest.get() : nullptr;
-}
 
 ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path directory,
                            std::function<void()> notify_change)
@@ -63,9 +30,7 @@ void ReplicaStore::load_job(const std::string& job_id) {
   // The previous process may have ended between a rename and its sync.
   for (const proto::Piece& piece : list_piece_files(file_system_, directory)) {
     job.unsynced_files.emplace(get_piece_file_name(piece), piece);
-    if (piece.name() == kGenerationPieceName) {
-      raise_generation(job_id, piece.generation());
-    }
+    job.inventory.raise_generation_to_piece(piece);
   }
   try {
     remove_temporary_files(file_system_, directory);
@@ -98,7 +63,9 @@ void ReplicaStore::sync_files(const std::string& job_id) {
     throw;
   }
   lock.lock();
-  jobs_[job_id].files.insert(files.begin(), files.end());
+  for (const auto& [file_name, piece] : files) {
+    jobs_[job_id].inventory.add_piece(piece);
+  }
   lock.unlock();
   for (const auto& [file_name, piece] : files) {
     if (piece.name() == kManifestPieceName) {
@@ -140,7 +107,11 @@ std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_
     create_job_directory(job_id);
   }
   try {
-    return std::make_unique<PieceWriter>(file_system_, directory, piece, ++writer_count_);
+    auto writer = std::make_unique<PieceWriter>(file_system_, directory, piece, ++writer_count_);
+    if (piece.byte_count() >= kMinUncachedBytes) {
+      writer->bypass_page_cache();
+    }
+    return writer;
   } catch (const Error&) {
     // The directory may have been deleted, so the next attempt creates it.
     lock.lock();
@@ -161,27 +132,29 @@ void ReplicaStore::commit_piece(const std::string& job_id, PieceWriter& writer) 
   }
   {
     const std::lock_guard lock(mutex_);
-    jobs_[job_id].files.insert_or_assign(get_piece_file_name(piece), piece);
+    jobs_[job_id].inventory.add_piece(piece);
   }
   publish_change();
 }
 
-void ReplicaStore::store_piece(const std::string& job_id, const EncodedPiece& encoded) {
+void ReplicaStore::store_piece(const std::string& job_id, const EncodedPiece& encoded,
+                               const std::function<void()>& finish_block) {
   const std::unique_ptr<PieceWriter> writer = create_writer(job_id, encoded.piece);
   writer->append_bytes(encoded.header);
-  writer->append_bytes(encoded.payload);
+  for (size_t offset = 0; offset < encoded.payload.size(); offset += kStoreBlockBytes) {
+    writer->append_bytes(ByteView(encoded.payload).substr(offset, kStoreBlockBytes));
+    if (finish_block) {
+      finish_block();
+    }
+  }
   commit_piece(job_id, *writer);
 }
 
 bool ReplicaStore::has_piece(const std::string& job_id, const proto::Piece& piece) const {
-  const std::string file_name = get_piece_file_name(piece);
+  validate_piece(piece);
   const std::lock_guard lock(mutex_);
   const auto job = jobs_.find(job_id);
-  if (job == jobs_.end()) {
-    return false;
-  }
-  const auto file = job->second.files.find(file_name);
-  return file != job->second.files.end() && file->second.byte_count() == piece.byte_count();
+  return job != jobs_.end() && job->second.inventory.has_piece(piece);
 }
 
 void ReplicaStore::read_or_discard(const std::string& job_id, const proto::Piece& piece,
@@ -196,7 +169,7 @@ void ReplicaStore::read_or_discard(const std::string& job_id, const proto::Piece
     if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kCorruption) {
       throw;
     }
-    delete_pieces(job_id, [&](const Job& /*job*/, const proto::Piece& stored_piece) {
+    delete_pieces(job_id, [&](const JobInventory& /*inventory*/, const proto::Piece& stored_piece) {
       const bool is_match = get_piece_file_name(stored_piece) == path.filename();
       if (is_match) {
         spdlog::warn("discarding a damaged replica of job {}: {}", job_id, error.what());
@@ -231,93 +204,52 @@ Bytes ReplicaStore::read_range(const std::string& job_id, const proto::Piece& pi
 void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece& piece,
                                    const std::function<void(uint64_t)>& finish_block) {
   read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
-    ChecksumStream checksum;
-    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kVerificationBlockBytes) {
-      const uint64_t block_size = std::min(kVerificationBlockBytes, piece.byte_count() - offset);
-      checksum.add_bytes(file_system_.read_range(path, offset, block_size));
-      if (finish_block) {
-        finish_block(block_size);
-      }
-    }
-    if (checksum.get_checksum() != piece.checksum()) {
-      throw_error(ErrorCode::kCorruption, "{} has checksum {}", path.native(), checksum.get_checksum());
-    }
+    verify_file_checksum(file_system_, path, piece, finish_block);
   });
 }
 
 void ReplicaStore::verify_size(const std::string& job_id, const proto::Piece& piece) {
-  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
-    if (const auto byte_count = file_system_.get_file_size(path); byte_count != piece.byte_count()) {
-      throw_error(ErrorCode::kCorruption, "{} {}, expected {} bytes", path.native(),
-                  byte_count ? fmt::format("has {} bytes", *byte_count) : "is missing", piece.byte_count());
-    }
-  });
+  read_or_discard(job_id, piece,
+                  [&](const std::filesystem::path& path) { verify_file_size(file_system_, path, piece); });
 }
 
 void ReplicaStore::raise_manifest(const proto::Manifest& manifest) {
   validate_job_id(manifest.job_id());
-  {
-    const std::lock_guard lock(mutex_);
-    Job& job = jobs_[manifest.job_id()];
-    if (job.manifest && !is_newer_manifest(manifest, *job.manifest)) {
-      return;
-    }
-    if (job.files.contains(job.manifest_file_name)) {
-      job.previous_manifest = job.manifest;
-      job.previous_manifest_file_name = job.manifest_file_name;
-    }
-    job.manifest = std::make_shared<const proto::Manifest>(manifest);
-    job.manifest_file_name = get_piece_file_name(encode_manifest(manifest).piece);
+  std::unique_lock lock(mutex_);
+  if (jobs_[manifest.job_id()].inventory.raise_manifest(manifest)) {
+    lock.unlock();
+    raise_generation(manifest.job_id(), manifest.generation());
   }
-  raise_generation(manifest.job_id(), manifest.generation());
 }
 
 void ReplicaStore::raise_generation(const std::string& job_id, Generation generation) {
   validate_job_id(job_id);
-  {
-    const std::lock_guard lock(mutex_);
-    Job& job = jobs_[job_id];
-    if (generation <= job.highest_generation) {
-      return;
-    }
-    job.highest_generation = generation;
-    job.generation_file_name = get_piece_file_name(encode_generation(generation).piece);
+  std::unique_lock lock(mutex_);
+  if (jobs_[job_id].inventory.raise_generation(generation)) {
+    lock.unlock();
+    publish_change();
   }
-  publish_change();
 }
 
 void ReplicaStore::flush_metadata(const std::string& job_id) {
   sync_files(job_id);
-  std::vector<EncodedPiece> missing_pieces;
-  {
-    const std::lock_guard lock(mutex_);
-    const auto entry = jobs_.find(job_id);
-    if (entry == jobs_.end()) {
-      return;
-    }
-    const Job& job = entry->second;
-    if (job.manifest && !job.files.contains(job.manifest_file_name)) {
-      missing_pieces.push_back(encode_manifest(*job.manifest));
-    }
-    if (job.highest_generation > 0 && !job.files.contains(job.generation_file_name)) {
-      missing_pieces.push_back(encode_generation(job.highest_generation));
-    }
+  std::unique_lock lock(mutex_);
+  const auto job = jobs_.find(job_id);
+  if (job == jobs_.end()) {
+    return;
   }
+  const std::vector<EncodedPiece> missing_pieces = job->second.inventory.encode_missing_metadata();
+  lock.unlock();
   for (const EncodedPiece& encoded : missing_pieces) {
     store_piece(job_id, encoded);
   }
-  delete_pieces(job_id, [](const Job& job, const proto::Piece& piece) {
-    const std::string& successor =
-        piece.name() == kManifestPieceName ? job.manifest_file_name : job.generation_file_name;
-    return is_metadata(piece) && job.files.contains(successor) && get_piece_file_name(piece) != successor;
-  });
+  delete_pieces(job_id, &JobInventory::is_superseded_metadata);
 }
 
 void ReplicaStore::apply_retention(const proto::Retention& retention) {
   if (!retention.is_deleted()) {
-    delete_pieces(retention.job_id(), [&](const Job& job, const proto::Piece& piece) {
-      return (!job.manifest || job.manifest->step() <= retention.saved_step()) &&
-             is_deletable(piece, retention);
+    delete_pieces(retention.job_id(), [&](const JobInventory& inventory, const proto::Piece& piece) {
+      return inventory.is_released_by(piece, retention);
     });
     return;
   }
@@ -332,8 +264,9 @@ void ReplicaStore::apply_retention(const proto::Retention& retention) {
   }
 }
 
-void ReplicaStore::delete_pieces(const std::string& job_id,
-                                 const std::function<bool(const Job&, const proto::Piece&)>& is_selected) {
+void ReplicaStore::delete_pieces(
+    const std::string& job_id,
+    const std::function<bool(const JobInventory&, const proto::Piece&)>& is_selected) {
   std::vector<std::string> file_names;
   {
     const std::lock_guard lock(mutex_);
@@ -341,13 +274,9 @@ void ReplicaStore::delete_pieces(const std::string& job_id,
     if (job == jobs_.end()) {
       return;
     }
-    std::erase_if(job->second.files, [&](const auto& file) {
-      const bool is_deleted = is_selected(job->second, file.second);
-      if (is_deleted) {
-        file_names.push_back(file.first);
-      }
-      return is_deleted;
-    });
+    JobInventory& inventory = job->second.inventory;
+    file_names =
+        inventory.remove_pieces([&](const proto::Piece& piece) { return is_selected(inventory, piece); });
   }
   for (const std::string& file_name : file_names) {
     try {
@@ -371,21 +300,22 @@ void ReplicaStore::publish_change() {
 Generation ReplicaStore::get_highest_generation(const std::string& job_id) const {
   const std::lock_guard lock(mutex_);
   const auto job = jobs_.find(job_id);
-  return job == jobs_.end() ? 0 : job->second.highest_generation;
+  return job == jobs_.end() ? 0 : job->second.inventory.get_generation();
 }
 
 Step ReplicaStore::get_highest_manifest_step(const std::string& job_id) const {
   const std::lock_guard lock(mutex_);
   const auto job = jobs_.find(job_id);
-  return job == jobs_.end() || !job->second.manifest ? -1 : job->second.manifest->step();
+  const proto::Manifest* manifest = job == jobs_.end() ? nullptr : job->second.inventory.get_manifest();
+  return manifest != nullptr ? manifest->step() : -1;
 }
 
 std::vector<proto::Manifest> ReplicaStore::get_manifests() const {
   const std::lock_guard lock(mutex_);
   std::vector<proto::Manifest> manifests;
   for (const auto& [job_id, job] : jobs_) {
-    if (job.manifest) {
-      manifests.push_back(*job.manifest);
+    if (const proto::Manifest* manifest = job.inventory.get_manifest()) {
+      manifests.push_back(*manifest);
     }
   }
   return manifests;
@@ -394,21 +324,9 @@ std::vector<proto::Manifest> ReplicaStore::get_manifests() const {
 std::vector<proto::StoredJob> ReplicaStore::get_inventory() const {
   const std::lock_guard lock(mutex_);
   std::vector<proto::StoredJob> inventory;
+  inventory.reserve(jobs_.size());
   for (const auto& [job_id, job] : jobs_) {
-    proto::StoredJob& stored_job = inventory.emplace_back();
-    stored_job.set_job_id(job_id);
-    stored_job.set_highest_generation(job.highest_generation);
-    const proto::Manifest* manifest = job.find_durable_manifest();
-    stored_job.set_manifest_step(manifest ? manifest->step() : -1);
-    if (manifest) {
-      stored_job.set_manifest_generation(manifest->generation());
-      stored_job.set_manifest_revision(manifest->revision());
-    }
-    for (const auto& [file_name, piece] : job.files) {
-      if (!is_metadata(piece)) {
-        *stored_job.add_pieces() = piece;
-      }
-    }
+    inventory.push_back(job.inventory.describe_job(job_id));
   }
   return inventory;
 }
@@ -427,7 +345,7 @@ std::vector<StoredPiece> ReplicaStore::get_all_pieces() const {
   const std::lock_guard lock(mutex_);
   std::vector<StoredPiece> pieces;
   for (const auto& [job_id, job] : jobs_) {
-    for (const auto& [file_name, piece] : job.files) {
+    for (const auto& [file_name, piece] : job.inventory.get_files()) {
       pieces.push_back({job_id, piece});
     }
   }

@@ -6,8 +6,8 @@
 #include <map>
 #include <mutex>
 
+#include "checkpoint/job_inventory.h"
 #include "checkpoint/piece_writer.h"
-#include "control.pb.h"
 
 namespace halograph {
 
@@ -15,9 +15,6 @@ struct StoredPiece {
   std::string job_id;
   proto::Piece piece;
 };
-
-// Whether `retention` gives up the checkpoint that wrote `piece`.
-bool is_checkpoint_obsolete(const proto::Piece& piece, const proto::Retention& retention);
 
 // Thread-safe. A piece enters the inventory only once it is durable, and leaves it when a read finds its file
 // missing or damaged; that read throws kNotFound. `file_system` must outlive the store.
@@ -31,7 +28,9 @@ class ReplicaStore {
 
   std::unique_ptr<PieceWriter> create_writer(const std::string& job_id, const proto::Piece& piece);
   void commit_piece(const std::string& job_id, PieceWriter& writer);
-  void store_piece(const std::string& job_id, const EncodedPiece& encoded);
+  // `finish_block` is called every few megabytes, and may throw to cancel the write.
+  void store_piece(const std::string& job_id, const EncodedPiece& encoded,
+                   const std::function<void()>& finish_block = {});
 
   bool has_piece(const std::string& job_id, const proto::Piece& piece) const;
   // Verifies the checksum.
@@ -69,21 +68,10 @@ class ReplicaStore {
 
  private:
   struct Job {
-    std::map<std::string, proto::Piece> files;  // by file name
+    JobInventory inventory;
     // Files that may exist under a name that is not durable, because a sync of the directory failed.
     std::map<std::string, proto::Piece> unsynced_files;
     bool has_durable_directory = false;
-    Generation highest_generation = 0;
-    std::shared_ptr<const proto::Manifest> manifest;
-    // The file names that hold the two values above; empty without a value.
-    std::string generation_file_name;
-    std::string manifest_file_name;
-    // The latest manifest that `manifest` replaced while its file existed. Its file stays until the new one
-    // is durable.
-    std::shared_ptr<const proto::Manifest> previous_manifest;
-    std::string previous_manifest_file_name;
-
-    const proto::Manifest* find_durable_manifest() const;
   };
 
   void load_job(const std::string& job_id);
@@ -97,7 +85,7 @@ class ReplicaStore {
                        const std::function<void(const std::filesystem::path&)>& read_file);
   // Removes the selected pieces from the inventory, then deletes their files.
   void delete_pieces(const std::string& job_id,
-                     const std::function<bool(const Job&, const proto::Piece&)>& is_selected);
+                     const std::function<bool(const JobInventory&, const proto::Piece&)>& is_selected);
   void publish_change();
 
   FileSystem& file_system_;

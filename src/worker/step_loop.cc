@@ -4,6 +4,10 @@ namespace halograph {
 namespace {
 
 constexpr std::chrono::milliseconds kCommitTimeout{500};
+// A periodic checkpoint's replica travels at a rate that takes a few percent of the processor's time, but
+// within this share of the interval. See journal/checkpoint-replication.md.
+constexpr double kTransferBytesPerThreadSecond = 4 << 20;
+constexpr double kMaxTransferShare = 1.0 / 3;
 
 void update_summary(proto::StepSummary& summary, const proto::StepRecord& record) {
   summary.set_loss(record.loss());
@@ -143,11 +147,20 @@ PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
 }
 
 void StepLoop::save_checkpoint(const RunOrders& orders) {
+  CheckpointWriter& writer = context_.checkpoint_writer;
+  // It comes first, so that a checkpoint that it replaces is freed before the copy.
+  writer.begin_checkpoint(get_step(), /*is_final=*/false);
   std::optional<HistorySegment> segment = context_.trainer.seal_history(context_.history_piece_record_count);
   Snapshot snapshot = context_.trainer.take_snapshot();
   snapshot_step_ = snapshot.step;
-  context_.last_snapshot_time = context_.runtime.get_time();
+  const Instant now = context_.runtime.get_time();
+  const double interval_seconds = convert_to_seconds(now - std::exchange(context_.last_snapshot_time, now));
   has_waited_for_commit_ = false;
+  if (orders.requested_checkpoint_step <= orders.saved_step && interval_seconds > 0) {
+    writer.limit_transfer_rate(
+        std::max(kTransferBytesPerThreadSecond * context_.thread_count,
+                 static_cast<double>(snapshot.cache_state.size()) / (kMaxTransferShare * interval_seconds)));
+  }
 
   std::vector<PiecePayload> payloads;
   if (segment && context_.mesh.get_partition() == 0) {
@@ -155,10 +168,9 @@ void StepLoop::save_checkpoint(const RunOrders& orders) {
   }
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
   payloads.push_back({get_cache_piece_name(context_.mesh.get_partition()), std::move(snapshot.cache_state)});
-  context_.checkpoint_writer.begin_checkpoint(snapshot.step, /*is_final=*/false);
-  context_.checkpoint_writer.add_pieces(std::move(payloads), /*is_last=*/true);
+  writer.add_pieces(std::move(payloads), /*is_last=*/true);
   if (orders.pause_at_checkpoint) {
-    context_.checkpoint_writer.expedite_checkpoint();
+    writer.expedite_checkpoint();
   }
 }
 
@@ -168,9 +180,9 @@ void StepLoop::save_final_checkpoint() {
   const PartitionId partition = context_.mesh.get_partition();
   CheckpointWriter& writer = context_.checkpoint_writer;
   wait_for_commit();
-  Bytes cache_state = context_.trainer.take_snapshot().cache_state;
   writer.begin_checkpoint(get_step(), /*is_final=*/true);
   writer.expedite_checkpoint();
+  Bytes cache_state = context_.trainer.take_snapshot().cache_state;
   writer.add_pieces(make_payload_list({get_cache_piece_name(partition), std::move(cache_state)}),
                     /*is_last=*/false);
 

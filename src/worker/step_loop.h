@@ -21,6 +21,7 @@ struct StepLoopContext {
   Trainer& trainer;
   PeerMesh& mesh;
   CheckpointWriter& checkpoint_writer;
+  int thread_count;
   // In steps. With 0, checkpoint_period applies.
   Step checkpoint_interval;
   Duration checkpoint_period;

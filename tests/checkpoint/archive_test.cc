@@ -3,6 +3,7 @@
 #include "checkpoint/archive_writer.h"
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "common/files.h"
 #include "tests/checkpoint/piece_factory.h"
 #include "tests/support/error_matchers.h"

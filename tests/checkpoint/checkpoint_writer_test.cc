@@ -2,6 +2,7 @@
 
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "tests/checkpoint/storage_fixture.h"
 
 namespace halograph {
@@ -87,6 +88,18 @@ TEST_F(CheckpointWriterTest, RecreatesCopiesThatAreLostBeforeTheCommit) {
     EXPECT_THROW(node->store.verify_checksum(kJobId, cache_.piece), Error);
     EXPECT_TRUE(wait_until([&] { return node->store.has_piece(kJobId, cache_.piece); }));
   }
+}
+
+TEST_F(CheckpointWriterTest, KeepsToItsTransferRateUntilItIsExpedited) {
+  writer_.set_replica_target(remote_.member);
+  writer_.begin_checkpoint(10, /*is_final=*/false);
+  writer_.limit_transfer_rate(/*bytes_per_second=*/100);
+  writer_.add_pieces({{"model", "weights", /*is_sent_to_others=*/false}, {"cache-0", cache_.payload}}, true);
+  ASSERT_TRUE(wait_until([&] { return remote_.file_system.get_used_byte_count() > kPieceHeaderBytes; }));
+  runtime_.sleep_for(std::chrono::milliseconds(200));
+  EXPECT_LT(remote_.file_system.get_used_byte_count(), 66'000);
+  writer_.expedite_checkpoint();
+  expect_receipt(remote_);
 }
 
 TEST_F(CheckpointWriterTest, WaitsForTheLastPiecesOfAFinalCheckpoint) {

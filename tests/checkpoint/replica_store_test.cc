@@ -2,6 +2,7 @@
 
 #include "checkpoint/manifest.h"
 #include "common/files.h"
+#include "common/large_vector.h"
 #include "tests/checkpoint/piece_factory.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/memory_file_system.h"
@@ -220,6 +221,30 @@ TEST_F(ReplicaStoreTest, IgnoresADamagedManifestAtTheStart) {
   file_system_.overwrite_file(get_path(encoded.piece), Bytes(encoded.piece.byte_count(), 'x'));
   restart_store();
   EXPECT_EQ(store_->get_inventory().at(0).manifest_step(), -1);
+}
+
+TEST_F(ReplicaStoreTest, ACancelledWriteLeavesNoFile) {
+  const auto cancel_write = [] { throw Error(ErrorCode::kAborted, "cancelled"); };
+  EXPECT_THAT([&] { store_->store_piece(kJobId, model_, cancel_write); },
+              throws_error(ErrorCode::kAborted, "cancelled"));
+  EXPECT_FALSE(store_->has_piece(kJobId, model_.piece));
+  EXPECT_EQ(file_system_.get_used_byte_count(), 0);
+}
+
+TEST(SystemFileSystemTest, WritesEverySizePastThePageCache) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "file";
+  const Bytes source = make_piece("cache-0", 10, 1, size_t{5} << 20).payload;
+  for (const size_t size :
+       {size_t{0}, size_t{1}, kHugePageBytes - 1, kHugePageBytes, 2 * kHugePageBytes + 1}) {
+    const ByteView contents = ByteView(source).substr(0, size);
+    const std::unique_ptr<WritableFile> file = get_system_file_system().create_file(path);
+    file->bypass_page_cache();
+    file->append_bytes(contents.substr(0, size / 3));
+    file->append_bytes(contents.substr(size / 3));
+    file->sync_to_disk();
+    EXPECT_TRUE(read_file(path) == contents) << "size=" << size;
+  }
 }
 
 TEST(SystemFileSystemTest, HoldsAStoreAcrossRestarts) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "checkpoint/piece_writer.h"
 #include "tests/net/network_fixture.h"
 #include "tests/support/memory_dataset.h"

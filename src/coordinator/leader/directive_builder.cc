@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
-#include "checkpoint/replica_store.h"
+#include "checkpoint/retention.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/rollback_recovery.h"
