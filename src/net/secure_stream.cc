@@ -99,32 +99,21 @@ asio::awaitable<Service> SecureStream::authenticate_as_server(StreamCredentials&
 }
 
 asio::awaitable<size_t> SecureStream::read_bytes(std::span<char> buffer, size_t min_byte_count) {
-  const auto read_from = [&](auto& stream) {
-    return asio::async_read(stream, asio::buffer(buffer.data(), buffer.size()),
-                            asio::transfer_at_least(min_byte_count), asio::use_awaitable);
-  };
-  return tls_stream_ ? read_from(*tls_stream_) : read_from(socket_);
+  return tls_stream_ ? tls_stream_->read_bytes(buffer, min_byte_count)
+                     : asio::async_read(socket_, asio::buffer(buffer.data(), buffer.size()),
+                                        asio::transfer_at_least(min_byte_count), asio::use_awaitable);
 }
 
 asio::awaitable<void> SecureStream::write_bytes(ByteView bytes) {
   if (tls_stream_) {
-    // Each TLS record is a system call of its own. Corking lets them share packets.
-    const bool has_several_records = bytes.size() > SSL3_RT_MAX_PLAIN_LENGTH;
-    if (has_several_records) {
-      set_tcp_option(socket_, TCP_CORK, 1);
-    }
-    co_await asio::async_write(*tls_stream_, asio::buffer(bytes), asio::use_awaitable);
-    if (has_several_records) {
-      set_tcp_option(socket_, TCP_CORK, 0);
-    }
+    co_await tls_stream_->write_bytes(bytes);
   } else {
     plain_sent_byte_count_ += co_await asio::async_write(socket_, asio::buffer(bytes), asio::use_awaitable);
   }
 }
 
-uint64_t SecureStream::get_sent_byte_count() {
-  return tls_stream_ ? BIO_number_written(SSL_get_wbio(tls_stream_->native_handle()))
-                     : plain_sent_byte_count_;
+uint64_t SecureStream::get_sent_byte_count() const {
+  return tls_stream_ ? tls_stream_->get_sent_byte_count() : plain_sent_byte_count_;
 }
 
 asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials,
@@ -140,7 +129,7 @@ asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials
     co_return;
   }
   tls_stream_.emplace(socket_, credentials.get_tls_context());
-  co_await tls_stream_->async_handshake(role, asio::use_awaitable);
+  co_await tls_stream_->perform_handshake(role);
 }
 
 asio::awaitable<Bytes> SecureStream::read_field(size_t byte_count) {

@@ -1,13 +1,8 @@
 // A TCP stream between two processes that have proved their membership of the cluster.
 #pragma once
 
-// Boost 1.81's awaitable.hpp uses std::exchange without including its header.
-#include <utility>
+#include "net/tls_stream.h"
 
-#include <boost/asio/awaitable.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/asio/use_awaitable.hpp>
 #include <filesystem>
 #include <optional>
 #include <span>
@@ -15,8 +10,6 @@
 #include "net/network.h"
 
 namespace halograph {
-
-namespace asio = boost::asio;
 
 // The cluster secret and the TLS settings. Used on one thread.
 class StreamCredentials {
@@ -55,7 +48,7 @@ class SecureStream {
   asio::awaitable<size_t> read_bytes(std::span<char> buffer, size_t min_byte_count);
   asio::awaitable<void> write_bytes(ByteView bytes);
 
-  uint64_t get_sent_byte_count();
+  uint64_t get_sent_byte_count() const;
 
  private:
   asio::awaitable<void> start_session(StreamCredentials& credentials,
@@ -64,7 +57,7 @@ class SecureStream {
   Bytes compute_proof(const StreamCredentials& credentials, ByteView role, ByteView transcript) const;
 
   asio::ip::tcp::socket socket_;
-  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
+  std::optional<TlsStream> tls_stream_;
   // Without TLS the proofs cover the server's port, so that a process on another port cannot relay them.
   uint16_t bound_server_port_ = 0;
   uint64_t plain_sent_byte_count_ = 0;

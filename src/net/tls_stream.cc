@@ -1,0 +1,105 @@
+#include "net/tls_stream.h"
+
+#include <openssl/err.h>
+
+#include <boost/asio/write.hpp>
+
+namespace halograph {
+namespace {
+
+// In each direction: five records, which hold a batch of small messages or one chunk of a replica.
+constexpr size_t kBufferBytes = size_t{81} << 10;
+
+// Asio's default would split a write at 64 KiB.
+constexpr auto kTransferAll = [](const boost::system::error_code& error, size_t /*sent_byte_count*/) {
+  return error ? 0 : kBufferBytes;
+};
+
+boost::system::error_code take_tls_error() {
+  const auto code = static_cast<int>(ERR_get_error());
+  return code != 0 ? boost::system::error_code(code, asio::error::get_ssl_category())
+                   : make_error_code(asio::error::eof);
+}
+
+}  // namespace
+
+TlsStream::TlsStream(asio::ip::tcp::socket& socket, asio::ssl::context& context)
+    : socket_(socket), session_(SSL_new(context.native_handle()), SSL_free), socket_end_(nullptr, BIO_free) {
+  BIO* session_end = nullptr;
+  BIO* socket_end = nullptr;
+  if (!session_ || BIO_new_bio_pair(&session_end, kBufferBytes, &socket_end, kBufferBytes) != 1) {
+    throw std::bad_alloc();
+  }
+  socket_end_.reset(socket_end);
+  SSL_set_bio(session_.get(), session_end, session_end);
+}
+
+asio::awaitable<void> TlsStream::perform_handshake(asio::ssl::stream_base::handshake_type role) {
+  SSL* session = session_.get();
+  while (true) {
+    ERR_clear_error();
+    const int status = SSL_get_error(
+        session, role == asio::ssl::stream_base::server ? SSL_accept(session) : SSL_connect(session));
+    if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ && status != SSL_ERROR_WANT_WRITE) {
+      const boost::system::error_code error = take_tls_error();
+      co_await send_records();  // The alert tells the peer that it was rejected.
+      throw boost::system::system_error(error);
+    }
+    co_await send_records();
+    if (status == SSL_ERROR_NONE) {
+      co_return;
+    }
+    if (status == SSL_ERROR_WANT_READ) {
+      co_await receive_records();
+    }
+  }
+}
+
+asio::awaitable<size_t> TlsStream::read_bytes(std::span<char> buffer, size_t min_byte_count) {
+  size_t read_byte_count = 0;
+  while (read_byte_count < min_byte_count) {
+    const std::span<char> remainder = buffer.subspan(read_byte_count);
+    ERR_clear_error();
+    if (size_t count = 0; SSL_read_ex(session_.get(), remainder.data(), remainder.size(), &count) == 1) {
+      read_byte_count += count;
+    } else if (SSL_get_error(session_.get(), 0) == SSL_ERROR_WANT_READ) {
+      co_await receive_records();
+    } else {
+      throw boost::system::system_error(take_tls_error());
+    }
+  }
+  co_return read_byte_count;
+}
+
+// OpenSSL continues an incomplete write when it is called again with the same arguments.
+asio::awaitable<void> TlsStream::write_bytes(ByteView bytes) {
+  for (bool is_complete = bytes.empty(); !is_complete;) {
+    size_t count = 0;
+    ERR_clear_error();
+    is_complete = SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &count) == 1;
+    if (!is_complete && SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_WRITE) {
+      throw boost::system::system_error(take_tls_error());
+    }
+    co_await send_records();
+  }
+}
+
+// The session has consumed the whole buffer, so all of it is free.
+asio::awaitable<void> TlsStream::receive_records() {
+  char* space = nullptr;
+  const int capacity = BIO_nwrite0(socket_end_.get(), &space);
+  check_invariant(capacity > 0, "the buffer of received records has space");
+  const size_t count = co_await socket_.async_read_some(asio::buffer(space, capacity), asio::use_awaitable);
+  BIO_nwrite(socket_end_.get(), &space, static_cast<int>(count));
+}
+
+asio::awaitable<void> TlsStream::send_records() {
+  while (BIO_ctrl_pending(socket_end_.get()) > 0) {
+    char* records = nullptr;
+    const int count = BIO_nread0(socket_end_.get(), &records);
+    co_await asio::async_write(socket_, asio::buffer(records, count), kTransferAll, asio::use_awaitable);
+    BIO_nread(socket_end_.get(), &records, count);
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,45 @@
+// TLS on a TCP socket, with several records per system call. Asio's stream makes one call per record.
+#pragma once
+
+// Boost 1.81's awaitable.hpp uses std::exchange without including its header.
+#include <utility>
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <memory>
+#include <span>
+
+#include "common/bytes.h"
+
+namespace halograph {
+
+namespace asio = boost::asio;
+
+// Methods throw boost::system::system_error, in Asio's SSL category if TLS itself fails. After the handshake,
+// one read and one write may overlap. `socket` must outlive the stream.
+class TlsStream {
+ public:
+  TlsStream(asio::ip::tcp::socket& socket, asio::ssl::context& context);
+
+  asio::awaitable<void> perform_handshake(asio::ssl::stream_base::handshake_type role);
+
+  // Reads at least `min_byte_count` bytes, and returns how many.
+  asio::awaitable<size_t> read_bytes(std::span<char> buffer, size_t min_byte_count);
+  asio::awaitable<void> write_bytes(ByteView bytes);
+
+  // With the records' overhead and the handshake.
+  uint64_t get_sent_byte_count() const { return BIO_number_written(SSL_get_wbio(session_.get())); }
+
+ private:
+  asio::awaitable<void> receive_records();
+  asio::awaitable<void> send_records();
+
+  asio::ip::tcp::socket& socket_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  // One end of a pair of buffers. session_ owns the other.
+  std::unique_ptr<BIO, decltype(&BIO_free)> socket_end_;
+};
+
+}  // namespace halograph
