@@ -1,5 +1,6 @@
 #include "model/feature_store.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace halograph {
@@ -22,6 +23,29 @@ void join_values(const uint16_t* rounded, const uint16_t* lower_halves, size_t c
 }
 
 }  // namespace
+
+FeatureStore::FeatureStore(ElementType type, uint32_t feature_count, std::span<const float> owned_values,
+                           std::span<const float> halo_values, TileScheduler& scheduler)
+    : features_(type, (owned_values.size() + halo_values.size()) / feature_count, feature_count) {
+  const MatrixView view = features_.get_view();
+  const size_t padding_count = view.stride - feature_count;
+  lower_halves_.resize(type == ElementType::kBfloat16 ? size_t{view.row_count} * view.stride : 0);
+  scheduler.run_tiles({0, view.row_count}, [&](const Tile& tile) {
+    for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
+      const size_t index = row * feature_count;
+      const float* values =
+          index < owned_values.size() ? &owned_values[index] : &halo_values[index - owned_values.size()];
+      if (type == ElementType::kBfloat16) {
+        uint16_t* lower_halves = &lower_halves_[row * view.stride];
+        split_values(values, feature_count, view.get_row<uint16_t>(row), lower_halves);
+        std::fill_n(view.get_row<uint16_t>(row) + feature_count, padding_count, 0);
+        std::fill_n(lower_halves + feature_count, padding_count, 0);
+      } else {
+        std::fill_n(std::copy_n(values, feature_count, view.get_row(row)), padding_count, 0);
+      }
+    }
+  });
+}
 
 void FeatureStore::convert_values(ElementType type, TileScheduler& scheduler) {
   const MatrixView source = features_.get_view();

@@ -1,7 +1,7 @@
 // The input features of a partition's owned and halo rows.
 #pragma once
 
-#include <utility>
+#include <span>
 
 #include "kernels/matrix.h"
 #include "model/tile_scheduler.h"
@@ -12,8 +12,9 @@ namespace halograph {
 // value it keeps the lower half of the fp32 value.
 class FeatureStore {
  public:
-  // `features` is fp32.
-  explicit FeatureStore(Matrix features) : features_(std::move(features)) {}
+  // `owned_values` and `halo_values` are rows of `feature_count` values, without padding.
+  FeatureStore(ElementType type, uint32_t feature_count, std::span<const float> owned_values,
+               std::span<const float> halo_values, TileScheduler& scheduler);
 
   const Matrix& get_matrix() const { return features_; }
 

@@ -26,23 +26,15 @@ std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
   return rows;
 }
 
-// Pads the owned rows' features and fetches the halo rows'.
-Matrix load_features(LocalGraph& graph, StaticExchange& exchange, TileScheduler& scheduler) {
-  const size_t feature_count = graph.feature_count;
-  Matrix features(kFloat32, graph.owned_count + graph.halo_count, feature_count);
-  const MatrixView view = features.get_view();
-  scheduler.run_tiles({0, graph.owned_count}, [&](const Tile& tile) {
-    for (size_t row = tile.get_rows().begin; row < tile.get_rows().end; ++row) {
-      float* padding = std::copy_n(&graph.features[row * feature_count], feature_count, view.get_row(row));
-      std::fill(padding, view.get_row(row + 1), 0);
-    }
-  });
-  graph.features = LargeVector<float>();
-  const size_t row_bytes = view.get_stride_bytes();
-  const size_t owned_bytes = graph.owned_count * row_bytes;
-  const std::span bytes(static_cast<std::byte*>(view.data), view.row_count * row_bytes);
-  exchange.fetch_halo_rows(bytes.first(owned_bytes), bytes.subspan(owned_bytes), row_bytes);
-  return features;
+// Takes the owned rows' features from `graph` and fetches the halo rows'.
+FeatureStore load_features(ElementType type, LocalGraph& graph, StaticExchange& exchange,
+                           TileScheduler& scheduler) {
+  const LargeVector<float> owned_values = std::move(graph.features);
+  LargeVector<float> halo_values(size_t{graph.halo_count} * graph.feature_count);
+  exchange.fetch_halo_rows(std::as_bytes(std::span(owned_values)),
+                           std::as_writable_bytes(std::span(halo_values)),
+                           graph.feature_count * sizeof(float));
+  return {type, graph.feature_count, owned_values, halo_values, scheduler};
 }
 
 class TiledModel final : public Model {
@@ -56,7 +48,7 @@ class TiledModel final : public Model {
               graph.interior_begin,
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
-              FeatureStore(load_features(graph, exchange, scheduler_))},
+              load_features(training_type_, graph, exchange, scheduler_)},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),

@@ -97,7 +97,9 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
       partial_message_ = std::move(frame);
     } else {
       if (partial_message_.size() + frame.size() > partial_message_.capacity()) {
-        reserve_large_bytes(partial_message_, 2 * (partial_message_.size() + frame.size()));
+        // Each growth copies the message to new pages, whereas spare capacity is never touched.
+        const size_t growth_factor = partial_message_.size() < kHugePageBytes ? 2 : 8;
+        reserve_large_bytes(partial_message_, growth_factor * (partial_message_.size() + frame.size()));
       }
       partial_message_ += frame;
     }
