@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "checkpoint/piece_reader.h"
 #include "checkpoint/piece_writer.h"
 
 namespace halograph {
