@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMaintenanceInterval = 250ms;
 // Maintenance that runs later than this means that the process itself was paused.
 constexpr Duration kMinPause = 1s;
-constexpr size_t kRoundTripSampleCount = 128;
+constexpr size_t kRoundTripSampleCount = 32;
 
 using LinkId = std::pair<PartitionId, Lane>;
 

@@ -130,6 +130,14 @@ TEST_F(StragglerDetectorTest, StragglerMustBeSlowerThanTheNextSlowestWorker) {
   EXPECT_DOUBLE_EQ(get_estimate().healthy_pace_seconds, 2 * kBusySeconds);
 }
 
+TEST_F(StragglerDetectorTest, MachinesOfDifferentSpeedsAreNoNoise) {
+  timings_[0].busy_seconds *= 0.6;
+  run_steps(50);
+  timings_[2].busy_seconds *= 3;
+  run_steps(12);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.28, 1e-9), 1));
+}
+
 TEST_F(StragglerDetectorTest, StarvationNeedsNoEarlierStepsAsAReference) {
   set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
   timings_[1].busy_seconds *= 2;

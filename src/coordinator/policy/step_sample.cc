@@ -68,18 +68,6 @@ std::vector<double> compute_relative_rates(std::vector<double> seconds,
   return seconds;
 }
 
-double compute_spread(std::span<const double> slowdowns, std::span<const PartitionTiming> timings) {
-  // A relieved or empty partition has too little work to compare.
-  std::vector<double> values;
-  for (size_t index = 0; index < slowdowns.size(); ++index) {
-    if (timings[index].planned_speed == 1 && slowdowns[index] > 0) {
-      values.push_back(slowdowns[index]);
-    }
-  }
-  std::ranges::sort(values);
-  return values.empty() ? 1 : compute_median(values) / values[values.size() / 10];
-}
-
 }  // namespace
 
 std::optional<StepSample> make_step_sample(Step step, Instant time,
@@ -101,8 +89,7 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
       .time = time,
       .step_seconds = compute_median_of(
           timings, [](const auto& timing) { return timing.busy_seconds + timing.wait_seconds; }),
-      .longest_busy_seconds = std::ranges::max(busy_seconds),
-      .spread = compute_spread(own_slowdowns, timings)};
+      .longest_busy_seconds = std::ranges::max(busy_seconds)};
 
   const double median_seconds = compute_median(own_seconds);
   const double min_busy_seconds =

@@ -52,8 +52,6 @@ struct StepSample {
   // Of the median partition.
   double step_seconds = 0;
   double longest_busy_seconds = 0;
-  // The median time per unit of work over that of the fastest tenth. Stragglers do not raise it.
-  double spread = 1;
   std::vector<PartitionObservation> partitions;
 };
 

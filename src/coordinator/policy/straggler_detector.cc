@@ -22,9 +22,9 @@ constexpr int kRunningMeanLength = 100;
 
 // A slowdown without starvation looks like noise, so both the window and the factor by which a worker must be
 // slower than usual grow with a power of the spread.
-constexpr double kWindowExponent = 5;
+constexpr double kWindowExponent = 7;
 constexpr double kMaxWindowSteps = 72;
-constexpr double kSlowdownExponent = 2;
+constexpr double kSlowdownExponent = 2.75;
 // Neither a scheduler nor an error in the expected work explains this much.
 constexpr double kCertainSlowdown = 2.4;
 constexpr double kUnstarvedRatio = 1.25;
@@ -84,19 +84,42 @@ void StragglerDetector::add_step(Step step, Instant now, std::span<const Partiti
     return;
   }
   latest_timings_.assign(timings.begin(), timings.end());
-  spread_.add_value(sample->spread);
-  usual_slowdowns_.resize(timings.size());
-  for (size_t index = 0; index < timings.size(); ++index) {
-    if (sample->partitions[index].cause != StragglerCause::kCompute) {
-      usual_slowdowns_[index].add_value(sample->partitions[index].slowdown);
-    }
-  }
-  if (std::ranges::count(sample->partitions, StragglerCause::kNetwork, &PartitionObservation::cause) == 0) {
-    usual_step_ratio_.add_value(std::min(compute_step_ratio(*sample), kCertainStepRatio));
-  }
   samples_.push_back(std::move(*sample));
+  update_usual_slowdowns();
+  update_usual_step_ratio();
   if (const Window window = select_window(get_noise_window_steps(), kMaxWindowDuration); !window.empty()) {
     samples_.erase(samples_.begin(), window.begin());
+  }
+}
+
+void StragglerDetector::update_usual_slowdowns() {
+  usual_slowdowns_.resize(latest_timings_.size());
+  std::vector<double> changes;
+  for (size_t index = 0; index < latest_timings_.size(); ++index) {
+    const PartitionObservation& observation = samples_.back().partitions[index];
+    // A relieved or empty partition has too little work to compare.
+    if (latest_timings_[index].planned_speed == 1 && observation.slowdown > 0) {
+      changes.push_back(observation.slowdown / usual_slowdowns_[index].get_value_or(1));
+    }
+    if (observation.cause != StragglerCause::kCompute) {
+      usual_slowdowns_[index].add_value(observation.slowdown);
+    }
+  }
+  std::ranges::sort(changes);
+  spread_.add_value(changes.empty() ? 1 : compute_median(changes) / changes[changes.size() / 10]);
+}
+
+// The round trip rises a few steps after the step time, so a step counts only after those.
+void StragglerDetector::update_usual_step_ratio() {
+  if (std::ssize(samples_) < kNamingWindowSteps) {
+    return;
+  }
+  const Window window(samples_.end() - kNamingWindowSteps, samples_.end());
+  if (std::ranges::all_of(window, [](const StepSample& sample) {
+        return std::ranges::count(sample.partitions, StragglerCause::kNetwork,
+                                  &PartitionObservation::cause) == 0;
+      })) {
+    usual_step_ratio_.add_value(std::min(compute_step_ratio(window.front()), kCertainStepRatio));
   }
 }
 

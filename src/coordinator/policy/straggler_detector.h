@@ -49,6 +49,8 @@ class StragglerDetector {
     int value_count_ = 0;
   };
 
+  void update_usual_slowdowns();
+  void update_usual_step_ratio();
   // The shortest run of the latest samples that is long enough, or none.
   Window select_window(double step_count, Duration duration) const;
   double get_noise_window_steps() const;
@@ -62,6 +64,8 @@ class StragglerDetector {
 
   std::deque<StepSample> samples_;
   std::vector<PartitionTiming> latest_timings_;
+  // The noise: each partition's slowdown over its usual one, of the median over the fastest tenth. Neither
+  // stragglers nor machines of different speeds raise it.
   RunningMean spread_;
   // By partition, over the steps in which it was no straggler. It absorbs the machine's own speed and the
   // error of expected_seconds.
