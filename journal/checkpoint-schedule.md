@@ -11,8 +11,8 @@
 The wait is local and precedes the step. The decision is collective: "due" and "pending" both ride that step's
 all-reduce. The five-minute timer spans generations; otherwise a fault every four minutes would prevent every save.
 
-Two cases replace a pending checkpoint instead of waiting for it: the final checkpoint, and SIGTERM without a leader,
-where the archive needs the latest step and no commit can follow.
+Three cases replace a pending checkpoint instead of waiting for it: the final checkpoint, that of a move, and SIGTERM
+without a leader, where the archive needs the latest step and no commit can follow.
 
 ## The final checkpoint includes the caches
 

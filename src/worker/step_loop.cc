@@ -34,6 +34,11 @@ std::vector<PiecePayload> make_payload_list(PiecePayload payload) {
   return payloads;
 }
 
+// Whether a new generation would start from a checkpoint of `step`.
+bool is_move_checkpoint(const RunOrders& orders, Step step) {
+  return orders.has_leader && orders.pause_at_checkpoint && step >= orders.requested_checkpoint_step;
+}
+
 }  // namespace
 
 StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {}
@@ -63,8 +68,7 @@ void StepLoop::wait_while_paused() {
     return;
   }
   context_.run.wait_for_orders(kNoDeadline, [&](const RunOrders& orders) {
-    const bool is_paused = orders.is_shutting_down || (orders.has_leader && orders.pause_at_checkpoint &&
-                                                       step >= orders.requested_checkpoint_step);
+    const bool is_paused = orders.is_shutting_down || is_move_checkpoint(orders, step);
     if (is_paused) {
       context_.checkpoint_writer.expedite_checkpoint();
     }
@@ -129,7 +133,10 @@ bool StepLoop::is_checkpoint_due(const RunOrders& orders) const {
 bool StepLoop::is_checkpoint_pending(const RunOrders& orders) const {
   // When a whole allocation ends, no leader may be left to commit. The archive still needs the latest step.
   const bool is_abandoned = orders.is_shutting_down && !orders.has_leader;
-  return snapshot_step_ && *snapshot_step_ > orders.saved_step && !is_abandoned;
+  // A move would otherwise wait for two checkpoints, perhaps over a slow link.
+  const bool is_replaced =
+      is_move_checkpoint(orders, get_step() + 1) && snapshot_step_ < orders.requested_checkpoint_step;
+  return snapshot_step_ && *snapshot_step_ > orders.saved_step && !is_abandoned && !is_replaced;
 }
 
 void StepLoop::wait_for_commit() {

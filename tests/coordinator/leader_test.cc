@@ -286,6 +286,20 @@ TEST_F(RunningJobTest, RecoveredWorkerGetsItsShardsBackForASmallLoss) {
   EXPECT_THAT(get_job().generation.move.value().cause, HasSubstr("worker b has recovered"));
 }
 
+TEST_F(RunningJobTest, MoveOffASlowLinkPausesBeforeTheShardsAreRead) {
+  start_workers({"c"});
+  for (Step step = 1; step <= 45; ++step) {
+    for (const std::string name : {"a", "b"}) {
+      proto::StepTiming& timing = set_step_timing(name, step, 0.1);
+      timing.set_wait_seconds(step > 30 ? 0.2 : 0.01);
+      timing.set_round_trip_seconds(step > 30 && name == "b" ? 0.15 : 0.001);
+    }
+    advance_seconds(1);
+  }
+  EXPECT_TRUE(get_directive("a").pause_at_checkpoint());
+  EXPECT_EQ(get_directive("c").upcoming_assignment().partition(), 1);
+}
+
 TEST_F(RunningJobTest, ChangeToFreshExchangeIsNoSlowLink) {
   for (Step step = 1; step <= 100; ++step) {
     const bool is_fresh = step > 30;

@@ -63,6 +63,20 @@ TEST_F(WorkerControlTest, DefersADueCheckpointUntilThePreviousOneIsSaved) {
   EXPECT_GT(wait_for_manifest(wait_for_receipt_after(10)).step(), 50);
 }
 
+TEST_F(WorkerControlTest, TheCheckpointOfAMoveReplacesAPendingOne) {
+  config_.steps = kUnreachableStepCount;
+  config_.checkpoint_interval = 10;
+  start_workers();
+  start_generation();
+  wait_for_manifest(10);
+  update_directives([](proto::Directive& directive) {
+    directive.set_requested_checkpoint_step(11);
+    directive.set_pause_at_checkpoint(true);
+  });
+  const Step move_step = wait_for_manifest(wait_for_receipt_after(10)).step();
+  EXPECT_EQ(get_heartbeat(1).run().step(), move_step);
+}
+
 TEST_F(WorkerControlTest, TakesCheckpointsByTimeWithoutAnInterval) {
   config_.steps = kUnreachableStepCount;
   options_.checkpoint_period = 50ms;

@@ -40,6 +40,8 @@ struct Move {
   std::string cause;
   // The generation cannot continue, so the move starts from the latest checkpoint without preparation.
   bool is_recovery = false;
+  // The checkpoint crosses a slow link, so the workers read their shards during it instead of before it.
+  bool has_slow_link = false;
   Phase phase = Phase::kPlanning;
   Instant phase_start_time;
   // By new partition. There are no targets if the partition map stays.

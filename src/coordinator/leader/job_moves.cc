@@ -23,7 +23,7 @@ bool is_move_prepared(const ClusterState& state, const Job& job) {
   const Duration timeout =
       get_grace_period(state) + convert_to_duration(4 * job.record.totals().startup_seconds());
   const std::pair upcoming_run(job.record.job_id(), job.record.generation() + 1);
-  return state.now - move.phase_start_time > timeout ||
+  return move.has_slow_link || state.now - move.phase_start_time > timeout ||
          std::ranges::all_of(move.workers, [&](const std::string& name) {
            const Worker& worker = state.workers.at(name);
            return !needs_move_preparation(job, worker) || worker.prepared_run == upcoming_run;

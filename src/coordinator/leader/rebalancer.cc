@@ -20,8 +20,9 @@ constexpr uint32_t kStragglerFaultCount = 4;
 
 // The predicted gain must be this many times the cost, because a slowdown may end.
 constexpr double kGainMargin = 2;
-// Giving work back also restores the job's memory headroom, so it may cost this share of the remaining time.
-constexpr double kReturnCostShare = 0.05;
+// Giving work back also restores the job's cut and memory headroom, so it need not repay its cost. The
+// remaining steps must take this many times as long.
+constexpr double kReturnMargin = 6;
 
 constexpr int kQuietTimeouts = 60;
 constexpr uint32_t kMaxBackoffExponent = 8;
@@ -55,9 +56,10 @@ bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span
   const auto step_count = static_cast<double>(job.config.steps - compute_leading_step(job));
   const bool has_straggler = std::ranges::any_of(
       estimate.causes, [](StragglerCause cause) { return cause != StragglerCause::kNone; });
-  return has_straggler ? step_gain * step_count > kGainMargin * estimate_move_seconds(job)
-                       : (step_gain + kReturnCostShare * estimate.pace_seconds) * step_count >
-                             estimate_move_seconds(job);
+  const double move_seconds = estimate_move_seconds(job);
+  return step_gain * step_count > kGainMargin * move_seconds ||
+         (!has_straggler && step_gain > 0 &&
+          estimate.pace_seconds * step_count > kReturnMargin * move_seconds);
 }
 
 // Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
@@ -202,6 +204,7 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
     move.targets.clear();
     move.layout = job.record.layout();
   }
+  move.has_slow_link = std::ranges::count(estimate.causes, StragglerCause::kNetwork) > 0;
   for (PartitionId partition = 0; partition < planned_speeds.size(); ++partition) {
     Worker& member = state.workers.at(get_member_name(job, partition));
     if (planned_speeds[partition] == 1) {

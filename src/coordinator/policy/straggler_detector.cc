@@ -245,7 +245,10 @@ double StragglerDetector::estimate_speed(Window window, Window noise_window, Par
   const auto get_slowdown = [&](const StepSample& sample) { return sample.partitions[partition].slowdown; };
   const double speed = 1 / compute_median_of(window, get_slowdown);
   if (cause == StragglerCause::kCompute) {
-    return kSpeedMargin * speed;
+    // A core that happens to be fast now hides a part of the starvation, and will not stay fast.
+    const double starvation = compute_median_of(
+        window, [&](const StepSample& sample) { return sample.partitions[partition].starvation; });
+    return kSpeedMargin / std::max(1 / speed, starvation);
   }
   // The fixed costs of a step make a small partition look slow, but not starved.
   const auto has_cpu_time = [&](const StepSample& sample) {
