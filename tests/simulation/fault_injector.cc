@@ -12,6 +12,10 @@ const std::vector<std::string> kTriggerEvents = {
     "assignment",     "graph load",  "restore",        "step",     "snapshot",        "file sync",
     "directory sync", "commit sent", "commit applied", "election", "caches restored", "results"};
 
+const std::string kMovePreparationEvent = "shard read";
+constexpr int kStragglerOnsetStep = 10;
+constexpr Duration kSlowLinkDelay = 200ms;
+
 constexpr int kMaxDrawCount = 10;
 constexpr Duration kLastingFaultTimeout = 10min;
 
@@ -48,7 +52,9 @@ FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, Sim
     }
   }
   set_event_listener([this](const std::string& name) { handle_event(name); });
-  schedule_next_fault();
+  if (scenario.straggler == Straggler::kNone) {
+    schedule_next_fault();
+  }
 }
 
 bool FaultInjector::may_caches_be_rebuilt() const {
@@ -81,12 +87,34 @@ void FaultInjector::schedule_next_fault() {
   });
 }
 
+void FaultInjector::start_straggler() {
+  Node& worker = *cluster_.find_node(scheduler_.get_running_process()->get_name());
+  const auto set_slowdown = [this, &worker](bool is_slow) {
+    if (scenario_.straggler == Straggler::kCompute) {
+      worker.slowdown = is_slow ? 4 : 1;
+    } else {
+      cluster_.get_fabric().slow_down_link(worker.name, is_slow ? kSlowLinkDelay : 0ms);
+    }
+  };
+  spdlog::warn("{} BECOMES A STRAGGLER", worker.name);
+  set_slowdown(true);
+  scheduler_.schedule_action(random_.draw_duration(30s, 120s), nullptr, [=] { set_slowdown(false); });
+  awaited_event_ = kMovePreparationEvent;
+}
+
 void FaultInjector::handle_event(const std::string& name) {
-  if (name == awaited_event_) {
+  if (name == "step" && scenario_.straggler != Straggler::kNone &&
+      ++step_count_ == kStragglerOnsetStep * scenario_.jobs[0].worker_count) {
+    start_straggler();
+  }
+  // A job may end without a move.
+  if (name == awaited_event_ || (name == "results" && awaited_event_ == kMovePreparationEvent)) {
     awaited_event_.clear();
     Node* node = cluster_.find_node(scheduler_.get_running_process()->get_name());
-    scheduler_.schedule_action(random_.draw_duration(1us, 20ms), nullptr,
-                               [this, node] { inject_fault(node); });
+    // The later delays reach the move's checkpoint and its commit.
+    const Duration delay =
+        name == kMovePreparationEvent ? random_.draw_duration(100ms, 5s) : random_.draw_duration(1us, 20ms);
+    scheduler_.schedule_action(delay, nullptr, [this, node] { inject_fault(node); });
   }
 }
 

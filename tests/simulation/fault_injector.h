@@ -39,6 +39,7 @@ class FaultInjector {
   static const std::vector<FaultKind>& get_fault_kinds();
 
   void schedule_next_fault();
+  void start_straggler();
   void handle_event(const std::string& name);
   void inject_fault(Node* suggested_node);
   // Runs `undo` after a time that may be far below or above the failure timeout.
@@ -99,6 +100,8 @@ class FaultInjector {
   int pending_undo_count_ = 0;
   // The event at which the next fault is injected, if it happens soon enough.
   std::string awaited_event_;
+  // Of all workers together.
+  int step_count_ = 0;
   Duration total_fault_time_{};
   bool has_destroyed_machine_ = false;
   std::map<std::string, MemoryFileSystem> backups_;  // by worker

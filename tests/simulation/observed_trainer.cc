@@ -143,6 +143,11 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
     *job_id = membership.job_id;
     return make_peer_mesh(pool, runtime, std::move(membership));
   };
+  environment.open_dataset = [open_dataset = environment.open_dataset](const std::string& location,
+                                                                       const DatasetOptions& options) {
+    record_event("shard read");
+    return open_dataset(location, options);
+  };
   environment.make_trainer = [observers, &node, job_id](const TrainerOptions& options,
                                                         const DatasetInfo& dataset, ShardData shards,
                                                         Transport& transport, ThreadPool& pool) {

@@ -13,7 +13,7 @@ struct TrainingObservers {
   UpdateChecker& update_checker;
 };
 
-// Wraps the trainers and meshes of a worker that is starting on `node`.
+// Wraps the datasets, trainers and meshes of a worker that is starting on `node`.
 void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvironment& environment);
 
 }  // namespace halograph::simulation

@@ -58,6 +58,21 @@ void add_straggler(Scenario& scenario) {
   job.config.steps = job.submitted_step_count = 100;
 }
 
+void aim_faults_at_move(Scenario& scenario, Random& random) {
+  scenario.straggler = random.draw_element<Straggler>({Straggler::kCompute, Straggler::kNetwork});
+  scenario.fault_mix = FaultMix::kAny;
+  scenario.fault_count = random.draw_integer(1, 4);
+  scenario.worker_count = std::max(scenario.worker_count, 4);
+  scenario.step_time = scenario.worker_count * random.draw_duration(200ms, 400ms);
+  scenario.jobs.resize(1);
+  JobScenario& job = scenario.jobs[0];
+  job.worker_count = scenario.worker_count - (random.draw_chance(0.2) ? 1 : 0);
+  job.config.rebalance = true;
+  job.config.guard = false;
+  job.config.steps = job.submitted_step_count = 140;
+  job.config.checkpoint_interval = random.draw_element<int>({0, 0, 10});
+}
+
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed) {
@@ -89,6 +104,9 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.history_piece_record_count = random.draw_element<int>({1, 7, 20, 1000});
   if (scenario.fault_mix == FaultMix::kAny && random.draw_chance(0.08)) {
     add_straggler(scenario);
+  }
+  if (seed >= kFirstStragglerSeed) {
+    aim_faults_at_move(scenario, random);
   }
   return scenario;
 }

@@ -33,6 +33,11 @@ enum class FaultMix : uint8_t {
   kLasting,
 };
 
+enum class Straggler : uint8_t { kNone, kCompute, kNetwork };
+
+// From this seed on, one worker is slow for long enough to be moved, and the first fault hits that move.
+constexpr uint64_t kFirstStragglerSeed = 1'000'000;
+
 struct JobScenario {
   JobConfig config;
   int worker_count = 0;
@@ -66,6 +71,7 @@ struct Scenario {
   Duration max_fault_interval{};
   // Whether faults may destroy the last replica of a cache piece.
   bool may_lose_caches = false;
+  Straggler straggler = Straggler::kNone;
 };
 
 Scenario draw_scenario(uint64_t seed);

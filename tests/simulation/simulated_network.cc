@@ -115,7 +115,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
   void send_segment(Action arrive) {
     segments_.push_back(std::move(arrive));
     if (!is_transmitting_) {
-      transmit_after(fabric_.draw_latency());
+      transmit_after(fabric_.draw_latency(network_.address.host, remote_host_));
     }
   }
 
@@ -134,7 +134,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
     }
     is_transmitting_ = false;
     if (!segments_.empty()) {
-      transmit_after(fabric_.draw_latency());
+      transmit_after(fabric_.draw_latency(network_.address.host, remote_host_));
     }
   }
 
@@ -288,9 +288,15 @@ void Fabric::reset_connections(const std::string& host, double probability) {
   }
 }
 
-Duration Fabric::draw_latency() {
+void Fabric::slow_down_link(const std::string& host, Duration delay) {
+  slow_host_ = host;
+  slow_link_delay_ = delay;
+}
+
+Duration Fabric::draw_latency(const std::string& source, const std::string& destination) {
   Random& random = scheduler_.get_random();
-  return random.draw_duration(20us, random.draw_chance(kLatencySpikeProbability) ? 300ms : max_latency_);
+  return random.draw_duration(20us, random.draw_chance(kLatencySpikeProbability) ? 300ms : max_latency_) +
+         (source == slow_host_ || destination == slow_host_ ? slow_link_delay_ : Duration{});
 }
 
 void Fabric::retransmit_blocked_segments() {

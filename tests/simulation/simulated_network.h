@@ -34,6 +34,9 @@ class Fabric {
   void block_connections(const std::string& source, const std::string& host);
   void unblock_connections(const std::string& source, const std::string& host);
 
+  // Adds `delay` to every segment from or to the host. One host has a slow link at a time.
+  void slow_down_link(const std::string& host, Duration delay);
+
   // Resets each connection of the host with `probability`.
   void reset_connections(const std::string& host, double probability);
 
@@ -41,11 +44,13 @@ class Fabric {
   class Endpoint;
   class HostNetwork;
 
-  Duration draw_latency();
+  Duration draw_latency(const std::string& source, const std::string& destination);
   void retransmit_blocked_segments();
 
   Scheduler& scheduler_;
   Duration max_latency_;
+  std::string slow_host_;
+  Duration slow_link_delay_{};
   // Of the running processes, by host.
   std::map<std::string, HostNetwork*> networks_;
   std::vector<std::shared_ptr<HostNetwork>> all_networks_;

@@ -10,6 +10,7 @@ namespace halograph::simulation {
 namespace {
 
 constexpr uint64_t kDefaultSeedCount = 300;
+constexpr uint64_t kStragglerSeedCount = 40;
 
 // Branches of the recovery code that the seeds must reach, besides every kind of fault.
 const std::vector<std::string> kRequiredEvents = {
@@ -53,16 +54,14 @@ std::vector<Scenario> draw_selected_scenarios() {
   return draw_scenarios(std::stoull(range), std::stoull(range.substr(range.find('-') + 1)));
 }
 
-void expect_required_events(const EventCounts& seed_counts) {
-  for (const std::vector<std::string>& names : {kRequiredEvents, FaultInjector::list_fault_events()}) {
-    for (const std::string& name : names) {
-      EXPECT_TRUE(seed_counts.contains(name)) << "no seed had the event '" << name << "'";
-    }
+void expect_events(const EventCounts& seed_counts, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    EXPECT_TRUE(seed_counts.contains(name)) << "no seed had the event '" << name << "'";
   }
 }
 
-TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
-  const std::vector<Scenario> scenarios = draw_selected_scenarios();
+// Returns the number of seeds that had each event.
+EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
   const std::vector<Outcome> outcomes =
       SeedRunner().run_scenarios(scenarios, /*prints_log=*/scenarios.size() == 1);
 
@@ -87,8 +86,23 @@ TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
     for (const auto& [name, count] : seed_counts) {
       fmt::print("{:8} {:10}  {}\n", count, total_counts[name], name);
     }
-    expect_required_events(seed_counts);
   }
+  return seed_counts;
+}
+
+TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
+  const std::vector<Scenario> scenarios = draw_selected_scenarios();
+  const EventCounts seed_counts = expect_no_violation(scenarios);
+  if (scenarios.size() >= kDefaultSeedCount && scenarios.front().straggler == Straggler::kNone) {
+    expect_events(seed_counts, kRequiredEvents);
+    expect_events(seed_counts, FaultInjector::list_fault_events());
+  }
+}
+
+TEST(SimulationTest, StragglersAreMovedUnderFaults) {
+  expect_events(
+      expect_no_violation(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + kStragglerSeedCount - 1)),
+      {"shards moved", "job shrank", "job grew"});
 }
 
 TEST(SimulationTest, ASeedReplaysExactly) {
