@@ -75,15 +75,18 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
   std::vector<double> busy_seconds(timings.size());
   std::ranges::transform(timings, busy_seconds.begin(), &PartitionTiming::busy_seconds);
   const std::vector<double> own_seconds = compute_attributable_seconds(timings);
-  const std::vector<double> wall_slowdowns =
-      compute_relative_rates(busy_seconds, timings, &PartitionTiming::expected_seconds);
-  const std::vector<double> own_slowdowns =
-      compute_relative_rates(own_seconds, timings, &PartitionTiming::expected_seconds);
-  if (compute_median(own_slowdowns) == 0) {
+  const auto compute_ratios = [&](double PartitionTiming::* divisor) {
+    // Subtracting the run-queue time exaggerates a stop, so the ratio of the whole busy times is a bound.
+    std::vector<double> ratios = compute_relative_rates(own_seconds, timings, divisor);
+    std::ranges::transform(ratios, compute_relative_rates(busy_seconds, timings, divisor), ratios.begin(),
+                           std::ranges::min);
+    return ratios;
+  };
+  const std::vector<double> slowdowns = compute_ratios(&PartitionTiming::expected_seconds);
+  if (compute_median(slowdowns) == 0) {
     return std::nullopt;
   }
-  const std::vector<double> starvations =
-      compute_relative_rates(own_seconds, timings, &PartitionTiming::cpu_seconds);
+  const std::vector<double> starvations = compute_ratios(&PartitionTiming::cpu_seconds);
   StepSample sample{
       .step = step,
       .time = time,
@@ -98,9 +101,8 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
       std::max({kRoundTripRatio * compute_median_of(timings, &PartitionTiming::round_trip_seconds),
                 kMinimumDelaySeconds, kRoundTripStepShare * sample.step_seconds});
   for (size_t index = 0; index < timings.size(); ++index) {
-    PartitionObservation observation{.busy_seconds = busy_seconds[index],
-                                     .slowdown = std::min(wall_slowdowns[index], own_slowdowns[index]),
-                                     .starvation = starvations[index]};
+    PartitionObservation observation{
+        .busy_seconds = busy_seconds[index], .slowdown = slowdowns[index], .starvation = starvations[index]};
     const double threshold = observation.starvation > kStarvedRatio ? kStarvedSlowdown : kStragglerSlowdown;
     if (observation.slowdown > threshold &&
         own_seconds[index] > std::max(threshold * median_seconds, min_busy_seconds)) {
