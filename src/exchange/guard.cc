@@ -1,6 +1,7 @@
 #include "exchange/guard.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "exchange/schedule.h"
 
@@ -15,12 +16,24 @@ constexpr Step kMinStaleTrialSteps = 24;
 constexpr double kTrialLimitFactor = 0.5;
 // This many stale steps shorten the interval by one, so that rare alarms in a long job cost few fresh steps.
 constexpr Step kStaleStepsPerIntervalStep = 8;
+// With more dropout than this, stale rows do their harm before the monitor can measure it. Such a job starts
+// fresh, and has its first trial when Adam can have moved a weight by kWarmUpDistance.
+constexpr double kMaxDropoutWithoutWarmUp = 0.3;
+constexpr double kWarmUpDistance = 0.32;
+constexpr double kMaxWarmUpSteps = 128;
+
+Step get_warm_up_step_count(const JobConfig& config) {
+  return config.dropout > kMaxDropoutWithoutWarmUp
+             ? std::lround(std::clamp(kWarmUpDistance / config.learning_rate, 1.0, kMaxWarmUpSteps))
+             : 0;
+}
 
 }  // namespace
 
 Guard::Guard(const ModelSpec& spec, ByteView state)
     : phase_count_(get_phase_count(spec.config)), monitor_(spec) {
   if (state.empty()) {
+    schedule_.next_trial_step = round_up_to_window(get_warm_up_step_count(spec.config), phase_count_);
     return;
   }
   ByteReader reader(state, "guard state");
@@ -45,8 +58,7 @@ Bytes Guard::serialize_state() const {
 void Guard::schedule_next_trial(Step step) {
   schedule_.trial_interval =
       std::clamp(kTrialIntervalGrowth * schedule_.trial_interval, kMinTrialInterval, kMaxTrialInterval);
-  schedule_.next_trial_step =
-      static_cast<Step>(divide_rounding_up(step + schedule_.trial_interval, phase_count_) * phase_count_);
+  schedule_.next_trial_step = round_up_to_window(step + schedule_.trial_interval, phase_count_);
 }
 
 std::string Guard::run_trial(Step step, const TrialStepFunction& run_stale_step) {

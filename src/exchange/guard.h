@@ -1,9 +1,10 @@
 // Chooses between stale and fresh exchange, from values that are identical on every partition.
 //
-// A job starts stale, and goes fresh as soon as its StalenessMonitor reports an excess. While it is fresh,
-// trials at growing intervals run stale steps that are discarded. If a trial stays well within the monitor's
-// limits, the job goes stale at once, and so repeats exactly the steps that the trial has checked. No
-// decision depends on config.steps, so an extended job equals one that was longer from the start.
+// A job starts stale unless its dropout is strong, and goes fresh as soon as its StalenessMonitor reports an
+// excess. While it is fresh, trials at growing intervals run stale steps that are discarded. If a trial stays
+// well within the monitor's limits, the job goes stale at once, and so repeats exactly the steps that the
+// trial has checked. No decision depends on config.steps, so an extended job equals one that was longer from
+// the start.
 #pragma once
 
 #include <functional>

@@ -35,10 +35,14 @@ struct PhaseRange {
   uint32_t get_phase_count() const { return end - begin; }
 };
 
+// The first step from `step` on whose turn is phase 0.
+inline Step round_up_to_window(Step step, uint32_t phase_count) {
+  return static_cast<Step>(divide_rounding_up(step, phase_count) * phase_count);
+}
+
 // The step after the start-up passes that begin in `start_step`. An untrained model needs only one.
 inline Step get_first_stale_step(Step start_step, uint32_t phase_count) {
-  return start_step == 0 ? 1
-                         : static_cast<Step>((divide_rounding_up(start_step, phase_count) + 1) * phase_count);
+  return start_step == 0 ? 1 : round_up_to_window(start_step, phase_count) + phase_count;
 }
 
 inline PhaseRange get_sent_phases(Step step, Step first_stale_step, uint32_t phase_count) {

@@ -13,6 +13,8 @@ constexpr double kMaxCurvature = 0.04;
 // Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss. Only
 // more than that is an overshoot.
 constexpr double kCurvaturePerDecrease = 2;
+// Even then a stale job lags a little, and needs later steps to catch up. The allowance fades out over these.
+constexpr double kAllowanceSteps = 128;
 constexpr double kMaxLossIncrease = 0.03;
 // Adam's first updates move every weight by the full learning rate, which raises the loss of a wide model in
 // any exchange mode. The lowest loss is that of later steps.
@@ -66,8 +68,10 @@ std::string StalenessMonitor::describe_excess(double limit_factor) const {
   const double scale = std::max({losses_.lowest_average, min_loss_scale_, 1e-30});
   const double decrease = std::max(losses_.window_average - losses_.average, 0.0) / scale;
   // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
-  const double upper_limit =
-      (1 - dropout_) * kMaxCurvature + std::max(1 - 2 * dropout_, 0.0) * kCurvaturePerDecrease * decrease;
+  const double allowance = std::max(1 - 2 * dropout_, 0.0) *
+                           std::max(1 - losses_.step_count / kAllowanceSteps, 0.0) * kCurvaturePerDecrease *
+                           decrease;
+  const double upper_limit = (1 - dropout_) * kMaxCurvature + allowance;
   const double lower_limit = (1 - dropout_) * -kMaxNegativeCurvature;
   for (size_t point = 0; point < average_curvatures_.size(); ++point) {
     const double curvature = average_curvatures_[point] / scale;

@@ -65,13 +65,33 @@ TEST(GuardTest, IgnoresTheRisingLossOfTheFirstUpdates) {
               IsEmpty());
 }
 
-// The loss falls by 0.16 per staleness window until step 100.
-TEST(GuardTest, AllowsCurvatureOnlyWhileTheLossFallsAccordingly) {
-  const Scenario observe_step = [](Step step) {
-    return StepObservation{3 - 0.02 * static_cast<double>(std::min<Step>(step, 100)), {0.25, 0}};
+// The loss falls by 0.16 per staleness window until `last_step`.
+Scenario observe_falling_loss(Step last_step) {
+  return [last_step](Step step) {
+    return StepObservation{5 - 0.02 * static_cast<double>(std::min(step, last_step)), {0.3, 0}};
   };
-  EXPECT_THAT(run_guard(130, observe_step), ElementsAre(Pair(testing::Gt(100), HasSubstr("curvature"))));
-  EXPECT_THAT(run_guard(30, observe_step, 0.5), ElementsAre(Pair(testing::Lt(10), HasSubstr("curvature"))));
+}
+
+TEST(GuardTest, AllowsCurvatureOnlyWhileTheLossFallsEarlyInTheJob) {
+  const auto alarm_between = [](Step first_step, Step last_step) {
+    return ElementsAre(
+        Pair(testing::AllOf(testing::Ge(first_step), testing::Le(last_step)), HasSubstr("curvature")));
+  };
+  EXPECT_THAT(run_guard(30, observe_falling_loss(0)), alarm_between(5, 10));
+  EXPECT_THAT(run_guard(60, observe_falling_loss(30)), alarm_between(35, 50));
+  EXPECT_THAT(run_guard(90, observe_falling_loss(200)), alarm_between(60, 90));
+}
+
+TEST(GuardTest, StrongDropoutStartsFreshUntilATrialPasses) {
+  const Scenario observe_step = [](Step) { return StepObservation{1, {0, 0}}; };
+  EXPECT_THAT(run_guard(400, observe_step, 0.3), IsEmpty());
+  EXPECT_THAT(run_guard(400, observe_step, 0.5), ElementsAre(Pair(32, StartsWith("returns to stale"))));
+  for (const auto& [learning_rate, expected_step] : {std::pair{0.003, 112}, {0.0, 128}, {1e6, 8}}) {
+    const Guard guard({.config = {.dropout = 0.5, .learning_rate = learning_rate}}, {});
+    EXPECT_TRUE(guard.is_fresh());
+    EXPECT_FALSE(guard.is_trial_due(expected_step - 1));
+    EXPECT_TRUE(guard.is_trial_due(expected_step));
+  }
 }
 
 TEST(GuardTest, FailedTrialsBecomeRarer) {
