@@ -3,8 +3,8 @@
 // recursively, and each returns the result to its group.
 //
 // The groups fix the order of additions, and the number of slices does not affect it. A large vector has a
-// slice per member, which spreads its bytes over all links. A small one has one slice, which makes a tree:
-// most members then send one message and receive one. See journal/collectives.md.
+// slice per member, which spreads its bytes over all links. A small one has one or two, each of which
+// travels along a tree, so most members send that many messages. See journal/collectives.md.
 #include "collective/all_reduce.h"
 
 #include <algorithm>
@@ -20,7 +20,7 @@ constexpr size_t kMaxGroupSize = 16;
 // Below this many bytes sent per member, one round of whole vectors is faster than two rounds of slices.
 constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
 // The size at which a message's bytes take about as long as its fixed cost.
-constexpr size_t kMinSliceBytes = size_t{16} << 10;
+constexpr size_t kMinSliceBytes = size_t{8} << 10;
 constexpr uint8_t kTag = 0;
 
 // Part `index` of `values` divided into `part_count` nearly equal parts.

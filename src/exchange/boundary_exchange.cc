@@ -356,21 +356,28 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
   }
 }
 
-// One channel at a time, because its frames are as large as its caches.
+// One channel at a time, because its frames are as large as its caches. Relayed frames are small, and their
+// rounds are slow, so they share one.
 void BoundaryExchange::restore_references() {
   if (!has_rows_) {
     return;
   }
-  for (Channel* channel : channels_) {
+  const size_t channels_per_round = all_to_all_.is_relayed() ? channels_.size() : 1;
+  for (size_t first_index = 0; first_index < channels_.size(); first_index += channels_per_round) {
+    const std::span channels = std::span(channels_).subspan(first_index, channels_per_round);
     std::vector<Bytes> payloads(layout_.neighbors.size());
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
-      channel->cache.get_rows().write_neighbor_rows(neighbor, payloads[neighbor]);
+      for (const Channel* channel : channels) {
+        channel->cache.get_rows().write_neighbor_rows(neighbor, payloads[neighbor]);
+      }
     });
     all_to_all_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
     payloads = all_to_all_.finish_round(kCacheStateTag);
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
       ByteReader reader(payloads[neighbor], "frame of reference rows");
-      channel->sender.get_references().read_neighbor_rows(neighbor, reader);
+      for (Channel* channel : channels) {
+        channel->sender.get_references().read_neighbor_rows(neighbor, reader);
+      }
       reader.expect_end();
     });
   }

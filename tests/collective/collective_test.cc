@@ -60,7 +60,7 @@ TEST(AllReduceTest, SpreadsALargeVectorOverAllLinksAndSendsASmallOneAlongATree) 
   for (const uint32_t partition_count : {3, 16, 17, 64, 131}) {
     EXPECT_LE(measure_sent_vectors(partition_count, 100'000).back(), 3);
   }
-  const std::vector<double> tree = measure_sent_vectors(64, 5'000);
+  const std::vector<double> tree = measure_sent_vectors(64, 3'000);
   EXPECT_EQ(std::ranges::count(tree, 1.0), 56);
   EXPECT_EQ(tree.back(), 14);
 }

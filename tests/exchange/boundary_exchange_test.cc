@@ -168,6 +168,27 @@ TEST(BoundaryExchangeTest, RelayedRoundsKeepTheSchedule) {
   });
 }
 
+TEST(BoundaryExchangeTest, RelayedRoundsRestoreTheReferences) {
+  const MemoryGraph graph = make_memory_graph(2400, 60);
+  run_partitions_in_memory(120, [&](Transport& transport) {
+    ExchangeDriver driver(graph, make_settings(4, 4), transport);
+    BoundaryExchange& exchange = driver.get_exchange();
+    EXPECT_TRUE(driver.is_relayed());
+    const auto run_and_save = [&](Step step) {
+      driver.run_pass(step, describe_row);
+      Bytes state;
+      exchange.save_state(state);
+      return state;
+    };
+    const Bytes first_state = run_and_save(0);
+    const Bytes second_state = run_and_save(1);
+    ByteReader reader(first_state, "state");
+    exchange.restore_state(1, reader);
+    exchange.restore_references();
+    EXPECT_TRUE(run_and_save(1) == second_state);
+  });
+}
+
 float get_node_value(InputNodeId node, uint32_t column) {
   return convert_to_unit_interval(hash_keys(node, column));
 }
