@@ -63,7 +63,7 @@ TEST_F(StragglerDetectorTest, NamesAfterFourStepsAndEstimatesAfterTheWindow) {
   run_steps(6);
   EXPECT_THAT(get_speeds(), Each(1));
   run_steps(1);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.28, 1e-9), 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.24, 1e-9), 1));
 }
 
 TEST_F(StragglerDetectorTest, ShortStepsMustStaySlowForSeconds) {
@@ -115,7 +115,7 @@ TEST_F(StragglerDetectorTest, PartitionThatWasAlwaysSlowNeedsALargerSlowdown) {
   EXPECT_THAT(get_speeds(), Each(1));
   timings_[1].busy_seconds *= 1.5;
   run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.28, 1e-9), 1, 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.24, 1e-9), 1, 1));
 }
 
 TEST_F(StragglerDetectorTest, StragglerMustBeSlowerThanTheNextSlowestWorker) {
@@ -126,7 +126,7 @@ TEST_F(StragglerDetectorTest, StragglerMustBeSlowerThanTheNextSlowestWorker) {
   EXPECT_THAT(get_speeds(), Each(1));
   timings_[3].busy_seconds = 3 * kBusySeconds;
   run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.28, 1e-9)));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.24, 1e-9)));
   EXPECT_DOUBLE_EQ(get_estimate().healthy_pace_seconds, 2 * kBusySeconds);
 }
 
@@ -135,14 +135,14 @@ TEST_F(StragglerDetectorTest, MachinesOfDifferentSpeedsAreNoNoise) {
   run_steps(50);
   timings_[2].busy_seconds *= 3;
   run_steps(12);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.28, 1e-9), 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.24, 1e-9), 1));
 }
 
 TEST_F(StragglerDetectorTest, StarvationNeedsNoEarlierStepsAsAReference) {
   set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
   timings_[1].busy_seconds *= 2;
   run_steps(12);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.42, 1e-9), 1, 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.36, 1e-9), 1, 1));
   EXPECT_THAT(get_estimate().is_starved, ElementsAre(false, true, false, false));
 }
 
@@ -167,7 +167,7 @@ TEST_F(StragglerDetectorTest, StoppedWorkerIsAStragglerOnAnOversubscribedHost) {
   share_cores(std::array<size_t, 4>{}, std::array{0.6, 0.6, 0.6, 0.6}, /*is_oversubscribed=*/true);
   timings_[1].busy_seconds *= 3;
   run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.28, 1e-9), 1, 1));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.24, 1e-9), 1, 1));
 }
 
 TEST_F(StragglerDetectorTest, QueueingOfAWholeHostCountsUnlessTheClusterCausesIt) {
@@ -178,7 +178,7 @@ TEST_F(StragglerDetectorTest, QueueingOfAWholeHostCountsUnlessTheClusterCausesIt
   EXPECT_THAT(get_speeds(), Each(1));
   share_cores(core_set_indexes, queue_seconds, /*is_oversubscribed=*/false);
   run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.28, 0.01), DoubleNear(0.28, 0.01)));
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, DoubleNear(0.24, 0.01), DoubleNear(0.24, 0.01)));
 }
 
 TEST_F(StragglerDetectorTest, WorkerThatMostlyWaitsIsNoStraggler) {

@@ -40,11 +40,11 @@ constexpr double kCertainStepRatio = 4;
 // For a worker whose share is already reduced: the busy time, relative to the median, above which the share
 // shrinks further, and below which it grows.
 constexpr double kShrinkRatio = 1.2;
-constexpr double kGrowRatio = 0.7;
+constexpr double kGrowRatio = 0.5;
 constexpr double kRecoveredSpeed = 0.7;
 // A slow worker gets less than its estimated share, since its network thread's work does not shrink with the
 // share, too much delays everyone, and too little only costs the others a fraction of it.
-constexpr double kSpeedMargin = 0.84;
+constexpr double kSpeedMargin = 0.72;
 
 double compute_step_ratio(const StepSample& sample) {
   return sample.step_seconds / sample.longest_busy_seconds;
