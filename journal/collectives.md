@@ -43,3 +43,59 @@ function held more than 10%, and jemalloc gained only 5%. The fix was fewer mess
 depends only on the groups, so the number of slices is free to follow the network without changing a bit of the
 result. With slices of at least 64 KB on one host the all-reduce becomes a tree of 2 messages per partition, and
 the step at 1,000 partitions fell from 163 to 92 ms. On a network the minimum slice is 2 KB.
+
+## On real machines, messages cost more still
+
+998 one-core machines took 135 to 144 ms per step, in eight dependent rounds and 72 messages per worker. Their
+network is a tunnel that costs the same core about 0.4 ms per message.
+
+### Slices of the all-reduce
+
+Step times on these machines drift by 30% within a minute, so separate runs could not rank the options. A test build
+switched between them every three steps of one job. These are medians over about 40 steps each on 64 machines at
+400 Mbit/s; "after the last" is the step minus the slowest worker's time to reach the all-reduce.
+
+| Slices of 21 KB | Messages of most workers | Step, 20M nodes | After the last | Step, 1.3M nodes | After the last |
+|---|---|---|---|---|---|
+| 8 (before) | 21 | 307 ms | 18.8 ms | 82 ms | 19.5 ms |
+| 5 | 18 | 278 ms | 13.3 ms | 69 ms | 16.3 ms |
+| **2** | 2 | 249 ms | 12.2 ms | 60 ms | 16.7 ms |
+| 1 | 1 | 250 ms | 17.6 ms | 72 ms | 18.7 ms |
+
+Messages cost most on the slowest machine, which receives them while it still computes. One tree loses to two because
+its root sends 14 whole vectors through a capped link. The minimum slice is now 8 KB everywhere, and the special
+case for one host is gone.
+
+Tried in the same way, without a gain that exceeded the noise: groups of 4, yielding the processor after forwarding a
+result, a short scheduler slice for the network thread, and delayed acknowledgments. A lower priority for the
+training thread saved about 3 ms, but would starve it beside any other busy process.
+
+### Forwarding during the all-reduce
+
+Hops 2 and 3 of a relayed round ran at the start of the next step. A thread that forwards on arrival would have needed
+locks in every round and its own rules for probing a silent peer. Posted receives need neither: a round starts just
+before the all-reduce, the training thread is idle from then on, and its wait runs the handlers.
+
+### Routing within a residue class
+
+A small channel between partitions i and j has the phase (i + j) mod S, so in one step a partition addresses one
+residue class, an eighth of all partitions. The first hop now enters that class and the others stay in it: 13
+messages instead of 27, for the same frames. Digits centered on zero make the peers mutual, which halves the
+connections. With relaying forced on 64 machines and 1.3 million nodes, the step fell from 52 to 38 ms (separate
+runs). It stays off below 100 neighbors, where the larger rounds of evaluations would share the route.
+
+### A failure: pacing large rounds
+
+A fresh round of 13 MB per worker takes 0.6 to 0.9 s at 400 Mbit/s, against 0.27 s on the wire. All 63 flows start at
+once, and one machine retransmitted 9% of its bytes. So each worker was made to send in ring order, a bounded number
+of bytes ahead of the peer that it was receiving from. One run each:
+
+| Window | First step | Step with an evaluation | Final pass and checkpoint |
+|---|---|---|---|
+| None | 2.7 s | 816 ms | 2.6 s |
+| 0.4 MB | 2.4 s | 848 ms | 4.4 s |
+| 1 MB | 2.4 s | 854 ms | 4.8 s |
+| 2 MB | 2.0 s | 729 ms | 4.1 s |
+
+In lockstep, every delayed peer holds up all later messages, and the final checkpoint's traffic delays many. It was
+dropped.

@@ -26,6 +26,19 @@ which roughly 29 at the reader and the rest at the owner. So a halo row now cost
 With that weight, the 20M graph's imbalance is 1.007 at 64 workers, 1.012 at 256, 1.02 at 512 and 1.37 at 1,000, where
 the busiest hub alone, with 55,000 halo rows, outweighs a worker's share. Only splitting a node would remove that.
 
+That overstates the hub. A worker that was busy for 68 ms on 1,000 machines, against a median of 16, had been taken for
+the hub's. To check, 1,000 workers ran on 64 machines, and each one's processor time per step was compared with the
+median of the others on its machine:
+
+| Partition | Nodes | Halo rows | Relative processor time |
+|---|---|---|---|
+| The busiest hub alone | 1 | 55,434 | 0.78 |
+| The second hub's | 8,763 | 26,423 | 0.81 |
+| The third hub's | 11,586 | 21,721 | 0.89 |
+| Median | 20,153 | 7,362 | 1 |
+
+The slow worker had been a slow machine. So hubs are not split, and the weights stay.
+
 ## Time
 
 Processor time on a busy machine and share of cut edges, for the 5M graph (40,000 shards):

@@ -26,3 +26,23 @@ up must be fenced. The same code has to run in the deterministic simulation.
 - **One handshake on and off loopback.** Both ends prove the cluster secret with HMAC; off loopback this runs inside
   mutual TLS 1.3. Certificates never expire, because a clock jump must not stop a cluster; to replace credentials,
   initialize a new cluster.
+
+## A collapse under handshakes
+
+1,000 workers on 64 one-core machines never finished their set-up. The cores were saturated by TLS handshakes, and
+workers were evicted for minutes. A link that had no answer after a second opened another connection, so a machine
+that needed more than a second for its handshakes received them all again, and again.
+
+Now only the link that the worker is waiting for repeats a pending attempt. A connection that arrives before its
+generation has started is also kept instead of closed, which had cost a handshake per retry. The same job then
+finished, though with one restart of its set-up, when two workers of one machine could not reach each other for 10 s.
+
+## Connections outlive generations
+
+A greeting used to open a connection. Now it may come at any time, and names the job, generation and link of the
+frames that follow it. Fencing stays exact, because TCP keeps the order and an end sends frames only after the
+peer's matching greeting. Pooling below the mesh, as virtual connections, was rejected on paper: a link that
+reconnects after a cut needs a new socket, which that layer could not tell from a new generation.
+
+With 190 workers on 64 machines, the first round of the set-up took 0.94 s on new connections and 0.29 s on kept ones.
+A collective also posts all its receives at once now, so their handshakes overlap; they used to run one by one.

@@ -19,6 +19,12 @@ would shorten no recovery. The pieces are fetched on another thread during both.
 With a spare, 4 workers, 1 million nodes and 400 Mbit/s links, the first step of the new generation was reported
 1.76, 1.56 and 1.84 s after SIGKILL.
 
+Keeping the survivors' layouts was considered again for 1,000 machines, and dropped. A timeline of a recovery with
+190 workers on 64 machines had 0.06 s of processor time per worker in the set-up, and 2.7 s in rounds of messages, which
+the spare needs whether or not the survivors rebuild. So the rounds were made cheaper instead: they run on
+[kept connections](peer-connections.md#connections-outlive-generations), and where they are relayed, the reference
+copies travel in one round. Their four rounds had taken 1.1 s of that recovery.
+
 ## Footprint
 
 With 256 workers on one host, an idle worker had 8 threads and 2.9 MB of private memory, and used 0.5 ms of processor

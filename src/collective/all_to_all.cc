@@ -53,7 +53,7 @@ RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64
 
 }  // namespace
 
-AllToAll::AllToAll(Transport& transport, std::vector<PartitionId> neighbors, uint64_t round_byte_count,
+AllToAll::AllToAll(Transport& transport, const std::vector<PartitionId>& neighbors, uint64_t round_byte_count,
                    bool is_single_use)
     : AllToAll(transport, neighbors,
                agree_on_round_size(transport, neighbors.size(), round_byte_count, is_single_use)) {}

@@ -35,7 +35,7 @@ class AllToAll {
   // A collective call. The neighbor relation must be symmetric, and `neighbors` ascending without this
   // partition. `round_byte_count` is about what this partition sends in a typical round; the route depends
   // on its sum over the partitions. `transport` must outlive every call.
-  AllToAll(Transport& transport, std::vector<PartitionId> neighbors, uint64_t round_byte_count,
+  AllToAll(Transport& transport, const std::vector<PartitionId>& neighbors, uint64_t round_byte_count,
            bool is_single_use = false);
 
   // The same without communication. All partitions pass the same `round_size`.
