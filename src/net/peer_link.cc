@@ -1,6 +1,7 @@
 #include "net/peer_link.h"
 
 #include <algorithm>
+#include <cstddef>
 
 #include "common/pages.h"
 
@@ -36,6 +37,23 @@ struct Trailer {
   uint8_t kind;
   uint8_t tag;
 };
+static_assert(offsetof(Trailer, kind) + 2 == sizeof(Trailer),
+              "the kind, which is never 0xff, tells a frame from a greeting (see encode_greeting)");
+
+void append_chunk(Bytes& message, Bytes chunk) {
+  if (message.empty()) {
+    message = std::move(chunk);
+    return;
+  }
+  if (const size_t size = message.size() + chunk.size(); size > message.capacity()) {
+    // Each growth copies the message to new pages. Spare capacity is never touched, but the system may refuse
+    // to reserve much of it.
+    constexpr size_t kMaxSpareBytes = size_t{1} << 30;
+    const size_t spare_bytes = message.size() < kHugePageBytes ? size : std::min(7 * size, kMaxSpareBytes);
+    reserve_large_bytes(message, size + spare_bytes);
+  }
+  message += chunk;
+}
 
 }  // namespace
 
@@ -91,18 +109,10 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
     silence_start_ = now;
   }
   if (is_chunk && chunks_ahead == 0) {
+    // Counted only once it is stored, so that a failed allocation leads to a resend instead of a gap.
+    append_chunk(partial_message_, std::move(frame));
     ++received_chunk_count_;
     last_chunk_time_ = now;
-    if (partial_message_.empty()) {
-      partial_message_ = std::move(frame);
-    } else {
-      if (partial_message_.size() + frame.size() > partial_message_.capacity()) {
-        // Each growth copies the message to new pages, whereas spare capacity is never touched.
-        const size_t growth_factor = partial_message_.size() < kHugePageBytes ? 2 : 8;
-        reserve_large_bytes(partial_message_, growth_factor * (partial_message_.size() + frame.size()));
-      }
-      partial_message_ += frame;
-    }
     if (kind == FrameKind::kLastChunk) {
       delivery.tagged_message.emplace(trailer.tag, std::exchange(partial_message_, {}));
     }

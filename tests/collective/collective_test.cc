@@ -29,6 +29,8 @@ TEST_P(CollectiveTest, AllReduceGivesEveryPartitionTheSameAccurateSums) {
         values[index] = get_term(transport.get_partition(), index);
       }
       all_reduce(transport, values, TrafficClass::kAllReduce);
+      EXPECT_LE(transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kAllReduce)],
+                3 * sizeof(float) * value_count + (64 << 10));
     };
     run_partitions_in_memory(GetParam(), reduce_values);
     EXPECT_THAT(results, testing::Each(results[0]));
