@@ -185,7 +185,10 @@ def block_leader_ports(targets: Targets) -> Injection:
     leader = cluster.find_leader()
     others = [machine for machine in MACHINES if machine != leader.machine]
     with targets.network.drop_packets(others, [leader.machine], f"tcp dport {COORDINATOR_PORTS}"):
-        wait_until(lambda: cluster.find_leader() is not leader, f"{leader.name} to resign")
+        wait_until(
+            lambda: cluster.client.retry_request("GET", "/v1/health").body["leader"] != leader.name,
+            f"{leader.name} to resign",
+        )
         yield [leader]
 
 
