@@ -234,7 +234,7 @@ TEST(EtcdCreationTest, EveryMemberVotesFromTheStart) {
   });
   cluster.wait_for_leader();
   wait_until("every member's start", [&] {
-    return std::ranges::count(cluster.make_client(0, 1s).list_members(), true, &EtcdMember::has_started) == 3;
+    return std::ranges::count(cluster.make_client(0).list_members(), true, &EtcdMember::has_started) == 3;
   });
   // A member that was replaced, and was a learner meanwhile, would have another ID.
   for (const EtcdMember& member : cluster.make_client(0).list_members()) {

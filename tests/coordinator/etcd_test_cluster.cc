@@ -16,6 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+// Of one request within wait_until. On an overloaded host, a TLS handshake alone takes seconds.
+constexpr Duration kPollTimeout = 10s;
+
 // A loopback address of this process alone, so that tests in parallel can use the same fixed ports.
 std::string get_private_loopback_host() {
   const pid_t pid = getpid();
@@ -107,7 +110,7 @@ int EtcdTestCluster::wait_for_leader() {
 void EtcdTestCluster::wait_for_voters(const std::vector<int>& indices) {
   const auto is_settled = [&](int index) {
     MemberIds voter_ids;
-    for (const EtcdMember& member : make_client(index, 1s).list_members()) {
+    for (const EtcdMember& member : make_client(index, kPollTimeout).list_members()) {
       if (!member.is_learner) {
         voter_ids[find_coordinator(config_, member).name] = member.id;
       }
@@ -122,7 +125,7 @@ void EtcdTestCluster::wait_for_voters(const std::vector<int>& indices) {
 int EtcdTestCluster::find_raft_leader(int asked_index) {
   int leader_index = -1;
   wait_until("a Raft leader", [&] {
-    EtcdClient client = make_client(asked_index, 1s);
+    EtcdClient client = make_client(asked_index, kPollTimeout);
     const std::vector<EtcdMember> members = client.list_members();
     const auto leader = std::ranges::find(members, client.get_member_status().leader_id, &EtcdMember::id);
     if (leader != members.end()) {

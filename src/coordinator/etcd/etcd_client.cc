@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 // A paused member accepts a request and never answers, so the first attempts are short.
 constexpr Duration kFirstAttemptTimeout = 500ms;
+// A large request gets more time, since etcd's gateway decodes it slowly on a busy machine.
+constexpr double kMinBytesPerSecond = 512 << 10;
 constexpr Duration kRetryInterval = 20ms;
 constexpr size_t kPageKeyCount = 64;
 constexpr size_t kMaxResponseBytes = kPageKeyCount * (size_t{2} << 20);
@@ -109,9 +111,11 @@ EtcdClient::EtcdClient(HttpClient& http_client, std::vector<std::string> urls, D
 
 json EtcdClient::call_method(const std::string& method, const json& request) {
   Runtime& runtime = get_system_runtime();
-  const Instant deadline = runtime.get_time() + timeout_;
   HttpRequest http_request{.method = "POST", .body = request.dump(), .max_response_bytes = kMaxResponseBytes};
-  for (Duration attempt_timeout = urls_.size() > 1 ? kFirstAttemptTimeout : timeout_;;) {
+  const Duration transfer_time =
+      convert_to_duration(static_cast<double>(http_request.body.size()) / kMinBytesPerSecond);
+  const Instant deadline = runtime.get_time() + timeout_ + transfer_time;
+  for (Duration attempt_timeout = (urls_.size() > 1 ? kFirstAttemptTimeout : timeout_) + transfer_time;;) {
     size_t url_index = url_index_;
     http_request.url = fmt::format("{}/v3/{}", urls_[url_index], method);
     http_request.timeout = std::min(attempt_timeout, deadline - runtime.get_time());

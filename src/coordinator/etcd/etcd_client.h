@@ -44,9 +44,9 @@ struct EtcdMemberStatus {
   bool has_space_alarm = false;
 };
 
-// Thread-safe. A call tries the URLs in turn for up to `timeout`, and then throws kUnavailable or kTimeout.
-// It may therefore take effect twice. A request that etcd rejects throws kConflict, kNotFound or
-// kResourceExhausted.
+// Thread-safe. A call tries the URLs in turn for up to `timeout`, plus 2 s per MiB that it sends, and then
+// throws kUnavailable or kTimeout. It may therefore take effect twice. A request that etcd rejects throws
+// kConflict, kNotFound or kResourceExhausted.
 class EtcdClient {
  public:
   // `http_client` must outlive this client.

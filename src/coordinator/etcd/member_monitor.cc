@@ -25,10 +25,10 @@ bool promote_learner(SupervisedMember& member) {
   if (std::ranges::count_if(member.fetch_statuses(), has_recorded_learner) < 2) {
     return false;
   }
-  const std::vector<EtcdMember> members = member.peer_client.list_members();
+  const std::vector<EtcdMember> members = member.make_peer_client().list_members();
   if (const EtcdMember* own_member = member.find_own_member(members);
       own_member != nullptr && own_member->is_learner) {
-    member.peer_client.promote_learner(*member.learner_id);
+    member.make_peer_client().promote_learner(*member.learner_id);
   }
   spdlog::info("the etcd member has caught up and votes");
   member.learner_id.reset();
@@ -48,11 +48,14 @@ void record_members(SupervisedMember& member, const std::vector<EtcdMember>& mem
 
 // Returns whether the member is a voter with a quorum.
 bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
+  bool has_quorum = false;
   try {
     if (member.learner_id && !promote_learner(member)) {
       return false;
     }
-    const std::vector<EtcdMember> members = member.own_client.list_members();
+    const std::vector<EtcdMember> members =
+        member.make_client({get_etcd_client_url(member.self)}).list_members();
+    member.quorum_time = get_system_runtime().get_time();
     // The last founder of a cluster may still start, as long as it has not been replaced.
     const bool awaits_founder = members.size() == member.cluster.coordinators.size() &&
                                 std::ranges::none_of(members, &EtcdMember::is_learner) &&
@@ -63,12 +66,12 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
       }
     });
     record_members(member, members);
+    has_quorum = true;
     maintenance.run_checks(members);
-    return true;
   } catch (const Error& error) {
     spdlog::debug("etcd check failed: {}", error.what());
-    return false;
   }
+  return has_quorum;
 }
 
 bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
@@ -109,7 +112,7 @@ void monitor_member(SupervisedMember& member) {
     quorum_loss_time = std::min(quorum_loss_time, runtime.get_time());
     if (!member.is_sole_member() && should_stop_member(member, runtime.get_time() - quorum_loss_time)) {
       spdlog::warn("stopping the etcd member, which has no quorum, to compare the coordinators' logs");
-      const std::vector<EtcdMember> members = fetch_applied_members(member.http_client, member.self);
+      const std::vector<EtcdMember> members = member.fetch_members_of(member.self);
       const EtcdMember* own_member = member.find_own_member(members);
       member.is_learner = own_member != nullptr && own_member->is_learner;
       ++member.stop_count;

@@ -95,7 +95,9 @@ HttpClientOptions make_member_client_options(const ClusterConfig& cluster) {
   return {.ca_file = credentials.authority_certificate,
           .client_certificate_file = credentials.node_certificate,
           .client_key_file = credentials.node_key,
-          .server_name = kNodeCertificateName};
+          .server_name = kNodeCertificateName,
+          // The timeout of each request bounds it.
+          .connect_timeout = std::chrono::seconds(30)};
 }
 
 std::filesystem::path find_etcd_program() {

@@ -109,7 +109,7 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
     return std::nullopt;
   }
   try {
-    return member.peer_client.list_members();
+    return member.make_peer_client().list_members();
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -118,13 +118,14 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
 void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& old_members) {
   end_wait(member);
   if (const EtcdMember* old_member = member.find_own_member(old_members)) {
-    member.peer_client.remove_member(old_member->id);
+    member.make_peer_client().remove_member(old_member->id);
   }
   // Both other members have committed this change, so they hold all that the directory does.
-  const std::vector<EtcdMember> members = member.peer_client.add_learner(get_etcd_peer_url(member.self));
+  const std::vector<EtcdMember> members =
+      member.make_peer_client().add_learner(get_etcd_peer_url(member.self));
   // A starting member reads its ID from either of them, so both must have applied the change too.
   for (const std::string& url : member.get_other_client_urls()) {
-    EtcdClient(member.http_client, {url}, kSupervisorRequestTimeout).list_members();
+    member.make_client({url}).list_members();
   }
   spdlog::info("joining etcd as a learner");
   join_with_empty_directory(member, members);
@@ -135,8 +136,7 @@ void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& ol
 std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member) {
   std::vector<EtcdMember> members;
   while (member.process->is_running() && member.stop_signal.sleep_for(kSupervisorWaitInterval)) {
-    const std::vector<EtcdMember> previous =
-        std::exchange(members, fetch_applied_members(member.http_client, member.self));
+    const std::vector<EtcdMember> previous = std::exchange(members, member.fetch_members_of(member.self));
     if (members.size() > 1 && members == previous) {
       return members;
     }
@@ -167,8 +167,9 @@ bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source
                        const SupervisorStatus& status) {
   // The wait ends before the invitation is confirmed, so no later comparison of logs can count on it.
   end_wait(member);
-  const std::vector<EtcdMember> members = fetch_applied_members(member.http_client, source);
-  const std::optional<SupervisorStatus> source_status = fetch_supervisor_status(member.http_client, source);
+  const std::vector<EtcdMember> members = member.fetch_members_of(source);
+  const std::optional<SupervisorStatus> source_status =
+      fetch_supervisor_status(member.http_client, source, member.get_request_timeout());
   if (!source_status || !source_status->invited_wait_ids.contains(status.wait_id)) {
     return false;
   }

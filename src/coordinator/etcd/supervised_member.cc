@@ -16,9 +16,13 @@ SupervisedMember::SupervisedMember(ClusterConfig cluster_config, CoordinatorConf
     : cluster(std::move(cluster_config)),
       self(std::move(coordinator)),
       directory(path),
-      http_client(make_member_client_options(cluster)),
-      own_client(http_client, {get_etcd_client_url(self)}, kSupervisorRequestTimeout),
-      peer_client(http_client, get_other_client_urls(), kSupervisorRequestTimeout) {}
+      http_client(make_member_client_options(cluster)) {}
+
+Duration SupervisedMember::get_request_timeout() const {
+  constexpr Duration kMaxRequestTimeout = std::chrono::seconds(8);
+  return std::clamp((get_system_runtime().get_time() - quorum_time) / 2, kPeerRequestTimeout,
+                    kMaxRequestTimeout);
+}
 
 std::vector<std::string> SupervisedMember::get_other_client_urls() const {
   std::vector<std::string> urls;
@@ -50,7 +54,7 @@ SupervisorStatuses SupervisedMember::fetch_statuses() {
   for (const CoordinatorConfig& coordinator : cluster.coordinators) {
     if (coordinator.name == self.name) {
       statuses[self.name] = get_status();
-    } else if (auto status = fetch_supervisor_status(http_client, coordinator)) {
+    } else if (auto status = fetch_supervisor_status(http_client, coordinator, get_request_timeout())) {
       statuses[coordinator.name] = std::move(*status);
     }
   }

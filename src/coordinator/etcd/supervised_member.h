@@ -13,12 +13,11 @@
 namespace halograph {
 
 constexpr Duration kSupervisorWaitInterval = std::chrono::milliseconds(50);
-constexpr Duration kSupervisorRequestTimeout = std::chrono::seconds(1);
 
 // The multiplier of a delay or a timeout after `attempt_count` unsuccessful attempts.
 int get_backoff_factor(int attempt_count);
 
-// The methods are thread-safe. Only the supervisor's thread uses the members from `process` on.
+// Other threads may call get_status and get_wait_reason, and abort the requests and sleeps.
 class SupervisedMember {
  public:
   SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
@@ -26,7 +25,18 @@ class SupervisedMember {
 
   bool is_sole_member() const { return cluster.coordinators.size() == 1; }
 
+  // A request that times out loses its connection, and on an overloaded machine the next TLS handshake alone
+  // may take longer than a second. So the timeout grows with the time since quorum_time.
+  Duration get_request_timeout() const;
+
   std::vector<std::string> get_other_client_urls() const;
+  EtcdClient make_client(std::vector<std::string> urls) {
+    return {http_client, std::move(urls), get_request_timeout()};
+  }
+  EtcdClient make_peer_client() { return make_client(get_other_client_urls()); }
+  std::vector<EtcdMember> fetch_members_of(const CoordinatorConfig& coordinator) {
+    return fetch_applied_members(http_client, coordinator, get_request_timeout());
+  }
 
   // Null if `members` has none at this coordinator's address.
   const EtcdMember* find_own_member(const std::vector<EtcdMember>& members) const;
@@ -44,14 +54,13 @@ class SupervisedMember {
   const CoordinatorConfig self;
   const MemberDirectory directory;
   HttpClient http_client;
-  EtcdClient own_client;
-  EtcdClient peer_client;
   StopSignal stop_signal;
 
   std::optional<MemberProcess> process;
   // Set from the start of a learner to its promotion.
   std::optional<uint64_t> learner_id;
-  // Since the member last had a quorum.
+  // When the member last had a quorum, and what has happened since.
+  Instant quorum_time = get_system_runtime().get_time();
   int failed_start_count = 0;
   int stop_count = 0;
   // As of the last stop.

@@ -17,16 +17,14 @@ namespace {
 
 using nlohmann::json;
 
-HttpRequest make_request(const std::string& url) { return {.url = url, .timeout = std::chrono::seconds(1)}; }
-
 std::string get_status_url(const CoordinatorConfig& coordinator) {
   return fmt::format("https://{}/status",
                      format_address({coordinator.host, coordinator.etcd_supervisor_port}));
 }
 
-std::optional<json> fetch_json(HttpClient& client, const std::string& url) {
+std::optional<json> fetch_json(HttpClient& client, const std::string& url, Duration timeout) {
   try {
-    const HttpResponse response = client.send_request(make_request(url));
+    const HttpResponse response = client.send_request({.url = url, .timeout = timeout});
     return response.status == 200 ? std::optional(json::parse(response.body)) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
@@ -35,7 +33,7 @@ std::optional<json> fetch_json(HttpClient& client, const std::string& url) {
 
 Reachability probe_url(HttpClient& client, const std::string& url) {
   try {
-    client.send_request(make_request(url));
+    client.send_request({.url = url, .timeout = kPeerRequestTimeout});
     return Reachability::kReachable;
   } catch (const ConnectionRefusedError&) {
     return Reachability::kRefused;
@@ -63,15 +61,17 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
 }
 
 std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
-                                                        const CoordinatorConfig& coordinator) {
-  const std::optional<json> status = fetch_json(client, get_status_url(coordinator));
+                                                        const CoordinatorConfig& coordinator,
+                                                        Duration timeout) {
+  const std::optional<json> status = fetch_json(client, get_status_url(coordinator), timeout);
   return status ? std::optional(status->get<SupervisorStatus>()) : std::nullopt;
 }
 
-std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator) {
+std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,
+                                              Duration timeout) {
   std::vector<EtcdMember> members;
   for (const json& member :
-       fetch_json(client, get_etcd_peer_url(coordinator) + "/members").value_or(json())) {
+       fetch_json(client, get_etcd_peer_url(coordinator) + "/members", timeout).value_or(json())) {
     members.push_back({member.at("id"), member.at("peerURLs").at(0), member.value("isLearner", false)});
   }
   return members;

@@ -18,12 +18,16 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
                                                     const CoordinatorConfig& coordinator,
                                                     std::function<SupervisorStatus()> get_status);
 
-// Nothing if the supervisor does not answer within a second.
+constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
+
+// Nothing if the supervisor does not answer.
 std::optional<SupervisorStatus> fetch_supervisor_status(HttpClient& client,
-                                                        const CoordinatorConfig& coordinator);
+                                                        const CoordinatorConfig& coordinator,
+                                                        Duration timeout = kPeerRequestTimeout);
 
 // The members as the coordinator's etcd knows them, with or without a quorum. Empty if it does not answer.
-std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator);
+std::vector<EtcdMember> fetch_applied_members(HttpClient& client, const CoordinatorConfig& coordinator,
+                                              Duration timeout = kPeerRequestTimeout);
 
 enum class Reachability : uint8_t { kReachable, kRefused, kUnreachable };
 
