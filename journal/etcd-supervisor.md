@@ -31,4 +31,5 @@ Only the last was built; the others were rejected on paper.
 - All scripted cases passed, and then 4 of the first 8 runs of `EtcdRandomFaultsTest` never regained a quorum. A crash during a promotion left the learner with the most advanced log, and a learner cannot campaign. Learners are now passed over; 40 of 40 runs passed. No run of either version lost a write.
 - That leaves one hole. An entry can be committed by the leader and the just-promoted member before that member has stored its own promotion. If all three crash then and the leader's directory is lost too, the entry is lost. The workers' manifests cover saved steps in that case.
 - Killing the three about 50 ms apart left a real cluster without a quorum for over three minutes. A survivor had proposed the removal of the first victim. etcd does not flush a commit index alone, so every restart saw the removed member as a voter with the longest log, started it, committed the removal again and lost the quorum with it. A member that exits because it was removed is now passed over, which costs one more round of about 5 s. `RegainsAQuorumAfterACrashDuringARemoval` builds that state; the old code looped in it too, but escaped within 36 s.
+- On an overloaded host the tests timed out, and the logs showed members being restarted that were only slow. Every request had 1 s. One that timed out lost its connection, the next needed a TLS handshake, and that timed out too; a failed maintenance request even counted as a lost quorum. The timeouts now grow to 8 s with the time since the last quorum. With twelve tests at a time on two cores that other work shared, 12 of 43 failed before (343 s) and 1 after (80 s). The other load was lower in the second run, so this is not a controlled comparison. That one failure was a 5 MiB commit, so a request now also gets 2 s per MiB.
 - etcd derives a new member's ID from its URL and the current second, and refuses a removed ID with `member not found`. A second replacement within one second retries until the next.

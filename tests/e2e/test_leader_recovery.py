@@ -104,6 +104,17 @@ def test_caches_are_rebuilt_when_both_replicas_are_gone(start_cluster, small_dat
     assert (summary["cache_rebuild_count"], summary["digest_comparable"]) == (1, False)
 
 
+def test_a_resumed_job_continues_on_the_workers_that_remain(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(*FAILURE_TIMEOUT, machines=3)
+    job = EndlessJob(cluster, small_dataset, 3)
+    job.save_checkpoint()
+    cluster.run_command("cancel", job.job_id)
+    cluster.kill_process("worker-2")
+    cluster.run_command("resume", job.job_id)
+    assert job.wait_for_fields(state="running")["workers"] == 2
+    assert not job.stop_and_export(tmp_path).read_summary()["digest_comparable"]
+
+
 def test_failover_keeps_the_generation_and_the_steps_rising(start_cluster, small_dataset):
     cluster = start_cluster(machines=3, coordinators=3)
     job = EndlessJob(cluster, small_dataset, 2, "--checkpoint-interval", 20)

@@ -262,6 +262,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     }
     set_job_config(job, config);
     job.record.set_requested_worker_count(partition_count);
+    job.record.set_accepts_fewer_workers(!worker_count && job.record.generation() > 0);
     *job.record.mutable_layout() = layout;
     enqueue_job(state, job, request_time);
     add_job_event(state, job,

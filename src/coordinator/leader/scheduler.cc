@@ -45,7 +45,8 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
 // A job that has run continues on fewer workers, as it would have if it had never returned to the queue.
 void consider_shrinking(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
   const size_t worker_count = capacity.get_worker_count();
-  if (!job.config.rebalance || !has_job_run(job) || job.generation.move || worker_count == 0 ||
+  const bool may_shrink = job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
+  if (!may_shrink || job.generation.move || worker_count == 0 ||
       worker_count >= get_planned_partition_count(job) || state.now < job.next_move_time) {
     return;
   }
