@@ -1,5 +1,6 @@
 """Slow, lost and draining workers. Slowdowns are imposed from outside the process."""
 
+import os
 import shutil
 import time
 
@@ -17,6 +18,15 @@ WIDE_MODEL = ("--hidden", 256, "--guard", "off")
 @pytest.fixture(scope="module")
 def dataset(tmp_path_factory):
     return prepare_graph(make_community_graph(node_count=30_000), tmp_path_factory.mktemp("medium"))
+
+
+@pytest.fixture
+def two_cores():
+    """Restricts the processes that the test starts."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[-2:])
+    yield
+    os.sched_setaffinity(0, cores)
 
 
 def make_high_cut_graph():
@@ -83,6 +93,16 @@ def test_shards_leave_a_straggler_and_return_when_it_recovers(start_cluster, dat
     assert summary["rebalance_count"] >= 2
     assert summary["recovery_count"] == 0
     assert not summary["digest_comparable"]
+
+
+@pytest.mark.usefixtures("two_cores")
+def test_oversubscribed_host_moves_only_a_real_straggler(start_cluster, dataset):
+    cluster = start_cluster(machines=6)
+    job = EndlessJob(cluster, dataset, 6, *WIDE_MODEL)
+    assert job.advance_steps(80)["generation"] == 1
+    with slow_down_worker(cluster, job.get_workers()[1]):
+        progress = wait_for_partition(job, 1, lambda partition: partition["work_share"] < 1)
+    assert [partition["work_share"] for partition in progress["partitions"]].count(1) == 5
 
 
 def test_short_pauses_move_nothing(start_cluster, dataset):
