@@ -148,7 +148,7 @@ TEST(NoisyMachinesTest, ModeledNoiseMovesNothingAndASlowProcessorDoes) {
     const Trace trace = generate_trace(seed);
     EXPECT_FALSE(replay_trace(trace).move_step_count);
     const Replay replay = replay_trace(slow_down_partition(trace, 0, /*cpu_factor=*/3));
-    EXPECT_THAT(replay.move_step_count, Optional(Le(60)));
+    EXPECT_THAT(replay.move_step_count, Optional(Le(30)));
     EXPECT_THAT(replay.moved_partitions, ElementsAre(0));
   }
 }

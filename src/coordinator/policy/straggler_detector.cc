@@ -22,7 +22,7 @@ constexpr int kRunningMeanLength = 100;
 
 // A slowdown without starvation looks like noise, so both the window and the factor by which a worker must be
 // slower than usual grow with a power of the spread.
-constexpr double kWindowExponent = 7;
+constexpr double kWindowExponent = 6;
 constexpr double kMaxWindowSteps = 72;
 constexpr double kSlowdownExponent = 2.75;
 // Neither a scheduler nor an error in the expected work explains this much.
