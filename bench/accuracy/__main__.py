@@ -26,6 +26,16 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def run_jobs(runner: Runner, jobs: list[str]) -> None:
+    # A job's threads wake each other often, which is cheapest on one core. Children inherit the affinity.
+    cores = list(os.sched_getaffinity(0))
+    with ThreadPoolExecutor(
+        len(cores), initializer=lambda: os.sched_setaffinity(0, [cores.pop()])
+    ) as executor:
+        for index, outcome in enumerate(executor.map(runner.run_job, jobs)):
+            print(f"{index + 1}/{len(jobs)} {outcome['job']}", file=sys.stderr)
+
+
 def main() -> int:
     arguments = parse_arguments()
     runner = Runner(arguments.build, arguments.output, arguments.graphs)
@@ -38,17 +48,8 @@ def main() -> int:
         if not runner.prepare_graph(name):
             print(f"Skipping graph {name}, which is not in --graphs.", file=sys.stderr)
     cells = [cell for cell in cells if cell.graph in runner.graphs]
-    if not arguments.report_only:
-        jobs = list(
-            dict.fromkeys(job for cell in cells for pair in runner.list_job_pairs(cell) for job in pair)
-        )
-        # A job's threads wake each other often, which is cheapest on one core. Children inherit the affinity.
-        cores = list(os.sched_getaffinity(0))
-        with ThreadPoolExecutor(
-            len(cores), initializer=lambda: os.sched_setaffinity(0, [cores.pop()])
-        ) as executor:
-            for index, outcome in enumerate(executor.map(runner.run_job, jobs)):
-                print(f"{index + 1}/{len(jobs)} {outcome['job']}", file=sys.stderr)
+    while not arguments.report_only and (jobs := runner.list_pending_jobs(cells)):
+        run_jobs(runner, jobs)
     results = [result for cell in cells if (result := summarize_cell(runner, cell)) is not None]
     plot_gaps(results, arguments.output / "accuracy.png")
     print(format_report(results))

@@ -7,6 +7,9 @@ from bench.accuracy.graphs import GENERATORS
 Settings = dict[str, int | float | bool | str]
 
 STAND_IN = "road-sensor-1m"
+WIDE_STAND_IN = "road-sensor-wide"
+# The flags of `halograph generate road-sensor`.
+ROAD_SENSOR_FLAGS = {STAND_IN: ("--nodes", 1_000_000), WIDE_STAND_IN: ("--nodes", 100_000, "--features", 256)}
 EXTERNAL_GRAPHS = (
     *("far-signal", "far-signal-half", "highcut-small", "road-small", "road-scattered", "highcut", "road"),
     *("cora", "minesweeper", "tolokers", "chameleon-regression", "amazon-computers"),
@@ -46,36 +49,32 @@ def list_axis_cells() -> list[Cell]:
 
 
 def list_expensive_cells() -> list[Cell]:
-    graphs = ("far-signal", "purchases", "road-small")
-    cells = [Cell("axes", graph, {"hidden": 32, "steps": 2000}) for graph in AXIS_GRAPHS]
-    cells += [Cell("axes", graph, {"hidden": 32}, 256) for graph in graphs]
-    return cells + [Cell("axes", graph, {"hidden": 256}) for graph in graphs]
+    graphs = ("far-signal", "critical-bridges", "purchases")
+    cells = [Cell("axes", graph, {"hidden": 32}, 256) for graph in (*graphs, "road-small")]
+    cells += [Cell("axes", graph, {"hidden": 256}) for graph in graphs]
+    return cells + [Cell("axes", graph, {"hidden": 32, "steps": 2000}) for graph in AXIS_GRAPHS]
 
 
 def list_ablation_cells() -> list[Cell]:
+    uncorrected: Settings = {"guard": False, "correction": False}
     variants: list[Settings] = [
         {"guard": False},
-        {"guard": False, "correction": False},
+        uncorrected,
+        {**uncorrected, "steps": 150},
+        {"guard": False, "layers": 4},
         {"guard": False, "precision": "fp32"},
         {"guard": False, "wire_bits": 32},
     ]
-    graphs = ("far-signal", "far-signal-half", "highcut-small", "road-small")
-    cells = [Cell("ablations", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
-    return [
-        *cells,
-        *(
-            Cell("ablations", graph, {"hidden": 32, **variant})
-            for variant in variants[:2]
-            for graph in ("river-network", "purchases")
-        ),
-    ]
+    graphs = ("far-signal", "far-signal-half", "river-network", "purchases")
+    return [Cell("ablations", graph, {"hidden": 32, **variant}) for variant in variants for graph in graphs]
 
 
 def list_cells() -> list[Cell]:
     return [
         *(Cell("defaults", graph) for graph in (*GENERATORS, *EXTERNAL_GRAPHS)),
         Cell("defaults", STAND_IN, {"hidden": 32, "dropout": 0.1}, 64),
-        *list_ablation_cells(),
         *list_axis_cells(),
+        *list_ablation_cells(),
+        Cell("defaults", WIDE_STAND_IN, {"hidden": 256}, 16),
         *list_expensive_cells(),
     ]

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 Indices = NDArray[np.int64]
 Values = NDArray[np.float64]
+Targets = NDArray[np.float32]
 
 
 @dataclass(frozen=True)
@@ -19,7 +20,7 @@ class Graph:
     sources: Indices
     destinations: Indices
     features: Values
-    labels: Indices
+    labels: Indices | Targets
     labeled_nodes: Indices
     partition: Indices
 
@@ -119,11 +120,66 @@ def generate_purchases(random: np.random.Generator) -> Graph:
     return Graph(sources, destinations, features, labels, np.unique(items), partition)
 
 
+def generate_payments(random: np.random.Generator) -> Graph:
+    """Directed payments with log-normal in-degrees. The label depends on a product across each edge.
+
+    An account's exposure is the mean volume of its payers. Its label tells on which of two measures it
+    agrees in sign with the mean exposure of its own payers, so neighbors' labels are unrelated.
+    """
+    node_count, payment_count, partition_count = 30_000, 90_000, 10
+    popularity = random.lognormal(0, 1.2, node_count)
+    destinations = random.choice(node_count, payment_count, p=popularity / popularity.sum())
+    offsets = random.integers(1, node_count // partition_count, payment_count) * partition_count
+    offsets += (random.random(payment_count) < 0.3) * random.integers(1, partition_count, payment_count)
+    sources = (destinations + offsets) % node_count
+    features = random.standard_normal((node_count, 10))
+    degrees = np.bincount(destinations, minlength=node_count)
+    exposures = features[:, :2]
+    for _ in range(2):
+        sums = np.zeros_like(exposures)
+        np.add.at(sums, destinations, exposures[sources])
+        exposures = sums / np.maximum(degrees, 1)[:, None]
+    labels = (exposures * features[:, 2:4] > 0) @ np.array([1, 2])
+    labeled_nodes = np.flatnonzero(exposures.any(axis=1))
+    partition = np.arange(node_count) % partition_count
+    return Graph(sources, destinations, features, labels, labeled_nodes, partition)
+
+
+def generate_heat_mesh(random: np.random.Generator) -> Graph:
+    """A regression on a regular periodic grid, labeled only next to the borders of its 16 strips.
+
+    The target is a node's temperature after three diffusion steps from sparse heat sources, whose power is
+    the product of two features.
+    """
+    side, strip_width = 160, 10
+    nodes = np.arange(side * side).reshape(side, side)
+    neighbors = np.stack([np.roll(nodes, shift, axis).ravel() for shift in (-1, 1) for axis in (0, 1)])
+    features = random.standard_normal((nodes.size, 8))
+    features[:, 0] = 2 * (random.random(nodes.size) < 0.3)
+    temperatures = features[:, 0] * features[:, 1]
+    for _ in range(3):
+        temperatures = 0.2 * temperatures + 0.8 * temperatures[neighbors].mean(axis=0)
+    targets = temperatures / temperatures.std() + 0.2 * random.standard_normal(nodes.size)
+    rows = nodes.ravel() // side
+    labeled_nodes = np.flatnonzero(np.isin(rows % strip_width, (0, strip_width - 1)))
+    destinations = np.tile(nodes.ravel(), len(neighbors))
+    return Graph(
+        neighbors.ravel(),
+        destinations,
+        features,
+        targets.astype(np.float32),
+        labeled_nodes,
+        rows // strip_width,
+    )
+
+
 GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "critical-bridges": generate_critical_bridges,
     "hub-citations": generate_hub_citations,
     "river-network": generate_river_network,
     "purchases": generate_purchases,
+    "payments": generate_payments,
+    "heat-mesh": generate_heat_mesh,
 }
 
 

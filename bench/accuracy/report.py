@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.accuracy.cells import Cell
-from bench.accuracy.runner import Runner
+from bench.accuracy.runner import SEED_COUNTS, Runner, compute_standard_error
 
 MAX_GAP_POINTS = 1.0
 
@@ -25,14 +25,15 @@ class CellResult:
         return self.cell.section != "ablations" and self.get_gap() < -MAX_GAP_POINTS
 
     def format_gap(self) -> str:
-        text = f"{self.get_gap():+.1f} ± {statistics.stdev(self.gaps) / len(self.gaps) ** 0.5:.1f}"
+        text = f"{self.get_gap():+.1f} ± {compute_standard_error(self.gaps):.1f}"
         return f"**{text}**" if self.is_miss() else text
 
 
 def summarize_cell(runner: Runner, cell: Cell) -> CellResult | None:
     """Returns None unless every job of the cell has run."""
     pairs = runner.list_job_pairs(cell)
-    if any(runner.get_outcome(job) is None for pair in pairs for job in pair):
+    gaps = runner.compute_gaps(cell, pairs)
+    if gaps is None:
         return None
     outcomes = [(runner.run_job(job), runner.run_job(twin)) for job, twin in pairs]
     graph = runner.graphs[cell.graph]
@@ -40,7 +41,7 @@ def summarize_cell(runner: Runner, cell: Cell) -> CellResult | None:
         cell,
         cell.worker_count or graph.partition_count,
         statistics.mean(graph.get_score(twin) for _, twin in outcomes),
-        [graph.get_score(job) - graph.get_score(twin) for job, twin in outcomes],
+        gaps,
         statistics.mean(job["fresh_step_count"] / twin["fresh_step_count"] for job, twin in outcomes),
     )
 
@@ -74,7 +75,8 @@ def format_variant_table(results: list[CellResult]) -> str:
     graphs = list(dict.fromkeys(result.cell.graph for result in results))
     rows: dict[str, dict[str, str]] = {}
     for result in results:
-        share = f" ({result.fresh_share:.0%})" if result.cell.section == "axes" else ""
+        seeds = f", {len(result.gaps)} seeds" if len(result.gaps) > SEED_COUNTS[0] else ""
+        share = f" ({result.fresh_share:.0%}{seeds})" if result.cell.section == "axes" else ""
         rows.setdefault(describe_variant(result.cell), {})[result.cell.graph] = result.format_gap() + share
     table_rows = [[variant, *(row.get(graph, "") for graph in graphs)] for variant, row in rows.items()]
     return format_table(["Change", *graphs], table_rows)

@@ -1,6 +1,8 @@
 """Prepares graphs and trains jobs, keeping every outcome so that an interrupted matrix continues."""
 
 import json
+import math
+import statistics
 import subprocess
 import threading
 from dataclasses import dataclass
@@ -9,11 +11,14 @@ from typing import Any
 
 import numpy as np
 
-from bench.accuracy.cells import STAND_IN, Cell, Settings
+from bench.accuracy.cells import ROAD_SENSOR_FLAGS, Cell
 from bench.accuracy.graphs import GENERATORS, write_graph
 
 Outcome = dict[str, Any]
 SMALL_GRAPH_NODES = 20_000
+# A mean gap with a larger standard error, in points, cannot be compared with the limit of one point.
+MAX_STANDARD_ERROR = 1.0
+SEED_COUNTS = (3, 10, 30)
 
 
 @dataclass(frozen=True)
@@ -31,8 +36,12 @@ class PreparedGraph:
             return 100 * metrics["validation_accuracy"]
         return 100 * (1 - metrics["validation_rmse"] ** 2 / self.target_variance)
 
-    def get_seeds(self) -> range:
-        return range(10 if self.node_count < SMALL_GRAPH_NODES else 3)
+    def get_seed_counts(self) -> tuple[int, ...]:
+        return SEED_COUNTS[1:] if self.node_count < SMALL_GRAPH_NODES else SEED_COUNTS
+
+
+def compute_standard_error(values: list[float]) -> float:
+    return statistics.stdev(values) / math.sqrt(len(values))
 
 
 def run_command(*arguments: object) -> str:
@@ -56,15 +65,15 @@ class Runner:
 
     def _find_input(self, name: str) -> Path | None:
         path = self._output_directory / "graphs" / name
-        if name != STAND_IN and name not in GENERATORS:
+        if name not in ROAD_SENSOR_FLAGS and name not in GENERATORS:
             exists = self._graph_directory is not None and (self._graph_directory / name).is_dir()
             return self._graph_directory / name if self._graph_directory and exists else None
         if path.exists():
             return path
-        if name == STAND_IN:
+        if name in ROAD_SENSOR_FLAGS:
             path.parent.mkdir(exist_ok=True)
             program = self._build_directory / "halograph"
-            run_command(program, "generate", "road-sensor", "--nodes", 1_000_000, "--output", path)
+            run_command(program, "generate", "road-sensor", *ROAD_SENSOR_FLAGS[name], "--output", path)
         else:
             write_graph(name, path)
         return path
@@ -89,17 +98,42 @@ class Runner:
         self.graphs[name] = PreparedGraph(dataset, len(labels), partition_count, variance)
         return True
 
-    def format_job(self, cell: Cell, settings: Settings, seed: int) -> str:
-        worker_count = cell.worker_count or self.graphs[cell.graph].partition_count
-        return json.dumps([cell.graph, worker_count, {**settings, "seed": seed}], sort_keys=True)
+    def _format_job_pair(self, cell: Cell, seed: int) -> tuple[str, str]:
+        """Cells that differ in their partition count share a twin, on which that count has no effect."""
+        partition_count = self.graphs[cell.graph].partition_count
+        job = [cell.graph, cell.worker_count or partition_count, {**cell.settings, "seed": seed}]
+        twin_settings = {**cell.get_synchronous_settings(), "seed": seed}
+        twin = [cell.graph, partition_count or cell.worker_count, twin_settings]
+        return json.dumps(job, sort_keys=True), json.dumps(twin, sort_keys=True)
 
     def list_job_pairs(self, cell: Cell) -> list[tuple[str, str]]:
-        """Returns the cell's job and its synchronous twin for each seed."""
-        twin_settings = cell.get_synchronous_settings()
-        return [
-            (self.format_job(cell, cell.settings, seed), self.format_job(cell, twin_settings, seed))
-            for seed in self.graphs[cell.graph].get_seeds()
-        ]
+        """Returns the cell's job and its synchronous twin for each seed.
+
+        Once they have run, a cell that must meet the limit gets more seeds if its standard error is too
+        large, whatever the sign of its gap.
+        """
+        for seed_count in self.graphs[cell.graph].get_seed_counts():
+            pairs = [self._format_job_pair(cell, seed) for seed in range(seed_count)]
+            gaps = self.compute_gaps(cell, pairs)
+            if (
+                gaps is None
+                or cell.section == "ablations"
+                or compute_standard_error(gaps) <= MAX_STANDARD_ERROR
+            ):
+                break
+        return pairs
+
+    def compute_gaps(self, cell: Cell, pairs: list[tuple[str, str]]) -> list[float] | None:
+        """Returns each job's score minus its twin's, or None unless all of them have run."""
+        if any(self.get_outcome(job) is None for pair in pairs for job in pair):
+            return None
+        get_score = self.graphs[cell.graph].get_score
+        return [get_score(self.run_job(job)) - get_score(self.run_job(twin)) for job, twin in pairs]
+
+    def list_pending_jobs(self, cells: list[Cell]) -> list[str]:
+        """Running these jobs can add others; see list_job_pairs."""
+        jobs = dict.fromkeys(job for cell in cells for pair in self.list_job_pairs(cell) for job in pair)
+        return [job for job in jobs if self.get_outcome(job) is None]
 
     def get_outcome(self, job: str) -> Outcome | None:
         with self._lock:

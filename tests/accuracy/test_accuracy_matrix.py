@@ -19,8 +19,8 @@ def runner(tmp_path_factory):
 
 def run_cell(runner, cell):
     assert runner.prepare_graph(cell.graph)
-    for pair in runner.list_job_pairs(cell):
-        for job in pair:
+    while jobs := runner.list_pending_jobs([cell]):
+        for job in jobs:
             runner.run_job(job)
     return summarize_cell(runner, cell)
 
