@@ -96,6 +96,11 @@ def test_caches_are_rebuilt_when_both_replicas_are_gone(start_cluster, small_dat
     workers = cluster.get_process_names("worker")
     for name in workers:
         cluster.kill_process(name)
+    # A worker that returned before the leader knew of both losses would start a generation of its own.
+    wait_until(
+        lambda: all(worker["state"] == "lost" for worker in cluster.get_json("/v1/workers")["workers"]),
+        "the leader to notice both losses",
+    )
     for name in workers:
         next(get_directory(cluster, name).glob("jobs/*/cache-0.*")).unlink()
         cluster.restart_process(name)
