@@ -206,6 +206,28 @@ def test_predict_refuses_feature_columns_in_another_order(tmp_path):
     assert "matched by position" in run_halograph(*predict).stderr
 
 
+def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of_training(tmp_path):
+    graph = tmp_path / "graph"
+    graph.mkdir()
+    (graph / "edges.csv").write_text("src,dst\n" + "".join(f"{i},{(i + 1) % 20}\n" for i in range(20)))
+    (graph / "labels.csv").write_text("id,label\n" + "".join(f"{i},{i % 2}\n" for i in range(20)))
+    features = "id,feature_id,value\n" + "".join(f"{i},{i % 5},{i + 1}\n" for i in range(20))
+    (graph / "features.csv").write_text(features + "0,9,0\n")
+    flags = ("--workers", 1, "--steps", 2, "--scores", "--undirected")
+    run_halograph("train", graph, *flags, "--output", tmp_path / "run")
+
+    (graph / "features.csv").write_text(features)
+    result = run_halograph("predict", tmp_path / "run", graph, "--scores", "--output", tmp_path / "output")
+    assert "--undirected is implied" in result.stderr
+    scores = [RunDirectory(tmp_path / name).read_array("scores") for name in ("output", "run")]
+    np.testing.assert_allclose(*scores, atol=1e-5)
+
+    (graph / "features.csv").write_text(features + "0,9,0\n")
+    run_halograph("prepare", graph, "--output", tmp_path / "dataset")
+    result = run_halograph("predict", tmp_path / "run", tmp_path / "dataset", "--output", tmp_path / "other")
+    assert "trained on a symmetric graph, but this one is not" in result.stderr
+
+
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
     flags = ("--workers", 2, "--steps", 40, "--guard", "off", "--threads", 1)
     result = run_halograph("compare", small_dataset, *flags, "--seeds", 2, "--json", "--output", tmp_path)

@@ -39,6 +39,18 @@ void check_feature_names(const FeatureNameHashes& training, const FeatureNameHas
       "warning: the graph's feature columns have other names than the model's, and are matched by position");
 }
 
+// Returns the options with which input files get the shape and the edge directions of `training`.
+PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo& training) {
+  PrepareOptions options = input.get_prepare_options();
+  options.task = options.task.value_or(training.task);
+  options.output_count = training.output_count;
+  options.min_sparse_feature_count = training.feature_count;
+  if (training.is_symmetric && !input.is_prepared() && !std::exchange(options.is_undirected, true)) {
+    print_notice("The model was trained on a symmetric graph, so --undirected is implied.");
+  }
+  return options;
+}
+
 // Returns the settings with which the model computes on `graph` what it computed on `training`.
 JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, const DatasetInfo& graph) {
   if (graph.feature_count != training.feature_count || graph.task != training.task ||
@@ -50,6 +62,11 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
                 graph.feature_count, graph.output_count, get_task_name(graph.task));
   }
   check_feature_names(training.feature_name_hashes, graph.feature_name_hashes);
+  if (training.is_symmetric && !graph.is_symmetric) {
+    print_notice(
+        "warning: the model was trained on a symmetric graph, but this one is not; if its edges have no "
+        "direction, prepare it with --undirected");
+  }
   config.edge_weights = config.edge_weights && training.has_edge_weights;
   if (config.edge_weights && !graph.has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -83,11 +100,8 @@ void run_predict_command(const PredictFlags& flags) {
 
   defer_interruptions();
   const StagedResults staging(flags.output_directory);
-  PrepareOptions prepare_options = flags.input.get_prepare_options();
-  prepare_options.task = prepare_options.task.value_or(training.task);
-  prepare_options.output_count = training.output_count;
-  JobEnvironment environment(flags.input, prepare_options, flags.client, flags.worker_count,
-                             staging.get_path().parent_path());
+  JobEnvironment environment(flags.input, adapt_prepare_options(flags.input, training), flags.client,
+                             flags.worker_count, staging.get_path().parent_path());
   const std::string& location = environment.get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);

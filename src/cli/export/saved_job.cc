@@ -15,6 +15,7 @@ DatasetInfo parse_dataset_info(const nlohmann::json& object) {
   object.at("output_count").get_to(info.output_count);
   object.at("has_edge_weights").get_to(info.has_edge_weights);
   object.at("has_node_ids").get_to(info.has_node_ids);
+  info.is_symmetric = object.value("is_symmetric", false);
   object.at("label_names").get_to(info.label_names);
   info.feature_name_hashes = read_feature_name_hashes(object);
   info.task = parse_task(object.at("task").get<std::string>());

@@ -205,7 +205,8 @@ json format_dataset_info(const DatasetInfo& info) {
                  {"output_count", info.output_count}, {"task", get_task_name(info.task)},
                  {"train_count", info.train_count},   {"validation_count", info.validation_count},
                  {"test_count", info.test_count},     {"has_edge_weights", info.has_edge_weights},
-                 {"has_node_ids", info.has_node_ids}, {"label_names", info.label_names}};
+                 {"has_node_ids", info.has_node_ids}, {"label_names", info.label_names},
+                 {"is_symmetric", info.is_symmetric}};
   write_feature_name_hashes(info.feature_name_hashes, object);
   return object;
 }

@@ -38,7 +38,7 @@ uint32_t count_sparse_features(const NodeTable& table, ImportContext& context) {
   if (feature_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no data rows", table.table.get_path().native());
   }
-  return feature_count;
+  return std::max(feature_count, context.min_sparse_feature_count);
 }
 
 // Merges consecutive entries of one node into its row.

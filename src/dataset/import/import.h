@@ -66,6 +66,8 @@ struct ImportContext {
   bool allows_negative_weights = false;
   // Receives the file and the position in it as the phase, and a completed share of 0. May be empty.
   ProgressCallback report_progress;
+  // As in PrepareOptions.
+  uint32_t min_sparse_feature_count = 0;
   // Receives facts that the user should read, such as the columns in use. One sentence each.
   std::vector<std::string> notes;
   // Receives the normalized names of the feature columns, if they have names.

@@ -196,8 +196,9 @@ struct ConvertedInput {
 ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
   fs::create_directory(import_directory);
   ThreadPool pool(get_thread_count(options));
-  ImportContext context{import_directory, pool, options.memory_limit_bytes, options.allows_negative_weights,
-                        options.report_progress};
+  ImportContext context{import_directory,           pool,
+                        options.memory_limit_bytes, options.allows_negative_weights,
+                        options.report_progress,    options.min_sparse_feature_count};
   fs::path directory = import_input(options.input_path, options.import_options, context);
   return {std::move(directory), std::move(context.notes), hash_feature_names(context.feature_names),
           context.is_undirected};

@@ -24,6 +24,8 @@ struct PrepareOptions {
   std::optional<Task> task;
   // If not 0, the dataset has exactly this many outputs, as a model trained elsewhere needs. Requires `task`.
   uint32_t output_count = 0;
+  // Sparse features get at least this many columns, although the highest indices may not occur.
+  uint32_t min_sparse_feature_count = 0;
   // The user's own partition: a .npy file, or a text file with one integer per line, in input order.
   std::filesystem::path assignment_file;
   // Adds the reverse of every edge whose reverse is missing.
