@@ -325,6 +325,19 @@ TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
   EXPECT_THAT(get_job().record.events(), SizeIs(200));
 }
 
+TEST_F(LeaderTest, ReportsASavedStepThatNoWorkerFoundInTheArchive) {
+  start_workers({"a", "b"});
+  submit_job(2, {.steps = 100'000, .archive_directory = "/archive"});
+  save_checkpoint(10);
+  start_term();
+  start_workers({"a", "b"});
+  EXPECT_THAT(get_job().record.archive_error(), testing::HasSubstr("a directory that all workers share"));
+
+  edit_run("b").mutable_archived_checkpoint()->set_step(20);
+  save_checkpoint(20);
+  EXPECT_EQ(get_progress().at("archive_error"), "");
+}
+
 TEST_F(LeaderTest, StalledJobWithRebalanceOffGivesItsWorkersToTheQueue) {
   start_workers({"a", "b", "c"});
   submit_job(3, {.rebalance = false});

@@ -47,5 +47,33 @@ TEST(StepHistoryTest, RefusesMalformedStates) {
   EXPECT_THROW(StepHistory().extract_records(malformed_record + bytes), Error);
 }
 
+TEST(StepHistoryTest, SealsAllRecordsButTheLastAndKeepsTheirTotals) {
+  StepHistory history;
+  proto::ModelState state;
+  std::vector<int64_t> first_steps;
+  std::vector<int64_t> sealed_steps;
+  for (int step = 1; step <= 8; ++step) {
+    state.set_step(step);
+    proto::StepRecord& record = history.start_record(state);
+    record.set_step(step);
+    record.set_is_fresh(step % 2 == 0);
+    record.set_guard_decision(step == 2 ? "fresh" : "");
+    if (const std::optional<HistorySegment> segment = history.seal_records(/*min_record_count=*/3, state)) {
+      first_steps.push_back(segment->first_step);
+      visit_step_records(segment->records,
+                         [&](const proto::StepRecord& sealed) { sealed_steps.push_back(sealed.step()); });
+    }
+  }
+  EXPECT_EQ(first_steps, (std::vector<int64_t>{1, 4}));
+  EXPECT_EQ(sealed_steps, (std::vector<int64_t>{1, 2, 3, 4, 5, 6}));
+
+  proto::ModelState saved_state;
+  ASSERT_TRUE(saved_state.ParseFromString(history.serialize_state(state)));
+  ASSERT_EQ(saved_state.history_size(), 2);
+  EXPECT_EQ(saved_state.history(0).step(), 7);
+  EXPECT_EQ(saved_state.sealed_history().fresh_step_count(), 3);
+  EXPECT_EQ(saved_state.sealed_history().latest_results().guard_decision(), "fresh");
+}
+
 }  // namespace
 }  // namespace halograph
