@@ -1,9 +1,10 @@
 """One rank of partition-parallel 3-layer GraphSAGE in PyTorch over Gloo, in bf16.
 
 The backward pass is written out, so that it works in place. The first aggregate is precomputed, the last
-layer is transformed before it is exchanged and is computed for training rows only, embedding_bag is the
-sparse product, and transfers overlap with the dense products. With --pipelined, rows and their gradients are
-one step old, as in PipeGCN. Rank 0 prints one JSON line; its time runs from loading to the saved result.
+layer is transformed before it is exchanged and is computed for training rows only, from the halo rows that
+those read. embedding_bag is the sparse product, and transfers overlap with the dense products. With
+--pipelined, rows and their gradients are one step old, as in PipeGCN. Rank 0 prints one JSON line; its time
+runs from loading to the saved result.
 """
 
 from __future__ import annotations
@@ -24,6 +25,8 @@ from torch.nn import functional
 
 BF16 = torch.bfloat16
 IMAGE_WIDTH = 256
+# The prefix of the arrays that each exchange point uses in training.
+TRAINING_PREFIXES = ("", "train_")
 
 
 class Channel:
@@ -83,11 +86,17 @@ class PartitionTrainer:
         self.owned_count = len(self.arrays["labels"])
         self.dropout = arguments.dropout
         self.generator = np.random.SFC64(arguments.rank)
-        counts = self.arrays["send_counts"].tolist(), self.arrays["receive_counts"].tolist()
-        self.exact_channels = [Channel(*counts, groups[4], False) for _ in range(2)]
-        self.forward_channels = [Channel(*counts, group, arguments.pipelined) for group in groups[:2]]
+        counts = [
+            (self.arrays[f"{prefix}send_counts"].tolist(), self.arrays[f"{prefix}receive_counts"].tolist())
+            for prefix in TRAINING_PREFIXES
+        ]
+        self.exact_channels = [Channel(*counts[0], groups[4], False) for _ in range(2)]
+        self.forward_channels = [
+            Channel(*counts[point], groups[point], arguments.pipelined) for point in (0, 1)
+        ]
         self.backward_channels = [
-            Channel(counts[1], counts[0], group, arguments.pipelined) for group in groups[2:4]
+            Channel(counts[point][1], counts[point][0], groups[2 + point], arguments.pipelined)
+            for point in (0, 1)
         ]
 
         self.inverse_degrees = (1 / self.arrays["forward_offsets"].diff().clamp(min=1)).to(BF16)[:, None]
@@ -104,7 +113,7 @@ class PartitionTrainer:
 
         widths = [features.shape[1], arguments.hidden, arguments.hidden, class_count]
         self.extended_rows = [
-            torch.empty(self.owned_count + sum(counts[1]), w, dtype=BF16) for w in widths[2:]
+            torch.empty(self.owned_count + sum(counts[0][1]), w, dtype=BF16) for w in widths[2:]
         ]
         torch.manual_seed(arguments.seed)
         self.weights: dict[str, Tensor] = {}
@@ -148,21 +157,24 @@ class PartitionTrainer:
         self.apply_activation(second.addmm_(first_means, weights[4].T), dropout)
 
         torch.mm(second, weights[7].T, out=messages)
-        channels[1].start_transfer(messages.index_select(0, self.arrays["send_rows"]))
+        prefix = TRAINING_PREFIXES[1] if is_training else ""
+        channels[1].start_transfer(messages.index_select(0, self.arrays[f"{prefix}send_rows"]))
         scored = second.index_select(0, self.arrays["train"]) if is_training else second
         logits = torch.addmm(weights[8], scored, weights[6].T)
-        self.extended_rows[1][self.owned_count :] = channels[1].wait_for_rows()
-        sums = self.sum_bags("train_forward" if is_training else "forward", self.extended_rows[1])
+        halo_messages = channels[1].wait_for_rows()
+        self.extended_rows[1][self.owned_count :][: len(halo_messages)] = halo_messages
+        sums = self.sum_bags(f"{prefix}forward", self.extended_rows[1])
         logits.addcmul_(sums, self.train_inverse_degrees if is_training else self.inverse_degrees)
         return first, first_means, second, scored, logits
 
-    def start_gradient_return(self, point: int, bags: str, gradient: Tensor) -> Tensor:
-        sums = self.sum_bags(bags, gradient)
+    def start_gradient_return(self, point: int, gradient: Tensor) -> Tensor:
+        sums = self.sum_bags(f"{TRAINING_PREFIXES[point]}backward", gradient)
         self.backward_channels[point].start_transfer(sums[self.owned_count :])
         return sums[: self.owned_count]
 
     def finish_gradient_return(self, point: int, gradient: Tensor) -> Tensor:
-        return gradient.add_(self.sum_bags("returned", self.backward_channels[point].wait_for_rows()))
+        rows = self.backward_channels[point].wait_for_rows()
+        return gradient.add_(self.sum_bags(f"{TRAINING_PREFIXES[point]}returned", rows))
 
     def run_step(self) -> None:
         weights = self.cast_weights(self.dropout)
@@ -171,15 +183,13 @@ class PartitionTrainer:
         probabilities -= self.train_targets
         logit_gradient = probabilities.to(BF16)
 
-        messages = self.start_gradient_return(
-            1, "train_backward", logit_gradient * self.train_inverse_degrees
-        )
+        messages = self.start_gradient_return(1, logit_gradient * self.train_inverse_degrees)
         last_self = multiply_transposed(logit_gradient, scored)
         gradient = self.finish_gradient_return(1, messages) @ weights[7]
         gradient.index_add_(0, self.arrays["train"], logit_gradient @ weights[6])
         torch.ops.aten.threshold_backward.grad_input(gradient, second, 0, grad_input=gradient)
 
-        lower = self.start_gradient_return(0, "backward", (gradient @ weights[4]).mul_(self.inverse_degrees))
+        lower = self.start_gradient_return(0, (gradient @ weights[4]).mul_(self.inverse_degrees))
         scale = 1 / (1 - self.dropout)
         upper_gradients = [
             scale * multiply_transposed(gradient, first),

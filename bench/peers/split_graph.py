@@ -33,40 +33,49 @@ def split_graph(graph_directory: Path, assignment_directory: Path, output_direct
     labels = np.load(graph_directory / "labels.npy").astype(np.int64)
     splits = {name: np.load(graph_directory / f"{name}_index.npy") for name in ("train", "valid")}
 
-    def build_partition(partition: int) -> tuple[dict[str, NDArray[np.generic]], Indices]:
+    def build_partition(partition: int) -> tuple[dict[str, NDArray[np.generic]], dict[str, Indices]]:
+        """Returns the arrays, and the halo of each prefix: all rows read one, and training rows a smaller one."""
         begin, end = bounds[partition : partition + 2]
         selected = (destinations >= begin) & (destinations < end)
         rows, columns = destinations[selected] - begin, sources[selected]
-        is_cut = (columns < begin) | (columns >= end)
-        halo, halo_columns = np.unique(columns[is_cut], return_inverse=True)
-        columns -= begin
-        columns[is_cut] = end - begin + halo_columns
         nodes = order[begin:end]
         arrays = {name: np.flatnonzero(np.isin(nodes, index)) for name, index in splits.items()}
         train_positions = np.full(len(nodes), -1)
         train_positions[arrays["train"]] = np.arange(len(arrays["train"]))
         is_train = train_positions[rows] >= 0
-        train_rows, train_columns = train_positions[rows[is_train]], columns[is_train]
-        column_count = len(nodes) + len(halo)
+        halos = {}
+        for prefix, edge_rows, edge_sources, row_count in (
+            ("", rows, columns, len(nodes)),
+            ("train_", train_positions[rows[is_train]], columns[is_train], len(arrays["train"])),
+        ):
+            is_cut = (edge_sources < begin) | (edge_sources >= end)
+            halos[prefix], halo_columns = np.unique(edge_sources[is_cut], return_inverse=True)
+            edge_columns = edge_sources - begin
+            edge_columns[is_cut] = len(nodes) + halo_columns
+            arrays |= build_bags(f"{prefix}forward", edge_rows, edge_columns, row_count)
+            arrays |= build_bags(
+                f"{prefix}backward", edge_columns, edge_rows, len(nodes) + len(halos[prefix])
+            )
+            arrays[f"{prefix}receive_counts"] = np.diff(np.searchsorted(halos[prefix], bounds))
         return {
             **arrays,
-            **build_bags("forward", rows, columns, len(nodes)),
-            **build_bags("backward", columns, rows, column_count),
-            **build_bags("train_forward", train_rows, train_columns, len(arrays["train"])),
-            **build_bags("train_backward", train_columns, train_rows, column_count),
             "features": features[nodes],
             "labels": labels[nodes],
-            "receive_counts": np.diff(np.searchsorted(halo, bounds)),
             "global_counts": np.array([len(splits["train"]), len(splits["valid"]), labels.max() + 1]),
-        }, halo
+        }, halos
 
     with ThreadPoolExecutor(8) as executor:
         results = list(executor.map(build_partition, range(partition_count)))
     output_directory.mkdir(parents=True, exist_ok=True)
     for partition, (arrays, _) in enumerate(results):
         begin, end = bounds[partition : partition + 2]
-        send_lists = [halo[(halo >= begin) & (halo < end)] - begin for _, halo in results]
-        send_rows = np.concatenate(send_lists)
-        arrays |= build_bags("returned", send_rows, np.arange(len(send_rows)), end - begin).items()
-        arrays |= {"send_rows": send_rows, "send_counts": np.array([len(rows) for rows in send_lists])}
+        for prefix in ("", "train_"):
+            halos = [reader_halos[prefix] for _, reader_halos in results]
+            send_lists = [halo[(halo >= begin) & (halo < end)] - begin for halo in halos]
+            send_rows = np.concatenate(send_lists)
+            arrays |= build_bags(
+                f"{prefix}returned", send_rows, np.arange(len(send_rows)), end - begin
+            ).items()
+            arrays[f"{prefix}send_rows"] = send_rows
+            arrays[f"{prefix}send_counts"] = np.array([len(rows) for rows in send_lists])
         np.savez(output_directory / f"partition-{partition}.npz", allow_pickle=False, **arrays)
