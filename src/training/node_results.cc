@@ -1,11 +1,16 @@
 #include "training/node_results.h"
 
 #include <algorithm>
+#include <array>
 
-#include "training/model_state.h"
+#include "common/pages.h"
+#include "training.pb.h"
 
 namespace halograph {
 namespace {
+
+// A tag and a size.
+constexpr size_t kMaxFieldHeaderBytes = 11;
 
 Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
   Bytes predictions;
@@ -33,16 +38,28 @@ Bytes encode_predictions(const ModelSpec& spec, std::span<const float> scores) {
 
 Bytes encode_node_results(const ModelSpec& spec, std::span<const InputNodeId> input_node_ids,
                           const NodeOutputs& outputs) {
-  proto::NodeResults results;
-  results.mutable_input_node_ids()->assign(view_bytes(input_node_ids));
-  results.set_predictions(encode_predictions(spec, outputs.scores));
-  if (spec.config.output_scores) {
-    results.mutable_scores()->assign(view_bytes(outputs.scores));
+  using Results = proto::NodeResults;
+  const Bytes predictions = encode_predictions(spec, outputs.scores);
+  const std::array<std::pair<int, ByteView>, 4> fields = {
+      {{Results::kInputNodeIdsFieldNumber, view_bytes(input_node_ids)},
+       {Results::kPredictionsFieldNumber, predictions},
+       {Results::kScoresFieldNumber, spec.config.output_scores ? view_bytes(outputs.scores) : ""},
+       {Results::kEmbeddingsFieldNumber,
+        spec.config.output_embeddings ? view_bytes(outputs.embeddings) : ""}}};
+  size_t max_byte_count = 0;
+  for (const auto& [field_number, contents] : fields) {
+    max_byte_count += kMaxFieldHeaderBytes + contents.size();
   }
-  if (spec.config.output_embeddings) {
-    results.mutable_embeddings()->assign(view_bytes(outputs.embeddings));
+  Bytes message;
+  reserve_large_bytes(message, max_byte_count);
+  ByteWriter writer(message);
+  for (const auto& [field_number, contents] : fields) {
+    if (!contents.empty()) {
+      writer.write_varint(field_number * 8 + kLengthDelimitedWireType);
+      writer.write_sized(contents);
+    }
   }
-  return serialize_message(results);
+  return message;
 }
 
 }  // namespace halograph

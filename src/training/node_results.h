@@ -8,7 +8,10 @@
 
 namespace halograph {
 
-// Returns a serialized proto::NodeResults. Row i of `outputs` belongs to input_node_ids[i].
+constexpr uint64_t kLengthDelimitedWireType = 2;
+
+// Returns a proto::NodeResults in protobuf's wire format, but without the library's limit of 2 GiB, which the
+// embeddings of a large partition exceed. Row i of `outputs` belongs to input_node_ids[i].
 Bytes encode_node_results(const ModelSpec& spec, std::span<const InputNodeId> input_node_ids,
                           const NodeOutputs& outputs);
 

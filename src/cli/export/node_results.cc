@@ -5,6 +5,7 @@
 #include "cli/client/piece_transfer.h"
 #include "cli/export/node_results.h"
 #include "cli/export/row_sorter.h"
+#include "training/node_results.h"
 
 namespace halograph {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 using NodeResults = proto::NodeResults;
 // By field number of NodeResults.
 using SortersByField = std::map<uint64_t, RowSorter>;
-
-constexpr uint64_t kLengthDelimitedWireType = 2;
 
 NpyHeader get_predictions_header(const DatasetInfo& dataset) {
   switch (dataset.task) {
