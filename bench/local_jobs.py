@@ -8,6 +8,7 @@ from __future__ import annotations
 import argparse
 import functools
 import json
+import math
 import subprocess
 import tempfile
 import time
@@ -39,6 +40,7 @@ class Case:
     worker_count: int = 16
     flags: str = "--hidden 32"
     step_count: int = 400
+    checkpoint_interval: int = 100
     thread_count: int = 1
     checks_accuracy: bool = True
 
@@ -46,12 +48,13 @@ class Case:
 ROAD_GRAPH = Graph("road-sensor", 2_000_000)
 CASES = {
     **{f"workers-{count}": Case(Graph("road-sensor", 20_000_000), count) for count in (32, 64, 256, 1000)},
-    # The checker would need more memory than the job.
+    # The peak is in the evaluation that follows a snapshot. The checker would need more memory than the job.
     "real-size": Case(
         Graph("denser-road-sensor", 9_400_000, 256),
         worker_count=2,
-        flags="--hidden 256 --guard off --evaluation-interval 3 --checkpoint-interval 4",
-        step_count=6,
+        flags="--hidden 256 --guard off --evaluation-interval 5",
+        step_count=10,
+        checkpoint_interval=4,
         thread_count=16,
         checks_accuracy=False,
     ),
@@ -155,7 +158,7 @@ class Benchmark:
         directory = self.prepare_graph(case.graph)
         flags = [directory / "dataset", "--workers", case.worker_count, "--threads", case.thread_count]
         flags += ["--steps", case.step_count, "--dropout", 0.1]
-        flags += [] if "--checkpoint-interval" in case.flags else ["--checkpoint-interval", 100]
+        flags += ["--checkpoint-interval", case.checkpoint_interval]
         flags += [*case.flags.split(), *extra_flags]
         plan = json.loads(self.run_command("plan", *flags, "--json"))
         with tempfile.TemporaryDirectory(dir=self.directory) as scratch:
@@ -163,6 +166,7 @@ class Benchmark:
             host_bytes = measure_host_memory(self.make_command("train", *flags, "--output", scratch))
             summary = {"train_seconds": time.monotonic() - start_time, "host_bytes": host_bytes, "plan": plan}
             summary |= json.loads(Path(scratch, "summary.json").read_text())
+            summary["checkpoint_count"] = math.ceil(case.step_count / case.checkpoint_interval)
             if case.checks_accuracy:
                 checker = load_checker(directory / "graph")
                 summary["checked_accuracy"] = checker.compute_accuracy(Path(scratch, "model.safetensors"))
@@ -174,12 +178,17 @@ def format_row(name: str, summary: dict[str, Any]) -> str:
     is_stale = summary["fresh_step_count"] < summary["steps"] / 2
     step_bytes = summary[f"boundary_bytes_per_{'stale' if is_stale else 'fresh'}_step"]
     planned_bytes = sum(partition["boundary_bytes_per_step"] for partition in plan["partitions"])
+    planned_checkpoint_bytes = sum(
+        summary["checkpoint_count"] * partition["checkpoint_bytes"] + partition["result_bytes"]
+        for partition in plan["partitions"]
+    )
     worker_bytes = summary["peak_worker_memory_bytes"]
     return (
         f"{name:13}{summary['train_seconds']:8.1f}{summary['job_seconds']:7.1f}{1e3 * step_seconds:9.1f}"
         f"{summary['fresh_step_count']:6}{summary['host_bytes'] / 2**30:9.1f}{worker_bytes / 2**20:11.0f}"
         f"{summary.get('checked_accuracy', float('nan')):9.4f}{plan['memory_bytes'] / worker_bytes:7.2f}"
         f"{planned_bytes / step_bytes:8.2f}{plan['compute_seconds_per_step'] / step_seconds:5.2f}"
+        f"{planned_checkpoint_bytes / summary['bytes_sent']['checkpoint']:11.2f}"
     )
 
 
@@ -192,7 +201,9 @@ def main() -> None:
     parser.add_argument("--steps", type=int, help="replaces the step count of every case")
     arguments = parser.parse_args()
     benchmark = Benchmark(arguments.binary.resolve(), arguments.directory.resolve())
-    print("case          train s  job s  step ms fresh host GiB worker MiB accuracy memory traffic step")
+    print(
+        "case          train s  job s  step ms fresh host GiB worker MiB accuracy memory traffic step checkpoint"
+    )
     for name in arguments.cases:
         case = replace(CASES[name], step_count=arguments.steps or CASES[name].step_count)
         summary = benchmark.run_case(case, arguments.flags.split())

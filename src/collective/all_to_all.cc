@@ -43,6 +43,15 @@ size_t choose_hop_count(uint32_t member_count, const RoundSize& size) {
   return best_hop_count;
 }
 
+bool should_relay(uint32_t partition_count, const RoundSize& size) {
+  return size.payload_count > kMaxAlwaysDirectNeighbors && choose_hop_count(partition_count, size) > 1;
+}
+
+size_t choose_paired_hop_count(uint32_t partition_count, RoundSize size, uint32_t modulus) {
+  size.payload_count /= modulus;
+  return choose_hop_count(divide_rounding_up(partition_count, modulus), size);
+}
+
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
                               bool is_single_use) {
   std::array<double, 2> totals = {static_cast<double>(payload_count), static_cast<double>(byte_count)};
@@ -53,6 +62,16 @@ RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64
 
 }  // namespace
 
+// A payload stays where it is in each hop whose digit is zero.
+double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {
+  if (!should_relay(partition_count, size)) {
+    return 1;
+  }
+  const size_t hop_count = choose_paired_hop_count(partition_count, size, modulus);
+  const double radix = compute_radix(divide_rounding_up(partition_count, modulus), hop_count);
+  return 1 + static_cast<double>(hop_count - 1) * (1 - 1 / radix);
+}
+
 AllToAll::AllToAll(Transport& transport, const std::vector<PartitionId>& neighbors, uint64_t round_byte_count,
                    bool is_single_use)
     : AllToAll(transport, neighbors,
@@ -62,8 +81,7 @@ AllToAll::AllToAll(Transport& transport, std::vector<PartitionId> neighbors, Rou
     : transport_(transport),
       neighbors_(std::move(neighbors)),
       round_size_(round_size),
-      is_relayed_(round_size.payload_count > kMaxAlwaysDirectNeighbors &&
-                  choose_hop_count(transport.get_partition_count(), round_size) > 1) {}
+      is_relayed_(should_relay(transport.get_partition_count(), round_size)) {}
 
 void AllToAll::start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
   send_payloads(tag, std::move(payloads), traffic, {}, /*is_sparse=*/false);
@@ -147,9 +165,7 @@ std::shared_ptr<const RelayRoute> AllToAll::get_route(Pairing pairing) {
   const auto [entry, is_new] = routes_.try_emplace(pairing);
   if (is_new && is_relayed_) {
     const uint32_t partition_count = transport_.get_partition_count();
-    RoundSize size = round_size_;
-    size.payload_count /= pairing.modulus;
-    if (const size_t hop_count = choose_hop_count(divide_rounding_up(partition_count, pairing.modulus), size);
+    if (const size_t hop_count = choose_paired_hop_count(partition_count, round_size_, pairing.modulus);
         hop_count > 1) {
       entry->second =
           std::make_shared<RelayRoute>(transport_.get_partition(), partition_count, pairing, hop_count);

@@ -22,6 +22,10 @@ struct RoundSize {
   bool is_single_use = false;
 };
 
+// The mean number of messages that carry a payload of a round whose Pairing has `modulus`; 1 without
+// relaying.
+double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus);
+
 // Payloads go directly to their receivers when they are large or the partitions are few. Otherwise they are
 // combined and relayed, which bounds connections and messages per partition.
 //

@@ -44,6 +44,10 @@ std::span<std::byte> get_matrix_bytes(const MatrixView& matrix) {
 
 }  // namespace
 
+uint32_t get_predictor_sample_count(uint32_t width) {
+  return std::max(kMinSampleRows, kSampleRowsPerColumn * width);
+}
+
 DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, bool is_enabled,
                                ThreadPool& pool)
     : groups_(layout.halo_groups), cache_(cache), pool_(pool) {
@@ -53,7 +57,7 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
     *matrix = Matrix(ElementType::kFloat32, kMaxScoredRows, width);
   }
   const std::vector<LocalRowId> sample_rows =
-      choose_sample_rows(layout, is_enabled ? std::max(kMinSampleRows, kSampleRowsPerColumn * width) : 0);
+      choose_sample_rows(layout, is_enabled ? get_predictor_sample_count(width) : 0);
   sample_index_ = SlotIndex(sample_rows, 0, layout.owned_count);
   if (!is_enabled) {
     return;

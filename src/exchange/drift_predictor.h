@@ -17,6 +17,9 @@
 
 namespace halograph {
 
+// The owned rows from which a predictor of rows of `width` learns, if the partition has that many.
+uint32_t get_predictor_sample_count(uint32_t width);
+
 // In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames of a
 // stale pass: record_forecasts, then score_forecasts, both before the next fit_maps.
 class DriftPredictor {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "collective/all_to_all.h"
+#include "common/pages.h"
+#include "exchange/drift_predictor.h"
 #include "exchange/row_codec.h"
 #include "exchange/schedule.h"
 #include "kernels/instruction_set.h"
@@ -15,16 +18,24 @@ constexpr double kSecondsPerBf16MultiplyAdd = 4.8e-12;
 constexpr double kSecondsPerAggregatedByte = 1.6e-11;
 constexpr double kSecondsPerActivationByte = 2.2e-10;
 constexpr double kSecondsPerCodedValue = 3.5e-10;
-constexpr double kParallelEfficiency = 0.85;
-constexpr double kProcessBytes = 26 << 20;
-// The dataset's split is not known here.
-constexpr double kTrainingShare = 0.3;
+// The step, the source, the destination and the size, or the framing of a message.
+constexpr double kPayloadHeaderBytes = 10;
+// These were fitted to the runs in journal/plan.md.
+constexpr double kProcessBytes = 24 << 20;
+constexpr double kIndexBytesPerNode = 30;
+constexpr double kIndexBytesPerSlot = 12;
+constexpr double kBytesPerListedEdge = 5;
+constexpr double kPredictorBytesPerSavedByte = 8;
+// At the sender, in the transport and at the receiver.
+constexpr double kFrameCopyCount = 3;
 
 // The sizes that the formulas share, with padded widths.
 struct JobShape {
-  JobShape(const ModelSpec& spec, const PartitionSize& partition, uint32_t partition_count)
+  JobShape(const ModelSpec& spec, const PartitionSize& partition, const JobLayout& layout)
       : owned_rows(static_cast<double>(partition.node_count)),
         halo_rows(static_cast<double>(partition.halo_row_count)),
+        boundary_slots(static_cast<double>(partition.boundary_slot_count.value_or(partition.halo_row_count))),
+        training_share(layout.training_share),
         edges(static_cast<double>(partition.edge_count)),
         weights(static_cast<double>(get_weight_count(spec))),
         features(pad_column_count(spec.feature_count)),
@@ -33,7 +44,7 @@ struct JobShape {
         message_width(std::min<double>(spec.config.hidden, spec.output_count)),
         points(static_cast<double>(spec.config.layers - 1)),
         value_bytes(spec.config.precision == "bf16" ? 2 : 4),
-        is_stale(has_stale_schedule(spec.config) && partition_count > 1),
+        is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1),
         phases(is_stale ? get_phase_count(spec.config) : 1),
         format{1, static_cast<uint32_t>(spec.config.wire_bits)} {}
 
@@ -43,23 +54,28 @@ struct JobShape {
   }
   double get_training_columns() const { return is_stale ? points * hidden : get_fresh_columns(); }
 
+  // A worker sends and receives each of them once: a halo row and its gradient, or a boundary slot and its.
+  double get_slot_count() const { return halo_rows + boundary_slots; }
+
   // The caches of both directions.
   double get_cache_bytes() const {
-    return 2 * halo_rows * get_training_columns() *
+    return get_slot_count() * get_training_columns() *
            static_cast<double>(get_element_size(format.get_stored_type()));
   }
   double get_saved_cache_bytes() const { return is_stale || format.is_delta_coded() ? get_cache_bytes() : 0; }
 
-  double get_boundary_bytes() const {
+  double get_step_bytes_per_slot() const {
     const double scale_bytes = format.is_delta_coded() ? points : 0;
     const bool omits_padding = !format.is_delta_coded() && !is_stale && points > 0;
     const double columns =
         get_training_columns() - (omits_padding ? std::min(hidden, outputs) - message_width : 0);
-    return 2 * halo_rows * (columns * format.wire_bits / 8 + scale_bytes) / phases;
+    return (columns * format.wire_bits / 8 + scale_bytes) / phases;
   }
 
   double owned_rows;
   double halo_rows;
+  double boundary_slots;
+  double training_share;
   double edges;
   double weights;
   double features;
@@ -72,6 +88,37 @@ struct JobShape {
   double phases;
   RowFormat format;
 };
+
+// A worker relays an equal share of the rows of all workers, however many it has itself.
+double estimate_boundary_bytes(const JobShape& job, const JobLayout& layout) {
+  const double round_count = job.is_stale ? 1 : std::max(2 * job.points, 1.0);
+  const double mean_bytes = 2 * layout.mean_halo_row_count * job.get_step_bytes_per_slot();
+  const double hop_count = estimate_hops_per_payload(
+      layout.partition_count, {layout.mean_neighbor_count, mean_bytes / std::max(round_count, 2.0)},
+      static_cast<uint32_t>(job.phases));
+  const double header_bytes =
+      job.points > 0 ? kPayloadHeaderBytes * round_count * layout.mean_neighbor_count / job.phases : 0;
+  return job.get_slot_count() * job.get_step_bytes_per_slot() + (hop_count - 1) * mean_bytes +
+         hop_count * header_bytes;
+}
+
+// The samples of the drift predictors, in bf16.
+double estimate_predictor_state_bytes(const JobConfig& config, const JobShape& job) {
+  const double sample_rows =
+      std::min<double>(get_predictor_sample_count(static_cast<uint32_t>(job.hidden)), job.owned_rows);
+  return job.is_stale && config.correction && job.halo_rows > 0
+             ? 2 * job.points * job.phases * sample_rows * job.hidden
+             : 0;
+}
+
+// The node IDs, the predictions and the requested outputs of a final checkpoint.
+double estimate_result_bytes(const ModelSpec& spec, const JobShape& job) {
+  const double prediction_bytes =
+      spec.task == Task::kMulticlass ? 4 : (spec.task == Task::kMultilabel ? 1.0 : 4.0) * spec.output_count;
+  const int64_t value_count = (spec.config.output_scores ? spec.output_count : 0) +
+                              (spec.config.output_embeddings ? spec.config.hidden : 0);
+  return job.owned_rows * (4 + prediction_bytes + 4 * static_cast<double>(value_count));
+}
 
 // What other layer types and options store beyond GraphSAGE in training.
 double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
@@ -98,31 +145,54 @@ double get_relative_step_time(const JobConfig& config) {
   return config.model == "gat" ? 5.5 : config.model == "gin" ? 1.4 : config.model == "gcn" ? 0.8 : 1;
 }
 
-// The model's peak is at set-up, in training, or in the final pass, which is always fp32.
+// What remains allocated of `byte_count` while the buffer is idle.
+double get_retained_bytes(double byte_count) {
+  return is_worth_releasing(static_cast<size_t>(byte_count)) ? 0 : byte_count;
+}
+
+// An evaluation's references, caches and frames, beyond those of training.
+double estimate_evaluation_bytes(const JobShape& job) {
+  const double wire_bytes = job.format.wire_bits == 32                    ? 4
+                            : job.is_stale && job.format.is_delta_coded() ? 0.5
+                                                                          : 1;
+  const double stored_bytes = std::max(wire_bytes, 2.0);
+  const double slots = std::max(job.halo_rows, job.boundary_slots);
+  const double point_bytes = slots * std::min(job.hidden, job.get_fresh_columns()) * stored_bytes;
+  const double all_bytes = job.get_slot_count() * job.get_fresh_columns() * stored_bytes;
+  return (get_retained_bytes(point_bytes) > 0 ? all_bytes : point_bytes) +
+         kFrameCopyCount * point_bytes * wire_bytes / stored_bytes;
+}
+
+// The peak is at set-up, in an evaluation during a checkpoint, or in the final pass, which is always fp32.
 double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double rows = job.owned_rows + job.halo_rows;
-  const double input_bytes = 4 * rows * job.features + 30 * job.owned_rows;
   // A bf16 job keeps its edges for the final pass.
-  const double kept_edge_bytes = job.value_bytes == 2 ? 4 * job.edges : 0;
-  const double edge_list_bytes = 9.2 * (1 + kTrainingShare) * job.edges;
+  const double kept_edge_bytes = job.value_bytes == 2 ? 4 * job.edges + 8 * job.owned_rows : 0;
+  const double input_bytes = 4 * rows * job.features + kIndexBytesPerNode * job.owned_rows +
+                             kIndexBytesPerSlot * job.get_slot_count() + kept_edge_bytes;
+  const double edge_list_bytes =
+      kBytesPerListedEdge * ((job.points > 1 ? 2 : 1) + 2 * job.training_share) * job.edges;
   const double activation_bytes =
-      job.value_bytes *
-      (job.owned_rows * (job.features + 2 * kTrainingShare * job.hidden) + rows * job.hidden * job.points);
-  const double training_bytes =
-      kept_edge_bytes + edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job);
-  const double setup_bytes =
-      kept_edge_bytes + std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges);
-  const double final_pass_bytes = 4 * (rows * job.hidden * job.points + job.owned_rows * job.outputs) +
-                                  13 * job.edges + 12 * job.halo_rows * job.get_fresh_columns();
-  const double evaluation_bytes =
-      (job.format.wire_bits == 32 ? 16 : 7) * job.halo_rows * job.get_fresh_columns();
-  // The references, the caches and their snapshot, and each frame at three stages.
+      job.value_bytes * (job.owned_rows * (job.features + 2 * job.training_share * job.hidden) +
+                         rows * job.hidden * job.points);
+  const double setup_bytes = std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges);
+
+  // The references, the caches and their snapshot, the predictors, and a step's frames.
   const double exchange_bytes =
-      job.get_cache_bytes() + 2 * job.get_saved_cache_bytes() + 3 * job.get_boundary_bytes();
-  // Of the exchange, only the snapshot remains in the final pass.
+      job.get_cache_bytes() + 2 * job.get_saved_cache_bytes() +
+      kPredictorBytesPerSavedByte * estimate_predictor_state_bytes(spec.config, job) +
+      job.get_slot_count() * job.get_step_bytes_per_slot() * (job.is_stale ? kFrameCopyCount : 1);
+  const double training_bytes = edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job) +
+                                exchange_bytes + estimate_evaluation_bytes(job);
+
+  // Of the exchange of training, only the snapshot remains.
+  const double exact_point_bytes = 4 * std::max(job.halo_rows, job.boundary_slots) * job.get_fresh_columns();
+  const double final_pass_bytes = 4 * (rows * job.hidden * job.points + job.owned_rows * job.outputs) +
+                                  (kBytesPerListedEdge + 4) * job.edges + exact_point_bytes +
+                                  2 * get_retained_bytes(exact_point_bytes) + job.get_saved_cache_bytes() +
+                                  2 * estimate_result_bytes(spec, job);
   return kProcessBytes + 64 * job.weights + input_bytes +
-         std::max({setup_bytes, exchange_bytes + training_bytes + evaluation_bytes,
-                   job.get_saved_cache_bytes() + final_pass_bytes});
+         std::max({setup_bytes, training_bytes, final_pass_bytes});
 }
 
 // The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.
@@ -148,7 +218,7 @@ double estimate_core_seconds(const JobShape& job, bool corrects_drift) {
       job.owned_rows * (3 * job.weights - input_weights) + job.halo_rows * halo_products;
   // The last layer aggregates into training nodes only.
   const double aggregated_values =
-      2 * job.edges * job.hidden * std::max(job.points - 1 + kTrainingShare, 0.0);
+      2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
   return kSecondsPerBf16MultiplyAdd * multiply_adds * get_relative_product_time(job) +
          kSecondsPerAggregatedByte * aggregated_values * job.value_bytes +
          kSecondsPerActivationByte * rows * job.hidden * job.points * job.value_bytes +
@@ -157,18 +227,25 @@ double estimate_core_seconds(const JobShape& job, bool corrects_drift) {
 
 }  // namespace
 
+double get_training_share(const DatasetInfo& info) {
+  return static_cast<double>(info.train_count) / std::max(static_cast<double>(info.node_count), 1.0);
+}
+
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
-                                    uint32_t partition_count) {
-  const JobShape job(spec, partition, partition_count);
-  const double speedup = std::max(1.0, kParallelEfficiency * static_cast<double>(spec.config.threads));
+                                    const JobLayout& layout) {
+  const JobShape job(spec, partition, layout);
   // The weights, both moments and the best weights.
   const double model_state_bytes = 16 * job.weights;
   return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(spec, job)),
-          .checkpoint_bytes = static_cast<uint64_t>(model_state_bytes + job.get_saved_cache_bytes()),
-          .boundary_bytes_per_step = static_cast<uint64_t>(job.get_boundary_bytes()),
-          .all_reduce_bytes_per_step = 8 * get_weight_count(spec) * (partition_count - 1) / partition_count,
-          .compute_seconds_per_step = estimate_core_seconds(job, spec.config.correction) *
-                                      get_relative_step_time(spec.config) / speedup};
+          .checkpoint_bytes =
+              static_cast<uint64_t>(model_state_bytes + estimate_predictor_state_bytes(spec.config, job) +
+                                    job.get_saved_cache_bytes()),
+          .result_bytes = static_cast<uint64_t>(estimate_result_bytes(spec, job)),
+          .boundary_bytes_per_step = static_cast<uint64_t>(estimate_boundary_bytes(job, layout)),
+          .all_reduce_bytes_per_step =
+              8 * get_weight_count(spec) * (layout.partition_count - 1) / layout.partition_count,
+          .core_seconds_per_step =
+              estimate_core_seconds(job, spec.config.correction) * get_relative_step_time(spec.config)};
 }
 
 }  // namespace halograph

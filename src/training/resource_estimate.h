@@ -8,16 +8,30 @@
 
 namespace halograph {
 
+// What the partitions of a job have in common.
+struct JobLayout {
+  uint32_t partition_count = 1;
+  double training_share = 0.2;
+  // Means over the partitions. They decide whether rows are relayed; with 0, none are.
+  double mean_neighbor_count = 0;
+  double mean_halo_row_count = 0;
+};
+
+// The share of the nodes that are training nodes.
+double get_training_share(const DatasetInfo& info);
+
 struct ResourceEstimate {
   uint64_t memory_bytes = 0;  // peak resident size, loading and checkpoints included
   uint64_t checkpoint_bytes = 0;
-  uint64_t boundary_bytes_per_step = 0;
+  uint64_t result_bytes = 0;             // what the final checkpoint adds
+  uint64_t boundary_bytes_per_step = 0;  // with those relayed for others
   uint64_t all_reduce_bytes_per_step = 0;
-  double compute_seconds_per_step = 0;
+  // On one nominal core with this host's instruction set. It ranks partitions; `plan` calibrates it.
+  double core_seconds_per_step = 0;
 };
 
-// `spec.config` is resolved. The time assumes workers with this host's instruction set.
+// `spec.config` is resolved.
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
-                                    uint32_t partition_count);
+                                    const JobLayout& layout);
 
 }  // namespace halograph

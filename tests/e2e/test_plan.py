@@ -54,6 +54,14 @@ def test_plan_reports_the_exact_boundary_of_its_assignment(small_graph, small_da
     assert plan["halo_rows_per_node"] == pytest.approx(halo_rows.shape[1] / len(parts))
     assert [row["node_count"] for row in plan["partitions"]] == np.bincount(parts).tolist()
     assert [row["halo_row_count"] for row in plan["partitions"]] == np.bincount(halo_rows[1]).tolist()
+    neighbor_counts = [
+        len(
+            set(parts[sources[is_cut & (parts[destinations] == part)]])
+            | set(parts[destinations[is_cut & (parts[sources] == part)]])
+        )
+        for part in range(5)
+    ]
+    assert [row["neighbor_count"] for row in plan["partitions"]] == neighbor_counts
     assert all(row["memory_bytes"] > 0 and row["boundary_bytes_per_step"] > 0 for row in plan["partitions"])
     assert sorted(np.load(tmp_path / "order.npy")) == list(range(len(parts)))
     assert f"{plan['cut_edge_share']:.4f}" in run_halograph("plan", small_dataset, "--workers", 5).stdout
@@ -68,6 +76,36 @@ def test_plan_works_from_sizes_alone():
     assert plan["step_seconds"] < run_plan(*sizes, "--workers", 64, "--network-mbit", 1)["step_seconds"]
     assert plan["step_seconds"] < run_plan(*sizes, "--workers", 64, "--hidden", 256)["step_seconds"]
     assert "--nodes and --edges" in run_halograph("plan", "--workers", 4, exit_status=1).stderr
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "--workers 1",
+        "--workers 3 --model gat --heads 2",
+        "--workers 2 --layers 1",
+        "--workers 2 --staleness 0 --threads 4",
+    ],
+)
+def test_plan_times_the_trainer_for_every_kind_of_job(small_dataset, flags):
+    for source in ([small_dataset], ["--nodes", 1000, "--edges", 0, "--training-share", 0]):
+        plan = run_plan(*source, *flags.split())
+        assert plan["is_step_time_calibrated"]
+        assert plan["compute_seconds_per_step"] > 0
+
+
+def test_plan_says_when_a_model_is_too_large_to_time():
+    flags = ["--nodes", 10**6, "--edges", 10**7, "--workers", 4, "--hidden", 4096]
+    assert not run_plan(*flags)["is_step_time_calibrated"]
+    assert "too large to time" in run_halograph("plan", *flags).stdout
+
+
+def test_plan_counts_relayed_rows():
+    def plan_boundary_bytes(worker_count):
+        sizes = ["--nodes", 20_000 * worker_count, "--edges", 400_000 * worker_count]
+        return run_plan(*sizes, "--workers", worker_count, "--hidden", 32)["boundary_bytes_per_step"]
+
+    assert plan_boundary_bytes(1000) > 1.5 * plan_boundary_bytes(64)
 
 
 @pytest.mark.parametrize(("node_count", "file_name"), [(500, "parts.txt"), (40_000, "parts.npy")])

@@ -22,9 +22,9 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
   for (const int64_t staleness : {0, 1, 8}) {
     const JobConfig config =
         resolve_job_config({.hidden = 48, .steps = 3, .staleness = staleness, .guard = false}, true, 1);
-    const ResourceEstimate estimate =
-        estimate_resources(make_model_spec(config, graph.get_info()),
-                           {.node_count = 20'000, .halo_row_count = halo_nodes.size()}, 2);
+    const ResourceEstimate estimate = estimate_resources(
+        make_model_spec(config, graph.get_info()),
+        {.node_count = 20'000, .halo_row_count = halo_nodes.size()}, {.partition_count = 2});
     run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
       const auto get_boundary_bytes = [&] {
         return static_cast<double>(
@@ -37,7 +37,7 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
       const Snapshot snapshot = trainer.take_snapshot();
       const auto snapshot_bytes =
           static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
-      EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.3);
+      EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
     });
   }
 }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -8,6 +9,7 @@
 #include "cli/arguments/job_flags.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
+#include "cli/plan/step_calibration.h"
 #include "cli/progress_bar.h"
 #include "common/arithmetic.h"
 #include "common/byte_count.h"
@@ -22,6 +24,10 @@ using Json = nlohmann::ordered_json;
 
 // The text output lists at most this many partitions, the most loaded ones.
 constexpr size_t kMaxPrintedPartitionCount = 16;
+// Of a worker's threads. See journal/plan.md for both.
+constexpr double kParallelEfficiency = 0.85;
+// The processor time to send one byte and receive another, through TCP and TLS.
+constexpr double kNetworkCoreSecondsPerByte = 6e-9;
 
 struct PlanOptions {
   std::string dataset_location;
@@ -35,6 +41,7 @@ struct PlanOptions {
   DatasetInfo info{.feature_count = 32, .output_count = 16};
   double cut_edge_share = 0.09;
   double halo_rows_per_node = 0.35;
+  double training_share = 0.2;
 };
 
 struct PlannedGraph {
@@ -42,17 +49,51 @@ struct PlannedGraph {
   std::vector<PartitionSize> partitions;
   // Unknown without a dataset.
   std::optional<uint64_t> boundary_node_count;
+  // Samples the partition at typical_index, which has the median load.
+  SampleSource make_sample;
+  size_t typical_index = 0;
 };
 
+// What the estimates of all partitions share.
+struct PlannedJob {
+  ModelSpec spec;
+  JobLayout layout;
+  std::optional<StepCalibration> calibration;
+};
+
+// The one with the median load among those that have nodes.
+PartitionId find_typical_partition(std::span<const PartitionSize> sizes) {
+  std::vector<PartitionId> partitions;
+  for (PartitionId partition = 0; partition < sizes.size(); ++partition) {
+    if (sizes[partition].node_count > 0) {
+      partitions.push_back(partition);
+    }
+  }
+  std::ranges::sort(partitions, {}, [&](PartitionId partition) { return sizes[partition].load; });
+  return partitions.at(partitions.size() / 2);
+}
+
 PlannedGraph measure_dataset(const PlanOptions& options) {
-  const std::unique_ptr<Dataset> dataset = open_dataset(options.dataset_location);
+  const std::shared_ptr<Dataset> dataset = open_dataset(options.dataset_location);
   const PartitionMap map = compute_partition_map(*dataset, options.worker_count);
   ThreadPool pool(get_core_count());
   if (!options.assignment_directory.empty()) {
     write_assignment_files(*dataset, map, options.assignment_directory, pool);
   }
   PartitionStatistics statistics = measure_partitions(*dataset, map, pool);
-  return {dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count};
+  const PartitionId typical_index = find_typical_partition(statistics.partitions);
+  return {
+      dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count,
+      [=](uint32_t node_count) { return read_sample_partition(*dataset, map, typical_index, node_count); },
+      typical_index};
+}
+
+// Assumes that halo rows come in small groups from random owners, as in the road-sensor graph.
+uint32_t estimate_neighbor_count(uint64_t halo_row_count, int worker_count) {
+  constexpr double kRowsPerGroup = 5;
+  const double other_count = worker_count - 1;
+  return std::lround(other_count *
+                     -std::expm1(-static_cast<double>(halo_row_count) / kRowsPerGroup / other_count));
 }
 
 PlannedGraph divide_sizes(const PlanOptions& options) {
@@ -64,30 +105,61 @@ PlannedGraph divide_sizes(const PlanOptions& options) {
   if (options.worker_count > 1) {
     size.cut_edge_count = static_cast<uint64_t>(options.cut_edge_share * size.edge_count);
     size.halo_row_count = static_cast<uint64_t>(options.halo_rows_per_node * size.node_count);
+    size.neighbor_count = estimate_neighbor_count(size.halo_row_count, options.worker_count);
   }
   size.load = compute_partition_load(size);
-  return {options.info, std::vector(options.worker_count, size)};
+  DatasetInfo info = options.info;
+  info.train_count = static_cast<uint64_t>(options.training_share * info.node_count);
+  return {info, std::vector(options.worker_count, size), std::nullopt,
+          [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
 }
 
-Json describe_partition(const PlanOptions& options, const ModelSpec& spec, PartitionId partition,
+PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph) {
+  const DatasetInfo& info = graph.info;
+  const auto partition_count = static_cast<uint32_t>(graph.partitions.size());
+  PlannedJob job{{config, info.feature_count, info.output_count, info.task, info.has_edge_weights},
+                 {partition_count, get_training_share(info)}};
+  validate_model_spec(job.spec);
+  for (const PartitionSize& size : graph.partitions) {
+    job.layout.mean_neighbor_count += static_cast<double>(size.neighbor_count) / partition_count;
+    job.layout.mean_halo_row_count += static_cast<double>(size.halo_row_count) / partition_count;
+  }
+  job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index],
+                                        partition_count, graph.make_sample);
+  return job;
+}
+
+double estimate_compute_seconds(const PlannedJob& job, const ResourceEstimate& estimate) {
+  const StepCalibration calibration = job.calibration.value_or(StepCalibration{});
+  const auto byte_count =
+      static_cast<double>(estimate.boundary_bytes_per_step + estimate.all_reduce_bytes_per_step);
+  const double speedup = std::max(1.0, kParallelEfficiency * static_cast<double>(job.spec.config.threads));
+  return (calibration.fixed_seconds + calibration.scale * estimate.core_seconds_per_step +
+          kNetworkCoreSecondsPerByte * byte_count) /
+         speedup;
+}
+
+Json describe_partition(const PlanOptions& options, const PlannedJob& job, PartitionId partition,
                         const PartitionSize& size) {
-  const ResourceEstimate estimate = estimate_resources(spec, size, options.worker_count);
+  const ResourceEstimate estimate = estimate_resources(job.spec, size, job.layout);
+  const double compute_seconds = estimate_compute_seconds(job, estimate);
   const double seconds_per_byte = 8e-6 / options.network_mbit_per_second;
   // Boundary rows travel during the computation; the all-reduce follows it.
-  const double step_seconds =
-      std::max(estimate.compute_seconds_per_step, seconds_per_byte * estimate.boundary_bytes_per_step) +
-      seconds_per_byte * estimate.all_reduce_bytes_per_step;
+  const double step_seconds = std::max(compute_seconds, seconds_per_byte * estimate.boundary_bytes_per_step) +
+                              seconds_per_byte * estimate.all_reduce_bytes_per_step;
   return {{"partition", partition},
           {"node_count", size.node_count},
           {"edge_count", size.edge_count},
           {"cut_edge_count", size.cut_edge_count},
           {"halo_row_count", size.halo_row_count},
+          {"neighbor_count", size.neighbor_count},
           {"load", size.load},
           {"memory_bytes", estimate.memory_bytes},
           {"checkpoint_bytes", estimate.checkpoint_bytes},
+          {"result_bytes", estimate.result_bytes},
           {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
           {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
-          {"compute_seconds_per_step", estimate.compute_seconds_per_step},
+          {"compute_seconds_per_step", compute_seconds},
           {"step_seconds", step_seconds}};
 }
 
@@ -109,17 +181,17 @@ Json compute_plan(const PlanOptions& options) {
   const PlannedGraph graph =
       options.dataset_location.empty() ? divide_sizes(options) : measure_dataset(options);
   const DatasetInfo& info = graph.info;
-  const ModelSpec spec{config, info.feature_count, info.output_count, info.task, info.has_edge_weights};
-  validate_model_spec(spec);
+  const PlannedJob job = make_planned_job(config, graph);
   Json partitions = Json::array();
   for (const PartitionSize& size : graph.partitions) {
-    partitions.push_back(describe_partition(options, spec, partitions.size(), size));
+    partitions.push_back(describe_partition(options, job, partitions.size(), size));
   }
   const double node_count = info.node_count;
   Json plan = {
       {"workers", options.worker_count},
       {"threads", config.threads},
       {"precision", config.precision},
+      {"is_step_time_calibrated", job.calibration.has_value()},
       {"network_mbit_per_second", options.network_mbit_per_second},
       {"node_count", info.node_count},
       {"edge_count", info.edge_count},
@@ -129,7 +201,7 @@ Json compute_plan(const PlanOptions& options) {
       {"halo_rows_per_node", sum_column(partitions, "halo_row_count") / node_count},
       {"load_imbalance", find_column_maximum(partitions, "load").get<double>() * options.worker_count /
                              sum_column(partitions, "load")}};
-  for (const char* key : {"memory_bytes", "checkpoint_bytes", "boundary_bytes_per_step",
+  for (const char* key : {"memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step",
                           "all_reduce_bytes_per_step", "compute_seconds_per_step", "step_seconds"}) {
     plan[key] = find_column_maximum(partitions, key);
   }
@@ -166,12 +238,15 @@ void print_plan(const Json& plan) {
   fmt::print("\nEstimates for the most demanding worker (threads={}, precision={}, {} Mbit/s)\n",
              plan["threads"].dump(), plan["precision"].get<std::string>(),
              plan["network_mbit_per_second"].get<double>());
-  for (const char* key :
-       {"memory_bytes", "checkpoint_bytes", "boundary_bytes_per_step", "all_reduce_bytes_per_step"}) {
+  for (const char* key : {"memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step",
+                          "all_reduce_bytes_per_step"}) {
     fmt::print("  {:<27}{}\n", key, format_byte_count(plan[key]));
   }
   for (const char* key : {"compute_seconds_per_step", "step_seconds"}) {
     fmt::print("  {:<27}{:.3g}\n", key, plan[key].get<double>());
+  }
+  if (!plan["is_step_time_calibrated"].get<bool>()) {
+    fmt::print("The model is too large to time here, so these times assume an AMD Zen 5 core.\n");
   }
   if (is_measured) {
     print_partitions(plan["partitions"]);
@@ -195,6 +270,8 @@ void add_size_flags(CLI::App& command, CLI::Option* dataset_option, PlanOptions&
       ->capture_default_str();
   add_size_flag("--halo-rows-per-node", options.halo_rows_per_node, "Copies on other partitions per node", 0,
                 kMaxWorkerCount)
+      ->capture_default_str();
+  add_size_flag("--training-share", options.training_share, "Share of the nodes in the training split", 0, 1)
       ->capture_default_str();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,10 @@ struct PartitionSize {
   uint64_t halo_row_count = 0;
   // The work of a step, in the unit that the maps balance.
   double load = 0;
+  // Only measure_partitions counts these: the other partitions' halo rows that this one owns, and the
+  // partitions with which it exchanges rows.
+  std::optional<uint64_t> boundary_slot_count;
+  uint32_t neighbor_count = 0;
 };
 
 // The value of PartitionSize::load for the other members.

@@ -42,6 +42,8 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
   const LargeVector<PartitionId> node_partitions = get_node_partitions(info, map);
   LargeVector<uint8_t> is_boundary_node(info.node_count, 0);
   PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count)};
+  // By reader, then by owner.
+  std::vector halo_row_counts(map.partition_count, std::vector<uint32_t>(map.partition_count));
   pool.run_tasks(map.partition_count, [&](PartitionId partition, int) {
     PartitionSize size;
     std::vector<bool> is_halo_row(info.node_count);
@@ -53,15 +55,25 @@ PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMa
       for (const GlobalNodeId source : data.edge_sources) {
         if (node_partitions[source] != partition) {
           ++size.cut_edge_count;
-          size.halo_row_count += is_halo_row[source] ? 0 : 1;
+          halo_row_counts[partition][node_partitions[source]] += is_halo_row[source] ? 0 : 1;
           is_halo_row[source] = true;
           std::atomic_ref(is_boundary_node[source]).store(1, std::memory_order_relaxed);
         }
       }
     });
+    size.halo_row_count = std::reduce(halo_row_counts[partition].begin(), halo_row_counts[partition].end());
     size.load = compute_partition_load(size);
     statistics.partitions[partition] = size;
   });
+  for (PartitionId owner = 0; owner < map.partition_count; ++owner) {
+    PartitionSize& size = statistics.partitions[owner];
+    uint64_t slot_count = 0;
+    for (PartitionId reader = 0; reader < map.partition_count; ++reader) {
+      slot_count += halo_row_counts[reader][owner];
+      size.neighbor_count += halo_row_counts[reader][owner] + halo_row_counts[owner][reader] > 0 ? 1 : 0;
+    }
+    size.boundary_slot_count = slot_count;
+  }
   statistics.boundary_node_count = std::ranges::count(is_boundary_node, 1);
   return statistics;
 }
