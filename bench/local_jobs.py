@@ -22,6 +22,9 @@ from bench.binary import add_binary_flag
 from bench.main_job.accuracy import AccuracyChecker
 
 MEMORY_POLL_SECONDS = 0.1
+HEADER = (
+    "case          train s  job s  step ms fresh host GiB worker MiB accuracy memory traffic step checkpoint"
+)
 POWER_LAW_DEGREE = 16
 POWER_LAW_COMMUNITY_SIZE = 1000
 
@@ -201,9 +204,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, help="replaces the step count of every case")
     arguments = parser.parse_args()
     benchmark = Benchmark(arguments.binary.resolve(), arguments.directory.resolve())
-    print(
-        "case          train s  job s  step ms fresh host GiB worker MiB accuracy memory traffic step checkpoint"
-    )
+    print(HEADER)
     for name in arguments.cases:
         case = replace(CASES[name], step_count=arguments.steps or CASES[name].step_count)
         summary = benchmark.run_case(case, arguments.flags.split())

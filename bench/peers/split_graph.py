@@ -34,7 +34,7 @@ def split_graph(graph_directory: Path, assignment_directory: Path, output_direct
     splits = {name: np.load(graph_directory / f"{name}_index.npy") for name in ("train", "valid")}
 
     def build_partition(partition: int) -> tuple[dict[str, NDArray[np.generic]], dict[str, Indices]]:
-        """Returns the arrays, and the halo of each prefix: all rows read one, and training rows a smaller one."""
+        """Returns the arrays, and by prefix the halo of all rows and that of the training rows."""
         begin, end = bounds[partition : partition + 2]
         selected = (destinations >= begin) & (destinations < end)
         rows, columns = destinations[selected] - begin, sources[selected]

@@ -8,8 +8,10 @@ import pytest
 from e2e_support import SHARED_DATA, prepare_graph, run_halograph
 
 
-def run_plan(*arguments):
-    return json.loads(run_halograph("plan", *arguments, "--json").stdout)
+def run_plan(*arguments, is_timed=False):
+    return json.loads(
+        run_halograph("plan", *arguments, "--json", *[] if is_timed else ["--skip-timing"]).stdout
+    )
 
 
 def generate_graph(directory, node_count, *flags):
@@ -89,15 +91,22 @@ def test_plan_works_from_sizes_alone():
 )
 def test_plan_times_the_trainer_for_every_kind_of_job(small_dataset, flags):
     for source in ([small_dataset], ["--nodes", 1000, "--edges", 0, "--training-share", 0]):
-        plan = run_plan(*source, *flags.split())
+        plan = run_plan(*source, *flags.split(), is_timed=True)
         assert plan["is_step_time_calibrated"]
         assert plan["compute_seconds_per_step"] > 0
 
 
+def test_plan_extrapolates_from_a_sample_of_a_large_partition():
+    sizes = ["--nodes", 300_000_000, "--edges", 6_000_000_000, "--workers", 2]
+    plan = run_plan(*sizes, is_timed=True)
+    assert plan["is_step_time_calibrated"]
+    assert plan["compute_seconds_per_step"] > run_plan(*sizes)["compute_seconds_per_step"] / 20
+
+
 def test_plan_says_when_a_model_is_too_large_to_time():
     flags = ["--nodes", 10**6, "--edges", 10**7, "--workers", 4, "--hidden", 4096]
-    assert not run_plan(*flags)["is_step_time_calibrated"]
-    assert "too large to time" in run_halograph("plan", *flags).stdout
+    assert not run_plan(*flags, is_timed=True)["is_step_time_calibrated"]
+    assert "was not timed" in run_halograph("plan", *flags).stdout
 
 
 def test_plan_counts_relayed_rows():

@@ -20,8 +20,9 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
     }
   }
   for (const int64_t staleness : {0, 1, 8}) {
-    const JobConfig config =
-        resolve_job_config({.hidden = 48, .steps = 3, .staleness = staleness, .guard = false}, true, 1);
+    const JobConfig config = resolve_job_config(
+        {.hidden = 48, .steps = 3, .staleness = staleness, .guard = false, .evaluation_interval = 1}, true,
+        1);
     const ResourceEstimate estimate = estimate_resources(
         make_model_spec(config, graph.get_info()),
         {.node_count = 20'000, .halo_row_count = halo_nodes.size()}, {.partition_count = 2});

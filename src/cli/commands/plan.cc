@@ -34,6 +34,7 @@ struct PlanOptions {
   int worker_count = 0;
   double network_mbit_per_second = 10000;
   bool prints_json = false;
+  bool skips_timing = false;
   std::filesystem::path assignment_directory;
   JobFlags job_flags;
 
@@ -114,7 +115,7 @@ PlannedGraph divide_sizes(const PlanOptions& options) {
           [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
 }
 
-PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph) {
+PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
   const DatasetInfo& info = graph.info;
   const auto partition_count = static_cast<uint32_t>(graph.partitions.size());
   PlannedJob job{{config, info.feature_count, info.output_count, info.task, info.has_edge_weights},
@@ -124,8 +125,10 @@ PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph) 
     job.layout.mean_neighbor_count += static_cast<double>(size.neighbor_count) / partition_count;
     job.layout.mean_halo_row_count += static_cast<double>(size.halo_row_count) / partition_count;
   }
-  job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index],
-                                        partition_count, graph.make_sample);
+  if (!skips_timing) {
+    job.calibration = calibrate_step_time(job.spec, info, graph.partitions[graph.typical_index],
+                                          partition_count, graph.make_sample);
+  }
   return job;
 }
 
@@ -181,7 +184,7 @@ Json compute_plan(const PlanOptions& options) {
   const PlannedGraph graph =
       options.dataset_location.empty() ? divide_sizes(options) : measure_dataset(options);
   const DatasetInfo& info = graph.info;
-  const PlannedJob job = make_planned_job(config, graph);
+  const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   Json partitions = Json::array();
   for (const PartitionSize& size : graph.partitions) {
     partitions.push_back(describe_partition(options, job, partitions.size(), size));
@@ -246,7 +249,7 @@ void print_plan(const Json& plan) {
     fmt::print("  {:<27}{:.3g}\n", key, plan[key].get<double>());
   }
   if (!plan["is_step_time_calibrated"].get<bool>()) {
-    fmt::print("The model is too large to time here, so these times assume an AMD Zen 5 core.\n");
+    fmt::print("The trainer was not timed, so these times assume an AMD Zen 5 core.\n");
   }
   if (is_measured) {
     print_partitions(plan["partitions"]);
@@ -286,6 +289,8 @@ void add_plan_command(CLI::App& app) {
       ->capture_default_str()
       ->check(make_range_validator(0.001, 1e9));
   command->add_flag("--json", options->prints_json, "Print JSON, with every partition");
+  command->add_flag("--skip-timing", options->skips_timing,
+                    "Assume a Zen 5 core instead of timing the trainer");
   command
       ->add_option("--output-assignment", options->assignment_directory,
                    "Write each node's partition to DIR/partition.npy, and the nodes' order to DIR/order.npy")

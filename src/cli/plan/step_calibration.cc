@@ -24,7 +24,7 @@ constexpr uint64_t kMaxTotalBytes = uint64_t{2560} << 20;
 constexpr uint32_t kSmallSampleDivisor = 4;
 // The first step is fresh, and the second still touches new pages.
 constexpr Step kWarmUpStepCount = 2;
-constexpr Step kTimedStepCount = 7;
+constexpr Step kTimedStepCount = 5;
 
 // Medians over the steps, of the mean and of the maximum over the copies.
 struct StepTimes {
