@@ -46,12 +46,8 @@ std::optional<std::filesystem::path> find_latest_archive_entry(FileSystem& file_
 
 void verify_piece_sizes(FileSystem& file_system, const StoredCheckpoint& checkpoint) {
   for (const proto::Piece& piece : checkpoint.manifest.pieces()) {
-    const std::filesystem::path path = checkpoint.directory / get_piece_file_name(piece);
-    if (const auto byte_count = file_system.get_file_size(path); byte_count != piece.byte_count()) {
-      throw_error(ErrorCode::kCorruption, "{} {}, expected {} bytes; copy the checkpoint again",
-                  path.native(), byte_count ? fmt::format("has {} bytes", *byte_count) : "is missing",
-                  piece.byte_count());
-    }
+    verify_file_size(file_system, checkpoint.directory / get_piece_file_name(piece), piece,
+                     "copy the checkpoint again");
   }
 }
 

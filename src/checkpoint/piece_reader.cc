@@ -42,10 +42,12 @@ void verify_file_checksum(FileSystem& file_system, const std::filesystem::path& 
   }
 }
 
-void verify_file_size(FileSystem& file_system, const std::filesystem::path& path, const proto::Piece& piece) {
+void verify_file_size(FileSystem& file_system, const std::filesystem::path& path, const proto::Piece& piece,
+                      std::string_view remedy) {
   if (const auto byte_count = file_system.get_file_size(path); byte_count != piece.byte_count()) {
-    throw_error(ErrorCode::kCorruption, "{} {}, expected {} bytes", path.native(),
-                byte_count ? fmt::format("has {} bytes", *byte_count) : "is missing", piece.byte_count());
+    throw_error(ErrorCode::kCorruption, "{} {}, expected {} bytes; {}", path.native(),
+                byte_count ? fmt::format("has {} bytes", *byte_count) : "is missing", piece.byte_count(),
+                remedy);
   }
 }
 

@@ -19,6 +19,7 @@ std::vector<proto::Piece> list_piece_files(FileSystem& file_system, const std::f
 // called with the size of each block read.
 void verify_file_checksum(FileSystem& file_system, const std::filesystem::path& path,
                           const proto::Piece& piece, const std::function<void(uint64_t)>& finish_block);
-void verify_file_size(FileSystem& file_system, const std::filesystem::path& path, const proto::Piece& piece);
+void verify_file_size(FileSystem& file_system, const std::filesystem::path& path, const proto::Piece& piece,
+                      std::string_view remedy);
 
 }  // namespace halograph

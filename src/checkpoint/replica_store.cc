@@ -209,8 +209,9 @@ void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece
 }
 
 void ReplicaStore::verify_size(const std::string& job_id, const proto::Piece& piece) {
-  read_or_discard(job_id, piece,
-                  [&](const std::filesystem::path& path) { verify_file_size(file_system_, path, piece); });
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    verify_file_size(file_system_, path, piece, "use another replica");
+  });
 }
 
 void ReplicaStore::raise_manifest(const proto::Manifest& manifest) {
