@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, make_community_graph, prepare_graph
+from e2e_support import EndlessJob, make_community_graph, make_high_cut_graph, prepare_graph
 
 from bench.slowdown import stop_periodically
 
@@ -27,15 +27,6 @@ def two_cores():
     os.sched_setaffinity(0, sorted(cores)[-2:])
     yield
     os.sched_setaffinity(0, cores)
-
-
-def make_high_cut_graph():
-    """40% of the edges have a random source, so no partition map keeps them inside a partition."""
-    graph = make_community_graph(node_count=10_000, degree=12)
-    random = np.random.default_rng(1)
-    is_rewired = random.random(graph.edge_index.shape[1]) < 0.4
-    graph.edge_index[0, is_rewired] = random.integers(len(graph.labels), size=is_rewired.sum())
-    return graph
 
 
 def slow_down_worker(cluster, name):

@@ -122,6 +122,36 @@ def report_deleted_checkpoint(evidence, job):
     job.requests[-1]["request_time"] += 1000
 
 
+@expect_violation(Promise.ARCHIVED)
+def report_step_before_its_archive(evidence, job):
+    job.archive_listings[-1]["checkpoints"] = {}
+
+
+@expect_violation(Promise.ARCHIVED)
+def truncate_archived_pieces(evidence, job):
+    for sizes in job.archive_listings[-1]["checkpoints"].values():
+        sizes |= {name: 0 for name in sizes if name.startswith("cache-1")}
+
+
+@expect_violation(Promise.FILES_DELETED)
+def keep_files_of_deleted_job(evidence, job):
+    for audit in evidence.records["audit"]:
+        audit["removed_paths"] = [path for path in audit["removed_paths"] if "/results-0." not in path]
+    evidence.records["scans"] += [
+        record | {"intervals": [[job.deletion_time + 61] * 2]} for record in evidence.records["scans"]
+    ]
+
+
+@expect_violation(Promise.SAME_RESULTS)
+def change_one_loss(evidence, job):
+    job.result["history"][10]["loss"] += 1e-6
+
+
+@expect_violation(Promise.SAME_RESULTS)
+def change_predictions(evidence, job):
+    job.result["predictions_digest"] = "0"
+
+
 @expect_violation(Promise.RESUMES_FROM_SAVED_STEP)
 def recompute_saved_steps(evidence, job):
     for entry in job.result["history"]:

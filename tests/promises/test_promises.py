@@ -100,3 +100,5 @@ def test_separate_commands_survive_a_killed_auditor(tmp_path):
             auditor.terminate()
             auditor.wait()
     assert subprocess.run([*program, "check", records]).returncode == 0
+    late_clocks = json.dumps({node["machine"]: -1000 for node in cluster.processes.values()})
+    assert subprocess.run([*program, "check", records, "--clock-offsets", late_clocks]).returncode == 1

@@ -3,7 +3,7 @@
 from .binary import BINARY, REPOSITORY, SHARED_DATA, run_halograph, start_halograph
 from .cluster import TERMINAL_STATES, LocalCluster
 from .endless_jobs import EndlessJob
-from .graphs import Graph, make_community_graph, prepare_graph
+from .graphs import Graph, make_community_graph, make_high_cut_graph, prepare_graph
 from .http_client import HttpResponse, send_request
 from .processes import find_processes_using, is_process_running, wait_until
 from .run_directory import RunDirectory, train_graph
@@ -21,6 +21,7 @@ __all__ = [
     "find_processes_using",
     "is_process_running",
     "make_community_graph",
+    "make_high_cut_graph",
     "prepare_graph",
     "run_halograph",
     "send_request",

@@ -53,6 +53,15 @@ def make_community_graph(
     )
 
 
+def make_high_cut_graph() -> Graph:
+    """40% of the edges have a random source, so no partition map keeps them inside a partition."""
+    graph = make_community_graph(node_count=10_000, degree=12)
+    random = np.random.default_rng(1)
+    is_rewired = random.random(graph.edge_index.shape[1]) < 0.4
+    graph.edge_index[0, is_rewired] = random.integers(len(graph.labels), size=is_rewired.sum())
+    return graph
+
+
 def prepare_graph(graph: Graph, directory: Path, *flags: object) -> Path:
     """Writes `graph` to directory/input, prepares it and returns directory/dataset."""
     dataset = directory / "dataset"

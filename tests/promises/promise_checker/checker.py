@@ -1,17 +1,39 @@
 """Checks a directory of records against every promise."""
 
 from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 
+from .checks.archives import check_archives
 from .checks.checkpoints import check_checkpoints
 from .checks.holdings import Holdings
 from .checks.replies import check_replies
 from .checks.resources import check_resources
 from .checks.results import check_results
 from .checks.traces import check_traces
-from .evidence import Evidence
-from .records import read_records
+from .evidence import Evidence, JobEvidence
+from .records import correct_clock, read_records
 from .report import Promise, Report
+
+
+def describe_features(jobs: list[JobEvidence]) -> str:
+    """Shows which of the features that only some workloads reach were in use."""
+    manifests = [reply["body"] for job in jobs for reply in job.get_replies("checkpoint")]
+    histories = [job.result["history"] for job in jobs if job.result]
+    counts = {
+        "mode changes": sum(
+            a["exchange_mode"] != b["exchange_mode"] for h in histories for a, b in pairwise(h)
+        ),
+        "guard decisions": sum(bool(entry.get("guard_decision")) for h in histories for entry in h),
+        "history pieces": len({p["checksum"] for manifest in manifests for p in manifest["history_pieces"]}),
+        "bytes in the largest piece": max(
+            (p["byte_count"] for m in manifests for p in m["pieces"]), default=0
+        ),
+        "jobs with an archive error": sum(
+            any(listing["archive_error"] for listing in job.archive_listings) for job in jobs
+        ),
+    }
+    return ", ".join(f"{count} {name}" for name, count in counts.items())
 
 
 def check_coverage(evidence: Evidence, report: Report) -> None:
@@ -20,6 +42,8 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
     required_promises = [Promise.SAVED_STEP_NEVER_FALLS, Promise.TWO_REPLICAS, Promise.SAME_DIGEST]
     if any(job.submission["config"].get("trace_rows") for job in jobs):
         required_promises += [Promise.TRACED_STALENESS, Promise.TRACE_MATCHES]
+    if any(job.submission["config"].get("archive_directory") for job in jobs):
+        required_promises.append(Promise.ARCHIVED)
     for promise in required_promises:
         if report.confirmed_counts[promise] <= report.undecided_counts[promise]:
             report.check_promise(promise, False, "too few records: at most half of the cases are confirmed")
@@ -28,6 +52,7 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
     totals = ", ".join(f"{key} {sum(summary[key] for summary in summaries)}" for key in keys)
     faults = Counter(fault["kind"] for fault in evidence.records["fault"])
     report.notes.append(f"{len(jobs)} disturbed jobs: {totals}")
+    report.notes.append(describe_features(jobs))
     request_count, retry_count = (len(evidence.records[name]) for name in ("request", "export_retry"))
     report.notes.append(
         f"{request_count} requests; {retry_count} export retries; {faults.total()} faults: {dict(faults)}"
@@ -39,6 +64,7 @@ def check_evidence(evidence: Evidence) -> Report:
     report = Report()
     check_replies(evidence, report)
     check_checkpoints(evidence, holdings, report)
+    check_archives(evidence, report)
     check_traces(evidence, report)
     check_results(evidence, holdings, report)
     check_resources(evidence, report)
@@ -46,5 +72,6 @@ def check_evidence(evidence: Evidence) -> Report:
     return report
 
 
-def check_directory(directory: Path, clock_tolerance: float) -> Report:
-    return check_evidence(Evidence(read_records(directory), clock_tolerance))
+def check_directory(directory: Path, clock_tolerance: float, clock_offsets: dict[str, float]) -> Report:
+    records = (correct_clock(record, clock_offsets) for record in read_records(directory))
+    return check_evidence(Evidence(records, clock_tolerance))

@@ -52,8 +52,8 @@ def note_fault(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def print_report(directory: Path, clock_tolerance: float) -> int:
-    report = check_directory(directory, clock_tolerance)
+def print_report(directory: Path, clock_tolerance: float, clock_offsets: dict[str, float]) -> int:
+    report = check_directory(directory, clock_tolerance, clock_offsets)
     print(report.format_text())
     return 1 if report.violations else 0
 
@@ -64,11 +64,14 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     from .local.network import enter_namespaces
 
     has_namespaces = not arguments.no_namespaces and enter_namespaces()
-    run_scenario = scenarios.run_soak if arguments.command == "soak" else scenarios.run_faults
     output_directory = arguments.output.resolve()
     output_directory.mkdir(parents=True)
-    run_scenario(output_directory, arguments.seed, arguments.duration, arguments.faults, has_namespaces)
-    exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE)
+    settings = (output_directory, arguments.seed, arguments.duration, arguments.faults, has_namespaces)
+    if arguments.command == "soak":
+        scenarios.run_soak(*settings)
+    else:
+        scenarios.run_faults(*settings, arguments.workload)
+    exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE, {})
     if exit_status == 0:
         for disks_directory in output_directory.glob("*/disks"):
             shutil.rmtree(disks_directory)
@@ -117,11 +120,16 @@ def build_parser() -> argparse.ArgumentParser:
 
     command = add_command(
         "check",
-        lambda arguments: print_report(arguments.directory, arguments.clock_tolerance),
+        lambda arguments: print_report(
+            arguments.directory, arguments.clock_tolerance, arguments.clock_offsets
+        ),
         "Check the records below a directory. Exits with 1 after a violation.",
     )
     command.add_argument("directory", type=Path)
     command.add_argument("--clock-tolerance", type=float, default=0.05, help="seconds between machines")
+    command.add_argument(
+        "--clock-offsets", type=json.loads, default={}, help="JSON: by machine, seconds ahead of the recorder"
+    )
 
     for name, duration, description in (
         ("run", 0, "Run two jobs at a time on a local cluster under random faults, and check the records."),
@@ -132,6 +140,8 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--duration", type=float, default=duration, help="seconds; 0: each fault once")
         command.add_argument("--faults", nargs="+", default=[], help="names of faults; by default, all")
         command.add_argument("--no-namespaces", action="store_true", help="no network cuts or full disks")
+        if name == "run":
+            command.add_argument("--workload", choices=("small", "long", "heavy", "wide"), default="small")
     return parser
 
 

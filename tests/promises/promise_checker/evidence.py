@@ -1,8 +1,10 @@
 """Groups the records of one run by what they describe."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from .records import Record
 
@@ -15,11 +17,18 @@ class JobEvidence:
     submission: Record
     result: Record | None = None
     requests: list[Record] = field(default_factory=list)
+    archive_listings: list[Record] = field(default_factory=list)
     traces: dict[tuple[str, str], list[str]] = field(default_factory=lambda: defaultdict(list))
 
     @property
     def staleness_bound(self) -> int:
         return int(self.submission["config"].get("staleness", 8))
+
+    @cached_property
+    def deletion_time(self) -> float:
+        """When a coordinator confirmed the job's deletion, or infinity."""
+        deletions = (request for request in self.requests if request["method"] == "DELETE")
+        return min((r["reply_time"] for r in deletions if r["status"] in (200, 404)), default=math.inf)
 
     def get_replies(self, route: str) -> list[Record]:
         """The successful requests to /v1/jobs/{id}/`route`, by reply time."""
@@ -43,6 +52,8 @@ class Evidence:
         }
         for record in self.records["result"]:
             self.jobs[record["job_id"]].result = record
+        for record in self.records["archive"]:
+            self.jobs[record["job_id"]].archive_listings.append(record)
         for record in self.records["request"]:
             if job := self.jobs.get(record["path"].removeprefix("/v1/jobs/").split("/")[0]):
                 job.requests.append(record)

@@ -1,7 +1,9 @@
 """Submits jobs, polls every coordinator about them from several clients, and records their results."""
 
+import contextlib
 import hashlib
 import json
+import shutil
 import subprocess
 import tempfile
 import threading
@@ -15,10 +17,11 @@ from typing import Any
 from .api_client import ApiClient, ClusterAccess
 from .records import RecordWriter
 
+REFERENCE_SETTINGS = {"rebalance": False, "trace_rows": False, "archive_directory": ""}
 ROLE_SETTINGS: dict[str, dict[str, Any]] = {
     "disturbed": {},
-    "undisturbed": {"rebalance": False, "trace_rows": False},
-    "synchronous": {"rebalance": False, "trace_rows": False, "staleness": 0, "wire_bits": 32},
+    "undisturbed": REFERENCE_SETTINGS,
+    "synchronous": REFERENCE_SETTINGS | {"staleness": 0, "wire_bits": 32},
 }
 TERMINAL_STATES = ("succeeded", "failed", "cancelled")
 CLIENTS_PER_COORDINATOR = 2
@@ -50,6 +53,11 @@ def start_thread(function: Callable[..., object], *arguments: object) -> threadi
     return thread
 
 
+def compute_file_digest(path: Path) -> str | None:
+    """None if there is no such file, as an unfinished job has no predictions."""
+    return hashlib.sha256(path.read_bytes()).hexdigest() if path.exists() else None
+
+
 def compute_weights_digest(path: Path) -> str:
     content = path.read_bytes()
     data_offset = 8 + int.from_bytes(content[:8], "little")
@@ -57,6 +65,17 @@ def compute_weights_digest(path: Path) -> str:
     ranges = [header[key]["data_offsets"] for key in sorted(header) if key != "__metadata__"]
     tensors = (content[data_offset + begin : data_offset + end] for begin, end in ranges)
     return hashlib.sha256(b"".join(tensors)).hexdigest()
+
+
+def list_archive(directory: Path) -> dict[str, dict[str, int] | None]:
+    """Maps each visible checkpoint to its files' sizes, or to None if it was replaced meanwhile."""
+    checkpoints: dict[str, dict[str, int] | None] = {}
+    for checkpoint in directory.glob("step-*"):
+        checkpoints[checkpoint.name] = None
+        with contextlib.suppress(FileNotFoundError):
+            sizes = {path.name: path.stat().st_size for path in checkpoint.glob("*.piece")}
+            checkpoints[checkpoint.name] = sizes if checkpoint.exists() else None
+    return checkpoints
 
 
 class JobRecorder:
@@ -73,6 +92,7 @@ class JobRecorder:
         self._has_job_ended = threading.Event()
         self._saved_step = -1
         self._save_time = 0.0
+        self._archive_directory: Path | None = None
         # How often a higher saved step was seen, over all jobs.
         self.save_count = 0
         self.latest_progress: dict[str, Any] = {}
@@ -86,6 +106,8 @@ class JobRecorder:
     def record_job(self, role: str) -> bool:
         """Runs a job to its end, exports it and deletes it. Returns whether it has a result."""
         job_id = self._submit_job(role)
+        archive_root = (self._workload.config | ROLE_SETTINGS[role]).get("archive_directory")
+        self._archive_directory = Path(archive_root, job_id) if archive_root else None
         self._has_job_ended.clear()
         self._saved_step = -1
         self._save_time = time.monotonic()
@@ -101,6 +123,8 @@ class JobRecorder:
         state = self._client.retry_request("GET", f"/v1/jobs/{job_id}/progress").body.get("state")
         if has_result and state == "succeeded":
             self._client.retry_request("DELETE", f"/v1/jobs/{job_id}")
+            if self._archive_directory:
+                shutil.rmtree(self._archive_directory, ignore_errors=True)
         return has_result and state == "succeeded"
 
     def _submit_job(self, role: str) -> str:
@@ -136,6 +160,7 @@ class JobRecorder:
                 continue
             self.latest_progress = progress = reply.body
             if progress["saved_step"] != manifest_step:
+                self._record_archive(progress)
                 manifest_step = client.send_request(url, "GET", f"/v1/jobs/{job_id}/checkpoint").body.get(
                     "step"
                 )
@@ -146,6 +171,12 @@ class JobRecorder:
             if progress["state"] in TERMINAL_STATES:
                 self._has_job_ended.set()
         client.close_connections()
+
+    def _record_archive(self, progress: dict[str, Any]) -> None:
+        if self._archive_directory:
+            checkpoints = list_archive(self._archive_directory)
+            fields = {key: progress[key] for key in ("job_id", "saved_step", "archive_error")}
+            self._writer.write_record("archive", **fields, time=time.time(), checkpoints=checkpoints)
 
     def _wait_for_end(self, job_id: str) -> None:
         while not self._has_job_ended.wait(0.2):
@@ -199,12 +230,12 @@ class JobRecorder:
                 self._writer.write_record("incident", message=message)
                 return False
             lines = (run_directory / "history.jsonl").read_text().splitlines()
-            keys = ("step", "generation", "max_staleness", "weights_digest")
             self._writer.write_record(
                 "result",
                 job_id=job_id,
                 summary=json.loads((run_directory / "summary.json").read_text()),
-                history=[{key: entry[key] for key in keys} for entry in map(json.loads, lines)],
+                history=list(map(json.loads, lines)),
+                predictions_digest=compute_file_digest(run_directory / "predictions.npy"),
                 model_digest=compute_weights_digest(run_directory / "model.safetensors"),
             )
             return True

@@ -33,3 +33,15 @@ def read_records(directory: Path, prefix: str = "") -> Iterator[Record]:
     for path in sorted(directory.rglob(f"{prefix}*{RECORD_SUFFIX}"), key=lambda path: path.name):
         text = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(path.read_bytes())
         yield from map(json.loads, text.split(b"\n")[:-1])
+
+
+def correct_clock(record: Record, clock_offsets: dict[str, float]) -> Record:
+    """Converts an auditor's times. `clock_offsets` says how far each machine is ahead of the recorder."""
+    if offset := clock_offsets.get(record.get("machine", "")):
+        for key in record.keys() & {"time", "earliest_time"}:
+            record[key] -= offset
+        for piece in record.get("pieces", []):
+            piece["stored_time"] -= offset
+        for interval in record.get("intervals", []):
+            interval[:] = [endpoint - offset for endpoint in interval]
+    return record

@@ -13,9 +13,12 @@ class Promise(enum.Enum):
     CONSISTENT_MANIFEST = "a manifest is complete, of one step, and never changes"
     TWO_REPLICAS = "each piece is on two machines when its step is reported as saved"
     REPLICAS_RETAINED = "the latest saved step's replicas stay, and no piece file is torn"
+    ARCHIVED = "a saved step is archived unless archive_error is set, and each archived step is complete"
+    FILES_DELETED = "a deleted job's files disappear from every worker"
     RESUMES_FROM_SAVED_STEP = "no saved step is computed again"
     EACH_STEP_ONCE = "the history has each step once"
     SAME_DIGEST = "each step's digest equals the undisturbed run's"
+    SAME_RESULTS = "a job with a comparable digest has the undisturbed run's history and predictions"
     JUSTIFIED_DIVERGENCE = (
         "digests differ only after a new partition map or the loss of all replicas of a cache"
     )

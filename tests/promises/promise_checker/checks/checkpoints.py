@@ -1,5 +1,6 @@
 """Compares the checkpoints that the API reported with the files that the auditors saw."""
 
+import math
 from dataclasses import dataclass
 
 from ..evidence import Evidence, JobEvidence
@@ -7,6 +8,9 @@ from ..records import Record
 from ..report import Promise, Report
 from .holdings import Holding, Holdings
 from .replies import get_saved_step
+
+# In failure timeouts. It is several times the longest fault of a run on one host.
+DELETION_TIMEOUT = 20
 
 
 @dataclass
@@ -142,7 +146,23 @@ class ReplicaChecker:
         )
 
 
+def check_deletions(evidence: Evidence, holdings: Holdings, report: Report) -> None:
+    """An old directory brings files back, so the timeout also starts when a file appears."""
+    for (job_id, _), copies in holdings.by_job_and_step.items():
+        job = evidence.jobs.get(job_id)
+        if job is None or job.deletion_time == math.inf:
+            continue
+        timeout = DELETION_TIMEOUT * job.submission["failure_timeout"]
+        for copy in copies:
+            deadline = max(job.deletion_time, copy.stored_time) + timeout
+            if copy.loss_time == math.inf and holdings.last_scan_times[copy.machine] <= deadline:
+                report.undecided_counts[Promise.FILES_DELETED] += 1
+            else:
+                report.check_promise(Promise.FILES_DELETED, copy.loss_time <= deadline, job_id, "left", copy)
+
+
 def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) -> None:
+    check_deletions(evidence, holdings, report)
     replica_checker = ReplicaChecker(evidence, holdings, report)
     for job in evidence.jobs.values():
         for checkpoint in find_checkpoints(job, evidence.clock_tolerance):

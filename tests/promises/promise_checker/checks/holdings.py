@@ -37,9 +37,12 @@ class Holdings:
                     record["machine"], match[2], int(match[4]), match[5], record["earliest_time"]
                 )
                 self.transient_by_job_and_step[match[1], int(match[3])].append(holding)
+        self.last_scan_times: dict[str, float] = defaultdict(float)  # by machine
         self._scans: dict[str, list[tuple[float, float]]] = defaultdict(list)
         for record in evidence.records["scans"]:
             self._scans[record["worker"]] += map(tuple, record["intervals"])
+            machine = record["machine"]
+            self.last_scan_times[machine] = max(self.last_scan_times[machine], record["intervals"][-1][0])
         current_holdings: dict[str, dict[str, Holding]] = defaultdict(dict)
         for audit in sorted(evidence.records["audit"], key=lambda audit: audit["time"]):
             self._apply_audit(audit, current_holdings[audit["worker"]])

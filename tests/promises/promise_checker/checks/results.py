@@ -102,6 +102,19 @@ def check_digests(
         report.check_promise(Promise.JUSTIFIED_DIVERGENCE, is_justified, message)
 
 
+def check_other_results(evidence: Evidence, job: JobEvidence, result: Record, report: Report) -> None:
+    """The losses, metrics, guard decisions and predictions, which no weights digest covers."""
+    reference = evidence.find_result(job.submission["label"], "undisturbed")
+    if reference is None or not result["summary"]["digest_comparable"]:
+        return
+    pairs = zip(result["history"], reference["history"], strict=False)
+    difference = next(((a, b) for a, b in pairs if a | {"generation": 0} != b | {"generation": 0}), None)
+    report.check_promise(Promise.SAME_RESULTS, not difference, job.job_id, "differs at", difference)
+    if result["summary"]["is_finished"]:
+        is_equal = result["predictions_digest"] == reference["predictions_digest"] is not None
+        report.check_promise(Promise.SAME_RESULTS, is_equal, job.job_id, "has other predictions")
+
+
 def check_accuracy(evidence: Evidence, job: JobEvidence, summary: Record, report: Report) -> None:
     reference = evidence.find_result(job.submission["label"], "synchronous")
     if reference is None or not summary["is_finished"]:
@@ -144,4 +157,5 @@ def check_results(evidence: Evidence, holdings: Holdings, report: Report) -> Non
             check_history(job, job.result, report)
         if job.result and job.submission["role"] == "disturbed":
             check_digests(evidence, holdings, job, job.result, report)
+            check_other_results(evidence, job, job.result, report)
             check_accuracy(evidence, job, job.result["summary"], report)

@@ -113,7 +113,7 @@ def check_job_traces(job: JobEvidence) -> Report:
 
 def check_traces(evidence: Evidence, report: Report) -> None:
     """A run of ten minutes has millions of lines, so jobs are checked in parallel."""
-    jobs = [replace(job, requests=[]) for job in evidence.jobs.values() if job.traces]
+    jobs = [replace(job, requests=[], archive_listings=[]) for job in evidence.jobs.values() if job.traces]
     process_count = max(1, min(len(jobs), len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT))
     with ProcessPoolExecutor(process_count) as executor:
         for job_report in executor.map(check_job_traces, jobs):

@@ -50,15 +50,15 @@ def send_signal(pids: list[int], signal_number: int) -> None:
 
 
 class Cluster:
-    """Runs until `stack` closes. With namespaces, each worker has a tmpfs and each machine an interface."""
+    """Runs until `stack` closes. With namespaces, each disk is a tmpfs and each machine has an interface."""
 
     def __init__(
-        self, directory: Path, records_directory: Path, has_namespaces: bool, stack: contextlib.ExitStack
+        self, directory: Path, worker_count: int, has_namespaces: bool, stack: contextlib.ExitStack
     ) -> None:
         self._directory = directory
-        self._records_directory = records_directory
+        self._records_directory = directory.parent / "records"
         self._stack = stack
-        self.writer = RecordWriter(records_directory, "driver")
+        self.writer = RecordWriter(self._records_directory, "driver")
         self.network = Network(MACHINES, stack) if has_namespaces else None
         # A random loopback subnet keeps concurrent runs from sharing a port.
         subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
@@ -81,7 +81,13 @@ class Cluster:
             self._make_node("coordinator", index, machine)
             for index, machine in enumerate(COORDINATOR_MACHINES)
         ]
-        self.workers = [self._make_worker(index, machine) for index, machine in enumerate(WORKER_MACHINES)]
+        self.workers = [
+            self._make_worker(index, WORKER_MACHINES[index % len(WORKER_MACHINES)])
+            for index in range(worker_count)
+        ]
+        self.archive_directory = directory / "archive"
+        self.archive_directory.mkdir()
+        self._mount_disk(self.archive_directory)
         self.nodes = self.coordinators + self.workers
         stack.callback(self.stop_nodes, self.nodes)
         self.start_nodes(self.nodes)
@@ -99,11 +105,13 @@ class Cluster:
         node = self._make_node("worker", index, machine)
         node.command += ["--listen", f"{self._addresses[machine]}:{FIRST_WORKER_PORT + index}"]
         node.command += ["--shutdown-timeout", str(FAILURE_TIMEOUT)]
+        self._mount_disk(node.directory.parent)
+        return node
+
+    def _mount_disk(self, disk: Path) -> None:
         if self.network:
-            disk = node.directory.parent
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", disk], check=True)
             self._stack.callback(lambda: subprocess.run(["umount", disk], check=True))
-        return node
 
     def start_auditors(self) -> None:
         for node in self.workers:

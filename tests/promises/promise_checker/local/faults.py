@@ -153,20 +153,29 @@ def lose_cache(targets: Targets) -> Injection:
         yield nodes
 
 
-def fill_disk(targets: Targets) -> Injection:
-    """Shrinks the worker's tmpfs to what it holds. The remount fails if the worker wrote more meanwhile."""
-    node = targets.draw_worker()
-    disk = node.directory.parent
+def fill_disk(disk: Path, writers: list[Node]) -> Injection:
+    """Shrinks the tmpfs `disk` to what it holds. The remount fails if `writers` wrote more meanwhile."""
 
     def resize_disk(size: object) -> bool:
         command = ["mount", "-o", f"remount,size={size}", str(disk)]
         return subprocess.run(command, capture_output=True).returncode == 0
 
-    for _ in pause_nodes([node]):
+    for _ in pause_nodes(writers):
         while not resize_disk(max(shutil.disk_usage(disk).used, 1)):
             time.sleep(0.01)
-    yield [node]
+    yield writers
     assert resize_disk(DISK_SIZE)
+
+
+def fill_worker_disk(targets: Targets) -> Injection:
+    node = targets.draw_worker()
+    return fill_disk(node.directory.parent, [node])
+
+
+def fill_archive(targets: Targets) -> Injection:
+    """No node counts as affected, because a failed archive excuses nothing else."""
+    for _ in fill_disk(targets.cluster.archive_directory, targets.cluster.workers):
+        yield []
 
 
 def isolate_machines(targets: Targets, machines: list[str], directions: str = "in out") -> Injection:
@@ -206,8 +215,7 @@ def cut_worker_link(targets: Targets) -> Injection:
         yield targets.get_nodes(*first, *second)
 
 
-def limit_bandwidth(targets: Targets) -> Injection:
-    node = targets.draw_worker()
+def limit_bandwidth(targets: Targets, node: Node) -> Injection:
     with targets.network.limit_bandwidth(node.machine, 20):
         yield [node]
 
@@ -289,7 +297,7 @@ FAULTS = {
     "truncate_pieces": Fault(lambda t: damage_pieces(t, os.ftruncate), SHORT, damages_disk=True),
     "flip_bits": Fault(lambda t: damage_pieces(t, flip_bit), SHORT, damages_disk=True),
     "lose_cache": Fault(lose_cache, SHORT, damages_disk=True, may_lose_cache=True),
-    "fill_disk": Fault(fill_disk, needs_namespaces=True),
+    "fill_disk": Fault(fill_worker_disk, needs_namespaces=True),
     "isolate_machine": Fault(
         lambda t: isolate_machines(t, [t.random.choice(MACHINES)]), needs_namespaces=True, can_overlap=True
     ),
@@ -309,7 +317,15 @@ FAULTS = {
     ),
     "block_leader_ports": Fault(block_leader_ports, LONG, needs_namespaces=True),
     "cut_worker_link": Fault(cut_worker_link, LONG, needs_namespaces=True),
-    "limit_bandwidth": Fault(limit_bandwidth, LONG, needs_namespaces=True),
+    "limit_bandwidth": Fault(lambda t: limit_bandwidth(t, t.draw_worker()), LONG, needs_namespaces=True),
+    "limit_bandwidth_without_spare": Fault(
+        lambda t: stop_spare(t, lambda node: limit_bandwidth(t, node)),
+        BEYOND_GRACE_PERIOD,
+        needs_namespaces=True,
+    ),
+    "fill_archive": Fault(fill_archive, needs_namespaces=True),
+    "empty_all_coordinators": Fault(lambda t: replace_directories(t, t.cluster.coordinators, False), SHORT),
 }
-# A rollback of every coordinator loses jobs that have no saved step, so it suits only a single long job.
-REPEATED_JOB_FAULTS = [name for name in FAULTS if name != "roll_back_all_coordinators"]
+# These lose jobs that have no saved step, so they suit only a single long job.
+STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators")
+REPEATED_JOB_FAULTS = [name for name in FAULTS if name not in STORE_LOSS_FAULTS]

@@ -1,0 +1,66 @@
+"""The pairs of jobs that `run --workload` repeats. Each reaches code that the others do not."""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from e2e_support import Graph, make_community_graph, make_high_cut_graph
+
+from ..recorder import Workload
+
+MODELS = ("sage", "gcn", "gat", "gin")
+# With a cosine schedule the last step's accuracy is stable, so one run on each side can be compared.
+COMMON_CONFIG = {"hidden": 32, "threads": 1, "learning_rate_schedule": "cosine"}
+
+
+def make_low_cut_graph(seed: int) -> Graph:
+    return make_community_graph(node_count=12_000, seed=seed)
+
+
+@dataclass(frozen=True)
+class Shape:
+    make_graph: Callable[[int], Graph]
+    # A run without a duration takes the first.
+    step_counts: tuple[int, ...]
+    # Of the job with a fixed partition map, and of the one with rebalancing.
+    worker_counts: tuple[int, int] = (3, 3)
+    config: dict[str, Any] = field(default_factory=dict)
+
+
+SHAPES = {
+    "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
+    # Two history pieces.
+    "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
+    # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
+    "heavy": Shape(lambda _: make_high_cut_graph(), (600,), config={"hidden": 128, "guard": True}),
+    # All-reduces along a tree, and relayed rows, which need more than 100 neighbors.
+    "wide": Shape(lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3)),
+}
+
+
+def make_workloads(
+    shape: Shape, dataset: Path, archive_directory: Path, seed: int, has_duration: bool
+) -> list[Workload]:
+    """One job whose digest must hold, and one that may switch modes and move. Two seeds cover every model."""
+    generator = random.Random(seed)
+
+    def draw_config(model_index: int, **settings: object) -> dict[str, Any]:
+        drawn_settings = {
+            "model": MODELS[model_index % len(MODELS)],
+            "seed": seed,
+            "steps": generator.choice(shape.step_counts if has_duration else shape.step_counts[:1]),
+            "staleness": generator.choice([8, 8, 4, 12]),
+            "dropout": generator.choice([0, 0.2]),
+            "checkpoint_interval": generator.choice([23, 40]),
+            "trace_rows": True,
+            "archive_directory": str(archive_directory),
+        }
+        return COMMON_CONFIG | drawn_settings | settings | shape.config
+
+    fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2)
+    return [
+        Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config),
+        Workload("elastic", str(dataset), shape.worker_counts[1], draw_config(seed + 2)),
+    ]
