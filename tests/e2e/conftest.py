@@ -1,6 +1,7 @@
 """Fixtures of the tests that drive real processes."""
 
 import contextlib
+import shutil
 
 import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph
@@ -16,6 +17,8 @@ def run_cluster(directory, *flags, **options):
     finally:
         cluster.print_logs()
         cluster.stop_cluster("--timeout", 0)
+        # Each etcd member preallocates over 100 MB, which would add up to 9 GB in one run of all tests.
+        shutil.rmtree(directory)
 
 
 @pytest.fixture
