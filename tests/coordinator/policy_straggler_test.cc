@@ -241,6 +241,17 @@ TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
   EXPECT_THAT(get_speeds(), Each(1));
 }
 
+TEST_F(StragglerDetectorTest, StarvedWorkerOnAFastCoreHasNotRecovered) {
+  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
+  timings_[0] = {.busy_seconds = 0.52 * kBusySeconds,
+                 .cpu_seconds = 0.26 * kBusySeconds,
+                 .expected_seconds = 0.4,
+                 .planned_speed = 0.4,
+                 .was_starved = true};
+  run_steps(20);
+  EXPECT_THAT(get_speeds(), ElementsAre(0.4, 1, 1, 1));
+}
+
 TEST(StepGainTest, FollowsTheSlowestWorkerAndTheTotalSpeed) {
   const std::vector<double> equal = {1, 1, 1, 1};
   const std::vector<double> one_slow = {1, 1, 1, 0.2};

@@ -27,7 +27,6 @@ constexpr double kMaxWindowSteps = 72;
 constexpr double kSlowdownExponent = 2.75;
 // Neither a scheduler nor an error in the expected work explains this much.
 constexpr double kCertainSlowdown = 2.4;
-constexpr double kUnstarvedRatio = 1.25;
 
 // The pace with a straggler over the pace without it. After a move the next slowest worker determines the
 // step time, so on noisy machines a straggler may cost nothing.
@@ -41,7 +40,9 @@ constexpr double kCertainStepRatio = 4;
 // shrinks further, and below which it grows.
 constexpr double kShrinkRatio = 1.2;
 constexpr double kGrowRatio = 0.5;
+// It gets its whole share back above this speed or, if it was starved, below this starvation.
 constexpr double kRecoveredSpeed = 0.7;
+constexpr double kUnstarvedRatio = 1.25;
 // A slow worker gets less than its estimated share, since its network thread's work does not shrink with the
 // share, too much delays everyone, and too little only costs the others a fraction of it.
 constexpr double kSpeedMargin = 0.72;
@@ -254,16 +255,16 @@ double StragglerDetector::estimate_speed(Window window, Window noise_window, Par
   const auto has_cpu_time = [&](const StepSample& sample) {
     return sample.partitions[partition].starvation < kUnstarvedRatio;
   };
-  if (timing.was_starved && is_sustained(window, has_cpu_time)) {
+  const bool has_recovered = timing.was_starved
+                                 ? is_sustained(window, has_cpu_time)
+                                 : !noise_window.empty() && speed > kRecoveredSpeed &&
+                                       compute_median_of(noise_window, get_slowdown) * kRecoveredSpeed < 1;
+  if (has_recovered) {
     return 1;
   }
   const auto has_time_left = [&](const StepSample& sample) {
     return get_slowdown(sample) * timing.planned_speed < kGrowRatio / get_spread();
   };
-  if (!noise_window.empty() && speed > kRecoveredSpeed &&
-      compute_median_of(noise_window, get_slowdown) * kRecoveredSpeed < 1) {
-    return 1;
-  }
   return is_sustained(noise_window, has_time_left) ? std::min(1.0, kSpeedMargin * speed)
                                                    : timing.planned_speed;
 }
