@@ -99,6 +99,10 @@ All are bit-identical to the code before them. These did not help:
 
 Leaving out the halo rows' share of the weight gradient gives 0.95, so that is the most that reordering its random reads could gain. It was not built.
 
+On Zen 3 the products take 55% of the step and run at about 85% of their limit, and aggregation took 25%. It visited a row twice, for 16 columns each, which the 32 KiB level 1 cache did not keep. One pass over 32 columns with two slots at a time, and prefetches outside the inner loop, gave these minima over three alternating runs: 534 to 560 before and 493 to 518 after on a busy host, 834 to 999 and 728 to 759 on the power-law graph, but only 409 and 402 on a calm one. Zen 5 is unchanged. Fewer prefetches per product block (8 or 5 lines), none during aggregation, and prefetching the edge lists during products were all within the noise.
+
+**Not built: 16-bit integer products for AVX2.** `vpmaddwd` does twice the multiply-adds of an fp32 FMA, which by count would save 18% of the narrow step and 35% of the wide one. But it needs one scale per tile, so a feature column 10,000 times smaller than its neighbor would silently become zero.
+
 **Not built: computing the first layer's halo rows locally.** A reader could keep `X` and `AX` of its halo rows, compute their first layer exactly, and add their share of that layer's weight gradient. The first exchange point would vanish. By count, that adds 12% to the products of the main job and removes half of the codec and predictor, about 6% of its step, so a stale step gains nothing. It would cut a synchronous step's bytes to a third, so it is the first thing to try for jobs that must run fresh on a slow network; the ratios against synchronous exchange would fall accordingly.
 
 ## Precision

@@ -211,6 +211,11 @@ HWY_INLINE void interleave_lanes(FloatVector& even, FloatVector& odd) {
   const __m512 first_half = _mm512_permutex2var_ps(even.raw, lower, odd.raw);
   odd.raw = _mm512_permutex2var_ps(even.raw, upper, odd.raw);
   even.raw = first_half;
+#elif HWY_TARGET == HWY_AVX2
+  const FloatVector lower = hn::InterleaveLower(kFloats, even, odd);
+  const FloatVector upper = hn::InterleaveUpper(kFloats, even, odd);
+  even = hn::ConcatLowerLower(kFloats, upper, lower);
+  odd = hn::ConcatUpperUpper(kFloats, upper, lower);
 #else
   float sequence[2 * kLaneCount];
   hn::StoreInterleaved2(even, odd, kFloats, sequence);

@@ -154,7 +154,6 @@ void SparseMatrix::find_uncached_columns(const CsrMatrix& matrix) {
     }
     tile_offsets_[tile_index + 1].uncached_column = uncached_columns_.size();
   }
-  uncached_columns_.resize(uncached_columns_.size() + kSlotCount, 0);
 }
 
 void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
@@ -181,12 +180,10 @@ SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index) cons
     const size_t first_entry = std::min(begin.entry + distance, columns_.size());
     tile.prefetch_rows = std::span(columns_).subspan(
         first_entry, std::min(end.entry - begin.entry, columns_.size() - first_entry));
-    tile.prefetch_rate = kSlotCount;
+    tile.prefetches_every_entry = true;
   } else {
     tile.prefetch_rows = std::span(uncached_columns_)
                              .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column);
-    tile.prefetch_rate = std::min<size_t>(
-        kSlotCount, divide_rounding_up(tile.prefetch_rows.size() * kSlotCount, end.entry - begin.entry));
   }
   return tile;
 }

@@ -46,9 +46,11 @@ class SparseMatrix {
     std::span<const Slice> slices;
     const uint32_t* columns;
     const float* weights;  // null if every weight is 1
-    // For every kSlotCount entries, the kernel prefetches the next `prefetch_rate` of these source rows.
+    // The source rows that later entries read.
     std::span<const uint32_t> prefetch_rows;
-    uint32_t prefetch_rate;
+    // Whether prefetch_rows are the columns of all entries, some distance ahead. Their count is then a
+    // multiple of kSlotCount.
+    bool prefetches_every_entry = false;
   };
 
   SparseMatrix() = default;
