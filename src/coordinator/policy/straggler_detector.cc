@@ -181,14 +181,14 @@ StragglerDetector::Window StragglerDetector::select_window(double step_count, Du
   return {samples_.end(), samples_.end()};
 }
 
-bool StragglerDetector::is_starved(Window window, PartitionId partition) const {
+bool StragglerDetector::is_starved(const Window& window, PartitionId partition) const {
   return latest_timings_[partition].planned_speed == 1 && is_sustained(window, [&](const StepSample& sample) {
            const PartitionObservation& observation = sample.partitions[partition];
            return observation.cause == StragglerCause::kCompute && observation.starvation > kStarvedRatio;
          });
 }
 
-bool StragglerDetector::is_slower_than_usual(Window window, PartitionId partition) const {
+bool StragglerDetector::is_slower_than_usual(const Window& window, PartitionId partition) const {
   const PartitionTiming& timing = latest_timings_[partition];
   if (timing.planned_speed < 1) {
     return is_sustained(window, [&](const StepSample& sample) {
@@ -208,7 +208,7 @@ bool StragglerDetector::is_slower_than_usual(Window window, PartitionId partitio
 }
 
 // A partition whose link has always been the bottleneck may only have the most rows to send.
-bool StragglerDetector::has_slow_network(Window window, PartitionId partition) const {
+bool StragglerDetector::has_slow_network(const Window& window, PartitionId partition) const {
   const double threshold =
       std::min(kCertainStepRatio, kNetworkSlowdown * usual_step_ratio_.get_value_or(kCertainStepRatio));
   return is_sustained(window,
@@ -218,7 +218,7 @@ bool StragglerDetector::has_slow_network(Window window, PartitionId partition) c
          compute_median_of(window, compute_step_ratio) > threshold;
 }
 
-void StragglerDetector::dismiss_minor_stragglers(Window window, SpeedEstimate& estimate) const {
+void StragglerDetector::dismiss_minor_stragglers(const Window& window, SpeedEstimate& estimate) const {
   const std::vector<StragglerCause> causes = estimate.causes;
   const double healthy_pace_seconds = compute_healthy_pace(window, causes);
   for (PartitionId partition = 0; partition < estimate.causes.size(); ++partition) {
@@ -234,8 +234,8 @@ void StragglerDetector::dismiss_minor_stragglers(Window window, SpeedEstimate& e
   }
 }
 
-double StragglerDetector::estimate_speed(Window window, Window noise_window, PartitionId partition,
-                                         StragglerCause cause) const {
+double StragglerDetector::estimate_speed(const Window& window, const Window& noise_window,
+                                         PartitionId partition, StragglerCause cause) const {
   const PartitionTiming& timing = latest_timings_[partition];
   if (cause == StragglerCause::kNetwork) {
     return timing.planned_speed / compute_median_of(window, compute_step_ratio);

@@ -54,11 +54,11 @@ class StragglerDetector {
   // The shortest run of the latest samples that is long enough, or none.
   Window select_window(double step_count, Duration duration) const;
   double get_noise_window_steps() const;
-  bool is_starved(Window window, PartitionId partition) const;
-  bool is_slower_than_usual(Window window, PartitionId partition) const;
-  bool has_slow_network(Window window, PartitionId partition) const;
-  void dismiss_minor_stragglers(Window window, SpeedEstimate& estimate) const;
-  double estimate_speed(Window window, Window noise_window, PartitionId partition,
+  bool is_starved(const Window& window, PartitionId partition) const;
+  bool is_slower_than_usual(const Window& window, PartitionId partition) const;
+  bool has_slow_network(const Window& window, PartitionId partition) const;
+  void dismiss_minor_stragglers(const Window& window, SpeedEstimate& estimate) const;
+  double estimate_speed(const Window& window, const Window& noise_window, PartitionId partition,
                         StragglerCause cause) const;
   double get_spread() const { return spread_.get_value_or(1); }
 
