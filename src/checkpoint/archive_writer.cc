@@ -60,6 +60,14 @@ bool ArchiveWriter::is_published(Step step) const {
               .empty();
 }
 
+bool ArchiveWriter::sync_published_checkpoint(Step step) {
+  if (!is_published(step)) {
+    return false;
+  }
+  file_system_.sync_directory(directory_);
+  return true;
+}
+
 std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_final) const {
   const std::filesystem::path directory = get_partial_directory(step);
   const size_t expected_count =

@@ -29,6 +29,9 @@ class ArchiveWriter {
 
   bool is_published(Step step) const;
 
+  // Whether the checkpoint is published, with a name that this call has made durable.
+  bool sync_published_checkpoint(Step step);
+
  private:
   std::filesystem::path get_partial_directory(Step step) const;
   bool link_archived_piece(const std::string& file_name, const std::filesystem::path& directory);

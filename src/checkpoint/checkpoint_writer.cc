@@ -292,7 +292,7 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
       }
       archive.publish_if_complete(checkpoint.step, checkpoint.is_final);
     }
-    const bool is_published = archive.is_published(checkpoint.step);
+    const bool is_published = archive.sync_published_checkpoint(checkpoint.step);
     checkpoint.is_archive_finished = true;
     publish_status(checkpoint, [&](CheckpointStatus& status) {
       status.archive_error.clear();

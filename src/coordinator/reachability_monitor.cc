@@ -25,6 +25,7 @@ ReachabilityMonitor::ReachabilityMonitor(const ClusterConfig& cluster,
       environment_(environment),
       contacts_(contacts),
       failure_timeout_(convert_to_duration(cluster.failure_timeout_seconds)),
+      follower_time_(environment.runtime.get_time()),
       loop_(environment.runtime, "reachability") {
   loop_.start_loop([this] { return check_reachability(); });
 }
@@ -43,11 +44,14 @@ Instant ReachabilityMonitor::check_reachability() {
   const Instant next_check_time = now + failure_timeout_ / 20;
   if (!leadership || !leadership->is_self) {
     disconnect_followers();
+    follower_time_ = now;
     minority_time_ = kNoDeadline;
     return next_check_time;
   }
   const uint32_t follower_count = query_followers(leadership->leader_name);
-  minority_time_ = follower_count > own_count ? std::min(minority_time_, now) : kNoDeadline;
+  // At first the followers also count workers that they heard before this term, and that may have died since.
+  const bool is_comparable = now - follower_time_ >= failure_timeout_ / 2;
+  minority_time_ = is_comparable && follower_count > own_count ? std::min(minority_time_, now) : kNoDeadline;
   // With the contacts' window, this is still before the workers would be evicted, so their jobs lose no step.
   if (minority_time_ <= now - failure_timeout_ / 4) {
     spdlog::warn(

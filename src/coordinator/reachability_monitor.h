@@ -1,4 +1,4 @@
-// Ends the term of a leader that most workers cannot reach.
+// Ends the term of a leader that fewer workers reach than reach a follower.
 //
 // Such a leader may still connect out, and so renew its lease. It cannot tell unreachable workers from ones
 // that are down, for which no other leader would do better. So it asks the followers how many workers reach
@@ -61,6 +61,7 @@ class ReachabilityMonitor {
   const Duration failure_timeout_;
   const std::shared_ptr<ConnectionInbox> inbox_ = std::make_shared<ConnectionInbox>([] {});
   std::map<std::string, Follower> followers_;
+  Instant follower_time_;  // when this coordinator was last seen not to lead
   // Since when a follower has heard more workers than this leader.
   Instant minority_time_ = kNoDeadline;
   BackgroundLoop loop_;

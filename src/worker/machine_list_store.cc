@@ -41,7 +41,7 @@ void MachineListStore::set_list(const proto::MachineList& list) {
   const std::lock_guard lock(mutex_);
   if (list.version() != list_.version() || list.cluster_id() != list_.cluster_id()) {
     list_ = list;
-    is_list_durable_ = false;
+    ++change_count_;
     loop_.wake_loop();
   }
 }
@@ -59,9 +59,10 @@ proto::MachineList MachineListStore::get_list(bool includes_machines) const {
 
 Instant MachineListStore::write_list() {
   std::unique_lock lock(mutex_);
-  if (is_list_durable_) {
+  if (written_change_count_ == change_count_) {
     return kNoDeadline;
   }
+  const uint64_t change_count = change_count_;
   const EncodedPiece encoded = encode_piece(kPieceName, 0, list_.version(), list_.SerializeAsString());
   lock.unlock();
   create_durable_directory(file_system_, directory_);
@@ -71,8 +72,7 @@ Instant MachineListStore::write_list() {
       file_system_.remove_path(directory_ / name);
     }
   }
-  lock.lock();
-  is_list_durable_ = list_.version() == encoded.piece.generation();
+  written_change_count_ = change_count;
   return kNoDeadline;
 }
 

@@ -28,7 +28,8 @@ class MachineListStore {
   const std::filesystem::path directory_;
   mutable std::mutex mutex_;
   proto::MachineList list_;
-  bool is_list_durable_ = true;
+  uint64_t change_count_ = 0;
+  uint64_t written_change_count_ = 0;  // used by loop_ only
   BackgroundLoop loop_;
 };
 

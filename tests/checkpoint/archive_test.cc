@@ -99,6 +99,19 @@ TEST_F(ArchiveTest, WritesAHistoryPieceOnceAndListsItInEveryLaterCheckpoint) {
   EXPECT_EQ(write_count, 1);
 }
 
+TEST_F(ArchiveTest, ConfirmsACheckpointOnlyOnceItsNameIsDurable) {
+  archive_checkpoint(10);
+  ArchiveWriter archive(file_system_, "archive", make_manifest(0), 0, /*keep_count=*/2);
+  file_system_.rename_path("archive/job-1/" + get_archive_entry_name(10, 1),
+                           "archive/job-1/" + get_archive_entry_name(20, 1));
+  file_system_.set_sync_failures(false, true);
+  EXPECT_THROW(archive.sync_published_checkpoint(20), Error);
+  file_system_.set_sync_failures(false, false);
+  EXPECT_TRUE(archive.sync_published_checkpoint(20));
+  file_system_.lose_power();
+  EXPECT_TRUE(archive.is_published(20));
+}
+
 TEST_F(ArchiveTest, AsksWhichJobIsMeant) {
   archive_checkpoint(10, "job-1");
   archive_checkpoint(20, "job-2");

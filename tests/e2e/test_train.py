@@ -88,13 +88,17 @@ def test_writes_a_complete_run_directory_and_leaves_no_process(small_graph, tmp_
 def test_shows_a_progress_bar_on_a_terminal(small_dataset, tmp_path):
     controller, terminal = pty.openpty()
     arguments = get_train_arguments(small_dataset, tmp_path / "run", 2, *LONG_JOB)
-    with subprocess.Popen([BINARY, *map(str, arguments)], stderr=terminal) as process:
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, controller)
+        process = stack.enter_context(subprocess.Popen([BINARY, *map(str, arguments)], stderr=terminal))
+        # After the test's timeout nobody reads the terminal, so the process would block for good.
+        stack.callback(process.kill)
         os.close(terminal)
         output = b""
         with contextlib.suppress(OSError):  # EIO marks the end.
             while chunk := os.read(controller, 65536):
                 output += chunk
-    os.close(controller)
+        process.wait()
 
     assert process.returncode == 0
     line = rb"running \[#+-+\] +\d+% .* left\r\nstep \d+/3000 loss \S+ val_acc \S+% staleness \d saved \d+\r"

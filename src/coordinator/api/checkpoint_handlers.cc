@@ -95,7 +95,9 @@ std::vector<PieceSources> locate_unread_history(const ClusterState& state, const
   }
   const proto::Manifest& manifest = *get_saved_manifest(job);
   for (const proto::Piece& piece : list_history_pieces(manifest.pieces())) {
-    if (piece.step() > job.history_step) {
+    // A piece without a live holder leaves a gap in the chart.
+    if (piece.step() > job.history_step &&
+        !state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
       sources.push_back(locate_piece(state, job, piece));
     }
   }
