@@ -22,7 +22,8 @@ Injection = Iterator[list[Node]]
 SHORT = (0.0, FAILURE_TIMEOUT / 2)
 LONG = (FAILURE_TIMEOUT * 1.7, FAILURE_TIMEOUT * 2.7)
 BEYOND_GRACE_PERIOD = (FAILURE_TIMEOUT * 3.5, FAILURE_TIMEOUT * 5.0)
-COORDINATOR_PORTS = f"1024-{FIRST_WORKER_PORT - 1}"
+# The API and the control port. Blocking etcd's too would end the quorum while the third member is a learner.
+COORDINATOR_PORTS = "7400-7401"
 ANY = (0.0, FAILURE_TIMEOUT * 2.0)
 
 
@@ -189,7 +190,7 @@ def isolate_machines(targets: Targets, machines: list[str], directions: str = "i
 
 
 def block_leader_ports(targets: Targets) -> Injection:
-    """The leader's machine still connects out. Another coordinator must take over while that lasts."""
+    """The leader keeps its quorum and its lease. Another coordinator must take over while that lasts."""
     cluster = targets.cluster
     leader = cluster.find_leader()
     others = [machine for machine in MACHINES if machine != leader.machine]
