@@ -49,7 +49,7 @@ nlohmann::json run_variant(JobEnvironment& environment, const CompareFlags& flag
                           .worker_count = flags.worker_count,
                           .name = fmt::format("compare: {}, seed {}", variant, config.seed),
                           .config = config});
-  print_notice("Seed {}, {}: job {}", config.seed, variant, job_id);
+  print_notice("Running {} as variant {} with seed {}", job_id, variant, config.seed);
   wait_for_job(client, job_id);
   const nlohmann::json summary =
       flags.output_directory.empty()

@@ -129,7 +129,7 @@ LargeVector<Split> read_splits(const fs::path& directory, uint32_t node_count, c
             ? fmt::format("The input has no split files, so the labeled nodes were split 60/20/20 "
                           "into train, validation and test with seed {}.",
                           seed)
-            : "The input has no labels, so the dataset serves `plan` but not training.");
+            : "The input has no labels, so the dataset serves `plan` and `predict`, but not training.");
     return splits;
   }
   if (paths[static_cast<size_t>(Split::kTrain)].empty()) {
