@@ -12,6 +12,16 @@ Debian's oneTBB is not instrumented. The first run printed thousands of races, a
 
 With real processes one report remained: the last release of an exception that the control thread passes to a request's thread. Its reference count is inside libstdc++, so it is suppressed.
 
+## What fails under a sanitizer, and why
+
+- **End-to-end tests under ThreadSanitizer:** 138 of 148 passed, with no report. The other ten all timed out. They train a
+  wider model or a larger graph, and the instrumented kernels are about a hundred times slower on a busy host: the 3,000
+  steps of `test_train.py` took 1,020 s. The two failures that an earlier run left undiagnosed were not named, and are
+  presumably among these. One of the ten then hung for good: after pytest's timeout nobody read its terminal, and it waited
+  for a `train` that was blocked on that terminal. It now kills the process.
+- **The simulation under AddressSanitizer** had never finished only for lack of processor time: a seed takes 4.6 s instead
+  of 0.6 s. 60 seeds passed. Under ThreadSanitizer it would show nothing, since it has one thread.
+
 ## One libcurl handle per request
 
 `HttpClient` kept its easy handles and called `curl_easy_reset`. In libcurl 7.88 that call leaves two things behind.

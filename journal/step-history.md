@@ -51,6 +51,26 @@ nothing live. Its 192 handler threads each got a malloc arena, which keeps the m
 thread ever served, and requests rotate through the threads. With two arenas, and nothing else changed in how it
 allocates, it reached 56 MB in the same 15 minutes.
 
+## The soak
+
+58 minutes, 522 faults, 170 recoveries and 184,900 steps, all with the undisturbed digest, at a load average of 70 to 800.
+All 46 resource series passed, with no allowance per step for memory. Peaks of the two halves, on the machine that never
+restarted:
+
+| | First half | Second half |
+|---|---|---|
+| Worker's memory | 54 MB | 57 MB |
+| Worker's disk | 14 MB | 19 MB |
+| Coordinator's memory | 59 MB | 63 MB |
+
+The coordinator had not quite stopped. The per-thread caches of malloc, up to about 0.2 MB for each of 192 threads, would
+explain that and bound it, but this was not measured.
+
+The run as a whole failed, on a new fault that was wrong. It blocked all ports of the leader's machine and required
+another leader. In minute 58 it came less than a second after two coordinators had restarted, so it hit one of only two
+voters, and no quorum was left. When the rule was removed by hand, the cluster recovered in 5 s. The fault now leaves etcd's
+ports open, which is also the case that it is meant to test: a leader that keeps its lease.
+
 ## Failed archives
 
 A failed archive write was one event in the log, and was not tried again. Keeping the snapshot in memory for retries would
