@@ -1,7 +1,6 @@
 """Checks a directory of records against every promise."""
 
 from collections import Counter
-from itertools import pairwise
 from pathlib import Path
 
 from .checks.archives import check_archives
@@ -19,12 +18,11 @@ from .report import Promise, Report
 def describe_features(jobs: list[JobEvidence]) -> str:
     """Shows which of the features that only some workloads reach were in use."""
     manifests = [reply["body"] for job in jobs for reply in job.get_replies("checkpoint")]
-    histories = [job.result["history"] for job in jobs if job.result]
+    entries = (entry for job in jobs if job.result for entry in job.result["history"])
+    decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
-        "mode changes": sum(
-            a["exchange_mode"] != b["exchange_mode"] for h in histories for a, b in pairwise(h)
-        ),
-        "guard decisions": sum(bool(entry.get("guard_decision")) for h in histories for entry in h),
+        "switches to fresh": sum(decision.startswith("switches") for decision in decisions),
+        "returns to stale": sum(decision.startswith("returns") for decision in decisions),
         "history pieces": len({p["checksum"] for manifest in manifests for p in manifest["history_pieces"]}),
         "bytes in the largest piece": max(
             (p["byte_count"] for m in manifests for p in m["pieces"]), default=0

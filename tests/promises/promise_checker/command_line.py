@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import socket
 import time
 from pathlib import Path
@@ -32,11 +33,13 @@ def record_jobs(arguments: argparse.Namespace) -> int:
 
 def audit_worker(arguments: argparse.Namespace) -> int:
     auditor = Auditor(arguments.directory, arguments.worker, arguments.machine, arguments.output)
-    try:
-        while not arguments.once:
-            auditor.record_scans(SCANS_PER_RECORD)
-    finally:
-        auditor.record_scans(1)
+    # An exception from a signal handler could interrupt a write, which damages the record file's checksum.
+    received_signals = []
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda number, _: received_signals.append(number))
+    while not arguments.once and not received_signals:
+        auditor.record_scans(SCANS_PER_RECORD)
+    auditor.record_scans(1)
     return 0
 
 
