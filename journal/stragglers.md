@@ -3,7 +3,8 @@
 ## The problem
 
 A move changes the job's numbers and costs seconds, so noise must never cause one. A worker that is 3 times slower must
-cause one within some twenty steps. Both are judged from busy times that each worker reports as medians of five steps.
+cause one within some twenty steps. The first detector judged both from busy times, as medians of five steps. The next two
+sections are about that one; [the second detector](#the-second-detector) replaced it.
 
 ## How long a slowdown must last
 
@@ -20,7 +21,7 @@ that any worker showed in every sample of some window.
 
 A window of 10 steps and 3 s, in which every sample must agree, keeps this noise well below 1.6. For naming alone, one
 sample above 1.5 named some worker in 38% of the 8-worker samples, and three steps of agreement in 12%. With 1.7 the
-shares were 15% and 3%. The code uses three steps and 1.6.
+shares were 15% and 3%. It used three steps and 1.6.
 
 ## Three wrong guesses
 
@@ -28,7 +29,7 @@ shares were 15% and 3%. The code uses three steps and 1.6.
 the median and stay there for seconds. With a fixed threshold, an undisturbed job moved four times, at 7 s each, and took
 157 s instead of about 125. The gain was also overestimated, because after a move the next slowest worker sets the pace.
 
-`NoisyMachinesTest` models those machines: 64 workers, 400 steps, a persistent and a drifting log-normal factor, 100 seeds.
+`NoisyMachinesTest` still models those machines: 64 workers, 400 steps, a persistent and a drifting log-normal factor, 100 seeds.
 The spread is the median worker's time over that of the fastest tenth, which stragglers cannot raise. The threshold is a
 power of it, kept between 1.6 and 2.4.
 
@@ -46,7 +47,7 @@ The last row gains nothing in the model. It is there for machines that are slowe
 
 **That a higher threshold handles an oversubscribed host.** With 999 workers on 26 cores, the median worker finishes
 within one time slice and others are preempted, so they look 4 to 25 times slower. An undisturbed job began two moves in
-40 s. No straggler is now moved above two threads per core, and a straggler must be busy for 40% of a step.
+40 s. It then moved no straggler above two threads per core, and a straggler must be busy for 40% of a step.
 
 **That a slow link needs a smaller share.** With one of 8 workers capped at 10 Mbit/s, its share went to 0.18, 0.04 and
 0.02 in three moves, and it was still named: its halo and its part of the all-reduce do not shrink with its shards. Each
@@ -54,53 +55,120 @@ move also waited 11 to 14 s for a checkpoint over that link. Such a worker now g
 replicas. Undisturbed round trips on the virtual machines reached 10 times their median, so the steps must also have
 become twice as long.
 
+## The second detector
+
+The first one failed in three ways. On 64 virtual machines it never moved a machine with busy loops on its core, because
+it had to be 1.5 times slower than the slowest healthy one. On one host, moving a slow worker took 24, 25, 50, 58, 78 and
+265 steps, because every sample had to exceed a threshold that noise raises. Above two threads per core it moved nothing.
+
+Two runs on the 64 machines were recorded step by step, and are in `tests/coordinator/traces`. The table shows the largest
+ratio that any healthy machine held in seven of eight steps of a window, over both runs.
+
+| Ratio | 12 steps | 20 | 30 | 50 | 100 |
+|---|---|---|---|---|---|
+| Busy time over the median worker's | 2.62 | 2.13 | 1.46 | 1.44 | 1.36 |
+| The same over its own median of the first 45 steps, at most | 1.86 | 1.72 | 1.64 | 1.60 | 1.55 |
+| Busy time per CPU second over the median worker's (starvation) | 1.36 | 1.28 | 1.16 | 1.16 | 1.13 |
+
+The machine with the busy loops held a starvation of 2.0 in every window length, and its busy time was within the noise.
+The hosts' noise mostly stretches CPU time too, so starvation separates a competing process from it within 12 steps. A
+processor that is itself slow needs a longer window.
+
+Each option below changes one thing. "Recorded" makes each of the 64 machines of the undisturbed run 3 times slower from
+step 50, and gives the median and the worst number of steps until the move. False moves are counted in 1,000 modeled jobs.
+
+| Option | Recorded, starved | Recorded, slow processor | False moves |
+|---|---|---|---|
+| **As built: a window of 12 x spread^6 steps without starvation** | 14, 19 | 41, 221 (second worst 49) | 0 |
+| Without starvation | 41, 221 | 41, 221 | 0 |
+| Every step of the window must agree | 19, 19 | 46, never | 0 |
+| A window of 12 steps | 14, 19 | 14, 19 | 11 |
+| A window of 12 x spread^4 | 14, 19 | 26, 27 | 1 |
+| A window of 12 x spread^7 | 14, 19 | 52, 239 | 0 |
+| A fixed factor of 1.6 over the worker's usual slowdown | 14, 19 | 41, 98 | 0 |
+
+The last row loses nothing in the model. The factor still grows with the noise, to about 2 on these machines, because the
+recorded 1.60 leaves no margin for a job of days. Naming took at most 4 steps in every row, and the recorded undisturbed
+run moves in none.
+
+The spread is now that of each worker against its own past. Against the other workers, it counted machines of different
+speeds as noise: in the simulation, whose partitions differ twofold, that made every window 72 steps long.
+
+A wrong guess: that the missed machine had cost 1.22 times per step. In the recorded run the job's median step was 245 ms
+with the busy loops and 247 ms without, since the slowest healthy worker of a step takes 235 ms. The loops had taken half
+of the core, not two thirds. Hence the rule that a straggler must lengthen the longest busy time by 8%.
+
+### Oversubscribed hosts
+
+The kernel reports how long a thread was runnable without a core. Among workers that share cores, another partition map
+cannot shorten that time, so it is subtracted. Undisturbed jobs of 300 steps on four loaded cores made no move with 8, 32
+and 128 one-thread workers, or with 4 two-thread workers. With three workers per core, a stopped worker is moved.
+
+### Slow links
+
+At 40 Mbit/s a plain step takes only 1.4 to 2 times as long, while an evaluation took 4.2 s instead of 0.4. The first
+detector wanted steps twice as long, and began the move 80 steps after the onset. The threshold is now 1.2, and the move
+begins after 13 to 19 steps. The reference restarts when the guard changes the exchange mode, which multiplies the traffic.
+The round trip is the median of 32 messages instead of 128, which lagged by several steps on small jobs and raised the reference.
+
+The checkpoint is the largest remaining cost. The slow worker's cache piece is 112,000 halo rows x 256 bytes = 29 MB, so
+5.7 s at that rate; it took 5.9.
+
+| Option | Outcome |
+|---|---|
+| Replace a pending checkpoint, instead of waiting for it | Built. Waiting had cost a second transfer, 14 s in all. Not timed by itself. |
+| Read the shards during the checkpoint, not before it | Built. It removes about 0.7 s of slow steps. |
+| Save empty caches, committed in one transaction with the new map | Written and simulated, then dropped: a saved step must hold its caches. It would save the 5.7 s. |
+| Hand the weights over without a saved step | Not built: a move would no longer start from a saved step |
+
+## The slow worker's share
+
+Its network thread's work does not shrink with its shards, and is slowed too. With 0.9 of its measured speed, the
+relieved worker was busy for 121 ms and the others for 94. With 0.84 it was 136 against 114. The share is now 0.72 of the
+speed, which costs 16 workers 0.4% of their capacity. Cores of this host also change speed by 1.6 times within a minute:
+one worker measured 2.6 while its starvation was 3.4. The larger of the two now decides.
+
 ## Giving work back
 
 The first rule returned shards only if every sample showed the worker under 70% of the others' busy time. A worker with
 a share near 0.6 rarely meets that, and one test took 175 s instead of 24. A worker whose median speed is above 0.7 now
-gets its whole share back. The doubling wait between moves bounds the damage if that is wrong: a worker that changes
-speed every 20 s causes at most 9 moves in an hour.
+gets its whole share back. A starved one does when its starvation ends, because fixed costs make a small partition look slow.
+The doubling wait between moves bounds the damage if that is wrong: a worker that changes speed every 20 s causes at most 9
+moves in an hour.
 
-## Timings on one host
+With the rule that a move saves twice its cost, a 400-step job never gave work back: one of 16 workers adds 4%, about 1 s over
+the remaining 210 steps, and the move takes 2.5 s. It now does, and loses that 1.5 s. A long job gains either way. The return
+is to the initial map, whose partitions have 101,000 halo rows on average where the incremental one had 107,000.
 
-The table and the method are in [scheduling.md](../docs/scheduling.md#measured-on-one-host). What it took, and what it hides:
+## Slowing a process from outside
 
-- The first attempt printed nothing in 220 s. No later run hung; the benchmark now prints each result as it arrives.
-- At a load average near 150 without priority, the figures are meaningless. Workers pinned to cores that others used were
-  real stragglers, so the undisturbed job moved once and took 91 s, and the slow one took 56 s. `nice` does not help where the
-  kernel schedules by autogroup. The valid runs were started with `setsid` and wrote -18 to `/proc/self/autogroup`.
-- A worker at a third of its speed costs 1.64 times per step, not 3. Undisturbed workers used about 60% of their cores, and
-  the slow one overlaps that waiting. Rebalancing saved 21 of the 29 s that it cost.
-- Naming took 7 or 8 steps, and 12 for one slow link. Moving a slow worker took 24, 25, 50, 58 and 265 steps, because every sample of the window must exceed a
-  threshold that noise raises. In the last of these, 14% of the machine's CPU time was stolen, healthy workers were busy for
-  142 to 236 ms and the slow one for 390. A rule that accepts most samples would move sooner; it has not been tried against
-  the false moves above.
-- The slow link is the worst row with rebalancing, at 1.37 times. Its move began 80 steps after the onset, and then waited 14 s for two
-  checkpoints over that link: the periodic one that was pending, and its own. At 5 Mbit/s, with 6 workers and 1 million nodes,
-  that wait was 41 s. The cache piece is most of a checkpoint and a changed map discards it, so a move could skip it.
+The table and the method are in [scheduling.md](../docs/scheduling.md#measured-on-one-host).
+
+- Stopping a worker for 8 ms of every 12 made it only 2.3 to 2.4 times slower. The controlling thread overslept, and a
+  signal sent to the process is taken by its sleeping main thread, which first waits for the busy thread's time slice. The
+  stops are now sized by the measured times and sent to the training thread, which gives 3.0 to 3.5. The first detector's
+  figures (1.13 times the job with one slow worker, 1.21 with three, 1.37 with a slow link) had the milder slowdown.
+- The same fault made tests time out on an overloaded host. With eight busy loops on two cores, a worker that should have run a
+  tenth of the time was busy for 389 ms and the others for 290, so it was rightly not moved, and two of three tests timed out
+  after 240 s. All 14 now pass with 16 busy loops on two cores.
+- Workers pinned to cores that others use are real stragglers, so timings need cores of their own.
 
 ## Accuracy after ten moves
 
 A 20,000-node graph with 39 to 42% of its edges cut, 16 workers, and ten drains about 22 steps apart. Each drain changes
 the map and rebuilds the caches. Validation accuracy in percent at step 400, for seeds 0, 1 and 2:
 
-| Settings | Ten moves | Synchronous |
-|---|---|---|
-| Defaults | 74.5, 74.8, 74.5 | 73.0, 74.1, 73.9 |
-| Dropout 0.1 | 85.6, 84.9, 85.2 | 85.3, 85.1, 85.4 |
-| Dropout 0.3 | 89.1, 88.7, 88.6 | 89.3, 88.9, 88.9 |
-| Defaults, 100,000 nodes, seed 0 | 90.2 | 90.3 |
-| `--guard off` | 74.3, 74.6, 74.5 | 73.0, 74.1, 73.9 |
-| `--guard off`, dropout 0.3 | **80.2, 74.4, 80.5** | 89.3, 88.9, 88.9 |
+| Settings | Ten moves | Synchronous | Fresh steps |
+|---|---|---|---|
+| Defaults | 72.7, 73.9, 73.5 | 72.7, 74.2, 73.8 | 11 to 12% |
+| Dropout 0.1 | 85.8 | 85.2 | 62% |
+| Dropout 0.3 | 89.1 | 89.3 | 84% |
+| `--guard off`, dropout 0.1 | 85.1 | 85.2 | 11% |
+| `--guard off`, dropout 0.3 | 88.7, **87.8**, 88.4 | 89.3, 89.0, 88.9 | 9 to 13% |
 
-The guard makes most steps of the first four rows fresh, so they say little about moves between stale steps. Hence the
-last two rows, and the test runs without the guard.
-
-The last row looked like a bug in the rebuild, but one move does no harm there (87.8, against 88.2 without a move). Stale
-training is barely stable with these settings: the guard would stop it by step 31, and one move with `--correction off`
-also oscillates between 77 and 85. Ten rebuilds start an oscillation that has not ended 400 steps later. Ten resumptions
-with maps computed from scratch give 81.8, so incremental maps are not the main cause. The likely one, not isolated, is
-that each rebuild restarts the drift predictor.
+The last row was 80.2, 74.4 and 80.5 at first. That looked like a bug in the rebuild, but one move did no harm (87.8,
+against 88.2 without a move), and maps computed from scratch gave 81.8. Stale training is barely stable with these settings,
+and each rebuild started an oscillation. The first steps after a rebuild now wait for their rows, which removed it.
 
 ## A job that kills its workers
 

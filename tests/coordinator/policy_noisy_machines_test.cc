@@ -118,9 +118,10 @@ TEST(NoisyMachinesTest, RecordedNoiseMovesNothing) {
   EXPECT_FALSE(replay_trace(read_trace("undisturbed.txt")).move_step_count);
 }
 
-// From step 50, a busy loop shares the core of partition 12. Partition 4 is as slow for some steps, by noise.
-TEST(NoisyMachinesTest, RecordedBusyLoopIsToldFromNoise) {
-  const Replay replay = replay_trace(read_trace("one_busy_loop.txt"), 12);
+// From step 50, two busy loops share the core of partition 12. Partition 4 is as slow for some steps, by
+// noise.
+TEST(NoisyMachinesTest, RecordedBusyLoopsAreToldFromNoise) {
+  const Replay replay = replay_trace(read_trace("busy_loops.txt"), 12);
   EXPECT_THAT(replay.naming_step_count, Optional(Le(10)));
   EXPECT_THAT(replay.moved_partitions, ElementsAre(12));
 }
