@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "checkpoint/manifest.h"
+#include "common/pages.h"
 
 namespace halograph {
 namespace {
@@ -33,6 +34,7 @@ struct CheckpointWriter::Session {
   CheckpointDestination destination;  // history_pieces is guarded by mutex_
   std::unique_ptr<ReplicaClient> client;
   CheckpointStatus status;  // guarded by mutex_
+  Bytes spare_buffer;       // likewise
 };
 
 // Only the writer's thread uses it, except for input.name.
@@ -175,7 +177,8 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   status.failed_replica_target.clear();
   std::vector<proto::Piece>& history_pieces = session_->destination.history_pieces;
   history_pieces = list_history_pieces(status.receipt->pieces());
-  const Step step = std::exchange(checkpoint_, nullptr)->step;
+  saved_checkpoint_ = std::exchange(checkpoint_, nullptr);
+  const Step step = saved_checkpoint_->step;
   if (!status.archive_error.empty()) {
     PendingCheckpoint retry{session_, step, /*is_final=*/false, history_pieces, /*is_saved=*/true};
     std::ranges::copy_if(status.receipt->pieces(), std::back_inserter(retry.saved_pieces),
@@ -185,7 +188,24 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
                          });
     retry.is_complete = true;
     checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(retry));
-    loop_.wake_loop();
+  }
+  loop_.wake_loop();
+}
+
+Bytes CheckpointWriter::take_spare_buffer() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(session_->spare_buffer, {});
+}
+
+void CheckpointWriter::release_saved_checkpoint() {
+  std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
+  const std::lock_guard lock(mutex_);
+  checkpoint = std::exchange(saved_checkpoint_, nullptr);
+  for (const auto& pending : checkpoint ? checkpoint->pieces : PieceList{}) {
+    if (auto& encoded = pending->encoded;
+        encoded && is_cache_piece(encoded->piece) && !is_worth_releasing(encoded->payload.size())) {
+      checkpoint->session->spare_buffer = std::move(encoded->payload);
+    }
   }
 }
 
@@ -200,6 +220,7 @@ CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generat
 }
 
 Instant CheckpointWriter::write_checkpoint() {
+  release_saved_checkpoint();
   std::unique_lock lock(mutex_);
   const std::shared_ptr<PendingCheckpoint> checkpoint = checkpoint_;
   if (!checkpoint) {

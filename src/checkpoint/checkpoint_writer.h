@@ -67,6 +67,9 @@ class CheckpointWriter {
   // Frees a checkpoint that is no longer pending.
   void set_saved_step(const std::string& job_id, Step saved_step);
 
+  // The memory of the generation's last saved cache piece, for the next snapshot, or an empty buffer.
+  Bytes take_spare_buffer();
+
   // The status of `generation` of `job_id`; empty for any other.
   CheckpointStatus get_status(const std::string& job_id, Generation generation) const;
 
@@ -83,6 +86,7 @@ class CheckpointWriter {
   };
 
   Instant write_checkpoint();
+  void release_saved_checkpoint();
   // Makes every piece durable locally and on `target`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
                                            const proto::Member& target);
@@ -107,6 +111,8 @@ class CheckpointWriter {
   mutable std::mutex mutex_;
   std::shared_ptr<Session> session_;
   std::shared_ptr<PendingCheckpoint> checkpoint_;
+  // Until the writer's thread, which may still be using it, releases it.
+  std::shared_ptr<PendingCheckpoint> saved_checkpoint_;
   proto::Member replica_target_;
 
   BackgroundLoop loop_;

@@ -117,6 +117,11 @@ class SystemFileSystem final : public FileSystem {
     return bytes;
   }
 
+  void evict_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override {
+    ::posix_fadvise(File(path, O_RDONLY).get_descriptor(), static_cast<off_t>(offset),
+                    static_cast<off_t>(byte_count), POSIX_FADV_DONTNEED);
+  }
+
   std::optional<uint64_t> get_file_size(const std::filesystem::path& path) override {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0 && !is_missing_path_error(errno)) {

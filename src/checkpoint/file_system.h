@@ -39,6 +39,10 @@ class FileSystem {
   // Throws kCorruption if the file ends before offset + byte_count, or if the device cannot read it.
   virtual Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) = 0;
 
+  // A hint that the range is not needed soon, so that its next read comes from the device.
+  virtual void evict_range(const std::filesystem::path& /*path*/, uint64_t /*offset*/,
+                           uint64_t /*byte_count*/) {}
+
   // Returns nothing unless `path` is a regular file.
   virtual std::optional<uint64_t> get_file_size(const std::filesystem::path& path) = 0;
 

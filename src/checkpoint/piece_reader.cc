@@ -28,14 +28,13 @@ std::vector<proto::Piece> list_piece_files(FileSystem& file_system, const std::f
 }
 
 void verify_file_checksum(FileSystem& file_system, const std::filesystem::path& path,
-                          const proto::Piece& piece, const std::function<void(uint64_t)>& finish_block) {
+                          const proto::Piece& piece,
+                          const std::function<void(uint64_t, uint64_t)>& finish_block) {
   ChecksumStream checksum;
   for (uint64_t offset = 0; offset < piece.byte_count(); offset += kVerificationBlockBytes) {
     const uint64_t block_size = std::min(kVerificationBlockBytes, piece.byte_count() - offset);
     checksum.add_bytes(file_system.read_range(path, offset, block_size));
-    if (finish_block) {
-      finish_block(block_size);
-    }
+    finish_block(offset, block_size);
   }
   if (checksum.get_checksum() != piece.checksum()) {
     throw_error(ErrorCode::kCorruption, "{} has checksum {}", path.native(), checksum.get_checksum());

@@ -15,10 +15,11 @@ Bytes read_piece_payload(FileSystem& file_system, const std::filesystem::path& d
 // The piece files in `directory`, with their actual sizes. Their contents are not verified.
 std::vector<proto::Piece> list_piece_files(FileSystem& file_system, const std::filesystem::path& directory);
 
-// Each throws kCorruption unless the file at `path` matches `piece`. `finish_block` may be null, and is
-// called with the size of each block read.
+// Each throws kCorruption unless the file at `path` matches `piece`. `finish_block` is called with the offset
+// and the size of each block read.
 void verify_file_checksum(FileSystem& file_system, const std::filesystem::path& path,
-                          const proto::Piece& piece, const std::function<void(uint64_t)>& finish_block);
+                          const proto::Piece& piece,
+                          const std::function<void(uint64_t, uint64_t)>& finish_block);
 void verify_file_size(FileSystem& file_system, const std::filesystem::path& path, const proto::Piece& piece,
                       std::string_view remedy);
 

@@ -201,10 +201,21 @@ Bytes ReplicaStore::read_range(const std::string& job_id, const proto::Piece& pi
   return bytes;
 }
 
-void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece& piece,
-                                   const std::function<void(uint64_t)>& finish_block) {
+void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece& piece) {
   read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
-    verify_file_checksum(file_system_, path, piece, finish_block);
+    verify_file_checksum(file_system_, path, piece, [](uint64_t /*offset*/, uint64_t /*byte_count*/) {});
+  });
+}
+
+void ReplicaStore::scrub_piece(const std::string& job_id, const proto::Piece& piece,
+                               const std::function<void(uint64_t)>& finish_block) {
+  read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
+    verify_file_checksum(file_system_, path, piece, [&](uint64_t offset, uint64_t byte_count) {
+      if (piece.byte_count() >= kMinUncachedBytes) {
+        file_system_.evict_range(path, offset, byte_count);
+      }
+      finish_block(byte_count);
+    });
   });
 }
 

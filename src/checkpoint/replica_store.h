@@ -38,9 +38,12 @@ class ReplicaStore {
   // Does not verify the checksum.
   Bytes read_range(const std::string& job_id, const proto::Piece& piece, uint64_t offset,
                    uint64_t byte_count);
-  // Compares the checksum of the whole file, and calls `finish_block` with the size of each block read.
-  void verify_checksum(const std::string& job_id, const proto::Piece& piece,
-                       const std::function<void(uint64_t)>& finish_block = {});
+  // Compares the checksum of the whole file.
+  void verify_checksum(const std::string& job_id, const proto::Piece& piece);
+  // The same, but leaves no large piece in the page cache, and calls `finish_block` with the size of each
+  // block read.
+  void scrub_piece(const std::string& job_id, const proto::Piece& piece,
+                   const std::function<void(uint64_t)>& finish_block);
   void verify_size(const std::string& job_id, const proto::Piece& piece);
 
   // Each ignores a value that is not higher than the current one. flush_metadata makes the values durable.

@@ -147,7 +147,7 @@ bool StoreMaintainer::is_copy_ordered(const std::string& job_id, const proto::Pi
 
 void StoreMaintainer::scrub_piece(const StoredPiece& stored) {
   try {
-    store_.verify_checksum(stored.job_id, stored.piece, [&](uint64_t block_size) {
+    store_.scrub_piece(stored.job_id, stored.piece, [&](uint64_t block_size) {
       runtime_.sleep_for(convert_to_duration(static_cast<double>(block_size) / kScrubBytesPerSecond));
       // A missing replica matters more than a scrub, which may take minutes.
       execute_copy_orders();

@@ -93,8 +93,11 @@ class PartitionTrainer final : public Trainer {
     return totals.requests;
   }
 
-  Snapshot take_snapshot() override {
-    Snapshot snapshot = {.step = state_.step(), .model_state = serialize_model_state()};
+  Snapshot take_snapshot(Bytes spare_buffer) override {
+    spare_buffer.clear();
+    Snapshot snapshot = {.step = state_.step(),
+                         .model_state = serialize_model_state(),
+                         .cache_state = std::move(spare_buffer)};
     ByteWriter writer(snapshot.cache_state);
     writer.write_value(get_cache_header());
     exchange_->save_state(snapshot.cache_state);

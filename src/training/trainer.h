@@ -63,8 +63,9 @@ class Trainer {
   // partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
-  // Waits for the frames in flight and copies the state. It does not change any later step.
-  virtual Snapshot take_snapshot() = 0;
+  // Waits for the frames in flight and copies the state. It does not change any later step. cache_state
+  // reuses the memory of `spare_buffer`.
+  virtual Snapshot take_snapshot(Bytes spare_buffer = {}) = 0;
 
   // Snapshot::model_state alone.
   virtual Bytes serialize_model_state() const = 0;

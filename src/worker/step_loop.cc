@@ -158,7 +158,7 @@ void StepLoop::save_checkpoint(const RunOrders& orders) {
   // It comes first, so that a checkpoint that it replaces is freed before the copy.
   writer.begin_checkpoint(get_step(), /*is_final=*/false);
   std::optional<HistorySegment> segment = context_.trainer.seal_history(context_.history_piece_record_count);
-  Snapshot snapshot = context_.trainer.take_snapshot();
+  Snapshot snapshot = context_.trainer.take_snapshot(writer.take_spare_buffer());
   snapshot_step_ = snapshot.step;
   const Instant now = context_.runtime.get_time();
   const double interval_seconds = convert_to_seconds(now - std::exchange(context_.last_snapshot_time, now));
@@ -189,7 +189,7 @@ void StepLoop::save_final_checkpoint() {
   wait_for_commit();
   writer.begin_checkpoint(get_step(), /*is_final=*/true);
   writer.expedite_checkpoint();
-  Bytes cache_state = context_.trainer.take_snapshot().cache_state;
+  Bytes cache_state = context_.trainer.take_snapshot(writer.take_spare_buffer()).cache_state;
   writer.add_pieces(make_payload_list({get_cache_piece_name(partition), std::move(cache_state)}),
                     /*is_last=*/false);
 

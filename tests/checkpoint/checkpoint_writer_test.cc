@@ -90,6 +90,16 @@ TEST_F(CheckpointWriterTest, RecreatesCopiesThatAreLostBeforeTheCommit) {
   }
 }
 
+TEST_F(CheckpointWriterTest, ReturnsTheMemoryOfACheckpointOnlyOnceItIsSaved) {
+  writer_.set_replica_target(remote_.member);
+  submit_checkpoint();
+  expect_receipt(remote_);
+  EXPECT_EQ(writer_.take_spare_buffer(), "");
+  writer_.set_saved_step(kJobId, 10);
+  EXPECT_TRUE(wait_until([&] { return writer_.take_spare_buffer().capacity() >= cache_.payload.size(); }));
+  EXPECT_EQ(writer_.take_spare_buffer(), "");
+}
+
 TEST_F(CheckpointWriterTest, KeepsToItsTransferRateUntilItIsExpedited) {
   writer_.set_replica_target(remote_.member);
   writer_.begin_checkpoint(10, /*is_final=*/false);

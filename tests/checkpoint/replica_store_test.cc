@@ -255,6 +255,9 @@ TEST(SystemFileSystemTest, HoldsAStoreAcrossRestarts) {
   };
   open_store()->store_piece(kJobId, cache);
   const auto store = open_store();
+  uint64_t scrubbed_byte_count = 0;
+  store->scrub_piece(kJobId, cache.piece, [&](uint64_t byte_count) { scrubbed_byte_count += byte_count; });
+  EXPECT_EQ(scrubbed_byte_count, cache.piece.byte_count());
   EXPECT_TRUE(store->read_payload(kJobId, cache.piece) == cache.payload);
 
   std::filesystem::resize_file(directory.get_path() / "a/b" / get_piece_path(kJobId, cache.piece), 50);

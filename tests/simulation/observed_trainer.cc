@@ -64,9 +64,9 @@ class ObservedTrainer final : public Trainer {
     return result;
   }
 
-  Snapshot take_snapshot() override {
+  Snapshot take_snapshot(Bytes spare_buffer) override {
     record_event("snapshot");
-    return trainer_->take_snapshot();
+    return trainer_->take_snapshot(std::move(spare_buffer));
   }
 
   Bytes compute_results() override {

@@ -14,7 +14,7 @@ void roll_back_one_step(Trainer& trainer, Transport& transport) {
   trainer.run_step({});
   trainer.take_snapshot();  // Leaves no frame in the transport, as a new generation would.
   EXPECT_TRUE(trainer.start_generation(transport, 1, snapshot.model_state, snapshot.cache_state));
-  const Snapshot restored = trainer.take_snapshot();
+  const Snapshot restored = trainer.take_snapshot(/*spare_buffer=*/Bytes(1000, 'x'));
   EXPECT_TRUE(restored.model_state == snapshot.model_state && restored.cache_state == snapshot.cache_state);
 }
 
