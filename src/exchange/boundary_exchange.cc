@@ -95,7 +95,6 @@ void BoundaryExchange::start_evaluation_pass(Step step, BoundaryExchange& traini
 
 // Each array of an evaluation occupies memory only while the pass uses it.
 void BoundaryExchange::replace_evaluation_rows(int point) {
-  get_embedding_channel(point).sender.get_references().discard_rows();
   if (point > 0) {
     get_embedding_channel(point - 1).cache.get_rows().discard_rows();
   }
@@ -125,6 +124,9 @@ void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
 // directions do where rounds are relayed.
 void BoundaryExchange::send_embeddings(int point) {
   const size_t point_count = settings_.widths.size();
+  if (!settings_.has_gradients) {
+    get_embedding_channel(point).sender.get_references().discard_rows();
+  }
   if (plan_.is_fresh) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
   } else if (point + 1 == std::ssize(settings_.widths) && !all_to_all_.is_relayed()) {

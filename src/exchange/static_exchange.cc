@@ -1,43 +1,79 @@
 #include "exchange/static_exchange.h"
 
+#include <algorithm>
+#include <array>
+#include <cmath>
+
 #include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
-#include "common/pages.h"
 #include "exchange/round_tags.h"
 
 namespace halograph {
+namespace {
+
+// Round `index` of `count` carries that part of every group.
+struct Round {
+  uint64_t index = 0;
+  uint64_t count = 1;
+
+  RowRange select_slots(RowRange group) const {
+    return {static_cast<SlotId>(group.begin + group.get_row_count() * index / count),
+            static_cast<SlotId>(group.begin + group.get_row_count() * (index + 1) / count)};
+  }
+};
+
+Bytes write_rows(const HaloLayout& layout, uint32_t neighbor, Round round,
+                 std::span<const std::byte> owned_rows, size_t row_bytes) {
+  const SlotGroups& groups = layout.boundary_groups;
+  Bytes payload;
+  payload.reserve(
+      (groups.count_neighbor_slots({0, groups.phase_count}, neighbor) / round.count + groups.phase_count) *
+      row_bytes);
+  for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
+    const RowRange slots = round.select_slots(groups.get_group_slots(phase, neighbor));
+    for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
+      payload.append(view_bytes(owned_rows.subspan(layout.boundary_rows[slot] * row_bytes, row_bytes)));
+    }
+  }
+  return payload;
+}
+
+void read_rows(const SlotGroups& groups, uint32_t neighbor, Round round, ByteView payload,
+               std::span<std::byte> halo_rows, size_t row_bytes) {
+  ByteReader reader(payload, "frame of static rows");
+  for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
+    const RowRange slots = round.select_slots(groups.get_group_slots(phase, neighbor));
+    const ByteView rows = reader.read_bytes(slots.get_row_count() * row_bytes);
+    rows.copy(reinterpret_cast<char*>(halo_rows.data()) + slots.begin * row_bytes, rows.size());
+  }
+  reader.expect_end();
+}
+
+}  // namespace
 
 void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_rows,
                                               std::span<std::byte> halo_rows, size_t row_bytes) {
-  const SlotGroups& boundary = layout_.boundary_groups;
-  const SlotGroups& halo = layout_.halo_groups;
   check_invariant(owned_rows.size() == layout_.owned_count * row_bytes &&
-                      halo_rows.size() == halo.get_slot_count() * row_bytes,
+                      halo_rows.size() == layout_.halo_groups.get_slot_count() * row_bytes,
                   "owned_rows and halo_rows have row_bytes bytes per row");
-  std::vector<Bytes> payloads(layout_.neighbors.size());
-  for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    reserve_large_bytes(payloads[neighbor],
-                        boundary.count_neighbor_slots({0, boundary.phase_count}, neighbor) * row_bytes);
-    for (uint32_t phase = 0; phase < boundary.phase_count; ++phase) {
-      const RowRange slots = boundary.get_group_slots(phase, neighbor);
-      for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
-        payloads[neighbor].append(
-            view_bytes(owned_rows.subspan(layout_.boundary_rows[slot] * row_bytes, row_bytes)));
-      }
+  std::array totals = {static_cast<double>(layout_.neighbors.size()), static_cast<double>(halo_rows.size())};
+  sum_over_partitions(totals);
+  const double partition_count = transport_.get_partition_count();
+  const double round_count =
+      std::max(std::ceil(totals[1] / partition_count / static_cast<double>(max_round_bytes_)), 1.0);
+  AllToAll all_to_all(transport_, layout_.neighbors,
+                      RoundSize{totals[0] / partition_count, totals[1] / partition_count / round_count,
+                                /*is_single_use=*/true});
+  for (Round round{.count = static_cast<uint64_t>(round_count)}; round.index < round.count; ++round.index) {
+    std::vector<Bytes> payloads(layout_.neighbors.size());
+    for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+      payloads[neighbor] = write_rows(layout_, neighbor, round, owned_rows, row_bytes);
     }
-  }
-  AllToAll all_to_all(transport_, layout_.neighbors, boundary.get_slot_count() * row_bytes,
-                      /*is_single_use=*/true);
-  all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
-  payloads = all_to_all.finish_round(kStaticRowsTag);
-  for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
-    ByteReader reader(payloads[neighbor], "frame of static rows");
-    for (uint32_t phase = 0; phase < halo.phase_count; ++phase) {
-      const RowRange slots = halo.get_group_slots(phase, neighbor);
-      const ByteView rows = reader.read_bytes(slots.get_row_count() * row_bytes);
-      rows.copy(reinterpret_cast<char*>(halo_rows.data()) + slots.begin * row_bytes, rows.size());
+    all_to_all.start_round(kStaticRowsTag, std::move(payloads), TrafficClass::kSetup);
+    payloads = all_to_all.finish_round(kStaticRowsTag);
+    for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
+      read_rows(layout_.halo_groups, neighbor, round, payloads[neighbor], halo_rows, row_bytes);
     }
-    reader.expect_end();
   }
 }
 

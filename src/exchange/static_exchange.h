@@ -9,9 +9,10 @@ namespace halograph {
 
 class TransportStaticExchange final : public StaticExchange {
  public:
-  // `layout` and `transport` must outlive the object.
-  TransportStaticExchange(const HaloLayout& layout, Transport& transport)
-      : layout_(layout), transport_(transport) {}
+  // `layout` and `transport` must outlive the object. In one round, the partitions send at most about
+  // `max_round_bytes` on average, so that the buffers of a large halo are reused instead of touched anew.
+  TransportStaticExchange(const HaloLayout& layout, Transport& transport, size_t max_round_bytes = 30'000'000)
+      : layout_(layout), transport_(transport), max_round_bytes_(max_round_bytes) {}
 
   void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                        size_t row_bytes) override;
@@ -21,6 +22,7 @@ class TransportStaticExchange final : public StaticExchange {
  private:
   const HaloLayout& layout_;
   Transport& transport_;
+  size_t max_round_bytes_;
 };
 
 }  // namespace halograph

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/pages.h"
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/recorded_exchange.h"
@@ -31,8 +32,12 @@ FeatureStore load_features(ElementType type, LocalGraph& graph, StaticExchange& 
                            TileScheduler& scheduler) {
   const LargeVector<float> owned_values = std::move(graph.features);
   LargeVector<float> halo_values(size_t{graph.halo_count} * graph.feature_count);
-  exchange.fetch_halo_rows(std::as_bytes(std::span(owned_values)),
-                           std::as_writable_bytes(std::span(halo_values)),
+  // The threads share the first touch of the pages.
+  const std::span halo_bytes = std::as_writable_bytes(std::span(halo_values));
+  run_byte_blocks(halo_bytes.size(), scheduler.get_pool(), [&](size_t offset, size_t byte_count) {
+    std::ranges::fill(halo_bytes.subspan(offset, byte_count), std::byte{0});
+  });
+  exchange.fetch_halo_rows(std::as_bytes(std::span(owned_values)), halo_bytes,
                            graph.feature_count * sizeof(float));
   return {type, graph.feature_count, owned_values, halo_values, scheduler};
 }

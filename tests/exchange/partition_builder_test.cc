@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "exchange/static_exchange.h"
 #include "net/memory_transport.h"
 #include "tests/support/memory_graph.h"
 
@@ -38,6 +39,20 @@ class PartitionBuilderTest : public testing::TestWithParam<std::tuple<uint32_t, 
   const int64_t staleness_ = std::get<1>(GetParam());
   const std::vector<Partition> partitions_ = build_partitions(graph_, std::get<0>(GetParam()), staleness_);
 };
+
+TEST_P(PartitionBuilderTest, StaticRowsArriveInAnyNumberOfRounds) {
+  for (const size_t max_round_bytes : {3, 50, 1'000'000}) {
+    run_partitions_in_memory(partitions_.size(), [&](Transport& transport) {
+      const auto& [graph, layout] = partitions_[transport.get_partition()];
+      const std::span<const InputNodeId> node_ids = graph.input_node_ids;
+      std::vector<InputNodeId> halo_ids(graph.halo_count);
+      TransportStaticExchange(layout, transport, max_round_bytes)
+          .fetch_halo_rows(std::as_bytes(node_ids.first(graph.owned_count)),
+                           std::as_writable_bytes(std::span(halo_ids)), sizeof(InputNodeId));
+      EXPECT_TRUE(std::ranges::equal(halo_ids, node_ids.last(graph.halo_count)));
+    });
+  }
+}
 
 TEST_P(PartitionBuilderTest, LocalGraphsHoldEveryNodeWithItsEdgesAndValues) {
   std::set<GlobalNodeId> owned_nodes;
