@@ -164,7 +164,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
 bool JobRunner::agree_to_keep_graph(const proto::Assignment& assignment, const JobConfig& config,
                                     PeerMesh& mesh) const {
   // Every partition sees the same manifest, so a first start or a move needs no agreement.
-  if (!restores_same_partition_map(assignment)) {
+  if (!assignment.restores_same_partition_map()) {
     return false;
   }
   const bool can_keep = graph_ && graph_->partition == assignment.partition() && graph_->config == config &&

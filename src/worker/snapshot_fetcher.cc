@@ -11,12 +11,6 @@ constexpr std::chrono::milliseconds kRetryDelay{100};
 
 }  // namespace
 
-bool restores_same_partition_map(const proto::Assignment& assignment) {
-  const proto::PartitionMap& saved_map = assignment.restore_manifest().partition_map();
-  return saved_map.partition_count() == assignment.partition_map().partition_count() &&
-         std::ranges::equal(saved_map.shard_partitions(), assignment.partition_map().shard_partitions());
-}
-
 SnapshotFetcher::SnapshotFetcher(const WorkerEnvironment& environment, ReplicaStore& store,
                                  const RunState& run, Duration failure_timeout)
     : runtime_(environment.runtime),
@@ -52,7 +46,7 @@ void SnapshotFetcher::fetch_snapshot() {
   snapshot_.step = manifest.step();
   snapshot_.model_state = fetch_payload(*find_piece(manifest, kModelPieceName));
   const proto::Piece* cache = find_piece(manifest, get_cache_piece_name(assignment.partition()));
-  if (cache != nullptr && restores_same_partition_map(assignment)) {
+  if (cache != nullptr && assignment.restores_same_partition_map()) {
     snapshot_.cache_state = fetch_payload(*cache);
   }
 }

@@ -39,7 +39,4 @@ class SnapshotFetcher {
   std::unique_ptr<Thread> thread_;
 };
 
-// Whether the assignment continues from a checkpoint that had the same partition map.
-bool restores_same_partition_map(const proto::Assignment& assignment);
-
 }  // namespace halograph

@@ -69,6 +69,7 @@ TEST_F(RunningJobTest, LateReceiptOfAnEarlierGenerationIsRefused) {
   lose_worker("b");
   ASSERT_EQ(get_progress()["generation"], 2);
   EXPECT_EQ(get_directive("c").assignment().restore_manifest().step(), 10);
+  EXPECT_TRUE(get_directive("c").assignment().restores_same_partition_map());
   send_heartbeat("b");
   store_piece("c", take_checkpoint("b", 20));
   EXPECT_EQ(get_job().manifest->step(), 10);

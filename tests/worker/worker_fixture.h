@@ -116,6 +116,8 @@ class WorkerFixture : public NetworkFixture {
       proto::Assignment& assignment = *directive.mutable_assignment() = make_assignment(partition);
       if (manifest) {
         *assignment.mutable_restore_manifest() = *manifest;
+        assignment.set_restores_same_partition_map(manifest->partition_map().SerializeAsString() ==
+                                                   assignment.partition_map().SerializeAsString());
         *assignment.mutable_replica_holders() = assignment.members();
       }
       leader_->update_directive(get_name(members_[partition]),

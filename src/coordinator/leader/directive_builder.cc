@@ -37,7 +37,8 @@ void add_restore_manifest(const ClusterState& state, const Job& job, proto::Assi
   manifest.set_dataset_checksum(job.record.dataset_checksum());
   std::vector<std::string> names = {std::string(kModelPieceName)};
   if (job.record.restores_caches()) {
-    *manifest.mutable_partition_map() = job.manifest->partition_map();
+    assignment.set_restores_same_partition_map(
+        is_same_partition_map(job.manifest->partition_map(), assignment.partition_map()));
     names.push_back(get_cache_piece_name(assignment.partition()));
   }
   if (assignment.partition() == 0) {
