@@ -83,7 +83,7 @@ Busy time was 16 ms at the median, 22 ms at the 90th percentile and 68 ms on the
 round trip was 3 ms, with 26 ms on the worst worker. Per-round times were not recorded, so attributing the rest to
 the slowest machine of each round is an inference from the 64-machine trace.
 
-Not tried, in order of expected gain:
+Planned then, in order of expected gain. The second proved [needless](partition-maps.md), and the others are [below](#920-machines).
 
 1. Forward the second and third hop of the relay during the all-reduce. Today they run at the start of the next
    step, on the critical path.
@@ -92,6 +92,65 @@ Not tried, in order of expected gain:
 3. Keep connections and the survivors' layouts across generations, for the 7.5 s recovery.
 
 The first job on those machines spent 24 s reading the dataset from one HTTP server; later ones used their caches.
+
+## The floor that the machines set
+
+To separate the product from the fleet, all 64 machines ran `model_step --nodes 312500` at once, with no network, and
+logged every step. Replaying those logs with a barrier gives the step of a trainer whose communication is free:
+
+| Kernels alone | Step |
+|---|---|
+| Median machine | 69 ms |
+| Slowest of 8 | 96 ms |
+| Slowest of 64 | 123 ms; p99 182 ms |
+
+So free communication would give 78% efficiency from 8 to 64 machines at best, and a p99 of 1.48 times the median.
+A real job is further off, because a few machines lose much more time once they also sleep and use the network. In one
+job the worst of them had 47% of its non-idle time stolen by its host, the median machine about 3%. Eight machines
+were the slowest in 70% of the steps, and the set changed within minutes.
+
+## 920 machines
+
+The second attempt asked for 1,000 machines, and 78 of them did not start. It had the
+[new collectives](collectives.md#on-real-machines-messages-cost-more-still): 15 messages per worker and step instead
+of 72, and the relay off the critical path. The estimate was 50 to 70 ms. It measured 125 ms, against 135 to 144 ms on
+another set of machines before. Half of the workers' per-step logs were collected:
+
+| Per step, medians | |
+|---|---|
+| Processor time of the training thread | 8.3 ms |
+| Time until the all-reduce: median worker, 90th percentile | 10.4 ms, 17.5 ms |
+| The same, slowest of 8, 64, 233 and 466 workers, without its waits for rows | 19, 34, 52 and 64 ms |
+| Processor time of that slowest worker's training thread | 10.8 ms |
+| The shortest all-reduce among the workers | 43 ms |
+
+The typical worker no longer waits for rows, and is busy for 11 ms instead of 16. But in every step some machine stands
+still for 50 ms or more, and the same stalls hit the 184 machines inside the two trees. The slowest worker alone takes
+longer than the target of 61 ms, a quarter of the step on 64 machines. No collective can remove that while weights are
+synchronous. Leaving out the worst 5% of the machines would bring the slowest worker down to 37 ms.
+
+One job switched between these variants every three steps, for 24 measured steps each:
+
+| Variant | Median step | Slowest worker | Processor time of the network thread |
+|---|---|---|---|
+| **As built** (measured twice) | 127, 127 ms | 61, 63 ms | 2.8, 2.7 ms |
+| All-reduce in 10 slices, as before | 148 ms | 57 ms | 4.1 ms |
+| All-reduce in 1 slice | 127 ms | 56 ms | 2.5 ms |
+| Groups of 31: two levels | 120 ms | 69 ms | 2.6 ms |
+| Groups of 6: four levels | 117 ms | 61 ms | 2.8 ms |
+| Relay over all partitions, as before | 134 ms | 76 ms | 4.1 ms |
+| Relay in 2 hops | 144 ms | 86 ms | 3.5 ms |
+| Yielding after forwarding a result | 123 ms | 59 ms | 2.7 ms |
+| Training thread at a lower priority | 115 ms | 62 ms | 2.8 ms |
+
+The mean steps of the built variant and of all that seem faster lie between 127 and 131 ms, so none was adopted.
+
+Set-up from warm caches fell from about 5 s to 2.1 s. After a power loss, steps resumed 4.9 s after the detection, and
+the first ended 0.2 s later; it had taken 7.5 s. The last worker received its assignment only 2.7 s into that. Each
+assignment held the partition map twice, so a flag has since replaced the second copy. That was not timed again.
+
+A job that starts with one machine missing shifts every later partition to another machine, which makes most dataset
+caches useless: that start took 14 s instead of 2.
 
 ## Faults
 
