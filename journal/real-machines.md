@@ -109,6 +109,10 @@ A real job is further off, because a few machines lose much more time once they 
 job the worst of them had 47% of its non-idle time stolen by its host, the median machine about 3%. Eight machines
 were the slowest in 70% of the steps, and the set changed within minutes.
 
+With the new collectives, CUBIC, paced checkpoints and that period's kernel changes together, three alternating pairs
+of runs took 115 to 119 s instead of 121 to 133 s. The median worker's network thread fell from 9.7 to 7.7 ms per
+step. Efficiency from 8 to 64 machines did not improve (39%), nor did the p99.
+
 ## 920 machines
 
 The second attempt asked for 1,000 machines, and 78 of them did not start. It had the
@@ -145,8 +149,8 @@ One job switched between these variants every three steps, for 24 measured steps
 
 The mean steps of the built variant and of all that seem faster lie between 127 and 131 ms, so none was adopted.
 
-Set-up from warm caches fell from about 5 s to 2.1 s. After a power loss, steps resumed 4.9 s after the detection, and
-the first ended 0.2 s later; it had taken 7.5 s. The last worker received its assignment only 2.7 s into that. Each
+Set-up from warm caches fell from about 5 s to 2.1 s. After a power loss, the next step ended 4.9 s after the
+detection; it had taken 7.5 s. The last worker received its assignment only 2.9 s into that. Each
 assignment held the partition map twice, so a flag has since replaced the second copy. That was not timed again.
 
 A job that starts with one machine missing shifts every later partition to another machine, which makes most dataset
