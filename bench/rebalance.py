@@ -1,8 +1,7 @@
 """Times a job with slow workers or a slow link, with and without rebalancing. Needs root.
 
 Run it from the repository's root as `python -m bench.rebalance DATASET`. Every worker has its own network
-namespace and core. A slow worker is stopped and continued many times per step, or shares its core with
-busy loops.
+namespace and core. A slow worker is stopped and continued many times per step.
 """
 
 from __future__ import annotations
@@ -24,7 +23,7 @@ from typing import Any
 from bench.binary import add_binary_flag
 from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.namespaces import Topology, create_topology
-from bench.slowdown import compete_for_cores, stop_periodically
+from bench.slowdown import stop_periodically
 
 SLOWDOWN_STEP = 50
 # Each poll starts a client on the workers' cores, so it is frequent only while steps are counted.
@@ -36,7 +35,6 @@ FAST_POLL_STEPS = range(SLOWDOWN_STEP - 10, SLOWDOWN_STEP + 20)
 @dataclass(frozen=True)
 class Scenario:
     slow_worker_count: int = 0
-    has_busy_loops: bool = False
     has_slow_link: bool = False
     rebalance: bool = True
     # The slowdown ends after this share of the steps.
@@ -47,7 +45,6 @@ SCENARIOS = {
     "undisturbed": Scenario(),
     "slow": Scenario(slow_worker_count=1),
     "slow-off": Scenario(slow_worker_count=1, rebalance=False),
-    "shared-core": Scenario(slow_worker_count=1, has_busy_loops=True),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
@@ -83,8 +80,7 @@ class Benchmark:
             for index in range(scenario.slow_worker_count)
         ]
         if pids:
-            slow_down_processes = compete_for_cores if scenario.has_busy_loops else stop_periodically
-            stack.enter_context(slow_down_processes(pids, self.arguments.slowdown))
+            stack.enter_context(stop_periodically(pids, self.arguments.slowdown))
         if scenario.has_slow_link:
             self.topology.set_link_rate(0, self.arguments.slow_link_mbit)
             stack.callback(self.topology.set_link_rate, 0, self.arguments.link_mbit)

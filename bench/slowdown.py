@@ -4,14 +4,11 @@ from __future__ import annotations
 
 import os
 import signal
-import subprocess
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
-
-from bench.main_job.cluster import start_process
 
 PERIOD_SECONDS = 0.01
 
@@ -63,16 +60,3 @@ def stop_periodically(pids: Sequence[int], slowdown: float) -> Iterator[None]:
     finally:
         is_finished.set()
         thread.join()
-
-
-@contextmanager
-def compete_for_cores(pids: Sequence[int], slowdown: float) -> Iterator[None]:
-    """Runs `slowdown` - 1 busy loops beside each process, which must be pinned to one core."""
-    with ExitStack() as stack:
-        for pid in pids:
-            (core,) = os.sched_getaffinity(pid)
-            for _ in range(round(slowdown) - 1):
-                stack.enter_context(
-                    start_process(["taskset", "-c", str(core), "yes"], stdout=subprocess.DEVNULL)
-                )
-        yield

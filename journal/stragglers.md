@@ -92,7 +92,7 @@ recorded 1.60 leaves no margin for a job of days. Naming took at most 4 steps in
 run moves in none.
 
 The spread is now that of each worker against its own past. Against the other workers, it counted machines of different
-speeds as noise: in the simulation, whose partitions differ twofold, that made every window 72 steps long.
+speeds as noise: in the simulation, whose partitions differ twofold, that delayed or prevented moves.
 
 A wrong guess: that the missed machine had cost 1.22 times per step. In the recorded run the job's median step was 245 ms
 with the busy loops and 247 ms without, since the slowest healthy worker of a step takes 235 ms. The loops had taken half
@@ -146,12 +146,24 @@ The table and the method are in [scheduling.md](../docs/scheduling.md#measured-o
 
 - Stopping a worker for 8 ms of every 12 made it only 2.3 to 2.4 times slower. The controlling thread overslept, and a
   signal sent to the process is taken by its sleeping main thread, which first waits for the busy thread's time slice. The
-  stops are now sized by the measured times and sent to the training thread, which gives 3.0 to 3.5. The first detector's
+  stops are now sized by the measured times and sent to the training thread, which gives 3.0 to 3.6. The first detector's
   figures (1.13 times the job with one slow worker, 1.21 with three, 1.37 with a slow link) had the milder slowdown.
 - The same fault made tests time out on an overloaded host. With eight busy loops on two cores, a worker that should have run a
   tenth of the time was busy for 389 ms and the others for 290, so it was rightly not moved, and two of three tests timed out
   after 240 s. All 14 now pass with 16 busy loops on two cores.
 - Workers pinned to cores that others use are real stragglers, so timings need cores of their own.
+
+## What the timings hide
+
+- The runs on one host used four builds within an hour, and wrote one line per step to a trace. The first batch was the
+  noisiest: it had the fastest run with a slow worker and the 87.9 s one with a slow link. Its run with three slow workers
+  was cut off unfinished after about 85 s by a time limit on the batch, and is not in the table.
+- Against the undisturbed run next to it, one slow worker cost 1.03, 1.20 and 1.21 times the job, and 0.93, 1.15 and 1.16
+  times the step. Three cost 1.22 and 1.28 times the job.
+- On 64 machines, a worker stopped for two thirds of the time from step 52 was moved at step 90. The job took 1.21 times as
+  long, against 1.31 without rebalancing, and three undisturbed runs made no move. The move's checkpoint took 4 s and its setup
+  2 s. The next ten steps took 17 s, because the first steps after a rebuild wait for their rows. That is now the largest cost of
+  a move, and the leader's estimate does not include it. Carrying the caches of unmoved rows into the new map would remove it.
 
 ## Accuracy after ten moves
 
