@@ -51,8 +51,9 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   check_invariant(!has_rows_ || step == plan_.step + 1, "passes have consecutive steps");
   const uint32_t phase_count = layout_.halo_groups.phase_count;
   if (!has_rows_) {
-    first_stale_step_ = settings_.staleness_bound > 0 ? get_first_stale_step(step, phase_count)
-                                                      : std::numeric_limits<Step>::max();
+    first_stale_step_ = settings_.staleness_bound > 0
+                            ? get_first_stale_step(std::max(step, settings_.warm_up_step_count), phase_count)
+                            : std::numeric_limits<Step>::max();
   }
   plan_ = {.step = step,
            .is_fresh = step < first_stale_step_,

@@ -25,6 +25,8 @@ struct ExchangeSettings {
   bool corrects_drift = false;
   // Without gradients the exchange serves forward passes only, and counts as evaluation traffic.
   bool has_gradients = true;
+  // Passes before this step are fresh, and the start-up passes follow them.
+  Step warm_up_step_count = 0;
 };
 
 // Every method that sends or waits is a collective call. Destroy an exchange only after

@@ -1,7 +1,6 @@
 // The exchanges that a job's settings imply.
 #pragma once
 
-#include "common/job_config.h"
 #include "exchange/boundary_exchange.h"
 #include "model/model.h"
 
@@ -15,6 +14,6 @@ enum class ExchangePurpose : uint8_t {
   kExactEvaluation,
 };
 
-ExchangeSettings make_exchange_settings(const JobConfig& config, const Model& model, ExchangePurpose purpose);
+ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose);
 
 }  // namespace halograph

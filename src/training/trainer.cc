@@ -166,7 +166,7 @@ class PartitionTrainer final : public Trainer {
   }
 
   std::unique_ptr<BoundaryExchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_.config, *model_, purpose), layout_,
+    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_, *model_, purpose), layout_,
                                               *all_to_all_, pool_);
   }
 

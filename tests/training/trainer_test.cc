@@ -91,6 +91,20 @@ TEST(TrainerTest, HistoryRecordsEveryStepWithItsStalenessAndErrors) {
             compute_weights_digest(read_array<float>(outcome.state.weights())));
 }
 
+TEST(TrainerTest, AWideModelStartsWithTheSynchronousSteps) {
+  const MemoryGraph graph = make_memory_graph(300);
+  JobConfig config = {.hidden = 128, .steps = 18, .wire_bits = 32, .guard = false, .precision = "fp32"};
+  const JobOutcome outcome = run_job(graph, config, 3);
+  config.staleness = 0;
+  const std::vector<double> expected_losses = run_job(graph, config, 3).get_losses();
+  for (int step = 0; step <= 8; ++step) {
+    EXPECT_TRUE(outcome.state.history(step).is_fresh());
+    EXPECT_NEAR(outcome.state.history(step).loss(), expected_losses[step], 1e-3);
+  }
+  EXPECT_EQ(outcome.state.history(9).max_staleness(), 1);
+  EXPECT_EQ(outcome.state.history(17).max_staleness(), 8);
+}
+
 TEST(TrainerTest, PredictionsGiveTheReportedAccuracy) {
   const MemoryGraph graph = make_memory_graph(1000);
   for (JobConfig config : {kSynchronous, kStale}) {
