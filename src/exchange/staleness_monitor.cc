@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "exchange/schedule.h"
 
@@ -22,7 +23,11 @@ constexpr int64_t kInitialSteps = 8;
 // Dropout noise in stale rows makes the sum negative. Its magnitude is then the part of the loss that this
 // noise causes and that stale gradients, which belong to other masks, cannot reduce.
 constexpr double kMaxNegativeCurvature = 0.06;
+// A first update that changes the loss by more than this, in either direction, shows gradients that are
+// obsolete after one step. Repeating them can deactivate so many units that the model never learns.
+constexpr double kMaxFirstLossChange = 0.15;
 constexpr double kLossDecay = 0.75;
+constexpr double kMinLossScale = 1e-30;
 
 // Where the cross-entropy is far below that of guessing, a large relative change of it moves few predictions.
 // The floor is about a third of log(class_count), from integer arithmetic so that it is the same everywhere.
@@ -48,6 +53,9 @@ void StalenessMonitor::add_step(const StepObservation& observation) {
     average_curvatures_[point] =
         update_average(average_curvatures_[point], observation.curvatures[point], window_decay_);
   }
+  first_loss_change_ = losses_.step_count == 1 && observation.has_stale_rows
+                           ? (observation.loss - losses_.average) / std::max(losses_.average, kMinLossScale)
+                           : 0;
   if (losses_.step_count == 0) {
     losses_.average = losses_.window_average = observation.loss;
   }
@@ -65,7 +73,11 @@ void StalenessMonitor::start_stale_period() {
 
 // The comparisons count NaN as an excess.
 std::string StalenessMonitor::describe_excess(double limit_factor) const {
-  const double scale = std::max({losses_.lowest_average, min_loss_scale_, 1e-30});
+  if (std::abs(first_loss_change_) > kMaxFirstLossChange) {
+    return fmt::format("the first update changed the training loss by {:+.1f}% (limit {:.1f}%)",
+                       100 * first_loss_change_, 100 * kMaxFirstLossChange);
+  }
+  const double scale = std::max({losses_.lowest_average, min_loss_scale_, kMinLossScale});
   const double decrease = std::max(losses_.window_average - losses_.average, 0.0) / scale;
   // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
   const double allowance = std::max(1 - 2 * dropout_, 0.0) *

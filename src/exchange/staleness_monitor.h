@@ -14,6 +14,7 @@ namespace halograph {
 struct StepObservation {
   double loss = 0;
   std::vector<double> curvatures;  // by exchange point; zeros in a fresh step
+  bool has_stale_rows = true;
 };
 
 class StalenessMonitor {
@@ -46,6 +47,8 @@ class StalenessMonitor {
   double min_loss_scale_;
   std::vector<double> average_curvatures_;  // by exchange point
   Losses losses_;
+  // Relative. It is zero unless the latest step followed the first update and had stale rows.
+  double first_loss_change_ = 0;
 };
 
 }  // namespace halograph

@@ -231,7 +231,8 @@ class PartitionTrainer final : public Trainer {
   }
 
   std::string consult_guard(Step step, const StepTotals& totals) {
-    std::string decision = guard_->observe_step(step, {totals.loss, totals.effects.curvatures});
+    std::string decision =
+        guard_->observe_step(step, {totals.loss, totals.effects.curvatures, !exchange_->is_fresh_pass()});
     state_.set_guard_state(guard_->serialize_state());
     apply_exchange_mode();
     return decision;

@@ -60,9 +60,20 @@ TEST(GuardTest, NegativeCurvatureHasItsOwnLimit) {
 }
 
 // The first losses of 256 features and hidden 256 are like these, in synchronous training too.
-TEST(GuardTest, IgnoresTheRisingLossOfTheFirstUpdates) {
-  EXPECT_THAT(run_guard(400, [](Step step) { return StepObservation{step == 1 ? 4.5 : 2.8, {0, 0}}; }),
-              IsEmpty());
+TEST(GuardTest, IgnoresTheRisingLossOfAFreshWarmUp) {
+  const Scenario observe_step = [](Step step) {
+    return StepObservation{step == 1 ? 4.5 : 2.8, {0, 0}, step > 8};
+  };
+  EXPECT_THAT(run_guard(400, observe_step), IsEmpty());
+}
+
+TEST(GuardTest, ALargeFirstChangeOfTheLossEndsAStaleStart) {
+  const auto run_from_loss = [](double first_loss) {
+    return run_guard(30, [=](Step step) { return StepObservation{step == 0 ? first_loss : 3, {0, 0}}; });
+  };
+  EXPECT_THAT(run_from_loss(6), ElementsAre(Pair(1, HasSubstr("changed the training loss by -50.0%"))));
+  EXPECT_THAT(run_from_loss(2), ElementsAre(Pair(1, HasSubstr("changed the training loss by +50.0%"))));
+  EXPECT_THAT(run_from_loss(3.3), IsEmpty());
 }
 
 // The loss falls by 0.16 per staleness window until `last_step`.

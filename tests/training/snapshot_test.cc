@@ -62,11 +62,11 @@ std::string join_guard_decisions(const proto::ModelState& state) {
 }
 
 TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
-  const MemoryGraph graph = make_memory_graph(600);
-  const JobConfig config = {.hidden = 16, .steps = 30, .learning_rate = 0.5};
+  const MemoryGraph graph = make_memory_graph(300);
+  const JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2};
   const proto::ModelState expected = run_job(graph, config, 3).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::StartsWith("switches to fresh"));
-  EXPECT_EQ(expected.history().rbegin()->max_staleness(), 0);
+  EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(expected));
 }
