@@ -56,7 +56,7 @@ CASES = {
         Graph("denser-road-sensor", 9_400_000, 256),
         worker_count=2,
         flags="--hidden 256 --guard off --evaluation-interval 5",
-        step_count=10,
+        step_count=8,
         checkpoint_interval=4,
         thread_count=16,
         checks_accuracy=False,

@@ -38,3 +38,58 @@ Per checkpoint of 18 MB, from each thread's scheduler statistics, with 9 more ch
 
 That is 9 ms per MB on this overloaded host. The profile was flat, with context switches first, and XXH3 below 0.3% of
 the process. Overlapping the local sync with the transfer was not built: syncing 30 MB took 9 to 11 ms here.
+
+## Where the cost of a checkpoint was
+
+Periodic checkpoints cost 5% of the one-host main job, and the steps after a snapshot were its slowest. The guess was
+the link's queue. But a profile of 60 steps with five more checkpoints against none showed processor time: about
+290 ms per checkpoint of 27 MB, on a worker's only core, packed into the four steps that the transfer lasted. On 64
+real machines the 15 steps after a snapshot took 370 ms instead of 245.
+
+| Thread | Per checkpoint | Mostly |
+|---|---|---|
+| Network | 160 ms | One system call per TLS record, BBR's pacing timers, AES |
+| Receiving a replica | 38 ms | Clearing new pages of the page cache |
+| Writing the own pieces | 31 ms | The same, and XXH3 with SSE2 only |
+| Deleting | 16 ms | Freeing those pages |
+| The snapshot, on the step's thread | 40 to 90 ms | The first touch of its buffer, then the wait for the slowest neighbor's checksums |
+
+These virtual machines return free pages to their host, so the first touch of a page costs 1 to 4 ms per MB, ten times
+more than copying it.
+
+| Change | Gain by itself |
+|---|---|
+| `O_DIRECT` through a 2 MiB block | Writing and deleting 26 MiB in a test program: 27 ms of processor time in 64 KiB appends, 14 ms in aligned buffered megabytes, 4 ms direct. In the job, the three storage threads fell from 76 to 44 ms |
+| Several TLS records per system call (`TlsStream`) | Network thread: 121 to 104 ms per checkpoint, and 23% less for the steps' own traffic |
+| CUBIC instead of BBR ([congestion-control.md](congestion-control.md)) | Network thread: about 160 to 124 ms, in separate runs |
+| Pacing a periodic checkpoint at 4 MiB/s per thread | No processor time saved. It falls on about 33 steps instead of 4 |
+| XXH3 with run-time dispatch; the references' checksums travel during the copy | Not measured apart |
+| Reusing the last snapshot's buffer | Four snapshots of a 400-step job: 0.35 to 0.23 s. The p99 step fell from 1.62 to 1.33 times the median (one run each; 1.50 in a run without periodic checkpoints, so noise is as large) |
+| Scrubs evict what they read | 211 to 189 ms per job, which is less than the guess of 150 ms saved. It stays because the scrub now checks the device, not a cached copy |
+
+The figures in the job are from one run each of 90 steps with five more checkpoints against none, scaled to equal time
+of the training threads, because other tenants changed the host's speed by 25% between runs.
+
+Before the last two changes, 400 steps took 59.5 s with three periodic checkpoints and 57.5 s without, but 0.8 s of
+that difference was in the set-up, and the steps and snapshots differed by 1.2 s, or 2%. The workers' threads outside
+training used 1.2 s more, which agrees.
+
+Pacing has a price: a crash loses up to a third of an interval more. With the default of five minutes, it is 7 s for the
+main job, and 13 s for a real-size partition with 64 threads. A checkpoint that was requested, or that anything waits
+for, is not paced. The archive keeps buffered writes, since direct ones are synchronous round trips on a network file
+system.
+
+## Options that were not built
+
+| Option | Would save | Why not |
+|---|---|---|
+| Omitting zero rows | 9% of the bytes: 37% of the last layer's gradient rows are zero | Too little for a second format |
+| Entropy coding of the bf16 exponents | 40% of the bytes (9.7 bits per value), so about 50 ms per checkpoint and 0.2 s at the end | It costs about 12 ms on the step's thread or a second buffer, and a new library, for under 1% of the job |
+| Storing the references as the second replica | All traffic. A sender's references equal its neighbors' caches, so every cache already exists on other workers | Two neighbors may share a machine, a restore would need every neighbor, and a piece would no longer be one file with one checksum on two machines |
+| Idle priority for the writer's thread | Its time would fall into the waits of a step | On a loaded machine the checkpoint would starve, while it holds mutexes that heartbeats need |
+
+## The end of a job
+
+After the last step, a main-job worker sends 27 MB of caches and 21 MB of fp32 rows for the exact pass, which is 0.96 s
+at 400 Mbit/s. The snapshot, the pass and the commit took 1.2 to 1.8 s together in three runs of 400 steps, so the link
+explains most of it, and only fewer bytes would shorten it.

@@ -25,15 +25,9 @@ Encoding and adding slot rows had been 11% until their prefetch was repaired ([e
 | The last two together | Peak of a 125,000-node, 256-wide partition: 797 to 730 MiB. They were not measured apart |
 | `plan`: one copy of the features, no caches in the final pass | Predicted over measured memory was 1.19 to 1.53, and is 0.89 to 1.18 up to 256 workers (on partly different inputs) |
 
-A real-size partition still peaks at 36.2 GB, where the calculation gave 30. With two workers each frame goes to one neighbor and is up to 1.7 GB, which is the first suspect. Its snapshot takes 11 s, probably because one thread copies 3.4 GB into a string on 4 KiB pages.
+A real-size partition peaked at 36.2 GB after these changes. [real-size-partition.md](real-size-partition.md) has the causes.
 
 Recycling freed huge pages was considered and not built. Clearing is about 2% of a 400-step job, and half of those pages are the peak, which must be touched once anyway.
-
-## The Gloo peer
-
-In a first trial on the overloaded host, the pipelined peer was slower than the synchronous one. The suspected cause is that each of the 30 hops of Gloo's ring all-reduce waits behind boundary rows in the link's 50 ms queue. With an all-reduce of two all-to-all rounds, the pipelined peer was the faster: 3,014 against 3,298 ms per step on a quiet AVX2 host. That is another host, so it does not confirm the cause.
-
-Pinning is undecided. The figures above are with unpinned ranks on 32 cores. Every trial with one core per rank, with and without `SCHED_BATCH`, reached its 70 s timeout, but those trials shared their host with other runs. The harness leaves the ranks unpinned, which gives them at least the cores that Halograph has.
 
 ## Failed measurements
 

@@ -1,97 +1,166 @@
-"""Mini-batch 3-layer GraphSAGE with DGL's neighbor sampling, in one process that holds the whole graph.
+"""Mini-batch 3-layer GraphSAGE with DGL's neighbor sampling, on one host that holds the whole graph.
 
-It trains until a sample of the validation nodes reaches --target-accuracy, then predicts every node with an
-exact forward pass. It uses no network and saves no checkpoints. Prints one JSON line.
+The first layer's exact aggregate is precomputed, so only two hops are sampled. One process per core samples
+and trains on its own batch, and the gradients are averaged. Training ends when a sample of the validation
+nodes reaches --target-accuracy, and an exact forward pass then predicts every node. It uses no network and
+saves no checkpoints, and loading is not timed. Prints one JSON line.
 """
 
 from __future__ import annotations
 
 import argparse
-import itertools
 import json
+import tempfile
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import dgl
 import numpy as np
 import torch
-from torch import Tensor
+import torch.distributed as distributed
+from torch import Tensor, nn
 from torch.nn import functional
 
-VALIDATION_SAMPLE_SIZE = 10_000
+VALIDATION_SAMPLE_SIZE = 32_000
 EVALUATION_INTERVAL = 50
 
 
-def compute_logits(
-    layers: torch.nn.ModuleList, blocks: Sequence[Any], rows: Tensor, dropout: float
-) -> Tensor:
-    for index, (layer, block) in enumerate(zip(layers, blocks, strict=True)):
-        if index > 0:
-            rows = functional.dropout(rows.relu_(), dropout, training=dropout > 0)
-        rows = layer(block, rows)
-    return rows
+class Model(nn.Module):
+    def __init__(self, input_width: int, hidden: int, class_count: int) -> None:
+        super().__init__()
+        self.first_layer = nn.Linear(input_width, hidden)
+        self.layers = nn.ModuleList(dgl.nn.SAGEConv(hidden, width, "mean") for width in (hidden, class_count))
+
+    def forward(self, blocks: Sequence[Any], inputs: Tensor, dropout: float) -> Tensor:
+        rows: Tensor = self.first_layer(inputs)
+        for layer, block in zip(self.layers, blocks, strict=True):
+            rows = rows.relu_()
+            if dropout:
+                rows = rows * ((torch.rand_like(rows) >= dropout) / (1 - dropout))
+            rows = layer(block, rows)
+        return rows
+
+
+@dataclass(frozen=True)
+class Job:
+    arguments: argparse.Namespace
+    graph: Any
+    inputs: Tensor  # each node's features, then the mean of its neighbors'
+    labels: Tensor
+    train_index: Tensor
+    validation_sample: Tensor
+    # Both are in shared memory, and rank 0 writes them at the end.
+    weights: Tensor
+    step_count: Tensor
+
+    def make_model(self) -> Model:
+        torch.manual_seed(0)
+        return Model(self.inputs.shape[1], self.arguments.hidden, int(self.labels.max()) + 1)
+
+
+def average_over_ranks(values: Tensor) -> Tensor:
+    """One hop each way, which is faster than Gloo's ring for a few thousand values."""
+    rank_count = distributed.get_world_size()
+    parts = [torch.empty_like(values) for _ in range(rank_count)] if distributed.get_rank() == 0 else None
+    distributed.gather(values, parts)
+    mean = torch.stack(parts).mean(0) if parts else values
+    distributed.broadcast(mean, 0)
+    return mean
+
+
+def train_rank(rank: int, job: Job, rendezvous: str) -> None:
+    arguments = job.arguments
+    torch.set_num_threads(1)
+    distributed.init_process_group("gloo", rendezvous, rank=rank, world_size=arguments.processes)
+    deadline = time.perf_counter() + arguments.timeout
+    model = job.make_model()
+    parameters = list(model.parameters())
+    optimizer = torch.optim.Adam(parameters, lr=arguments.learning_rate)
+    torch.manual_seed(1 + rank)
+    dgl.seed(1 + rank)
+    sampler = dgl.dataloading.NeighborSampler(arguments.fanouts)
+    sample = job.validation_sample[rank :: arguments.processes]
+    sample_nodes, _, sample_blocks = dgl.dataloading.MultiLayerFullNeighborSampler(2).sample(
+        job.graph, sample
+    )
+    sample_inputs = job.inputs[sample_nodes]
+    step_count, accuracy, late_share = 0, 0.0, 0.0
+    while accuracy < arguments.target_accuracy and late_share == 0:
+        for _ in range(EVALUATION_INTERVAL):
+            seeds = torch.unique(
+                job.train_index[torch.randint(len(job.train_index), (arguments.batch_size,))]
+            )
+            nodes, _, blocks = sampler.sample(job.graph, seeds)
+            logits = model(blocks, job.inputs.index_select(0, nodes), arguments.dropout)
+            gradients = torch.autograd.grad(functional.cross_entropy(logits, job.labels[seeds]), parameters)
+            mean = average_over_ranks(nn.utils.parameters_to_vector(gradients))
+            for parameter, part in zip(parameters, mean.split([p.numel() for p in parameters]), strict=True):
+                parameter.grad = part.view_as(parameter)
+            optimizer.step()
+        step_count += EVALUATION_INTERVAL
+        with torch.no_grad():
+            is_correct = model(sample_blocks, sample_inputs, 0).argmax(1) == job.labels[sample]
+        status = torch.tensor([is_correct.float().mean(), float(time.perf_counter() > deadline)])
+        accuracy, late_share = average_over_ranks(status).tolist()
+    if rank == 0:
+        job.weights.copy_(nn.utils.parameters_to_vector(parameters).detach())
+        job.step_count.fill_(step_count)
+    distributed.barrier()
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("graph", type=Path, help="a directory in the NumPy layout")
     parser.add_argument("--target-accuracy", type=float, required=True)
-    parser.add_argument(
-        "--timeout", type=float, default=300, help="seconds of training after which it gives up"
-    )
-    parser.add_argument("--threads", type=int, default=16)
+    parser.add_argument("--order", type=Path, help="order.npy of `halograph plan --output-assignment`")
+    parser.add_argument("--timeout", type=float, default=300, help="limit of the training, in seconds")
+    parser.add_argument("--processes", type=int, default=16)
     parser.add_argument("--hidden", type=int, default=32)
     parser.add_argument("--dropout", type=float, default=0.1)
     parser.add_argument("--learning-rate", type=float, default=0.01)
-    parser.add_argument("--batch-size", type=int, default=1024)
-    parser.add_argument("--fanouts", type=int, nargs=3, default=[15, 15, 15])
+    parser.add_argument("--batch-size", type=int, default=256, help="per process")
+    parser.add_argument("--fanouts", type=int, nargs=2, default=[25, 25])
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    torch.set_num_threads(arguments.threads)
-    torch.manual_seed(0)
+    torch.set_num_threads(arguments.processes)
+    torch.optim.Adam([torch.zeros(1)])  # The first optimizer imports modules for seconds; that is not timed.
     features, labels, train_index, validation_index, edges = (
         torch.from_numpy(np.load(arguments.graph / f"{name}.npy"))
         for name in ("features", "labels", "train_index", "valid_index", "edge_index")
     )
-    labels, train_index, validation_index, edges = (
-        x.long() for x in (labels, train_index, validation_index, edges)
+    order = (
+        torch.from_numpy(np.load(arguments.order)).long() if arguments.order else torch.arange(len(labels))
     )
+    new_ids = order.argsort()
+    features, labels = features[order], labels[order].long()
+    train_index, validation_index, edges = (new_ids[ids] for ids in (train_index, validation_index, edges))
     graph = dgl.graph((edges[0], edges[1]), num_nodes=len(features)).formats("csc")
     graph.create_formats_()
 
     start_time = time.perf_counter()
-    widths = [features.shape[1], arguments.hidden, arguments.hidden, int(labels.max()) + 1]
-    layers = torch.nn.ModuleList(dgl.nn.SAGEConv(*pair, "mean") for pair in itertools.pairwise(widths))
-    optimizer = torch.optim.Adam(layers.parameters(), lr=arguments.learning_rate)
-    sampler = dgl.dataloading.NeighborSampler(arguments.fanouts)
+    inputs = torch.cat([features, dgl.ops.copy_u_mean(graph, features)], dim=1)
     sample = validation_index[torch.randperm(len(validation_index))[:VALIDATION_SAMPLE_SIZE]]
-    sample_inputs, _, sample_blocks = dgl.dataloading.MultiLayerFullNeighborSampler(3).sample(graph, sample)
-    sample_features = features[sample_inputs]
-    step_count, sample_accuracy = 0, 0.0
-    while (
-        sample_accuracy < arguments.target_accuracy and time.perf_counter() - start_time < arguments.timeout
-    ):
-        for _ in range(EVALUATION_INTERVAL):
-            seeds = torch.unique(train_index[torch.randint(len(train_index), (arguments.batch_size,))])
-            inputs, _, blocks = sampler.sample(graph, seeds)
-            optimizer.zero_grad()
-            logits = compute_logits(layers, blocks, features.index_select(0, inputs), arguments.dropout)
-            functional.cross_entropy(logits, labels[seeds]).backward()  # type: ignore[no-untyped-call]
-            optimizer.step()
-        step_count += EVALUATION_INTERVAL
-        with torch.no_grad():
-            predictions = compute_logits(layers, sample_blocks, sample_features, 0).argmax(1)
-        sample_accuracy = (predictions == labels[sample]).float().mean().item()
+    job = Job(arguments, graph, inputs, labels, train_index, sample, torch.zeros(0), torch.zeros(1))
+    model = job.make_model()
+    job.weights.resize_(sum(parameter.numel() for parameter in model.parameters()))
+    for tensor in (job.weights, job.step_count):
+        torch.Tensor.share_memory_(tensor)  # type: ignore[no-untyped-call]
+    with tempfile.TemporaryDirectory() as directory:
+        torch.multiprocessing.start_processes(  # type: ignore[attr-defined, no-untyped-call]
+            train_rank, (job, f"file://{directory}/rendezvous"), arguments.processes, start_method="fork"
+        )
     with torch.no_grad():
-        predictions = compute_logits(layers, [graph] * 3, features, 0).argmax(1)
+        nn.utils.vector_to_parameters(job.weights, model.parameters())
+        predictions = model([graph] * 2, inputs, 0).argmax(1)
     summary = {
         "job_seconds": time.perf_counter() - start_time,
-        "step_count": step_count,
+        "step_count": int(job.step_count),
         "validation_accuracy": (predictions == labels)[validation_index].float().mean().item(),
     }
     print(json.dumps(summary))

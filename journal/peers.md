@@ -1,0 +1,30 @@
+# Tuning the peers
+
+A ratio means little unless the other side is tuned. [docs/benchmarks.md](../docs/benchmarks.md#against-other-trainers) has the current figures.
+
+## The Gloo peer
+
+In a first trial on the overloaded host, the pipelined peer was slower than the synchronous one. The suspected cause is that each of the 30 hops of Gloo's ring all-reduce waits behind boundary rows in the link's 50 ms queue. With an all-reduce of two all-to-all rounds, the pipelined peer was the faster: 3,014 against 3,298 ms per step on a quiet AVX2 host. That is another host, so it does not confirm the cause.
+
+Pinning is undecided. The figures above are with unpinned ranks on 32 cores. Every trial with one core per rank, with and without `SCHED_BATCH`, reached its 70 s timeout, but those trials shared their host with other runs. The harness leaves the ranks unpinned, which gives them at least the cores that Halograph has.
+
+The pipelined job once took twice its link bound. With CUBIC, on the main job, in runs of 12 to 26 steps on a busy host:
+
+| Change | Pipelined step | Synchronous step | Link time of the mean worker |
+|---|---|---|---|
+| None | 548 ms | 839 ms | about 400 ms |
+| The last layer exchanges only the 64% of its halo that training rows read | 462, 501 ms | 1,035 ms | about 350 ms |
+| Also send buffers of 32 KiB, so that the all-reduce meets a short queue | 441, 506, 805 ms | 721 ms | the same |
+
+The smaller halo stays; Halograph's stale exchange does not have that optimization. The buffers gained nothing that the noise did not hide, and were dropped. The largest halo is 12% above the mean, and one core of PyTorch needs about 300 ms for a partition, so the link and the core are both nearly full, and at most a quarter is left to gain. The synchronous step is their sum. Quantizing the rows would help further, but the peer is defined as bf16.
+
+## The mini-batch peer
+
+The first version sampled three hops with fanouts of 10 to 15 in one process. On 1 million nodes it was at 86% after 600 to 850 steps of 512 seeds, when its time ran out on an overloaded host. It lacked three things that Halograph has: an exact precomputed first aggregate, a node order with locality, and work for all cores that needs no fine-grained synchronization. They were added together, so their gains were not measured apart.
+
+| 16 processes, fanouts of 25, to 93.2% on 5 million nodes | Steps | Time |
+|---|---|---|
+| 256 seeds each, learning rate 0.01 | 700 | 48.5 s |
+| **128 seeds each, learning rate 0.02** | 550 to 650 | 23.0 to 27.7 s |
+
+Only these two settings were tried, so it may get faster still. Halograph at the same learning rate passes that accuracy between steps 200 and 225, at about 24 s. Sampling sees each training node about once, whereas whole-graph training makes 200 passes, and Halograph's kernels only make up for that. Its case is the graph that fits no host.
