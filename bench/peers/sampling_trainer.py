@@ -97,7 +97,8 @@ def train_rank(rank: int, job: Job, rendezvous: str) -> None:
             logits = model(blocks, job.inputs.index_select(0, nodes), arguments.dropout)
             gradients = torch.autograd.grad(functional.cross_entropy(logits, job.labels[seeds]), parameters)
             mean = average_over_ranks(nn.utils.parameters_to_vector(gradients))
-            for parameter, part in zip(parameters, mean.split([p.numel() for p in parameters]), strict=True):
+            parts = torch.split(mean, [parameter.numel() for parameter in parameters])
+            for parameter, part in zip(parameters, parts, strict=True):
                 parameter.grad = part.view_as(parameter)
             optimizer.step()
         step_count += EVALUATION_INTERVAL

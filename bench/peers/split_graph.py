@@ -39,7 +39,9 @@ def split_graph(graph_directory: Path, assignment_directory: Path, output_direct
         selected = (destinations >= begin) & (destinations < end)
         rows, columns = destinations[selected] - begin, sources[selected]
         nodes = order[begin:end]
-        arrays = {name: np.flatnonzero(np.isin(nodes, index)) for name, index in splits.items()}
+        arrays: dict[str, Indices] = {
+            name: np.flatnonzero(np.isin(nodes, index)) for name, index in splits.items()
+        }
         train_positions = np.full(len(nodes), -1)
         train_positions[arrays["train"]] = np.arange(len(arrays["train"]))
         is_train = train_positions[rows] >= 0
