@@ -37,7 +37,7 @@ Stale gradients do most of it. The loss curves of failing runs oscillate with a 
 
 ## The two guards side by side
 
-The paired trial is `X_trial_steps=16` in commit fbcc298. At steps 8, 40 and 136 it runs both branches, keeps the better one, and stays fresh once the stale one's exact training loss is 2% higher. Three seeds; the share of fresh steps is in parentheses.
+The curvature guard here is its first version, before the changes under [False alarms](#false-alarms). The paired trial is `X_trial_steps=16` in commit fbcc298. At steps 8, 40 and 136 it runs both branches, keeps the better one, and stays fresh once the stale one's exact training loss is 2% higher. Three seeds; the share of fresh steps is in parentheses.
 
 | Case | No guard | Curvature | Paired trial | Steps that the trials discard |
 |---|---|---|---|---|
@@ -51,14 +51,64 @@ The paired trial is `X_trial_steps=16` in commit fbcc298. At steps 8, 40 and 136
 
 The curvature guard is as accurate or better, and discards no step in these jobs. The paired trial's 48 fresh steps would be three times the main job's allowance. The limits of the curvature guard were tuned on these cases, and those of the paired trial were not.
 
+## False alarms
+
+The first version kept 110 of 114 cells within a point, but ran 10 of 17 graphs mostly fresh, and the wide shape from step 2 on. With the guard off, only far-signal was clearly behind at default settings (-5.5). There were two kinds of false alarm.
+
+**The first update.** Adam's first step moves every weight by the full rate. With 256 features and hidden 256 the loss goes 2.78, 4.54, 2.96, 2.77 in synchronous training, and 2.78, 4.43, 2.98, 2.78 in stale training. The rise now counts from step 8 on.
+
+**A quickly falling loss.** The curvature over a window is the second-order term of the loss's change, and reaches twice its decrease before anything overshoots. Replaying logged runs gave the step of the first alarm, for 3 seeds:
+
+| Graph | Gap without guard | Fixed limit | Plus twice the decrease |
+|---|---|---|---|
+| purchases | -0.3 | 10, 10, 10 | none |
+| highcut | -0.7 | 23, none, 19 | none |
+| cora | +3.6 | 8, 7, 8 | none |
+| river-network | -0.5 | 14, 15, 16 | 200, none, 237 |
+| amazon-computers | -0.5 | 10, 10, 10 | 221, 207, 199 |
+| far-signal | -5.5 | 19, 20, 24 | 38, 37, 41 |
+
+A constant allowance let far-signal-half at rate 0.003 end its 150 steps 1.0 behind. Fading it out by step 128 gave +0.2.
+
+## The alarm that was not all false
+
+The conclusion that the first steps may be stale rested on GraphSAGE without dropout, and was wrong twice. Validation accuracy in percent:
+
+| Job | Step | Stale from step 1 | 8 fresh steps first | Fresh or synchronous |
+|---|---|---|---|---|
+| 1 million nodes, 256 features, hidden 256, dropout 0.1 | 20 | 10.0 | 14.0 | 13.9 |
+| GIN without normalization, 200,000 nodes, seed 4 | 100 | 7.1 | 50.8 | 51.0 |
+| The same, seed 5 | 100 | 48.6 | 60.2 | 60.4 |
+
+In both the loss jumps in the first update (2.8 to 5.3, and 8.6 to 3.7). The likely cause is that gradients of those steps, repeated from the caches, deactivate units. No alarm followed, because the loss of such a model is smooth and its curvature small. The same wide model on 100,000 nodes had shown nothing, so a smaller graph was no proxy here.
+
+There are now two rules. Where rate times fan-in exceeds 1, the schedule starts with 8 fresh steps, which needs no trial. Any other job goes fresh if its first update changes the loss by more than 15%; the three GIN seeds tried then reach 54.0, 60.7 and 62.6 at step 100, against 51.0, 60.4 and 63.1. Eight fresh steps for every job would be simpler, and were estimated at 4% of the main job.
+
+## Strong dropout
+
+far-signal with dropout 0.5 and 150 steps, 6 to 10 seeds. No signal stands out before step 40, when the harm is done.
+
+| Variant | Gap |
+|---|---|
+| The guard alone, switching at about step 48 | -3.1 |
+| Fresh from step 28 | -1.1 |
+| Always fresh, 4 bits | -0.6 |
+| Always fresh, 8 bits | -0.1 |
+| 32 fresh steps, then stale until the guard objects | -0.2 |
+
+At rate 0.003 the last variant, with 112 fresh steps, still lost 1.3 points in its 18 stale ones, against 0.2 for fresh rows. So the warm-up ends with a trial, like any fresh period. Dropout 0.3 needs none (0.0). The ten seeds also correct a guess above: at dropout 0.5, 8 bits do gain half a point.
+
 ## The way back
 
-Curvature measured in fresh mode says little, because fresh training barely moves along the sharp directions. So the way back is a trial of stale steps that are thrown away, which cannot harm the weights and usually fails within 3 to 8 steps. Over 2,000 steps far-signal ran 3 trials of 14 steps in all and stayed fresh (-0.4). critical-bridges at rate 0.03 went fresh at step 44, returned at step 292 and ended at 0.0.
+Curvature measured in fresh mode says little, because fresh training barely moves along the sharp directions. So the way back is a trial of stale steps that are thrown away, which cannot harm the weights.
 
-Some instabilities need more than 100 stale steps to appear, which no affordable trial covers. A job that has needed fresh exchange therefore also ends with it.
+The first version waited 200 steps, compared the trial's loss with 48 fresh steps, and ended every job that had gone fresh with 200 fresh steps. Jobs under 650 steps never returned, and the schedule depended on `--steps`, so an extended job got other weights than a longer one. Now a passed trial returns at once. The job then repeats the trial's steps bit for bit, which is worth more than a comparison that ends 48 steps later.
+
+The price is that a job can end shortly after an alarm. On highcut-small with 4 layers, a switch to fresh is often followed by a loss spike: mixed ages damp Adam's fastest oscillation, and the weights have become too sharp for fresh steps. **Lowering the learning rate after the switch did not help.** With a factor that rises from 0.25 or 0.5 to 1 over 32 or 64 steps, the spikes came at the end of the ramp instead, and the mean gap over all evaluations from step 125 on was +0.6, 0.0 and -0.2, against +0.9 without (4 seeds). Synchronous runs of that cell spike too.
 
 ## Left open
 
-- The guard is conservative. It goes fresh for most of a job on 10 of 17 graphs at default settings, several of which would have been within a point. On highcut it fired in 2 of 3 seeds, each time barely (4.1% against 4%, and 3.3% against 3%). The limits were not retuned after the matrix had started.
-- A job of under 650 steps never returns to stale.
-- A middle mode with stale embeddings and fresh gradients would halve the bytes of a guarded job. The first table suggests that it is accurate without strong dropout. It was not built.
+- The limit on negative curvature cannot tell far-signal-half with dropout 0.5 (-7.1 without guard) from purchases (+0.5) or river-network (+0.2); they reach about -16%, -19% and -10%. Jobs with dropout and a high cut therefore run fresh more than they need to.
+- A stale job can oscillate within the limits. highcut and river-network end 0.8 and 0.9 behind at default settings, where the first version's fresh steps gave 0.0 and +0.4.
+- A violent start that meets neither rule, such as one that begins with the second update, would go unnoticed.
+- Fresh steps that the guard forces do not overlap with interior rows. Ordering all boundary rows first, as `--staleness 0` does, cost stale steps 0, 3 and 11% more CPU time in three pairs of concurrent runs. Commit 88a2764 orders them within blocks of 1,024 rows and lets fresh passes defer the interior tiles. It passes the unit tests and changed the stale step by -4 to +7% (mean +1.4%, six pairs on a loaded host). Its gain on a capped network was not measured, so it is not in the product.

@@ -53,3 +53,34 @@ The instrumental variant looked better in the third column, but its curves burst
 ## Fewer phases per owner
 
 A reader with more than 16 owners gives each of them fewer phases, to save messages. At 64 partitions road-small is at +0.4 with it, and the main job's graph at -0.2, as before the change.
+
+## Starting a stale period
+
+Ten moves between workers cost 8 to 15 points on a high-cut graph with dropout 0.3 and the guard off. Ten cache rebuilds 22 steps apart reproduce that without any move, so the maps are not the cause. highcut-small, 2 seeds:
+
+| Variant | Gap |
+|---|---|
+| No rebuild | -0.3 |
+| Ten rebuilds | -7.4 |
+| The predictor's gain starts at 1 instead of 0 | -2.2 |
+| Gradients always fresh | -0.5 |
+| Gradients of a phase stay fresh until its first turn | -0.3 |
+| Both directions stay fresh until their first turn, and the gain starts at 1 (the product) | -0.4 |
+
+A rebuild filled every slot from one step, and that step's gradient was then applied for 4.5 updates on average. One step's gradient of a trained model is large, because Adam oscillates and because exact rows differ from predicted ones; the steady schedule averages it over 8 steps. The staggered start costs 3.5 more passes' worth of all rows at S = 8, plus the fresh steps up to a multiple of S. At step 0 it gained nothing (far-signal, 150 steps: -3.0 against -3.3), so the main job does not pay for it.
+
+## Between stale and fresh
+
+Stale gradients do most of the damage, so four ways to add gradients of the current step were emulated (`X_emu` in commit c65b397). Embeddings stay stale. Three seeds:
+
+| Gradients | far-signal, rate 0.03 | far-signal, 150 steps | The same, dropout 0.5 | purchases, rate 0.03 |
+|---|---|---|---|---|
+| Stale | -3.8 | -3.5 | -10.8 | -1.9 |
+| All fresh | -1.3 | -0.6 | -2.9 | +0.1 |
+| Only this step's phase, fresh and times 8 | -7.8 | -4.3 | -11.1 | -1.5 |
+| The mean of that and the caches | -3.4 | -2.6 | -8.1 | -8.0 |
+| Stale, plus 8 times the drift of a fixed eighth that is sent fresh | -0.1 | +0.1 | -9.5 | -1.1 |
+| The same with another random eighth in each step | 0.0 | +0.2 | -7.9 | -0.8 |
+| The same with a random 32nd | +0.2 | -0.6 | -20.5 | -2.4 |
+
+A fresh sample of the drift repairs the cases without dropout for half as many bytes again as a stale step. With dropout it multiplies the noise of the masks. It also makes every step wait for its neighbors twice, and once the guard could return promptly, few jobs stayed fresh without dropout. It was not built.
