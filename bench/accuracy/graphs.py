@@ -173,6 +173,40 @@ def generate_heat_mesh(random: np.random.Generator) -> Graph:
     )
 
 
+def generate_org_chart(random: np.random.Generator) -> Graph:
+    """Undirected trees with labels on the leaves, and features that are not normalized.
+
+    A leaf's label is the department of its grandparent, which only that node's features show.
+    """
+    root_count, child_count, class_count, partition_count = 600, 6, 5, 6
+    node_count = root_count * (1 + child_count + child_count**2)
+    children = np.arange(root_count, node_count)
+    parents = (children - root_count) // child_count
+    labels = random.integers(0, class_count, node_count)
+    leaves = children[root_count * child_count :]
+    labels[leaves] = labels[(parents[leaves - root_count] - root_count) // child_count]
+    features = random.standard_normal((node_count, 12))
+    features[:root_count] += 4 * random.standard_normal((class_count, 12))[labels[:root_count]]
+    sources, destinations = np.concatenate([children, parents]), np.concatenate([parents, children])
+    partition = random.integers(0, partition_count, node_count)
+    return Graph(sources, destinations, 5 + 3 * features, labels, leaves, partition)
+
+
+def generate_relay_ring(random: np.random.Generator) -> Graph:
+    """A directed ring with shortcuts, whose every ring edge is cut.
+
+    A node's label is the sum, modulo 4, of the symbols of the nodes one and two hops upstream on the ring.
+    """
+    node_count, symbol_count, shortcut_count = 24_000, 4, 3_000
+    nodes = np.arange(node_count)
+    symbols = random.integers(0, symbol_count, node_count)
+    features = np.eye(symbol_count, 8)[symbols] + 0.2 * random.standard_normal((node_count, 8))
+    labels = (np.roll(symbols, 1) + np.roll(symbols, 2)) % symbol_count
+    shortcuts = random.integers(0, node_count, (2, shortcut_count))
+    sources, destinations = np.concatenate([np.stack([np.roll(nodes, 1), nodes]), shortcuts], axis=1)
+    return Graph(sources, destinations, features, labels, nodes, nodes % 5)
+
+
 GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "critical-bridges": generate_critical_bridges,
     "hub-citations": generate_hub_citations,
@@ -180,6 +214,8 @@ GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "purchases": generate_purchases,
     "payments": generate_payments,
     "heat-mesh": generate_heat_mesh,
+    "org-chart": generate_org_chart,
+    "relay-ring": generate_relay_ring,
 }
 
 
