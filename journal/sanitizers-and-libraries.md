@@ -20,7 +20,9 @@ With real processes one report remained: the last release of an exception that t
   presumably among these. One of the ten then hung for good: after pytest's timeout nobody read its terminal, and it waited
   for a `train` that was blocked on that terminal. It now kills the process.
 - **The simulation under AddressSanitizer** had never finished only for lack of processor time: a seed takes 4.6 s instead
-  of 0.6 s. 60 seeds passed. Under ThreadSanitizer it would show nothing, since it has one thread.
+  of 0.6 s. 90 seeds passed. Under ThreadSanitizer it would show nothing, since it has one thread.
+- **Nothing else.** With AddressSanitizer and UndefinedBehaviorSanitizer, all 571 C++ module tests and 116 end-to-end tests
+  passed. With ThreadSanitizer, so did the 406 C++ tests of the modules other than kernels, dataset, model and cli.
 
 ## One libcurl handle per request
 

@@ -31,6 +31,8 @@ Two expectations were wrong, and the checkers changed instead. A leader whose st
 
 The simulation had one bug of its own: a checker was preempted at a mutex of the simulated disk and read two different instants.
 
+The first model of a firewall dropped a request to connect for good, although TCP repeats it. In 1 of 3,000 seeds a block of 5.1 s then swallowed both of a worker's attempts within the failure timeout, and evicted it. A blocked request is now retransmitted like a segment on a cut link.
+
 ## Whether it can fail
 
 Besides the defects that `SimulationCheckerTest` plants, these were made in the product's code, one at a time:

@@ -47,11 +47,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
         handler_(std::move(handler)) {}
 
   void start_handshake(uint16_t port, Service service) {
-    send_segment([this, port, service] {
-      if (!fabric_.blocked_connections_.contains({network_.address.host, remote_host_})) {
-        arrive_at_listener(port, service);
-      }
-    });
+    send_segment([this, port, service] { arrive_at_listener(port, service); });
     fabric_.scheduler_.schedule_action(kHandshakeTimeout, &network_.process, [reference = weak_from_this()] {
       if (const auto endpoint = reference.lock(); endpoint && !endpoint->is_established_) {
         endpoint->close_connection();
@@ -120,7 +116,10 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
   }
 
   void transmit_segments() {
-    if (!segments_.empty() && !fabric_.can_deliver(network_.address.host, remote_host_)) {
+    // Without a peer, the first segment is the request to connect.
+    const bool is_blocked =
+        !peer_ && fabric_.blocked_connections_.contains({network_.address.host, remote_host_});
+    if (!segments_.empty() && (is_blocked || !fabric_.can_deliver(network_.address.host, remote_host_))) {
       fabric_.blocked_endpoints_.emplace_back(shared_from_this(), fabric_.scheduler_.get_time());
       return;
     }
@@ -253,6 +252,7 @@ void Fabric::block_connections(const std::string& source, const std::string& hos
 
 void Fabric::unblock_connections(const std::string& source, const std::string& host) {
   blocked_connections_.extract({source, host});
+  retransmit_blocked_segments();
 }
 
 void Fabric::set_power(const std::string& host, bool has_power) {
