@@ -26,8 +26,10 @@ PartitionSize measure_copy(const SamplePartition& sample, uint32_t copy_count) {
 }
 
 TEST(SamplePartitionTest, AGeneratedSampleKeepsTheProportionsOfItsPartition) {
-  const DatasetInfo info{.node_count = 1'000'000, .feature_count = 3, .output_count = 2, .train_count = 100'000};
-  const SamplePartition sample = generate_sample_partition(info, {500'000, 10'000'000, 900'000, 175'000}, 5'000);
+  const DatasetInfo info{
+      .node_count = 1'000'000, .feature_count = 3, .output_count = 2, .train_count = 100'000};
+  const SamplePartition sample =
+      generate_sample_partition(info, {500'000, 10'000'000, 900'000, 175'000}, 5'000);
   for (const uint32_t copy_count : {2, 16}) {
     const PartitionSize size = measure_copy(sample, copy_count);
     EXPECT_EQ(size.edge_count, 100'000);

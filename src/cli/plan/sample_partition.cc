@@ -130,7 +130,8 @@ ShardData make_partition_copy(const SamplePartition& sample, PartitionId partiti
     } else {
       const uint64_t index = source - node_count;
       const PartitionId owner = (partition + 1 + index % owner_count) % partition_count;
-      source = owner * node_count + (index / owner_count * kPermutationFactor + mix_bits(owner) % node_count) % node_count;
+      source = owner * node_count +
+               (index / owner_count * kPermutationFactor + mix_bits(owner) % node_count) % node_count;
     }
   }
   return data;
