@@ -46,7 +46,7 @@ class EtcdRollbackTest : public testing::TestWithParam<Loss> {
 
   // Leaves C paused. The padding fills its socket buffers, so that it cannot read saved=20 from them later.
   void commit_20_without_c() {
-    ASSERT_EQ(kill(cluster_.find_member_pid(c_), SIGSTOP), 0);
+    cluster_.signal_member(c_, SIGSTOP);
     const auto write_value = [&](const std::string& key, const Bytes& value) {
       wait_until("a write",
                  [&] { return cluster_.make_client(a_, 5s).run_transaction({}, {{{key, value}}}); });
@@ -59,7 +59,7 @@ class EtcdRollbackTest : public testing::TestWithParam<Loss> {
 
   // Stops A and B before either can remove the other.
   void stop_a_and_b() {
-    ASSERT_EQ(kill(cluster_.find_member_pid(a_), SIGSTOP), 0);
+    cluster_.signal_member(a_, SIGSTOP);
     cluster_.stop_store(b_);
     cluster_.stop_store(a_);
   }
@@ -163,7 +163,7 @@ TEST_P(EtcdRollbackTest, KeepsTheWriteWithADownAndCUp) {
   start_with_saved_10();
   commit_20_without_c();
   stop_a_and_b();
-  ASSERT_EQ(kill(cluster_.find_member_pid(c_), SIGCONT), 0);
+  cluster_.signal_member(c_, SIGCONT);
   lose_directory_of_b();
   cluster_.start_store(b_);
   expect_b_to_wait_for_a();

@@ -91,7 +91,7 @@ TEST_F(SoleEtcdStoreTest, FencesALeaderThatHasNotNoticedItsSuccessor) {
 
 TEST_F(SoleEtcdStoreTest, RestartsAKilledMemberWithinTheTerm) {
   cluster_.commit_value("saved", "20");
-  ASSERT_EQ(kill(cluster_.find_member_pid(0), SIGKILL), 0);
+  cluster_.signal_member(0, SIGKILL);
 
   EXPECT_EQ(cluster_.read_value("saved"), "20");
   EXPECT_EQ(wait_for_term(cluster_), term_);

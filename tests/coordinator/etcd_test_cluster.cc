@@ -91,6 +91,11 @@ pid_t EtcdTestCluster::find_member_pid(int index) const {
   return 0;
 }
 
+void EtcdTestCluster::signal_member(int index, int signal_number) const {
+  const pid_t pid = find_member_pid(index);
+  check_invariant(pid != 0 && kill(pid, signal_number) == 0, "the member runs");
+}
+
 EtcdClient EtcdTestCluster::make_client(int index, Duration timeout) {
   return {*http_client_, {get_etcd_client_url(config_.coordinators.at(index))}, timeout};
 }
@@ -153,11 +158,9 @@ Bytes EtcdTestCluster::read_value(const std::string& key) {
 }
 
 void EtcdTestCluster::back_up_directory(int index) {
-  const pid_t pid = find_member_pid(index);
-  check_invariant(pid != 0, "the member runs");
-  kill(pid, SIGSTOP);
+  signal_member(index, SIGSTOP);
   fs::copy(get_directory(index), get_directory(index) += ".backup", fs::copy_options::recursive);
-  kill(pid, SIGCONT);
+  signal_member(index, SIGCONT);
 }
 
 void EtcdTestCluster::restore_directory(int index) {

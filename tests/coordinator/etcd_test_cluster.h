@@ -36,6 +36,8 @@ class EtcdTestCluster {
 
   // 0 if this process has no such child.
   pid_t find_member_pid(int index) const;
+  // Throws if the member does not run, since a signal to process 0 would reach the whole process group.
+  void signal_member(int index, int signal_number) const;
   EtcdClient make_client(int index, Duration timeout = std::chrono::seconds(60));
   HttpClient& get_http_client() { return *http_client_; }
 
