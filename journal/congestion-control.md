@@ -32,5 +32,10 @@ Halograph now selects CUBIC on its own sockets, or Reno where the user may not s
 `connect` and on the listener, so that BBR never enables pacing on the socket. The cost is that a bulk transfer fills
 the link's queue, which BBR avoided. The Gloo peer gets CUBIC from its route.
 
+Afterwards, with the second round of kernel changes and a tree all-reduce, three alternating runs on a Zen 3 took 112 s
+against the baseline commit's 155 s, and the stale step was 1.11 times the kernels alone. Part of the old ratio of 1.9 was
+the denominator: independent copies of a synthetic partition, where a real step waits for the slowest of 16 real ones.
+The Gloo peer gained as well, from 315 to 211 s together with a smaller halo, so the ratio against it fell from 4.4 to 3.7.
+
 An earlier comparison on 64 real machines had shown no difference between the two
 ([real-machines.md](real-machines.md)), and ended the search too early: there the slowest machine hid the stalls.
