@@ -44,6 +44,11 @@ def compute_standard_error(values: list[float]) -> float:
     return statistics.stdev(values) / math.sqrt(len(values))
 
 
+def needs_more_seeds(gaps: list[float]) -> bool:
+    """Whether the mean is imprecise, and less than three standard errors from zero on either side."""
+    return compute_standard_error(gaps) > max(MAX_STANDARD_ERROR, abs(statistics.mean(gaps)) / 3)
+
+
 def run_command(*arguments: object) -> str:
     return subprocess.run(list(map(str, arguments)), stdout=subprocess.PIPE, check=True, text=True).stdout
 
@@ -109,17 +114,12 @@ class Runner:
     def list_job_pairs(self, cell: Cell) -> list[tuple[str, str]]:
         """Returns the cell's job and its synchronous twin for each seed.
 
-        Once they have run, a cell that must meet the limit gets more seeds if its standard error is too
-        large, whatever the sign of its gap.
+        Once they have run, a cell that must meet the limit can get more seeds; see needs_more_seeds.
         """
         for seed_count in self.graphs[cell.graph].get_seed_counts():
             pairs = [self._format_job_pair(cell, seed) for seed in range(seed_count)]
             gaps = self.compute_gaps(cell, pairs)
-            if (
-                gaps is None
-                or cell.section == "ablations"
-                or compute_standard_error(gaps) <= MAX_STANDARD_ERROR
-            ):
+            if gaps is None or cell.section == "ablations" or not needs_more_seeds(gaps):
                 break
         return pairs
 
