@@ -109,6 +109,6 @@ The price is that a job can end shortly after an alarm. On highcut-small with 4 
 ## Left open
 
 - The limit on negative curvature cannot tell far-signal-half with dropout 0.5 (-7.1 without guard) from purchases (+0.5) or river-network (+0.2); they reach about -16%, -19% and -10%. Jobs with dropout and a high cut therefore run fresh more than they need to.
-- A stale job can oscillate within the limits. highcut and river-network end 0.8 and 0.9 behind at default settings, where the first version's fresh steps gave 0.0 and +0.4.
+- A stale job can oscillate within the limits, and far-signal at hidden 256 ends only just within a point. highcut and river-network end 0.8 and 0.9 behind at default settings, where the first version's fresh steps gave 0.0 and +0.4.
 - A violent start that meets neither rule, such as one that begins with the second update, would go unnoticed.
 - Fresh steps that the guard forces do not overlap with interior rows. Ordering all boundary rows first, as `--staleness 0` does, cost stale steps 0, 3 and 11% more CPU time in three pairs of concurrent runs. Commit 88a2764 orders them within blocks of 1,024 rows and lets fresh passes defer the interior tiles. It passes the unit tests and changed the stale step by -4 to +7% (mean +1.4%, six pairs on a loaded host). Its gain on a capped network was not measured, so it is not in the product.
