@@ -4,6 +4,7 @@
 #include <array>
 
 #include "exchange/frame.h"
+#include "exchange/lab.h"
 #include "exchange/round_tags.h"
 #include "kernels/rows.h"
 
@@ -52,12 +53,14 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
            .is_fresh = is_fresh,
            .phases = get_sent_phases(step, is_fresh, layout_.halo_groups.phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
+  if (!has_rows_) first_step_ = step;
   has_rows_ = true;
   trace_ = trace;
   max_staleness_ = 0;
   for (Channel* channel : channels_) {
     channel->sender.start_pass(plan_);
   }
+  if (is_emulated()) for (size_t point = 0; point < settings_.widths.size(); ++point) get_gradient_channel(point).sender.start_pass(get_full_plan());
   for (CurvatureProbe& probe : probes_) {
     probe.record_old_embeddings(plan_);
   }
@@ -104,14 +107,14 @@ void BoundaryExchange::send_embeddings(int point) {
   const size_t point_count = settings_.widths.size();
   if (plan_.is_fresh) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
-  } else if (point + 1 == std::ssize(settings_.widths) && !all_to_all_.is_relayed()) {
+  } else if (point + 1 == std::ssize(settings_.widths) && (is_emulated() || !all_to_all_.is_relayed())) {
     start_round(kStaleEmbeddingsTag, std::span(channels_).first(point_count));
   }
 }
 
 void BoundaryExchange::send_gradients(int point) {
   const size_t point_count = settings_.widths.size();
-  if (plan_.is_fresh) {
+  if (plan_.is_fresh || is_emulated()) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point_count + point, 1));
   } else if (point == 0) {
     start_round(kStaleGradientsTag, std::span(channels_).subspan(all_to_all_.is_relayed() ? 0 : point_count));
@@ -125,7 +128,42 @@ void BoundaryExchange::wait_for_embeddings(int point) {
   }
 }
 
-void BoundaryExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); }
+void BoundaryExchange::wait_for_gradients(int point) { prepare_cache(get_gradient_channel(point)); if (is_emulated()) emulate_gradients(point); }
+
+bool BoundaryExchange::is_emulated() const { return settings_.staleness_bound > 0 && X(emu, 0) > 0; }
+
+// emu: 1 staggered with lag 1, 2 all fresh, 3 lag 0 with alpha, 4 fixed probe, 5 random probe
+void BoundaryExchange::emulate_gradients(int point) {
+  const MatrixView rows = get_gradient_channel(point).cache.get_rows().get_view();
+  const size_t width = rows.column_count;
+  held_.resize(settings_.widths.size()); effective_.resize(held_.size());
+  auto& held = held_[point]; auto& effective = effective_[point];
+  held.resize(rows.row_count * width); effective.resize(held.size());
+  if (rows.row_count == 0) return;
+  copy_rows(rows, view_matrix(effective.data(), rows.row_count, width));
+  const int mode = X(emu, 0);
+  const uint32_t S = layout_.boundary_groups.phase_count;
+  if (plan_.is_fresh) { held = effective; return; }
+  if (mode == 2) return;
+  const float alpha = X(alpha, 1); const uint32_t m = X(m, 8);
+  for (uint32_t phase = 0; phase < S; ++phase) {
+    const RowRange slots = layout_.boundary_groups.get_phase_slots({phase, phase + 1});
+    const bool is_turn = phase == plan_.phases.begin;
+    const Step first_turn = first_step_ + (phase + S - first_step_ % S) % S;
+    const bool is_ramping = X(ramp, 0) > 0 && plan_.step <= first_turn;
+    for (uint32_t slot = slots.begin; slot < slots.end; ++slot) {
+      float* e = &effective[slot * width]; float* h = &held[slot * width];
+      uint64_t z = (slot + 1) * 0x9E3779B97F4A7C15ULL + (point + 7 * (mode == 5 ? plan_.step : 0)) * 0xD1B54A32D192ED03ULL; z ^= z >> 31; z *= 0xBF58476D1CE4E5B9ULL; z ^= z >> 29;
+      const float probe = mode >= 4 && (z >> 8) % m == 0 ? alpha * m : 0;
+      for (size_t c = 0; c < width; ++c) {
+        const float now = e[c], old = h[c];
+        if (is_turn || is_ramping) h[c] = now;
+        if (is_ramping) continue;
+        e[c] = mode == 3 ? (is_turn ? (1 + (S - 1) * alpha) * now : (1 - alpha) * old) : old + probe * (now - old);
+      }
+    }
+  }
+}
 
 void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile, int /*thread_index*/) {
   const RowRange slots = get_halo_slots(halo_tile);
@@ -163,12 +201,14 @@ void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile,
 
 void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile, int /*thread_index*/) {
   const RowCache& cache = get_gradient_channel(point).cache;
+  if (is_emulated()) { add_slot_rows(view_matrix(effective_[point].data(), cache.get_rows().get_view().row_count, cache.get_rows().get_view().column_count), layout_.boundary_index.find_entries(owned_tile.rows), owned_tile); return; }
   cache.get_rows().prefetch_next_tile(layout_.boundary_index, owned_tile.rows);
   add_slot_rows(cache.get_rows().get_view(), layout_.boundary_index.find_entries(owned_tile.rows),
                 owned_tile);
 }
 
 void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {
+  const PassPlan plan_ = tag == kFreshRowsTag ? get_full_plan() : this->plan_;
   std::vector<Bytes> frames(layout_.neighbors.size());
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
     frames[neighbor] = write_frame(channels, plan_, neighbor);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "kernels/rows.h"
+#include "exchange/lab.h"
 
 namespace halograph {
 namespace {
@@ -53,7 +54,7 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
     *matrix = Matrix(ElementType::kFloat32, kMaxScoredRows, width);
   }
   const std::vector<LocalRowId> sample_rows =
-      choose_sample_rows(layout, is_enabled ? std::max(kMinSampleRows, kSampleRowsPerColumn * width) : 0);
+      choose_sample_rows(layout, is_enabled ? std::max(kMinSampleRows, uint32_t(X(srows, 2)) * width) : 0);
   sample_index_ = SlotIndex(sample_rows, 0, layout.owned_count);
   if (!is_enabled) {
     return;
@@ -92,6 +93,8 @@ void DriftPredictor::fit_maps(const PassPlan& plan) {
   }
   const double least_squares_gain = scores_.forecast_times_drift / scores_.forecast_squared;
   gain_ = least_squares_gain > kMinGain ? static_cast<float>(std::min(least_squares_gain, 1.0)) : kMinGain;
+  if (X(gain0, 0) > 0 && scores_.forecast_squared == 0) gain_ = 1;
+  if (X(gain0, 0) > 1) gain_ = 1;
   regression_->set_gain(gain_);
   pool_.run_tasks(maps_.size(), [&](size_t phase, int thread_index) {
     const MatrixView transition = transitions_[thread_index].get_view();

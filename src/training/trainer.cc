@@ -6,6 +6,7 @@
 
 #include "collective/all_reduce.h"
 #include "exchange/guard.h"
+#include "exchange/lab.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "training/exchange_settings.h"
@@ -76,7 +77,17 @@ class PartitionTrainer final : public Trainer {
     std::string guard_decision = guard_ && guard_->is_trial_due(step) ? run_trial() : "";
     const StepTotals totals = update_weights(requests);
     const std::optional<Metrics> metrics = evaluate_if_due(step + 1);
+    const auto purpose = get_training_purpose();
     record_step(totals);
+    if (transport_->get_partition() == 0) {
+      const auto& r = *state_.history().rbegin();
+      fmt::print("[{:.5g},{:.3g},{:.3g},{:.3g}]\n", totals.loss, r.cache_error_before_correction(), r.cache_error_after_correction(), fmt::join(totals.effects.curvatures, ","));
+    }
+    if (purpose != get_training_purpose() || (X(rebuild, 0) > 0 && (step + 1) % Step(X(rebuild, 0)) == 0 && step + 1 <= 10 * X(rebuild, 0))) {
+      exchange_->apply_pending_frames();
+      exchange_.reset();
+      exchange_ = make_exchange(get_training_purpose());
+    }
     if (metrics) {
       record_evaluation(spec_, *metrics, state_);
     }
@@ -141,7 +152,7 @@ class PartitionTrainer final : public Trainer {
   }
 
   ExchangePurpose get_training_purpose() const {
-    const bool is_stale = uses_stale_rows_ && !(guard_ && guard_->is_fresh());
+    const bool is_stale = uses_stale_rows_ && !(guard_ && guard_->is_fresh()) && state_.step() >= X(warm, 0) && state_.step() < spec_.config.steps - X(tail, 0);
     return is_stale ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
   }
 
