@@ -48,11 +48,14 @@ StalenessEffects BoundaryExchange::take_effects() {
 
 void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   check_invariant(!has_rows_ || step == plan_.step + 1, "passes have consecutive steps");
-  const bool is_fresh = !has_rows_ || settings_.staleness_bound == 0;
+  const uint32_t S = layout_.halo_groups.phase_count;
+  if (!has_rows_) first_stale_ = X(nramp, 0) == 0 || (X(nramp, 0) == 1 && step == 0) ? step + 1 : (step + S - 1) / S * S + S;
+  const bool is_fresh = step < first_stale_ || settings_.staleness_bound == 0;
   plan_ = {.step = step,
            .is_fresh = is_fresh,
            .phases = get_sent_phases(step, is_fresh, layout_.halo_groups.phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
+  if (is_fresh && has_rows_ && settings_.staleness_bound > 0) plan_.phases.begin = std::max<Step>(0, step - (first_stale_ - S));
   if (!has_rows_) first_step_ = step;
   has_rows_ = true;
   trace_ = trace;
@@ -92,10 +95,11 @@ void BoundaryExchange::start_evaluation_pass(Step step, BoundaryExchange& traini
 
 void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile, int /*thread_index*/) {
   RowSender& sender = get_embedding_channel(point).sender;
-  const SlotIndex& index =
-      plan_.is_fresh ? layout_.boundary_index : layout_.phase_indices[plan_.phases.begin];
+  const bool all = plan_.phases.end - plan_.phases.begin == layout_.phase_indices.size();
+  for (const SlotIndex& index : all ? std::span(&layout_.boundary_index, 1) : std::span(layout_.phase_indices).subspan(plan_.phases.begin, plan_.phases.end - plan_.phases.begin)) {
   sender.get_references().prefetch_next_tile(index, owned_tile.rows);
   sender.encode_slots(owned_tile, index.find_entries(owned_tile.rows));
+  }
   if (!predictors_.empty()) {
     predictors_[point].sample_owned_rows(owned_tile);
   }
@@ -176,7 +180,7 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile,
   }
   const MatrixView output = tile.get_columns(0, cached_rows.column_count);
   copy_rows(cached_rows, output);
-  if (!plan_.is_fresh && !predictors_.empty()) {
+  if ((!plan_.is_fresh || plan_.phases.begin > 0) && !predictors_.empty()) {
     predictors_[point].add_drift(slots, output);
   }
 }
@@ -208,7 +212,7 @@ void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile
 }
 
 void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {
-  const PassPlan plan_ = tag == kFreshRowsTag ? get_full_plan() : this->plan_;
+  const PassPlan plan_ = tag == kFreshRowsTag && is_emulated() ? get_full_plan() : this->plan_;
   std::vector<Bytes> frames(layout_.neighbors.size());
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
     frames[neighbor] = write_frame(channels, plan_, neighbor);

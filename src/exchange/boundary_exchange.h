@@ -114,7 +114,7 @@ class BoundaryExchange final : public Boundary {
   void emulate_gradients(int point);
   PassPlan get_full_plan() const { PassPlan p = plan_; p.is_fresh = true; p.phases = {0, layout_.halo_groups.phase_count}; return p; }
   std::vector<std::vector<float>> held_, effective_;
-  Step first_step_ = 0;
+  Step first_step_ = 0, first_stale_ = 0;
   bool has_rows_ = false;
   PassPlan plan_;
   const RowTrace* trace_ = nullptr;

@@ -88,8 +88,8 @@ void DriftPredictor::fit_maps(const PassPlan& plan) {
   }
   regression_->set_sample(latest_sample_, sampled_rows_.get_view());
   if (plan.is_fresh) {
-    std::ranges::fill(phase_samples_, latest_sample_);
-    return;
+    std::fill(phase_samples_.begin() + plan.phases.begin, phase_samples_.end(), latest_sample_);
+    if (plan.phases.begin == 0) return;
   }
   const double least_squares_gain = scores_.forecast_times_drift / scores_.forecast_squared;
   gain_ = least_squares_gain > kMinGain ? static_cast<float>(std::min(least_squares_gain, 1.0)) : kMinGain;

@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "exchange/node_set.h"
 #include "exchange/row_order.h"
+#include "exchange/lab.h"
 #include "exchange/static_exchange.h"
 
 namespace halograph {
@@ -117,7 +118,7 @@ class PartitionBuilder {
     graph_.halo_count = halo_nodes.size();
     relabel_sources(sources, halo_nodes);
     layout_.boundary_rows = find_owned_rows(boundary_nodes);
-    if (!has_stale_schedule(config)) {
+    if (X(order, 0) == 1 || (X(order, 0) == 0 && !has_stale_schedule(config))) {
       move_boundary_rows_first(graph_, layout_.boundary_rows, pool_);
     }
     index_boundary_rows();
