@@ -132,9 +132,7 @@ class SyntheticEdges {
 };
 
 inline LocalGraph make_synthetic_partition(const SyntheticOptions& options) {
-  LocalGraph graph{.owned_count = options.node_count,
-                   .interior_begin = options.has_halo ? options.node_count : 0,
-                   .feature_count = options.feature_count};
+  LocalGraph graph{.owned_count = options.node_count, .feature_count = options.feature_count};
   SyntheticEdges(options).fill_graph(graph);
   graph.input_node_ids.resize(graph.owned_count + graph.halo_count);
   std::iota(graph.input_node_ids.begin(), graph.input_node_ids.end(), 0);

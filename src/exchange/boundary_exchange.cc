@@ -106,6 +106,11 @@ void BoundaryExchange::replace_evaluation_rows(int point) {
   }
 }
 
+// A stale exchange has a whole step for its frames, and computing the tiles in order has the best locality.
+bool BoundaryExchange::is_interior_tile(RowRange rows) const {
+  return settings_.staleness_bound == 0 && layout_.boundary_index.find_entries(rows).empty();
+}
+
 void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
   RowSender& sender = get_embedding_channel(point).sender;
   const std::span<const SlotIndex> indices =

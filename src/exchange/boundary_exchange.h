@@ -70,6 +70,7 @@ class BoundaryExchange final : public Boundary {
   void restore_references();
 
   RowForm get_row_form() const override { return settings_.form; }
+  bool is_interior_tile(RowRange rows) const override;
   void write_embeddings(int point, const RowTile& owned_tile) override;
   void send_embeddings(int point) override;
   void wait_for_embeddings(int point) override;

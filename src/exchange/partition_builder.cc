@@ -85,7 +85,7 @@ class PartitionBuilder {
     }
     check_invariant(shard_rows_.back() == shards.input_node_ids.size(),
                     "shards holds the nodes of its shards");
-    graph_.owned_count = graph_.interior_begin = layout_.owned_count = shard_rows_.back();
+    graph_.owned_count = layout_.owned_count = shard_rows_.back();
     graph_.input_node_ids = std::move(shards.input_node_ids);
     graph_.edge_offsets = std::move(shards.edge_offsets);
     graph_.edge_offsets.resize(graph_.owned_count + 1, 0);
@@ -117,9 +117,7 @@ class PartitionBuilder {
     graph_.halo_count = halo_nodes.size();
     relabel_sources(sources, halo_nodes);
     layout_.boundary_rows = find_owned_rows(boundary_nodes);
-    if (!has_stale_schedule(config)) {
-      move_boundary_rows_first(graph_, layout_.boundary_rows, pool_);
-    }
+    group_boundary_rows(graph_, layout_.boundary_rows, pool_);
     index_boundary_rows();
     fetch_halo_node_ids();
     return {std::move(graph_), std::move(layout_)};

@@ -4,86 +4,103 @@
 #include <numeric>
 #include <vector>
 
+#include "common/arithmetic.h"
+
 namespace halograph {
 namespace {
 
-template <typename Body>
-void visit_rows(size_t row_count, ThreadPool& pool, const Body& body) {
-  constexpr size_t kTaskRows = 4096;
-  pool.run_tasks((row_count + kTaskRows - 1) / kTaskRows, [&](size_t task_index, int /*thread_index*/) {
-    for (size_t row = task_index * kTaskRows; row < std::min(row_count, (task_index + 1) * kTaskRows);
-         ++row) {
-      body(row);
-    }
-  });
-}
-
-// `values` has one row of equal width per element of `old_rows`, or is empty.
-template <typename Vector>
-void permute_rows(Vector& values, std::span<const LocalRowId> old_rows, ThreadPool& pool) {
-  const size_t width = values.size() / old_rows.size();
-  Vector permuted(values.size());
-  visit_rows(old_rows.size(), pool, [&](size_t row) {
-    std::copy_n(values.data() + old_rows[row] * width, width, permuted.data() + row * width);
-  });
-  values = std::move(permuted);
-}
-
-void permute_edges(LocalGraph& graph, std::span<const LocalRowId> old_rows,
-                   std::span<const LocalRowId> new_rows, ThreadPool& pool) {
-  LargeVector<EdgeIndex> offsets(graph.owned_count + 1);
-  offsets[0] = 0;
-  for (LocalRowId row = 0; row < graph.owned_count; ++row) {
-    offsets[row + 1] =
-        offsets[row] + graph.edge_offsets[old_rows[row] + 1] - graph.edge_offsets[old_rows[row]];
+// Rows move within one block only, so each array is permuted in place with a copy of that block.
+class BlockPermutation {
+ public:
+  BlockPermutation(RowRange block, const std::vector<bool>& is_boundary)
+      : block_(block), row_count_(is_boundary.size()), old_indices_(block.get_row_count()) {
+    std::iota(old_indices_.begin(), old_indices_.end(), 0);
+    std::ranges::stable_partition(old_indices_,
+                                  [&](uint32_t index) { return is_boundary[block.begin + index]; });
   }
-  LargeVector<LocalRowId> sources(graph.edge_sources.size());
-  LargeVector<float> weights(graph.edge_weights.size());
-  visit_rows(graph.owned_count, pool, [&](size_t row) {
-    const EdgeIndex old_offset = graph.edge_offsets[old_rows[row]];
-    const EdgeIndex edge_count = offsets[row + 1] - offsets[row];
-    for (EdgeIndex index = 0; index < edge_count; ++index) {
-      const LocalRowId source = graph.edge_sources[old_offset + index];
-      sources[offsets[row] + index] = source < graph.owned_count ? new_rows[source] : source;
+
+  void write_new_rows(std::span<LocalRowId> new_rows) const {
+    for (uint32_t index = 0; index < old_indices_.size(); ++index) {
+      new_rows[block_.begin + old_indices_[index]] = block_.begin + index;
     }
-    if (!weights.empty()) {
-      std::copy_n(graph.edge_weights.data() + old_offset, edge_count, weights.data() + offsets[row]);
+  }
+
+  // `values` has one row of equal width per owned row, or is empty.
+  template <typename Vector>
+  void permute_rows(Vector& values) const {
+    const size_t width = values.size() / row_count_;
+    permute_ranges(values, [&](uint32_t index) { return (block_.begin + index) * width; });
+  }
+
+  void permute_edges(LocalGraph& graph) const {
+    const std::span offsets = std::span(graph.edge_offsets).subspan(block_.begin, old_indices_.size() + 1);
+    const std::vector<EdgeIndex> old_offsets(offsets.begin(), offsets.end());
+    const auto get_old_offset = [&](uint32_t index) { return old_offsets[index]; };
+    permute_ranges(graph.edge_sources, get_old_offset);
+    if (!graph.edge_weights.empty()) {
+      permute_ranges(graph.edge_weights, get_old_offset);
     }
-  });
-  graph.edge_offsets = std::move(offsets);
-  graph.edge_sources = std::move(sources);
-  graph.edge_weights = std::move(weights);
-}
+    // The first and the last offset stay as they are, and the adjacent blocks read them.
+    for (uint32_t index = 0; index + 1 < old_indices_.size(); ++index) {
+      offsets[index + 1] =
+          offsets[index] + old_offsets[old_indices_[index] + 1] - old_offsets[old_indices_[index]];
+    }
+  }
+
+ private:
+  // The values of the block's row `index` start at get_offset(index).
+  template <typename Vector, typename OffsetFunction>
+  void permute_ranges(Vector& values, const OffsetFunction& get_offset) const {
+    auto output = values.begin() + get_offset(0);
+    const std::vector old_values(output, values.begin() + get_offset(old_indices_.size()));
+    for (const uint32_t index : old_indices_) {
+      output = std::copy_n(old_values.begin() + (get_offset(index) - get_offset(0)),
+                           get_offset(index + 1) - get_offset(index), output);
+    }
+  }
+
+  RowRange block_;
+  size_t row_count_;
+  std::vector<uint32_t> old_indices_;
+};
 
 }  // namespace
 
-void move_boundary_rows_first(LocalGraph& graph, std::span<LocalRowId> boundary_rows, ThreadPool& pool) {
+void group_boundary_rows(LocalGraph& graph, std::span<LocalRowId> boundary_rows, ThreadPool& pool) {
   if (boundary_rows.empty()) {
-    graph.interior_begin = 0;
     return;
   }
   std::vector<bool> is_boundary(graph.owned_count);
   for (const LocalRowId row : boundary_rows) {
     is_boundary[row] = true;
   }
-  std::vector<LocalRowId> old_rows(graph.owned_count);
-  std::iota(old_rows.begin(), old_rows.end(), 0);
-  graph.interior_begin = std::stable_partition(old_rows.begin(), old_rows.end(),
-                                               [&](LocalRowId row) { return is_boundary[row]; }) -
-                         old_rows.begin();
+  const auto visit_blocks = [&](const auto& visit_block) {
+    pool.run_tasks(divide_rounding_up(graph.owned_count, kOrderBlockRows), [&](size_t index,
+                                                                               int /*thread_index*/) {
+      const auto first_row = static_cast<LocalRowId>(index * kOrderBlockRows);
+      visit_block(RowRange{first_row, first_row + std::min(kOrderBlockRows, graph.owned_count - first_row)});
+    });
+  };
   std::vector<LocalRowId> new_rows(graph.owned_count);
-  for (LocalRowId row = 0; row < graph.owned_count; ++row) {
-    new_rows[old_rows[row]] = row;
-  }
+  visit_blocks([&](RowRange block) {
+    const BlockPermutation permutation(block, is_boundary);
+    permutation.write_new_rows(new_rows);
+    permutation.permute_edges(graph);
+    permutation.permute_rows(graph.input_node_ids);
+    permutation.permute_rows(graph.features);
+    permutation.permute_rows(graph.targets.splits);
+    permutation.permute_rows(graph.targets.classes);
+    permutation.permute_rows(graph.targets.values);
+  });
+  visit_blocks([&](RowRange block) {
+    for (EdgeIndex edge = graph.edge_offsets[block.begin]; edge < graph.edge_offsets[block.end]; ++edge) {
+      LocalRowId& source = graph.edge_sources[edge];
+      source = source < graph.owned_count ? new_rows[source] : source;
+    }
+  });
   for (LocalRowId& row : boundary_rows) {
     row = new_rows[row];
   }
-  permute_edges(graph, old_rows, new_rows, pool);
-  permute_rows(graph.input_node_ids, old_rows, pool);
-  permute_rows(graph.features, old_rows, pool);
-  permute_rows(graph.targets.splits, old_rows, pool);
-  permute_rows(graph.targets.classes, old_rows, pool);
-  permute_rows(graph.targets.values, old_rows, pool);
 }
 
 }  // namespace halograph

@@ -34,22 +34,26 @@ enum class RowForm : uint8_t {
 // Exchange point k, for k in [0, layer_count - 1), carries the output of layer k. In a pass the model calls,
 // for each point in ascending order:
 //
-//   write_embeddings (owned rows below interior_begin), send_embeddings, <interior rows>,
+//   write_embeddings (owned tiles that are not interior), send_embeddings, <interior tiles>,
 //   wait_for_embeddings, read_halo_embeddings (all halo rows)
 //
 // and then, in a training pass, for each point in descending order:
 //
-//   write_halo_gradients (the rows of get_required_gradient_rows), send_gradients, <interior rows>,
-//   wait_for_gradients, add_remote_gradients (owned rows below interior_begin)
+//   write_halo_gradients (the rows of get_required_gradient_rows), send_gradients, <interior tiles>,
+//   wait_for_gradients, add_remote_gradients (owned tiles that are not interior)
 //
 // Methods that take a tile see each row once per pass, in any order. They run concurrently on disjoint rows,
-// and a tile may include interior rows. The other methods are called by
-// one thread while no tile method runs. Halo tiles use LocalGraph's row numbers, from owned_count on.
+// and a tile may include rows that no other partition reads. The other methods are called by one thread while
+// no tile method runs. Halo tiles use LocalGraph's row numbers, from owned_count on.
 class Boundary {
  public:
   virtual ~Boundary() = default;
 
   virtual RowForm get_row_form() const = 0;
+
+  // Whether the boundary has no use for these owned rows, which are then computed while frames travel. The
+  // answer is constant during a pass.
+  virtual bool is_interior_tile(RowRange /*rows*/) const { return false; }
 
   virtual void write_embeddings(int point, const RowTile& owned_tile) = 0;
   virtual void send_embeddings(int point) = 0;

@@ -26,8 +26,8 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
   }
 }
 
-ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin,
-                             Boundary& boundary, Layer& producer, Layer& consumer, const Matrix& activations)
+ExchangePoint::ExchangePoint(const ModelContext& context, int point, Boundary& boundary, Layer& producer,
+                             Layer& consumer, const Matrix& activations)
     : context_(context),
       point_(point),
       boundary_(boundary),
@@ -38,8 +38,6 @@ ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId 
                                      : Dropout()),
       hidden_width_(context.spec.config.hidden),
       message_width_(get_exchanged_message_width(context.spec, consumer, boundary.get_row_form())),
-      boundary_rows_(align_to_tiles({0, context.owned_count}, {0, interior_begin})),
-      interior_rows_{boundary_rows_.end, context.owned_count},
       halo_rows_{context.owned_count, context.owned_count + context.halo_count} {}
 
 RowRange ExchangePoint::align_to_tiles(RowRange grid, RowRange rows) const {
@@ -47,12 +45,21 @@ RowRange ExchangePoint::align_to_tiles(RowRange grid, RowRange rows) const {
     return {grid.begin, grid.begin};
   }
   check_invariant(grid.begin <= rows.begin && rows.begin < rows.end && rows.end <= grid.end,
-                  "interior_begin is an owned row and the required gradient rows are halo rows");
+                  "the required gradient rows are halo rows");
   const uint32_t tile_row_count = context_.scheduler.get_tile_row_count();
   const auto find_tile = [&](LocalRowId row) {
     return get_tile_rows(grid, tile_row_count, (row - grid.begin) / tile_row_count);
   };
   return {find_tile(rows.begin).begin, find_tile(rows.end - 1).end};
+}
+
+template <typename Body>
+void ExchangePoint::run_owned_tiles(bool is_interior, const Body& body) const {
+  context_.scheduler.run_tiles({0, context_.owned_count}, [&](const Tile& tile) {
+    if (boundary_.is_interior_tile(tile.get_rows()) == is_interior) {
+      body(tile);
+    }
+  });
 }
 
 MatrixView ExchangePoint::allocate_exchanged_rows(Tile& tile) const {
@@ -61,9 +68,9 @@ MatrixView ExchangePoint::allocate_exchanged_rows(Tile& tile) const {
 
 void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
   const auto compute_tile = [&](const Tile& tile) { compute_owned_tile(tile, embeddings); };
-  context_.scheduler.run_tiles(boundary_rows_, compute_tile);
+  run_owned_tiles(/*is_interior=*/false, compute_tile);
   boundary_.send_embeddings(point_);
-  context_.scheduler.run_tiles(interior_rows_, compute_tile);
+  run_owned_tiles(/*is_interior=*/true, compute_tile);
   boundary_.wait_for_embeddings(point_);
   context_.scheduler.run_tiles(halo_rows_, [&](const Tile& tile) { read_halo_tile(tile); });
 }
@@ -73,7 +80,7 @@ void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings
   const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   tile.prefetch_next_rows(activations_);
   producer_.compute_output(tile, values);
-  const bool has_remote_readers = rows.begin < boundary_rows_.end;
+  const bool has_remote_readers = !boundary_.is_interior_tile(rows);
   if (has_remote_readers && !has_messages()) {
     boundary_.write_embeddings(point_, make_row_tile(rows, values));
   }
@@ -120,9 +127,9 @@ void ExchangePoint::run_backward_pass() const {
     scheduler.run_tiles({required_tiles.end, halo_rows_.end}, add_weight_gradients);
   }
   const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(tile); };
-  scheduler.run_tiles(interior_rows_, propagate_tile);
+  run_owned_tiles(/*is_interior=*/true, propagate_tile);
   boundary_.wait_for_gradients(point_);
-  scheduler.run_tiles(boundary_rows_, propagate_tile);
+  run_owned_tiles(/*is_interior=*/false, propagate_tile);
 }
 
 void ExchangePoint::write_halo_gradient(Tile tile, RowRange required_rows) const {
@@ -142,7 +149,7 @@ void ExchangePoint::write_halo_gradient(Tile tile, RowRange required_rows) const
 
 void ExchangePoint::propagate_owned_tile(Tile tile) const {
   const RowRange rows = tile.get_rows();
-  const bool has_remote_readers = rows.begin < boundary_rows_.end;
+  const bool has_remote_readers = !boundary_.is_interior_tile(rows);
   const MatrixView activations = activations_.get_rows(rows);
   const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   Layer::SourceGradients gradients{.input = gradient};

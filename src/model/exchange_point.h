@@ -20,9 +20,9 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
 // The output of `producer`, which is the input of `consumer`, during one step or evaluation.
 class ExchangePoint {
  public:
-  // `interior_begin` is that of the LocalGraph. Every reference must outlive the object.
-  ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin, Boundary& boundary,
-                Layer& producer, Layer& consumer, const Matrix& activations);
+  // Every reference must outlive the object.
+  ExchangePoint(const ModelContext& context, int point, Boundary& boundary, Layer& producer, Layer& consumer,
+                const Matrix& activations);
 
   // The producer's pass 2 and the consumer's pass 1 (see Layer). Unless `embeddings` is null, it receives the
   // owned rows of the activations.
@@ -35,6 +35,10 @@ class ExchangePoint {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
   bool has_messages() const { return message_width_ > 0; }
+
+  // Calls body(Tile) for either the interior tiles or the other owned ones.
+  template <typename Body>
+  void run_owned_tiles(bool is_interior, const Body& body) const;
 
   MatrixView allocate_exchanged_rows(Tile& tile) const;
 
@@ -52,8 +56,6 @@ class ExchangePoint {
   Dropout dropout_;
   uint32_t hidden_width_;
   uint32_t message_width_;
-  RowRange boundary_rows_;  // the owned tiles that other partitions may read
-  RowRange interior_rows_;
   RowRange halo_rows_;
 };
 

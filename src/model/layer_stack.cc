@@ -9,7 +9,6 @@ namespace halograph {
 LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatrix in_edges,
                        bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
-      interior_begin_(rows.interior_begin),
       parameters_(spec, rows.features.get_matrix().get_view().type, scheduler),
       context_{.spec = spec,
                .element_type = rows.features.get_matrix().get_view().type,
@@ -58,7 +57,7 @@ uint32_t LayerStack::get_exchange_width(int point, RowForm form) const {
 
 ExchangePoint LayerStack::make_exchange_point(int point, Boundary& boundary) const {
   Layer& consumer = get_layer(point + 1, boundary.get_row_form());
-  return {context_, point, interior_begin_, boundary, *hidden_layers_[point], consumer, activations_[point]};
+  return {context_, point, boundary, *hidden_layers_[point], consumer, activations_[point]};
 }
 
 // A source pass of the first layer. It needs no exchange, because every partition has its halo's features.

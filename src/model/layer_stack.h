@@ -19,7 +19,6 @@ namespace halograph {
 struct PartitionRows {
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
-  LocalRowId interior_begin = 0;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
   FeatureStore features;
@@ -54,7 +53,6 @@ class LayerStack {
   void run_feature_pass(RowForm form, const Body& body);
 
   int last_index_;
-  LocalRowId interior_begin_;
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;

@@ -13,9 +13,6 @@ namespace halograph {
 struct LocalGraph {
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
-  // No other partition reads an owned row at or after interior_begin. Computing those rows overlaps with
-  // the exchange of the earlier ones. It equals owned_count where the row order favors locality instead.
-  LocalRowId interior_begin = 0;
 
   LargeVector<InputNodeId> input_node_ids;  // [owned_count + halo_count]; keys of the dropout masks
   LargeVector<EdgeIndex> edge_offsets;      // [owned_count + 1]; every in-edge of the owned rows

@@ -43,12 +43,8 @@ class TiledModel final : public Model {
       : spec_(spec),
         training_type_(spec.config.precision == "bf16" ? ElementType::kBfloat16 : kFloat32),
         scheduler_(spec, graph.owned_count, pool),
-        rows_{graph.owned_count,
-              graph.halo_count,
-              graph.interior_begin,
-              std::move(graph.input_node_ids),
-              find_training_rows(graph.targets),
-              load_features(training_type_, graph, exchange, scheduler_)},
+        rows_{graph.owned_count, graph.halo_count, std::move(graph.input_node_ids),
+              find_training_rows(graph.targets), load_features(training_type_, graph, exchange, scheduler_)},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
@@ -142,7 +138,7 @@ std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, Stati
   if (graph.edge_offsets.empty()) {
     graph.edge_offsets = {0};
   }
-  check_invariant(graph.interior_begin <= owned_count && graph.feature_count == spec.feature_count &&
+  check_invariant(graph.feature_count == spec.feature_count &&
                       graph.input_node_ids.size() == owned_count + graph.halo_count &&
                       graph.edge_offsets.size() == owned_count + 1 &&
                       graph.edge_sources.size() == graph.edge_offsets.back() &&

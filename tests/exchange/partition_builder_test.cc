@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "exchange/row_order.h"
 #include "net/memory_transport.h"
 #include "tests/support/memory_graph.h"
 
@@ -68,11 +69,12 @@ TEST_P(PartitionBuilderTest, LocalGraphsHoldEveryNodeWithItsEdgesAndValues) {
   EXPECT_EQ(owned_nodes.size(), graph_.get_node_count());
 }
 
-TEST_P(PartitionBuilderTest, OnlyJobsWithoutStalePassesHaveBoundaryRowsFirst) {
+TEST_P(PartitionBuilderTest, EachBlockHasItsBoundaryRowsFirst) {
   for (const auto& [local, layout] : partitions_) {
     const std::set rows(layout.boundary_rows.begin(), layout.boundary_rows.end());
-    EXPECT_EQ(local.interior_begin, staleness_ == 0 ? rows.size() : local.owned_count);
-    EXPECT_THAT(rows, testing::Each(testing::Lt(local.interior_begin)));
+    for (const LocalRowId row : rows) {
+      EXPECT_TRUE(row % kOrderBlockRows == 0 || rows.contains(row - 1)) << "row=" << row;
+    }
   }
 }
 

@@ -16,8 +16,13 @@
 namespace halograph {
 namespace {
 
+struct OrderedGraph {
+  LocalGraph local;
+  LocalRowId interior_begin = 0;
+};
+
 // The nodes of the local rows: those that other partitions read, the other owned ones, then the halo.
-std::vector<uint32_t> order_rows(const TestGraph& graph, RowRange owned, LocalGraph& local) {
+std::vector<uint32_t> order_rows(const TestGraph& graph, RowRange owned, OrderedGraph& ordered) {
   const auto is_owned = [&](uint32_t node) { return node >= owned.begin && node < owned.end; };
   std::set<uint32_t> boundary_nodes;
   std::set<uint32_t> halo_nodes;
@@ -30,9 +35,9 @@ std::vector<uint32_t> order_rows(const TestGraph& graph, RowRange owned, LocalGr
   std::iota(nodes.begin(), nodes.end(), owned.begin);
   std::ranges::stable_partition(nodes, [&](uint32_t node) { return boundary_nodes.contains(node); });
   nodes.insert(nodes.end(), halo_nodes.begin(), halo_nodes.end());
-  local.owned_count = owned.get_row_count();
-  local.halo_count = halo_nodes.size();
-  local.interior_begin = boundary_nodes.size();
+  ordered.local.owned_count = owned.get_row_count();
+  ordered.local.halo_count = halo_nodes.size();
+  ordered.interior_begin = boundary_nodes.size();
   return nodes;
 }
 
@@ -43,9 +48,10 @@ void append_row(const TestGraph& graph, const Input& values, uint32_t node, Outp
   output.insert(output.end(), values.begin() + node * width, values.begin() + (node + 1) * width);
 }
 
-LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
-  LocalGraph local{.edge_offsets = {0}, .feature_count = graph.feature_count};
-  const std::vector<uint32_t> nodes = order_rows(graph, owned, local);
+OrderedGraph make_local_graph(const TestGraph& graph, RowRange owned) {
+  OrderedGraph ordered{.local = {.edge_offsets = {0}, .feature_count = graph.feature_count}};
+  LocalGraph& local = ordered.local;
+  const std::vector<uint32_t> nodes = order_rows(graph, owned, ordered);
   local.input_node_ids.assign(nodes.begin(), nodes.end());
   std::vector<LocalRowId> node_rows(graph.node_count);
   for (LocalRowId row = 0; row < nodes.size(); ++row) {
@@ -68,7 +74,7 @@ LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
     append_row(graph, graph.targets.classes, node, local.targets.classes);
     append_row(graph, graph.targets.values, node, local.targets.values);
   }
-  return local;
+  return ordered;
 }
 
 }  // namespace
@@ -87,13 +93,13 @@ struct PartitionedModel::SharedState {
 
 class PartitionedModel::Partition final : public Boundary, public StaticExchange {
  public:
-  Partition(SharedState& shared, int point_count, LocalGraph graph)
+  Partition(SharedState& shared, int point_count, OrderedGraph graph)
       : shared_(shared),
         pool_(shared.options.thread_count),
-        graph_(std::move(graph)),
+        graph_(std::move(graph.local)),
         nodes_(graph_.input_node_ids.begin(), graph_.input_node_ids.end()),
         halo_rows_{graph_.owned_count, graph_.owned_count + graph_.halo_count},
-        interior_begin_(graph_.interior_begin),
+        interior_begin_(graph.interior_begin),
         embeddings_(shared.node_count),
         gradients_(point_count, NodeRows(shared.node_count)) {}
 
@@ -102,6 +108,8 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   std::span<const uint32_t> get_owned_nodes() const { return std::span(nodes_).first(halo_rows_.begin); }
 
   RowForm get_row_form() const override { return shared_.options.row_form; }
+
+  bool is_interior_tile(RowRange rows) const override { return rows.begin >= interior_begin_; }
 
   void write_embeddings(int point, const RowTile& tile) override {
     store_rows(point, tile, embeddings_);

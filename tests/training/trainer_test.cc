@@ -41,6 +41,20 @@ TEST(TrainerTest, SynchronousLossesDoNotDependOnThePartitionCount) {
   }
 }
 
+// Only every seventh node has readers in other shards, so each of several row blocks has interior tiles.
+TEST(TrainerTest, InteriorTilesTrainLikeOnePartition) {
+  MemoryGraph graph = make_memory_graph(6'000);
+  for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
+    std::erase_if(graph.sources[node], [&](GlobalNodeId source) {
+      return source % 7 != 0 && source / MemoryGraph::kShardNodes != node / MemoryGraph::kShardNodes;
+    });
+  }
+  JobConfig config = kSynchronous;
+  config.threads = 2;
+  EXPECT_THAT(run_job(graph, config, 2).get_losses(),
+              Pointwise(DoubleNear(2e-5), run_job(graph, config, 1).get_losses()));
+}
+
 // Partition 1 has no training nodes, 2 no cut edges, 3 no edges at all and 4 no nodes.
 TEST(TrainerTest, DegeneratePartitionsTrainLikeOnePartition) {
   MemoryGraph graph = make_memory_graph(400);
