@@ -104,3 +104,89 @@ An independent review found both slightly less strict than what they replaced. B
 - An export that wrongly exited with status 5 once was retried without a record, and had lost its `--retry-timeout`. It
   has the timeout again. Each retry is recorded with requests to every coordinator during the export, and is a violation
   if one of them answered throughout.
+
+## The second check
+
+Since the first check the system had gained history pieces, archive retries, connections that outlive generations, tree
+all-reduces, relays, direct writes, a new guard and a new straggler detector. The promises were listed again from the
+documents and compared with what the checker judged.
+
+| Promise | Before | Now |
+|---|---|---|
+| The five promises; reasons; idempotency; flat resources; rollbacks of coordinators | Checked | Unchanged |
+| The same with history pieces | Only in the soak, without moves or results | `--workload long` |
+| The same with changes of mode, sliced all-reduces and direct writes | Small pieces and one-round all-reduces; mode changes were not counted | `--workload heavy` |
+| The same with tree all-reduces and relays | Never reached: jobs had 3 or 4 workers | `--workload wide` |
+| Faults change no loss, metric, guard decision or prediction | Only the weights were compared | Checked |
+| A saved step is archived unless `archive_error` is set; an archived step is complete | No job had an archive | Checked by names and sizes, with a `fill_archive` fault |
+| A deleted job's files disappear, also from a worker that was down | Not checked | Checked |
+| An emptied store forgets no saved job | Only old directories | `empty_all_coordinators` |
+| Times of failovers and moves; no rollback after a brief pause; re-created replicas; drains that lose no step; SIGTERM; `resume` and `--resume-from`; HTTP datasets; access control; input limits | Other tests | Other tests |
+
+The archive is listed just after the reply, so a copy that is a few milliseconds late would pass. Five more
+falsifications cover the new checks.
+
+One run's check crashed: SIGTERM had interrupted an auditor's write and left a wrong gzip checksum. The auditor now ends
+between writes, and that run was judged from the same records without the file's trailer.
+
+### On one host
+
+The load average was 50 to 830. No run had a violation, and none was repeated. Seeds 34 and 35 cover all four models.
+
+| Commit | Workload | Seed | Faults | Jobs | Recoveries | Moves | Also reached |
+|---|---|---|---|---|---|---|---|
+| 6d579d8 | `small`, before the new checks | 21 | 56 | 46 | 29 | 2 | |
+| 6d579d8 | `heavy` | 22 | 28 | 9 | 13 | 2 | Pieces of 6.7 MB |
+| 6d579d8 | `long` | 23 | 29 | 4 | 17 | 4 | 8 history pieces |
+| dbe72eb | `wide`; kills, pauses and cuts | 24 | 9 | 11 | 6 | 0 | |
+| 16f2dc3 | `small`; full archives, slow workers and links | 25 | 47 | 21 | 15 | 0 | 9 jobs with an `archive_error` |
+| 16f2dc3 | A 4-minute soak; 13 empty or old stores | 26 | 32 | 1 | 25 | 0 | |
+| 16f2dc3 | `long`; slow workers and links, drains | 27 | 25 | 4 | 6 | 6 | 8 history pieces |
+| 18a7ebd | `small`; each fault once | 32 | 49 | 56 | 26 | 2 | |
+| 18a7ebd | `heavy` on ext4, without namespaces | 33 | 50 | 19 | 32 | 4 | 42 switches to fresh, 35 returns |
+| 4036ec5 | `small` | 34 | 55 | 42 | 27 | 2 | |
+| 4036ec5 | `heavy` | 35 | 43 | 15 | 25 | 3 | 1 switch to fresh |
+
+The report does not say what caused a move, so no run shows that a slow link did. That `wide` relays rows follows from
+its neighbor counts, and was not observed.
+
+### On real machines
+
+Ten one-core virtual machines, three of them also coordinators, were deployed as in `docs/operations.md`, except that
+the units' commands were started by hand, under the `halograph` account and with a fixed worker port. An eleventh
+recorded two concurrent jobs on 300,000 nodes: GCN on a fixed map, and GraphSAGE of hidden width 128 with rebalancing,
+whose pieces reached 39 MB. There was no shared file system, and so no archive.
+
+| At commit 18a7ebd | |
+|---|---|
+| Faults | 41: 14 power losses (4 of all machines), 11 pauses, 10 partitions (6 one-way), 6 emptied worker directories |
+| Jobs; recoveries; moves | 21; 27; 8 |
+| Requests | 37,994 |
+| Uses of rows within the bound | 242,645 |
+| Pieces on two machines in time | 2,298, and none undecided |
+| Step digests equal to the undisturbed run's | 10,699. 3 jobs diverged, each after a new map. |
+| Violations | 0 |
+
+The clocks were 15 to 94 ms behind the recorder's, and one drifted by 43 ms in 17 minutes. Each machine's median offset
+was applied, with a tolerance of 5 ms. The synchronous reference of the second job ran on one host.
+
+The cluster was then upgraded in place to 4036ec5, and GIN and GAT jobs met 12 more faults, three of them power losses
+of all machines. **That run cannot be judged:** the recorder's files were not copied before the machines were given
+up. The workers' traces remain, with 64,374 uses of rows within the bound and no unmatched frame. The leaders' logs show
+that 12 of the 13 jobs had succeeded and the last was running.
+
+### Review of the changed fault tests
+
+Every change since 8eb8085 was compared with the test that it replaced.
+
+| Change | Finding |
+|---|---|
+| The noisy-machine test allowed 60 steps until a move, where 80 of 100 seeds had needed 30 | Less strict. Restored: all 100 within 30. |
+| The all-reduce test lost its bound on bytes for most sizes | Less strict. Restored. |
+| The simulated firewall retransmits a blocked request to connect, after seed 595 failed | A milder fault, but the first model was not TCP. Seeds and limits are unchanged. |
+| `block_leader_ports` leaves etcd's ports open, after it failed a soak | It had required an election without a quorum. It still requires a new leader. |
+| A poll in the etcd tests may take 10 s instead of 1 s | The assertions and the overall timeouts are unchanged. |
+| The straggler tests expect other speeds and thresholds | They follow the new policy. |
+| A new kind of fault changes what each simulation seed draws | No seed was removed. |
+
+All other changes add checks or follow an interface.
