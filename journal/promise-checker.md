@@ -150,6 +150,24 @@ The load average was 50 to 830. No run had a violation, and none was repeated. S
 The report does not say what caused a move, so no run shows that a slow link did. That `wide` relays rows follows from
 its neighbor counts, and was not observed.
 
+### The hour
+
+At commit 16f2dc3, seed 31, with an archive and unchanged limits: 532 faults, 127 recoveries, 22 moves to a spare and 25
+history pieces. All 215,900 steps had the undisturbed digest. **The run failed** on 1 of 46 resource series, and was not
+repeated.
+
+| Series | Peak in the first half | In the second |
+|---|---|---|
+| Memory of the etcd member whose coordinator never restarted | 200 MB | **334 MB**, against a limit of 253 |
+| Memory of the other two members | 237 and 201 MB | 153 and 189 MB |
+| That coordinator's memory; descriptors | 64 MB; 85 | 69 MB; 86 |
+| Its etcd database; directory | 19 MB; 273 MB | 17 MB; 274 MB |
+| Memory of the worker that never restarted; its disk | 56 MB; 13 MB | 58 MB; 22 MB, within the history's allowance |
+
+That member's memory is a sawtooth that falls to between 44 and 89 MB in every five minutes. Its peaks were 160 to 204 MB
+for 45 minutes, then 228, 293 and 334 MB. The cause is not known. Each manifest lists every history piece, so etcd's
+entries grow with the job, and the host's load fell meanwhile; neither was tested.
+
 ### On real machines
 
 Ten one-core virtual machines, three of them also coordinators, were deployed as in `docs/operations.md`, except that
