@@ -112,3 +112,4 @@ The price is that a job can end shortly after an alarm. On highcut-small with 4 
 - A stale job can oscillate within the limits, and far-signal at hidden 256 ends only just within a point. highcut and river-network end 0.8 and 0.9 behind at default settings, where the first version's fresh steps gave 0.0 and +0.4.
 - A violent start that meets neither rule, such as one that begins with the second update, would go unnoticed.
 - Fresh steps that the guard forces do not overlap with interior rows. Ordering all boundary rows first, as `--staleness 0` does, cost stale steps 0, 3 and 11% more CPU time in three pairs of concurrent runs. Commit 88a2764 orders them within blocks of 1,024 rows and lets fresh passes defer the interior tiles. It passes the unit tests and changed the stale step by -4 to +7% (mean +1.4%, six pairs on a loaded host). Its gain on a capped network was not measured, so it is not in the product.
+- The two cells with loss spikes were extended to the 30 seeds that the matrix allows. amazon-computers went from -6.6 ± 5.9 (10 seeds) to -3.7 ± 2.6 and remains a miss; highcut-small with 4 layers went from -1.9 ± 3.5 (14 seeds) to -0.1 ± 1.7.
