@@ -52,6 +52,8 @@ size_t choose_paired_hop_count(uint32_t partition_count, RoundSize size, uint32_
   return choose_hop_count(divide_rounding_up(partition_count, modulus), size);
 }
 
+}  // namespace
+
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
                               bool is_single_use) {
   std::array<double, 2> totals = {static_cast<double>(payload_count), static_cast<double>(byte_count)};
@@ -59,8 +61,6 @@ RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64
   const uint32_t partition_count = transport.get_partition_count();
   return {totals[0] / partition_count, totals[1] / partition_count, is_single_use};
 }
-
-}  // namespace
 
 // A payload stays where it is in each hop whose digit is zero.
 double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {

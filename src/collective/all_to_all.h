@@ -22,6 +22,10 @@ struct RoundSize {
   bool is_single_use = false;
 };
 
+// A collective call. Returns the means of every partition's `payload_count` and `byte_count`.
+RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
+                              bool is_single_use);
+
 // The mean number of messages that carry a payload of a round whose Pairing has `modulus`; 1 without
 // relaying.
 double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus);

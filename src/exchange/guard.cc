@@ -22,7 +22,7 @@ constexpr double kMaxDropoutWithoutWarmUp = 0.3;
 constexpr double kWarmUpDistance = 0.32;
 constexpr double kMaxWarmUpSteps = 128;
 
-Step get_warm_up_step_count(const JobConfig& config) {
+Step get_dropout_warm_up_step_count(const JobConfig& config) {
   return config.dropout > kMaxDropoutWithoutWarmUp
              ? std::lround(std::clamp(kWarmUpDistance / config.learning_rate, 1.0, kMaxWarmUpSteps))
              : 0;
@@ -33,7 +33,7 @@ Step get_warm_up_step_count(const JobConfig& config) {
 Guard::Guard(const ModelSpec& spec, ByteView state)
     : phase_count_(get_phase_count(spec.config)), monitor_(spec) {
   if (state.empty()) {
-    schedule_.next_trial_step = round_up_to_window(get_warm_up_step_count(spec.config), phase_count_);
+    schedule_.next_trial_step = round_up_to_window(get_dropout_warm_up_step_count(spec.config), phase_count_);
     return;
   }
   ByteReader reader(state, "guard state");

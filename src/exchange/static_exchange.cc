@@ -1,7 +1,6 @@
 #include "exchange/static_exchange.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "collective/all_reduce.h"
@@ -56,14 +55,12 @@ void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_r
   check_invariant(owned_rows.size() == layout_.owned_count * row_bytes &&
                       halo_rows.size() == layout_.halo_groups.get_slot_count() * row_bytes,
                   "owned_rows and halo_rows have row_bytes bytes per row");
-  std::array totals = {static_cast<double>(layout_.neighbors.size()), static_cast<double>(halo_rows.size())};
-  sum_over_partitions(totals);
-  const double partition_count = transport_.get_partition_count();
+  RoundSize round_size =
+      agree_on_round_size(transport_, layout_.neighbors.size(), halo_rows.size(), /*is_single_use=*/true);
   const double round_count =
-      std::max(std::ceil(totals[1] / partition_count / static_cast<double>(max_round_bytes_)), 1.0);
-  AllToAll all_to_all(transport_, layout_.neighbors,
-                      RoundSize{totals[0] / partition_count, totals[1] / partition_count / round_count,
-                                /*is_single_use=*/true});
+      std::max(std::ceil(round_size.byte_count / static_cast<double>(max_round_bytes_)), 1.0);
+  round_size.byte_count /= round_count;
+  AllToAll all_to_all(transport_, layout_.neighbors, round_size);
   for (Round round{.count = static_cast<uint64_t>(round_count)}; round.index < round.count; ++round.index) {
     std::vector<Bytes> payloads(layout_.neighbors.size());
     for (uint32_t neighbor = 0; neighbor < payloads.size(); ++neighbor) {
