@@ -175,12 +175,12 @@ TEST_F(HttpSourceTest, ServesADatasetAndRefusesItOnceItHasChanged) {
     ThreadPool pool(2);
     return dataset.read_shards(std::vector<ShardId>{0, 1, 2}, pool).edge_sources;
   };
-  prepare_graph("0,1\n1,2\n2,0\n");
+  prepare_graph("src,dst\n0,1\n1,2\n2,0\n");
   EXPECT_EQ(read_edges(*open_dataset(get_url("graph"))), read_edges(*open_dataset(root_ / "graph")));
 
   const std::unique_ptr<Dataset> dataset =
       open_dataset(get_url("graph"), {.cache_directory = root_ / "cache"});
-  prepare_graph("0,1\n0,2\n2,1\n1,1\n");
+  prepare_graph("src,dst\n0,1\n0,2\n2,1\n1,1\n");
   EXPECT_THAT([&] { read_edges(*dataset); }, throws_error(ErrorCode::kCorruption, "has changed"));
   EXPECT_THAT([&] { open_dataset(get_url("graph"), {.expected_checksum = dataset->get_info().checksum}); },
               throws_error(ErrorCode::kConflict, "has changed"));

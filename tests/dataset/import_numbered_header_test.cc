@@ -48,20 +48,33 @@ TEST_F(NumberedHeaderTest, TheOnlyDuplicateOfASortedListIsAHeader) {
 }
 
 TEST_F(NumberedHeaderTest, KeepsTheFirstEdgeOfARegularNumbering) {
-  EXPECT_EQ(count_imported_edges("0,1\n1,2\n2,0\n"), 3);
-  EXPECT_EQ(count_imported_edges("0,1\n0,2\n0,3\n2,4\n"), 4);
+  EXPECT_EQ(count_imported_edges("0,1\n" + make_rows("{0},{1}\n", 1) + "21,0\n"), 22);
+  EXPECT_EQ(count_imported_edges("0 1\n" + make_rows("0 {0}\n", 2)), 21);
   EXPECT_EQ(count_imported_edges("0,1\n0,9\n" + make_rows("{0},{1}\n{0},{2}\n", 1)), 42);
-  EXPECT_EQ(count_imported_edges("0 1\n0 5\n3 5\n"), 3);
-  write_input("features.csv", "id,f\n0,1\n1,1\n2,1\n");
-  EXPECT_EQ(count_imported_edges("0,1\n1,2\n"), 2);
+  write_input("features.csv", "id,f\n" + make_rows("{0},1\n", 0) + "20,1\n21,1\n");
+  EXPECT_EQ(count_imported_edges("0,1\n" + make_rows("{0},{1}\n", 1)), 21);
 }
 
-TEST_F(NumberedHeaderTest, RefusesEdgesWithoutEvidence) {
-  for (const std::string& rows : std::vector<std::string>{"1,2\n2,3\n", "0,2\n0,7\n2,5\n", "1,0\n2,0\n7,1\n",
-                                                          "0,2\n2,0\n", make_rows("{2},{0}\n0,1\n", 0)}) {
+TEST_F(NumberedHeaderTest, RefusesEdgesWithoutEvidenceWhateverTheDelimiter) {
+  // The second list is in order of appearance under either reading, and the third may start at ID 1.
+  for (const std::string& rows : {make_rows("{2},{0}\n0,1\n", 0), make_rows("{1},0\n", 0),
+                                  make_rows("{0},{1}\n", 1), make_rows("0,{1}0\n", 0)}) {
+    for (const char delimiter : {',', ' ', '\t'}) {
+      std::string text = "0,1\n" + rows;
+      std::ranges::replace(text, ',', delimiter);
+      write_input("edges.csv", text);
+      expect_error("pass --header edges or --no-header edges");
+    }
+  }
+}
+
+TEST_F(NumberedHeaderTest, AFewEdgesAreNoEvidence) {
+  for (const std::string rows : {"", "1,0\n", "1,2\n2,0\n", "0,2\n0,3\n2,4\n", "0,2\n2,0\n"}) {
     write_input("edges.csv", "0,1\n" + rows);
     expect_error("line 1, \"0,1\", may be a header or data");
   }
+  options_.roles_without_header = {"edges"};
+  EXPECT_EQ(count_imported_edges("0,1\n1,2\n2,0\n"), 3);
 }
 
 TEST_F(NumberedHeaderTest, NumbersAboveTextAreAHeader) {
@@ -81,16 +94,23 @@ TEST_F(NumberedHeaderTest, TheHeaderOptionNeedsNoColumnOptions) {
   EXPECT_THAT(read_values("labels.npy"), ElementsAre(3, 4));
 }
 
-TEST_F(NumberedHeaderTest, NodeTablesAreDecidedByNodeZero) {
+TEST_F(NumberedHeaderTest, ASecondRowOfNodeZeroShowsAHeader) {
   write_triangle();
   write_input("features.csv", "0,1,2\n1,3,4\n0,1,1\n2,5,6\n");
-  write_input("labels.csv", "0,1\n1,0\n2,2\n");
   import_files();
   EXPECT_THAT(read_values("features.npy"), ElementsAre(1, 1, 3, 4, 5, 6));
-  EXPECT_THAT(read_values("labels.npy"), ElementsAre(1, 0, 2));
+}
 
-  write_input("labels.csv", "0,1\n2,0\n");
-  expect_error("pass --header labels or --no-header labels");
+TEST_F(NumberedHeaderTest, ManyIdsWithoutAGapShowThatNodeZeroHasARow) {
+  write_input("edges.csv", "src,dst\n" + make_rows("{0},{1}\n", 0));
+  write_input("labels.csv", "0,1\n" + make_rows("{0},0\n", 1));
+  import_files();
+  EXPECT_EQ(read_values("labels.npy").at(0), 1);
+
+  for (const std::string& rows : {make_rows("{0},0\n", 2), std::string("1,0\n2,0\n")}) {
+    write_input("labels.csv", "0,1\n" + rows);
+    expect_error("pass --header labels or --no-header labels");
+  }
 }
 
 TEST_F(NumberedHeaderTest, RefusesToAddNodeZeroToIdsThatStartAtOne) {
@@ -114,6 +134,9 @@ TEST_F(NumberedHeaderTest, IdListsAreDecidedByEachOther) {
   write_triangle();
   write_input("labels.csv", "id,label\n0,0\n1,1\n2,0\n");
   write_input("train.csv", "0\n2\n");
+  expect_error("pass --header splits or --no-header splits");
+
+  write_input("test.csv", "id\n1\n");
   expect_error("pass --header splits or --no-header splits");
 
   write_input("test.csv", "1\n");

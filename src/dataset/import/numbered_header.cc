@@ -10,8 +10,8 @@
 namespace halograph {
 namespace {
 
-// Fewer edges are symmetric or free of duplicates by chance too often to justify dropping a row.
-constexpr uint64_t kMinEdgesForHeader = 16;
+// A regularity of fewer rows or IDs is too often a coincidence to count as evidence.
+constexpr int64_t kMinEvidenceCount = 16;
 // Stands for a text ID, and for an integer that is negative or not exact as a double.
 constexpr int64_t kOtherId = -1;
 
@@ -44,9 +44,12 @@ void scan_ids(const Table& table, std::array<size_t, 2> columns, ImportContext& 
 
 // Facts about the rows that scan_ids visits.
 struct IdSurvey {
-  uint64_t row_count = 0;
+  int64_t row_count = 0;
   int64_t max_id = 0;
   bool has_id_zero = false;
+
+  // For one column of distinct IDs: whether they are 1 to row_count, and enough to count as evidence.
+  bool has_every_positive_id() const { return max_id == row_count && row_count >= kMinEvidenceCount; }
 };
 
 struct EdgeSurvey : IdSurvey {
@@ -55,7 +58,8 @@ struct EdgeSurvey : IdSurvey {
   uint64_t asymmetry = 0;
   // Sorted and free of duplicates.
   bool is_strictly_ascending = true;
-  // Every ID is at most one above all earlier ones, given that 0 and 1 came first.
+  // Every ID is at most one above all earlier ones, given that 0 and 1 came first. False if the first edge
+  // has no higher ID, because then the IDs may be in that order without the row.
   bool is_in_order_of_appearance = true;
   // The edges (1, 2), (2, 3) and so on occur in this order up to this node.
   int64_t path_end = 1;
@@ -79,6 +83,7 @@ EdgeSurvey survey_edges(const EdgeTable& edges, ImportContext& context) {
   EdgeSurvey survey{{.max_id = 1}};
   IdPair previous_edge = {kOtherId, kOtherId};
   scan_ids(edges.table, edges.endpoint_columns, context, [&](const IdPair& edge) {
+    survey.is_in_order_of_appearance &= survey.row_count > 0 || std::max(edge[0], edge[1]) > 1;
     ++survey.row_count;
     for (const int64_t id : edge) {
       survey.is_in_order_of_appearance &= id != kOtherId && id <= survey.max_id + 1;
@@ -94,24 +99,23 @@ EdgeSurvey survey_edges(const EdgeTable& edges, ImportContext& context) {
   return survey;
 }
 
+// Evidence is a regularity of the whole file that only one of the two readings has.
 std::optional<Verdict> judge_edges(const EdgeSurvey& survey, bool has_node_list) {
-  if (survey.row_count == 0) {
-    return Verdict{false, "it is the only row"};
+  if (survey.row_count < kMinEvidenceCount) {
+    return std::nullopt;
   }
   if (survey.asymmetry + compute_asymmetry({0, 1}) == 0) {
     return Verdict{false, "with it, every edge has its reverse"};
   }
-  if (survey.asymmetry == 0 || survey.has_edge_zero_one) {
-    if (survey.row_count >= kMinEdgesForHeader && survey.asymmetry == 0) {
-      return Verdict{true, "without it, every edge has its reverse"};
-    }
-    if (survey.row_count >= kMinEdgesForHeader && survey.is_strictly_ascending) {
-      return Verdict{true, "it would be the only duplicate edge"};
-    }
-    return std::nullopt;
+  if (survey.asymmetry == 0) {
+    return Verdict{true, "without it, every edge has its reverse"};
+  }
+  if (survey.has_edge_zero_one) {
+    return survey.is_strictly_ascending ? std::optional(Verdict{true, "it would be the only duplicate edge"})
+                                        : std::nullopt;
   }
   // Without a node 0, both patterns also fit a header above IDs that start at 1.
-  if (survey.has_id_zero || has_node_list) {
+  if (survey.max_id >= kMinEvidenceCount && (survey.has_id_zero || has_node_list)) {
     if (survey.is_in_order_of_appearance) {
       return Verdict{false, "with it, the IDs are numbered in order of appearance"};
     }
@@ -132,39 +136,35 @@ std::optional<Verdict> judge_node_table(const NodeTable& nodes, const EdgeTable&
     return Verdict{true, "node 0 has another row"};
   }
   const EdgeSurvey graph = survey_edges(edges, context);
-  const auto last_row_index = static_cast<int64_t>(rows.row_count);
-  if (nodes.id_column && graph.has_id_zero && rows.max_id == last_row_index) {
+  if (nodes.id_column && graph.has_id_zero && rows.has_every_positive_id()) {
     return Verdict{false, "node 0 has edges, and every other ID up to the largest has a row"};
   }
-  if (!nodes.id_column && graph.max_id == last_row_index) {
+  if (!nodes.id_column && graph.max_id == rows.row_count) {
     return Verdict{false, "without it, the last node of the edges would have no row"};
   }
   return std::nullopt;
 }
 
-std::optional<Verdict> judge_id_list(const NodeTable& list, bool has_list_without_header, size_t list_count,
-                                     ImportContext& context) {
+std::optional<Verdict> judge_id_list(const NodeTable& list, bool has_list_without_header,
+                                     int64_t numbered_list_count, ImportContext& context) {
   const IdSurvey rows = survey_ids(list.table, 0, context);
   if (rows.has_id_zero) {
     return Verdict{true, "node 0 has another row"};
   }
   if (has_list_without_header) {
-    return Verdict{false, "the list of another split has no such row"};
+    return Verdict{false, "the list of another split has no header"};
   }
-  if (list_count > 1) {
-    return Verdict{true, "the list of every split starts with it"};
+  if (numbered_list_count > 1) {
+    return Verdict{true, "the list of another split also starts with it"};
   }
-  if (rows.max_id == static_cast<int64_t>(rows.row_count)) {
+  if (rows.has_every_positive_id()) {
     return Verdict{false, "every other ID up to the largest is listed"};
   }
   return std::nullopt;
 }
 
-void apply_verdict(Table& table, std::optional<Verdict> verdict, ImportContext& context) {
+void apply_verdict(Table& table, const std::optional<Verdict>& verdict, ImportContext& context) {
   const TableLayout& layout = table.get_layout();
-  if (!verdict && layout.column_count > 1 && layout.delimiter == kWhitespaceDelimiter) {
-    verdict = {false, "pandas separates fields by commas unless told otherwise"};
-  }
   const std::string subject = fmt::format("{}: line {}, {},", table.get_path().native(),
                                           layout.column_numbers_line, quote_text(layout.column_numbers_text));
   if (!verdict) {
@@ -199,11 +199,13 @@ void resolve_numbered_header(NodeTable& nodes, const EdgeTable& edges, ImportCon
 }
 
 void resolve_numbered_headers(std::span<NodeTable> id_lists, ImportContext& context) {
-  const bool has_list_without_header =
-      std::ranges::any_of(id_lists, [](const NodeTable& list) { return !has_column_numbers(list.table); });
+  const bool has_list_without_header = std::ranges::any_of(id_lists, [](const NodeTable& list) {
+    return list.table.get_column_count() > 0 && !list.table.has_header() && !has_column_numbers(list.table);
+  });
+  const int64_t numbered_list_count = std::ranges::count_if(id_lists, has_column_numbers, &NodeTable::table);
   for (NodeTable& list : id_lists) {
     if (has_column_numbers(list.table)) {
-      apply_verdict(list.table, judge_id_list(list, has_list_without_header, id_lists.size(), context),
+      apply_verdict(list.table, judge_id_list(list, has_list_without_header, numbered_list_count, context),
                     context);
     }
   }
