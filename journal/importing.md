@@ -52,10 +52,17 @@ many graphs, and 0 the first ID of many training splits. The two readings can ha
 
 Symmetry is tested in constant memory, as a sum of hash(u, v) - hash(v, u). The presence of `1,0` alone was
 rejected as evidence: a citation list in which the newer paper comes first has it under either reading. A sorted
-list of each undirected edge once, such as the karate club's, has no evidence and is refused if commas separate
-it. With spaces it is data, with a printed note: that is how SNAP and NetworkX write, and pandas does not by
-default. A header above `1,2` and `2,0` still has the bytes of a triangle and is read as one, with a note; the
-chance of such a coincidence falls exponentially with the number of nodes.
+list of each undirected edge once, such as the karate club's, has no evidence and is refused.
+
+The first form of the chosen rule still misread three kinds of file with a header, each with a printed note:
+
+| File | Why it was read as data | Now |
+|---|---|---|
+| Any space-separated list without evidence | SNAP and NetworkX write spaces, and pandas does not by default. But `to_csv(sep=" ")` is how pandas users write for those tools | Refused |
+| `1,2` and `2,0`; labels of nodes 1 and 2 | The bytes of a triangle, or of IDs without a gap | A regularity needs 16 edges or IDs |
+| `1,0`, `2,0`, `2,1` and so on, of any length | In order of appearance with the row, but equally without it | The first edge must bring in ID 2 |
+
+The price is a flag for a hand-typed triangle. SNAP's own files are unaffected, because a comment names their columns.
 
 ## Speed
 
@@ -80,7 +87,7 @@ which take one `pwrite` each (13 of the 28 CPU seconds in the last row are syste
 
 | Input | Before | Now |
 |---|---|---|
-| ogbn-products, ogbn-proteins | Half of the edges, with a note to pass `--undirected` | Recognized by the split's name, which survives a renamed directory |
+| ogbn-products, ogbn-proteins | Half of the edges, with a note to pass `--undirected` | OGB input needs `--undirected` or `--directed`. The direction is in a table inside OGB's Python package, not in the download. Recognizing the two by their split's name lost half the edges of a renamed split or of another dataset in that layout |
 | A column `distance` or `cost` | The weight, so the farthest neighbor counted most | Unused unless named |
 | `predict` on a table with its columns in another order | Wrong predictions without a message | Refused |
 

@@ -116,7 +116,7 @@ def write_dgl_chunks(directory, chunk_format, **overrides):
     [
         ([SAMPLES / "Wiki-Vote.txt"], "7115 nodes, 103689 directed edges, 2 features"),
         ([SAMPLES / "twitch-engb-csv"], "7126 nodes, 35324 directed edges, 3170 features"),
-        ([SAMPLES / "ogb-layout-cora"], "2708 nodes, 5278 directed edges, 1433 features"),
+        ([SAMPLES / "ogb-layout-cora", "--directed"], "2708 nodes, 5278 directed edges, 1433 features"),
         (
             [SAMPLES / "distances_bay_2017.csv", "--features", SAMPLES / "graph_sensor_locations_bay.csv"],
             "325 nodes, 8358 directed edges with weights, 2 features",
@@ -135,21 +135,21 @@ def test_cora_is_one_dataset_in_ogb_and_npz_form(prepare_input):
 
 
 def test_ogb_text_equals_numpy_layout(prepare_input, reference, tmp_path):
-    assert prepare_input(write_ogb_text(tmp_path / "ogb")) == reference
+    assert prepare_input(write_ogb_text(tmp_path / "ogb"), "--directed") == reference
 
 
-@pytest.mark.parametrize("split_name", ["sales_ranking", "species"])
-def test_undirected_ogb_datasets_get_their_reverse_edges(prepare_input, tmp_path, split_name):
+def test_ogb_input_needs_a_stated_direction(expect_error, prepare_input, tmp_path):
     directory = write_ogb_text(tmp_path / "ogb")
     write_table(directory / "raw/edge.csv.gz", [[0, 1], [1, 2]])
     write_table(directory / "raw/num-edge-list.csv.gz", [2])
-    directed, undirected = prepare_input(directory), prepare_input(directory, "--undirected")
-    (directory / "split/time").rename(directory / "split" / split_name)
-    assert prepare_input(directory) == undirected != directed
+    expect_error("pass --undirected or --directed", directory)
+    assert " 2 directed edges" in prepare_input(directory, "--directed")
+    assert " 2 directed edges" in prepare_input(directory, "--undirected=off")
+    assert " 4 directed edges" in prepare_input(directory, "--undirected")
 
 
 def test_ogb_binary_equals_numpy_layout(prepare_input, reference, tmp_path):
-    assert prepare_input(write_ogb_binary(tmp_path / "ogb", GRAPH.labels)) == reference
+    assert prepare_input(write_ogb_binary(tmp_path / "ogb", GRAPH.labels), "--directed") == reference
 
 
 @pytest.mark.parametrize("chunk_format", ["csv", "numpy"])
@@ -207,7 +207,7 @@ def test_nan_label_inside_a_split_names_the_node(expect_error, tmp_path):
     directory = write_ogb_binary(
         tmp_path / "ogb", np.where(np.arange(NODE_COUNT) == node, np.nan, GRAPH.labels)
     )
-    expect_error(rf"/ogb, imported as .*node {node} has no label", directory)
+    expect_error(rf"/ogb, imported as .*node {node} has no label", directory, "--directed")
 
 
 def test_damaged_ogb_files_are_named(expect_error, tmp_path):
@@ -221,14 +221,14 @@ def test_damaged_ogb_files_are_named(expect_error, tmp_path):
         (gzip.compress(b"0,1\n0,200\n"), r'edge\.csv\.gz, line 2: "200" .*unknown node ID'),
     ]:
         path.write_bytes(contents)
-        expect_error(pattern, directory)
+        expect_error(pattern, directory, "--directed")
 
 
 def test_several_ogb_splits_need_a_choice(expect_error, prepare_input, reference, tmp_path):
     directory = write_ogb_text(tmp_path / "ogb")
     (directory / "split/species").mkdir()
-    expect_error(r"\[species, time\]; select one with --ogb-split", directory)
-    assert prepare_input(directory, "--ogb-split", "time") == reference
+    expect_error(r"\[species, time\]; select one with --ogb-split", directory, "--directed")
+    assert prepare_input(directory, "--ogb-split", "time", "--directed") == reference
 
 
 def test_damaged_npz_files_are_named(expect_error, tmp_path):

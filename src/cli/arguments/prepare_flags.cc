@@ -16,7 +16,11 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
           "--task", [&options](const std::string& name) { options.task = parse_task(name); },
           "multiclass, multilabel or regression (default: inferred from the labels)")
       ->group(group);
-  command.add_flag("--undirected", options.is_undirected, "Add the reverse of every edge that has none")
+  command
+      .add_flag_function(
+          "--undirected,!--directed", [&options](int64_t count) { options.is_undirected = count > 0; },
+          "Add each missing reverse edge, or keep the edges as given (the default; OGB input needs one of "
+          "the two)")
       ->group(group);
   command
       .add_option("--assignment", options.assignment_file,

@@ -45,8 +45,11 @@ PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo&
   options.task = options.task.value_or(training.task);
   options.output_count = training.output_count;
   options.min_sparse_feature_count = training.feature_count;
-  if (training.is_symmetric && !input.is_prepared() && !std::exchange(options.is_undirected, true)) {
-    print_notice("The model was trained on a symmetric graph, so --undirected is implied.");
+  if (!options.is_undirected.has_value() && !input.is_prepared()) {
+    options.is_undirected = training.is_symmetric;
+    if (training.is_symmetric) {
+      print_notice("The model was trained on a symmetric graph, so --undirected is implied.");
+    }
   }
   return options;
 }

@@ -68,12 +68,12 @@ struct ImportContext {
   ProgressCallback report_progress;
   // As in PrepareOptions.
   uint32_t min_sparse_feature_count = 0;
+  // Whether PrepareOptions::is_undirected has a value.
+  bool is_direction_stated = false;
   // Receives facts that the user should read, such as the columns in use. One sentence each.
   std::vector<std::string> notes;
   // Receives the normalized names of the feature columns, if they have names.
   std::vector<std::string> feature_names;
-  // Becomes true if the format lists each edge of an undirected graph once.
-  bool is_undirected = false;
 
   void report_file_progress(const std::filesystem::path& path, double completed_share) const;
 };

@@ -114,6 +114,13 @@ std::filesystem::path select_split_directory(const std::filesystem::path& parent
 
 void import_ogb_directory(const std::filesystem::path& directory, const std::string& split_name,
                           ImportContext& context) {
+  if (!context.is_direction_stated) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: the files of an OGB dataset do not record whether an edge also stands for its reverse; "
+                "pass --undirected or --directed (OGB's loader adds the reverse edges of ogbn-products and "
+                "ogbn-proteins, and not those of ogbn-arxiv and ogbn-papers100M)",
+                directory.native());
+  }
   const std::filesystem::path split_directory = select_split_directory(directory / "split", split_name);
   const NodeSet nodes = std::filesystem::exists(directory / "raw" / "data.npz")
                             ? import_binary_arrays(directory / "raw", context)
@@ -127,14 +134,6 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
       splits.read_id_list(open_id_list(get_table_path(split_directory, name), {.has_header = false}), split);
     }
     splits.write_index_files();
-  }
-  // The files do not record direction. OGB's loader adds the reverse edges of ogbn-products and
-  // ogbn-proteins, which are the only datasets with these splits.
-  const std::string name = split_directory.filename();
-  context.is_undirected = name == "sales_ranking" || name == "species";
-  if (context.is_undirected) {
-    context.notes.push_back(
-        fmt::format("The split {} belongs to an undirected graph of OGB, so --undirected is implied.", name));
   }
 }
 

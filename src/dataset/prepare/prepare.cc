@@ -142,7 +142,7 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
   EdgeSummary summary = summarize_edges(edges, workspace);
   info.has_edge_weights = edges.has_weights();
   info.has_negative_edge_weights = summary.has_negative_weights;
-  const bool adds_reverse_edges = options.is_undirected && !summary.is_symmetric;
+  const bool adds_reverse_edges = options.is_undirected.value_or(false) && !summary.is_symmetric;
 
   progress.begin_phase("sorting edges", 0.18, (summary.is_symmetric ? 2 : 3) * edges.get_edge_count());
   Sharding sharding =
@@ -165,15 +165,18 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
 }
 
 void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, PrepareResult& result) {
-  if (options.is_undirected) {
+  const bool is_undirected = options.is_undirected.value_or(false);
+  if (is_undirected) {
     result.notes.push_back(
         fmt::format("--undirected added {} reverse edges.", result.info.edge_count - input_edge_count));
   }
   if (result.info.is_symmetric) {
     result.notes.emplace_back("The graph is symmetric: every edge has its reverse.");
-  } else if (options.is_undirected) {
+  } else if (is_undirected) {
     result.notes.emplace_back(
         "The graph is not symmetric: some edges and their reverses have different weights.");
+  } else if (options.is_undirected.has_value()) {
+    result.notes.emplace_back("The graph is not symmetric, and values flow only from source to destination.");
   } else {
     result.notes.emplace_back(
         "The graph is not symmetric, and values flow only from source to destination. If its edges have no "
@@ -190,23 +193,24 @@ struct ConvertedInput {
   fs::path directory;
   std::vector<std::string> notes;
   FeatureNameHashes feature_name_hashes;
-  bool is_undirected = false;
 };
 
 ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
   fs::create_directory(import_directory);
   ThreadPool pool(get_thread_count(options));
-  ImportContext context{import_directory,           pool,
-                        options.memory_limit_bytes, options.allows_negative_weights,
-                        options.report_progress,    options.min_sparse_feature_count};
+  ImportContext context{import_directory,
+                        pool,
+                        options.memory_limit_bytes,
+                        options.allows_negative_weights,
+                        options.report_progress,
+                        options.min_sparse_feature_count,
+                        options.is_undirected.has_value()};
   fs::path directory = import_input(options.input_path, options.import_options, context);
-  return {std::move(directory), std::move(context.notes), hash_feature_names(context.feature_names),
-          context.is_undirected};
+  return {std::move(directory), std::move(context.notes), hash_feature_names(context.feature_names)};
 }
 
-PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput& input,
+PrepareResult prepare_numpy_layout(const PrepareOptions& options, const ConvertedInput& input,
                                    StagingDirectory& staging) {
-  options.is_undirected |= input.is_undirected;
   const fs::path& input_directory = input.directory;
   const NpyReader features = open_features(input_directory);
   const auto node_count = static_cast<uint32_t>(features.get_row_count());

@@ -28,8 +28,9 @@ struct PrepareOptions {
   uint32_t min_sparse_feature_count = 0;
   // The user's own partition: a .npy file, or a text file with one integer per line, in input order.
   std::filesystem::path assignment_file;
-  // Adds the reverse of every edge whose reverse is missing.
-  bool is_undirected = false;
+  // Adds the reverse of every edge whose reverse is missing. Absent means false, except that OGB input, whose
+  // format leaves the direction open, is then refused.
+  std::optional<bool> is_undirected;
   // Off because GCN's normalization turns a negative weight into NaN. Other models accept one.
   bool allows_negative_weights = false;
   // Seeds the partitioner and, where the input has no split files, the split.
