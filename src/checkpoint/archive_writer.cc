@@ -120,7 +120,7 @@ void ArchiveWriter::delete_old_entries(const std::string& published_name) {
     file_system_.sync_directory(directory_);
   }
   for (const std::string& name : file_system_.list_directory(directory_)) {
-    if (name.starts_with(kPartialPrefix) && name <= get_partial_name(published_name)) {
+    if (name.starts_with(kPartialPrefix) && !is_older_archive_entry(get_partial_name(published_name), name)) {
       file_system_.remove_path(directory_ / name);
     }
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
 #include "checkpoint/piece_writer.h"
@@ -84,12 +86,20 @@ std::string get_archive_entry_name(Step step, Generation generation) {
   return fmt::format("{}{:010}-generation-{:06}", kArchiveEntryPrefix, step, generation);
 }
 
+bool is_older_archive_entry(std::string_view left, std::string_view right) {
+  const auto get_order = [](std::string_view name) {
+    return std::pair(name.substr(name.rfind('-') + 1), name);
+  };
+  return get_order(left) < get_order(right);
+}
+
 std::vector<std::string> list_archive_entries(FileSystem& file_system,
                                               const std::filesystem::path& directory) {
   std::vector<std::string> names = file_system.list_directory(directory);
   std::erase_if(names, [](const std::string& name) {
     return !name.starts_with(kArchiveEntryPrefix) || name.size() != get_archive_entry_name(0, 0).size();
   });
+  std::ranges::sort(names, is_older_archive_entry);
   return names;
 }
 

@@ -30,8 +30,12 @@ struct StoredCheckpoint {
 // Throws kNotFound, kInvalidArgument if `path` is ambiguous, or kCorruption.
 StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path);
 
-// The name of a checkpoint directory in a job's archive. Names sort by step, then by generation.
+// The name of a checkpoint directory in a job's archive.
 std::string get_archive_entry_name(Step step, Generation generation);
+
+// Orders such names by generation, then by step. A checkpoint that was archived but never saved may have a
+// higher step than those of the generation that recovered from it.
+bool is_older_archive_entry(std::string_view left, std::string_view right);
 
 // The names of the complete checkpoints in a job's archive, oldest first.
 std::vector<std::string> list_archive_entries(FileSystem& file_system,

@@ -22,10 +22,10 @@ void add_piece(ArchiveWriter& archive, Step step, const EncodedPiece& encoded) {
 }
 
 void archive_partition(FileSystem& file_system, const std::filesystem::path& directory, PartitionId partition,
-                       Step step, const std::string& job_id = kJobId) {
+                       Step step, const std::string& job_id = kJobId, Generation generation = 1) {
   proto::Manifest manifest;
   manifest.set_job_id(job_id);
-  manifest.set_generation(1);
+  manifest.set_generation(generation);
   manifest.mutable_partition_map()->set_partition_count(kPartitionCount);
   ArchiveWriter writer(file_system, directory, manifest, partition, /*keep_count=*/2);
   if (partition == 0) {
@@ -37,9 +37,9 @@ void archive_partition(FileSystem& file_system, const std::filesystem::path& dir
 
 class ArchiveTest : public testing::Test {
  protected:
-  void archive_checkpoint(Step step, const std::string& job_id = kJobId) {
+  void archive_checkpoint(Step step, const std::string& job_id = kJobId, Generation generation = 1) {
     for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-      archive_partition(file_system_, "archive", partition, step, job_id);
+      archive_partition(file_system_, "archive", partition, step, job_id, generation);
     }
   }
 
@@ -73,6 +73,21 @@ TEST_F(ArchiveTest, KeepsTheLatestCheckpointsAndNoAbandonedOne) {
               ElementsAre("step-0000000100-generation-000001", "step-0000001000-generation-000001"));
   EXPECT_EQ(find_step("archive/job-1"), 1000);
   EXPECT_EQ(find_step("archive/job-1/step-0000000100-generation-000001"), 100);
+}
+
+TEST_F(ArchiveTest, ALaterGenerationReplacesHigherStepsThatWereNeverSaved) {
+  archive_checkpoint(110);
+  archive_checkpoint(120);
+  archive_partition(file_system_, "archive", 0, 130);
+  archive_checkpoint(105, kJobId, /*generation=*/2);
+  EXPECT_THAT(file_system_.list_directory("archive/job-1"),
+              ElementsAre("step-0000000105-generation-000002", "step-0000000120-generation-000001"));
+  EXPECT_EQ(find_step("archive/job-1"), 105);
+
+  // A worker of the first generation that was paused finishes late.
+  archive_checkpoint(140);
+  archive_checkpoint(150);
+  EXPECT_EQ(find_step("archive/job-1"), 105);
 }
 
 TEST_F(ArchiveTest, WritesAHistoryPieceOnceAndListsItInEveryLaterCheckpoint) {
