@@ -163,7 +163,7 @@ class Benchmark:
         flags += ["--steps", case.step_count, "--dropout", 0.1]
         flags += ["--checkpoint-interval", case.checkpoint_interval]
         flags += [*case.flags.split(), *extra_flags]
-        plan = json.loads(self.run_command("plan", *flags, "--json"))
+        plan = json.loads(self.run_command("plan", *flags, "--loopback", "--json"))
         with tempfile.TemporaryDirectory(dir=self.directory) as scratch:
             start_time = time.monotonic()
             host_bytes = measure_host_memory(self.make_command("train", *flags, "--output", scratch))

@@ -41,6 +41,37 @@ of a hub, and a training share of 0.3. Both are now counted. The bytes per edge 
 mappings of a running worker, and the process's own 24 MiB from the 3,000-node job.
 
 [docs/benchmarks.md](../docs/benchmarks.md#the-accuracy-of-plan) has the ratios. No constant was adjusted after those
-runs. Off loopback the memory is 55 to 70 MB too low at 64 workers; TLS connections are the untested guess. With 16 threads
+runs. With 16 threads
 per worker on a host at a load of 400, the real-size step was 0.71, and with the workers' cores shared the others were
 0.47 to 0.83: processor time is the right measure only for a job that has its cores.
+
+## Memory with many workers
+
+On 920 machines the largest worker took about 106 MB. `plan` gave 0.49 of that from sizes, and 0.70 to 0.82 from a
+dataset at about 1,000. Two terms were missing, and neither showed on loopback with a dataset.
+
+**Connections.** A TLS connection has two record buffers of 81 KiB, OpenSSL's own buffers and its session; a loopback
+connection has one buffer of 16 KiB. The same job ran both ways in one network namespace: a million nodes, hidden 32,
+24 steps with checkpoints, once each on a loaded host.
+
+| Workers | Median worker on loopback | With TLS | Predicted before |
+|---|---|---|---|
+| 8 | 149.9 MiB | 152.5 MiB | 156.6 MiB |
+| 48 | 50.1 MiB | 59.1 MiB | 49.0 MiB |
+
+That gave 24 and 192 KiB per connection. The number of connections comes from the functions that choose the routes:
+every other worker up to about 100 workers, and about 110 with relaying, however many neighbors there are. A term per
+neighbor would have been seven times too large at 920 workers.
+
+**The hub.** From sizes, every partition was the mean one. The owner of the road-sensor graph's largest hub has 55,000
+halo rows at 20 million nodes, against a mean of 7,600 at 920 workers. `--max-degree` now puts such a node in one partition.
+
+The check used 160 workers with TLS and relaying, on the same graph plus a hub of 55,000 neighbors. No constant was
+adjusted afterwards.
+
+| Worker | Measured | Predicted | Without connections |
+|---|---|---|---|
+| The hub's | 97.2 MiB | 97.9 MiB | 82.7 MiB |
+| Median | 42.5 MiB | 48.9 MiB | 33.7 MiB |
+
+The leader's estimate for placement omits connections, because it counts no neighbors.

@@ -52,6 +52,18 @@ size_t choose_paired_hop_count(uint32_t partition_count, RoundSize size, uint32_
   return choose_hop_count(divide_rounding_up(partition_count, modulus), size);
 }
 
+// The first hops of the residues lead into different classes, and the other hops have the same peers.
+double count_route_peers(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {
+  const size_t hop_count =
+      should_relay(partition_count, size) ? choose_paired_hop_count(partition_count, size, modulus) : 1;
+  const size_t radix = compute_radix(divide_rounding_up(partition_count, modulus), hop_count);
+  return hop_count == 1 ? size.payload_count : static_cast<double>((modulus + hop_count - 1) * (radix - 1));
+}
+
+RoundSize get_setup_round_size(uint32_t partition_count) {
+  return {.payload_count = partition_count - 1.0, .is_single_use = true};
+}
+
 }  // namespace
 
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
@@ -70,6 +82,13 @@ double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size
   const size_t hop_count = choose_paired_hop_count(partition_count, size, modulus);
   const double radix = compute_radix(divide_rounding_up(partition_count, modulus), hop_count);
   return 1 + static_cast<double>(hop_count - 1) * (1 - 1 / radix);
+}
+
+double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus) {
+  return std::min(partition_count - 1.0,
+                  count_route_peers(partition_count, get_setup_round_size(partition_count), 1) +
+                      count_route_peers(partition_count, size, 1) +
+                      (modulus > 1 ? count_route_peers(partition_count, size, modulus) : 0));
 }
 
 AllToAll::AllToAll(Transport& transport, const std::vector<PartitionId>& neighbors, uint64_t round_byte_count,
@@ -196,8 +215,7 @@ std::vector<Bytes> exchange_with_all(Transport& transport, std::vector<Bytes> pa
   Bytes own_payload = std::move(payloads[partition]);
   payloads.erase(payloads.begin() + partition);
 
-  AllToAll all_to_all(transport, std::move(others),
-                      RoundSize{.payload_count = partition_count - 1.0, .is_single_use = true});
+  AllToAll all_to_all(transport, std::move(others), get_setup_round_size(partition_count));
   all_to_all.start_round(kSetupTag, std::move(payloads), traffic);
   std::vector<Bytes> received = all_to_all.finish_round(kSetupTag);
   received.insert(received.begin() + partition, std::move(own_payload));

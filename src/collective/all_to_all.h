@@ -30,6 +30,10 @@ RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64
 // relaying.
 double estimate_hops_per_payload(uint32_t partition_count, const RoundSize& size, uint32_t modulus);
 
+// About how many partitions exchange messages with one partition in a job that has exchange_with_all, rounds
+// without a Pairing, and rounds with every residue of `modulus`.
+double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint32_t modulus);
+
 // Payloads go directly to their receivers when they are large or the partitions are few. Otherwise they are
 // combined and relayed, which bounds connections and messages per partition.
 //

@@ -28,6 +28,8 @@ constexpr double kBytesPerListedEdge = 5;
 constexpr double kPredictorBytesPerSavedByte = 8;
 // At the sender, in the transport and at the receiver.
 constexpr double kFrameCopyCount = 3;
+// The other members of an all-reduce group.
+constexpr double kMaxReductionPeerCount = 15;
 
 // The sizes that the formulas share, with padded widths.
 struct JobShape {
@@ -89,17 +91,33 @@ struct JobShape {
   RowFormat format;
 };
 
+// The rounds that exchange rows in a step.
+double get_round_count(const JobShape& job) { return job.is_stale ? 1 : std::max(2 * job.points, 1.0); }
+
+double get_mean_step_bytes(const JobShape& job, const JobLayout& layout) {
+  return 2 * layout.mean_halo_row_count * job.get_step_bytes_per_slot();
+}
+
+RoundSize estimate_round_size(const JobShape& job, const JobLayout& layout) {
+  return {layout.mean_neighbor_count, get_mean_step_bytes(job, layout) / std::max(get_round_count(job), 2.0)};
+}
+
 // A worker relays an equal share of the rows of all workers, however many it has itself.
 double estimate_boundary_bytes(const JobShape& job, const JobLayout& layout) {
-  const double round_count = job.is_stale ? 1 : std::max(2 * job.points, 1.0);
-  const double mean_bytes = 2 * layout.mean_halo_row_count * job.get_step_bytes_per_slot();
-  const double hop_count = estimate_hops_per_payload(
-      layout.partition_count, {layout.mean_neighbor_count, mean_bytes / std::max(round_count, 2.0)},
-      static_cast<uint32_t>(job.phases));
+  const double hop_count = estimate_hops_per_payload(layout.partition_count, estimate_round_size(job, layout),
+                                                     static_cast<uint32_t>(job.phases));
   const double header_bytes =
-      job.points > 0 ? kPayloadHeaderBytes * round_count * layout.mean_neighbor_count / job.phases : 0;
-  return job.get_slot_count() * job.get_step_bytes_per_slot() + (hop_count - 1) * mean_bytes +
-         hop_count * header_bytes;
+      job.points > 0 ? kPayloadHeaderBytes * get_round_count(job) * layout.mean_neighbor_count / job.phases
+                     : 0;
+  return job.get_slot_count() * job.get_step_bytes_per_slot() +
+         (hop_count - 1) * get_mean_step_bytes(job, layout) + hop_count * header_bytes;
+}
+
+// Reductions have their own connections.
+double estimate_connection_count(const JobShape& job, const JobLayout& layout) {
+  return estimate_peer_count(layout.partition_count, estimate_round_size(job, layout),
+                             static_cast<uint32_t>(job.phases)) +
+         std::min(layout.partition_count - 1.0, kMaxReductionPeerCount);
 }
 
 // The samples of the drift predictors, in bf16.
@@ -244,6 +262,7 @@ ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& 
           .boundary_bytes_per_step = static_cast<uint64_t>(estimate_boundary_bytes(job, layout)),
           .all_reduce_bytes_per_step =
               8 * get_weight_count(spec) * (layout.partition_count - 1) / layout.partition_count,
+          .connection_count = static_cast<uint64_t>(estimate_connection_count(job, layout)),
           .core_seconds_per_step =
               estimate_core_seconds(job, spec.config.correction) * get_relative_step_time(spec.config)};
 }

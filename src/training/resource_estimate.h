@@ -21,11 +21,12 @@ struct JobLayout {
 double get_training_share(const DatasetInfo& info);
 
 struct ResourceEstimate {
-  uint64_t memory_bytes = 0;  // peak resident size, loading and checkpoints included
+  uint64_t memory_bytes = 0;  // peak resident size, with loading and checkpoints, without connections
   uint64_t checkpoint_bytes = 0;
   uint64_t result_bytes = 0;             // what the final checkpoint adds
   uint64_t boundary_bytes_per_step = 0;  // with those relayed for others
   uint64_t all_reduce_bytes_per_step = 0;
+  uint64_t connection_count = 0;  // to other workers
   // On one nominal core with this host's instruction set. It ranks partitions; `plan` calibrates it.
   double core_seconds_per_step = 0;
 };

@@ -117,6 +117,26 @@ def test_plan_counts_relayed_rows():
     assert plan_boundary_bytes(1000) > 1.5 * plan_boundary_bytes(64)
 
 
+def test_plan_from_sizes_gives_the_largest_hub_to_one_worker():
+    sizes = ["--nodes", 20_000_000, "--edges", 352_000_000, "--workers", 1000]
+    plan, plan_without_hub = run_plan(*sizes), run_plan(*sizes, "--max-degree", 0)
+    assert (plan["partitions"][-1]["node_count"], plan["partitions"][-1]["halo_row_count"]) == (1, 55_499)
+    assert plan["memory_bytes"] > 1.2 * plan_without_hub["memory_bytes"]
+    assert plan["load_imbalance"] > 1.3 > plan_without_hub["load_imbalance"] == pytest.approx(1)
+    assert run_plan(*sizes[:-1], 64)["load_imbalance"] == pytest.approx(1, abs=0.001)
+
+
+def test_plan_counts_the_memory_of_connections():
+    def plan_tls_bytes(worker_count):
+        sizes = ["--nodes", 20_000 * worker_count, "--edges", 400_000 * worker_count]
+        flags = [*sizes, "--workers", worker_count, "--hidden", 32]
+        return run_plan(*flags)["memory_bytes"] - run_plan(*flags, "--loopback")["memory_bytes"]
+
+    assert plan_tls_bytes(1) == 0
+    # Relaying keeps the connections far below one per worker.
+    assert 0 < plan_tls_bytes(64) < plan_tls_bytes(1000) < 5 * plan_tls_bytes(64)
+
+
 @pytest.mark.parametrize(("node_count", "file_name"), [(500, "parts.txt"), (40_000, "parts.npy")])
 def test_a_job_with_one_worker_per_part_gets_the_users_assignment(tmp_path, node_count, file_name):
     generate_graph(tmp_path / "graph", node_count, "--features", 2)

@@ -24,15 +24,21 @@ using Json = nlohmann::ordered_json;
 
 // The text output lists at most this many partitions, the most loaded ones.
 constexpr size_t kMaxPrintedPartitionCount = 16;
+// The node count of the road-sensor graph over its largest degree.
+constexpr uint64_t kNodesPerHubNeighbor = 360;
 // Of a worker's threads. See journal/plan.md for both.
 constexpr double kParallelEfficiency = 0.85;
 // The processor time to send one byte and receive another, through TCP and TLS.
 constexpr double kNetworkCoreSecondsPerByte = 6e-9;
+// The buffers of one connection to another worker. See journal/plan.md.
+constexpr uint64_t kLoopbackConnectionBytes = 24 << 10;
+constexpr uint64_t kTlsConnectionBytes = 192 << 10;
 
 struct PlanOptions {
   std::string dataset_location;
   int worker_count = 0;
   double network_mbit_per_second = 10000;
+  bool uses_loopback = false;
   bool prints_json = false;
   bool skips_timing = false;
   std::filesystem::path assignment_directory;
@@ -43,6 +49,7 @@ struct PlanOptions {
   double cut_edge_share = 0.09;
   double halo_rows_per_node = 0.35;
   double training_share = 0.2;
+  std::optional<uint64_t> max_degree;
 };
 
 struct PlannedGraph {
@@ -97,6 +104,24 @@ uint32_t estimate_neighbor_count(uint64_t halo_row_count, int worker_count) {
                      -std::expm1(-static_cast<double>(halo_row_count) / kRowsPerGroup / other_count));
 }
 
+// The partition of the node with the most neighbors, which lie anywhere in the graph. A node is never split,
+// and other nodes fill the partition up to the load of `typical`.
+PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degree, uint32_t worker_count) {
+  const uint64_t halo_row_count = degree * (worker_count - 1) / worker_count;
+  const double hub_load = compute_partition_load({1, degree, halo_row_count, halo_row_count});
+  const double other_share = std::max(1 - hub_load / typical.load, 0.0);
+  PartitionSize size = scale_partition_size(typical, static_cast<uint64_t>(other_share * typical.node_count));
+  const auto reader_count = static_cast<uint32_t>(std::min<uint64_t>(halo_row_count, worker_count - 1));
+  size.boundary_slot_count = size.halo_row_count + reader_count;
+  size.neighbor_count = std::max(typical.neighbor_count, reader_count);
+  size.node_count += 1;
+  size.edge_count += degree;
+  size.cut_edge_count += halo_row_count;
+  size.halo_row_count += halo_row_count;
+  size.load = compute_partition_load(size);
+  return size;
+}
+
 PlannedGraph divide_sizes(const PlanOptions& options) {
   if (options.info.node_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
@@ -111,7 +136,13 @@ PlannedGraph divide_sizes(const PlanOptions& options) {
   size.load = compute_partition_load(size);
   DatasetInfo info = options.info;
   info.train_count = static_cast<uint64_t>(options.training_share * info.node_count);
-  return {info, std::vector(options.worker_count, size), std::nullopt,
+  std::vector partitions(options.worker_count, size);
+  const uint64_t max_degree =
+      std::min(options.max_degree.value_or(info.node_count / kNodesPerHubNeighbor), info.edge_count);
+  if (options.worker_count > 1 && max_degree > 0) {
+    partitions.back() = estimate_hub_partition(size, max_degree, options.worker_count);
+  }
+  return {info, std::move(partitions), std::nullopt,
           [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
 }
 
@@ -150,6 +181,7 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
   // Boundary rows travel during the computation; the all-reduce follows it.
   const double step_seconds = std::max(compute_seconds, seconds_per_byte * estimate.boundary_bytes_per_step) +
                               seconds_per_byte * estimate.all_reduce_bytes_per_step;
+  const uint64_t connection_bytes = options.uses_loopback ? kLoopbackConnectionBytes : kTlsConnectionBytes;
   return {{"partition", partition},
           {"node_count", size.node_count},
           {"edge_count", size.edge_count},
@@ -157,7 +189,7 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
           {"halo_row_count", size.halo_row_count},
           {"neighbor_count", size.neighbor_count},
           {"load", size.load},
-          {"memory_bytes", estimate.memory_bytes},
+          {"memory_bytes", estimate.memory_bytes + estimate.connection_count * connection_bytes},
           {"checkpoint_bytes", estimate.checkpoint_bytes},
           {"result_bytes", estimate.result_bytes},
           {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
@@ -274,6 +306,8 @@ void add_size_flags(CLI::App& command, CLI::Option* dataset_option, PlanOptions&
   add_size_flag("--halo-rows-per-node", options.halo_rows_per_node, "Copies on other partitions per node", 0,
                 kMaxWorkerCount)
       ->capture_default_str();
+  add_size_flag("--max-degree", options.max_degree, "Neighbors of the largest hub (default: --nodes / 360)",
+                0, kMaxNodeCount);
   add_size_flag("--training-share", options.training_share, "Share of the nodes in the training split", 0, 1)
       ->capture_default_str();
 }
@@ -288,6 +322,8 @@ void add_plan_command(CLI::App& app) {
   command->add_option("--network-mbit", options->network_mbit_per_second, "Each worker's bandwidth in Mbit/s")
       ->capture_default_str()
       ->check(make_range_validator(0.001, 1e9));
+  command->add_flag("--loopback", options->uses_loopback,
+                    "Assume one host, as under train, where connections need no TLS buffers");
   command->add_flag("--json", options->prints_json, "Print JSON, with every partition");
   command->add_flag("--skip-timing", options->skips_timing,
                     "Assume a Zen 5 core instead of timing the trainer");

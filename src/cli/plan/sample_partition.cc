@@ -83,16 +83,22 @@ SamplePartition read_sample_partition(const Dataset& dataset, const PartitionMap
   return sample;
 }
 
-SamplePartition generate_sample_partition(const DatasetInfo& info, const PartitionSize& size,
-                                          uint32_t node_count) {
+PartitionSize scale_partition_size(const PartitionSize& size, uint64_t node_count) {
   const double scale = static_cast<double>(node_count) / static_cast<double>(size.node_count);
   const auto scale_count = [&](uint64_t count) {
     return static_cast<uint64_t>(std::llround(scale * static_cast<double>(count)));
   };
-  const uint64_t edge_count = scale_count(size.edge_count);
+  return {node_count, scale_count(size.edge_count), scale_count(size.cut_edge_count),
+          scale_count(size.halo_row_count)};
+}
+
+SamplePartition generate_sample_partition(const DatasetInfo& info, const PartitionSize& size,
+                                          uint32_t node_count) {
+  const PartitionSize scaled_size = scale_partition_size(size, node_count);
+  const uint64_t edge_count = scaled_size.edge_count;
   SamplePartition sample;
-  sample.cut_edge_count = scale_count(size.cut_edge_count);
-  sample.halo_row_count = std::min(scale_count(size.halo_row_count), sample.cut_edge_count);
+  sample.cut_edge_count = scaled_size.cut_edge_count;
+  sample.halo_row_count = std::min(scaled_size.halo_row_count, sample.cut_edge_count);
   ShardData& data = sample.data;
   data.edge_offsets = {0};
   for (uint64_t node = 0; node < node_count; ++node) {

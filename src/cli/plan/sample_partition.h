@@ -20,6 +20,9 @@ struct SamplePartition {
 SamplePartition read_sample_partition(const Dataset& dataset, const PartitionMap& map, PartitionId partition,
                                       uint32_t node_count);
 
+// `node_count` nodes, with the edges, cut edges and halo rows per node of `size`.
+PartitionSize scale_partition_size(const PartitionSize& size, uint64_t node_count);
+
 // Has the proportions of `size`, and edges as local as a road network's.
 SamplePartition generate_sample_partition(const DatasetInfo& info, const PartitionSize& size,
                                           uint32_t node_count);

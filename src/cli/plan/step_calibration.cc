@@ -32,15 +32,6 @@ struct StepTimes {
   double max_seconds = 0;
 };
 
-PartitionSize scale_size(const PartitionSize& size, uint64_t node_count) {
-  const double scale = static_cast<double>(node_count) / static_cast<double>(size.node_count);
-  const auto scale_count = [&](uint64_t count) {
-    return static_cast<uint64_t>(scale * static_cast<double>(count));
-  };
-  return {node_count, scale_count(size.edge_count), scale_count(size.cut_edge_count),
-          scale_count(size.halo_row_count)};
-}
-
 // Nothing but updates runs, and the weights hardly change, so that no sample can diverge.
 JobConfig make_sample_config(JobConfig config) {
   config.steps = kWarmUpStepCount + kTimedStepCount;
@@ -95,10 +86,10 @@ std::optional<StepCalibration> calibrate_step_time(const ModelSpec& spec, const 
   };
   uint64_t node_count = size.node_count;
   while (node_count > kMinSampleNodeCount &&
-         !is_within(scale_size(size, node_count), kSampleStepSeconds, kSampleBytes)) {
+         !is_within(scale_partition_size(size, node_count), kSampleStepSeconds, kSampleBytes)) {
     node_count /= 2;
   }
-  if (!is_within(scale_size(size, node_count), kMaxStepSeconds, kMaxTotalBytes / 2)) {
+  if (!is_within(scale_partition_size(size, node_count), kMaxStepSeconds, kMaxTotalBytes / 2)) {
     return std::nullopt;
   }
   const SamplePartition sample = make_sample(node_count);
