@@ -90,7 +90,10 @@ which take one `pwrite` each (13 of the 28 CPU seconds in the last row are syste
 | ogbn-products, ogbn-proteins | Half of the edges, with a note to pass `--undirected` | OGB input needs `--undirected` or `--directed`. The direction is in a table inside OGB's Python package, not in the download. Recognizing the two by their split's name lost half the edges of a renamed split or of another dataset in that layout |
 | A column `distance` or `cost` | The weight, so the farthest neighbor counted most | Unused unless named |
 | `predict` on a table with its columns in another order | Wrong predictions without a message | Refused |
+| `predict` on columns with other names, or on an asymmetric dataset with a model of a symmetric graph | Possibly wrong predictions, with a warning | Refused without `--allow-mismatch` |
+| A column `speed` in the labels and also in the table of nodes | The label was a feature too | Refused without `--feature-columns` |
+| `labels.npy` with -1 and 1, and no split files | Every -1 was unlabeled, so the model learned a constant and scored 100% | Refused without `--task` |
 
-For the last, the dataset stores two hashes of the names instead of the names, because its description is part of
+For the columns, the dataset stores two hashes of the names instead of the names, because its description is part of
 each job's record in etcd and it may have 2^20 features. The price is that `predict` cannot reorder the columns
 itself. The hashes are outside the checksum, so a graph still has one checksum in every input format.

@@ -36,6 +36,27 @@ TEST_F(NodeTableImportTest, NeverMakesFeaturesOfMasksOrOfLabelsInAnotherFile) {
   EXPECT_THAT(read_values("valid_index.npy"), ElementsAre(1));
 }
 
+TEST_F(NodeTableImportTest, RefusesAFeatureWithTheNameOfTheLabelsInAnotherFile) {
+  write_input("nodes.csv", "id,lanes,Speed\n7,1,50.5\n42,2,30\n900,3,80\n");
+  write_input("labels.csv", "id,speed\n7,50.5\n42,30\n");
+  expect_error("column \"Speed\" would be a feature");
+
+  options_.feature_columns = {"lanes"};
+  import_files();
+  EXPECT_THAT(read_values("features.npy"), ElementsAre(1, 2, 3));
+}
+
+TEST_F(NodeTableImportTest, OneOfSeveralLabelsIsEnoughForASplit) {
+  options_.label_columns = {"a", "b"};
+  write_input("labels.csv", "id,a,b\n7,1,\n42,0,1\n900,,\n");
+  write_input("train_nodes.txt", "7\n42\n");
+  import_files();
+  EXPECT_THAT(read_values("train_index.npy"), ElementsAre(0, 1));
+
+  write_input("train_nodes.txt", "7\n900\n");
+  expect_error("has no label");
+}
+
 TEST_F(NodeTableImportTest, ReadsYBesideXAsACoordinate) {
   write_input("nodes.csv", "id,x,y\n7,1,2\n42,3,4\n900,5,6\n");
   import_files();

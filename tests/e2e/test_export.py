@@ -203,7 +203,25 @@ def test_predict_refuses_feature_columns_in_another_order(tmp_path):
     np.testing.assert_allclose(*scores, atol=1e-5)
 
     write_nodes("id,years,salary,label", "{0},{1},{2},{3}")
-    assert "matched by position" in run_halograph(*predict).stderr
+    assert "have other names" in run_halograph(*predict, exit_status=1).stderr
+    run_halograph(*predict, "--allow-mismatch")
+    np.testing.assert_allclose(RunDirectory(tmp_path / "output").read_array("scores"), scores[1], atol=1e-5)
+
+
+def test_predict_scores_a_graph_that_lacks_a_class_of_the_model(tmp_path):
+    def write_graph(name, class_names):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "edges.csv").write_text("src,dst\n" + "".join(f"{i},{i}\n" for i in range(30)))
+        labels = [class_names[i % len(class_names)] for i in range(30)]
+        rows = [f"{i},{'abc'.index(label) - 1},{label}\n" for i, label in enumerate(labels)]
+        (tmp_path / name / "nodes.csv").write_text("id,f,label\n" + "".join(rows))
+        return tmp_path / name
+
+    run_halograph(
+        "train", write_graph("all", "abc"), "--workers", 1, "--steps", 50, "--output", tmp_path / "run"
+    )
+    run_halograph("predict", tmp_path / "run", write_graph("some", "bc"), "--output", tmp_path / "output")
+    assert json.loads((tmp_path / "output/summary.json").read_text())["validation_accuracy"] == 1
 
 
 def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of_training(tmp_path):
@@ -224,8 +242,10 @@ def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of
 
     (graph / "features.csv").write_text(features + "0,9,0\n")
     run_halograph("prepare", graph, "--output", tmp_path / "dataset")
-    result = run_halograph("predict", tmp_path / "run", tmp_path / "dataset", "--output", tmp_path / "other")
-    assert "trained on a symmetric graph, but this one is not" in result.stderr
+    predict = ("predict", tmp_path / "run", tmp_path / "dataset", "--output", tmp_path / "other")
+    assert "symmetric graph, but this one is not" in run_halograph(*predict, exit_status=1).stderr
+    run_halograph(*predict, "--allow-mismatch")
+    assert RunDirectory(tmp_path / "other").read_array("predictions").shape == (20,)
 
 
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):

@@ -76,6 +76,7 @@ def predict_nodes(
     model: ModelChoice = "final",
     scores: bool = False,
     embeddings: bool = False,
+    allow_mismatch: bool = False,
     overwrite: bool = False,
     quiet: bool = False,
 ) -> Results:
@@ -86,6 +87,7 @@ def predict_nodes(
         "model": model,
         "scores": scores,
         "embeddings": embeddings,
+        "allow_mismatch": allow_mismatch,
         "overwrite": overwrite,
     }
     run_command("predict", [run_directory, dataset], flags, quiet=quiet)

@@ -22,21 +22,30 @@ struct PredictFlags {
   std::filesystem::path output_directory;
   int worker_count = 1;
   ResultSelection selection;
+  bool allows_mismatch = false;
   bool overwrites = false;
   ClientOptions client;
 };
 
-void check_feature_names(const FeatureNameHashes& training, const FeatureNameHashes& graph) {
-  if (!training.has_names() || !graph.has_names() || graph.ordered == training.ordered) {
-    return;
+// Throws kInvalidArgument where `graph` has the model's shape, but probably not the meaning of its input.
+void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo& graph, bool is_prepared) {
+  const FeatureNameHashes& training_names = training.feature_name_hashes;
+  const FeatureNameHashes& graph_names = graph.feature_name_hashes;
+  if (training_names.has_names() && graph_names.has_names() &&
+      graph_names.ordered != training_names.ordered) {
+    throw_error(ErrorCode::kInvalidArgument, "{}",
+                graph_names.unordered == training_names.unordered
+                    ? "the graph has the model's feature columns in another order; list them in the order of "
+                      "the training input with --feature-columns"
+                    : "the graph's feature columns have other names than the model's; rename them, or pass "
+                      "--allow-mismatch to match them by position");
   }
-  if (graph.unordered == training.unordered) {
+  // The direction of input files follows the training graph or a flag.
+  if (is_prepared && training.is_symmetric && !graph.is_symmetric) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the graph has the model's feature columns in another order; list them in the order of the "
-                "training input with --feature-columns");
+                "the model was trained on a symmetric graph, but this one is not; prepare it with "
+                "--undirected, or pass --allow-mismatch if its edges have a direction");
   }
-  print_notice(
-      "warning: the graph's feature columns have other names than the model's, and are matched by position");
 }
 
 // Returns the options with which input files get the shape and the edge directions of `training`.
@@ -45,6 +54,7 @@ PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo&
   options.task = options.task.value_or(training.task);
   options.output_count = training.output_count;
   options.min_sparse_feature_count = training.feature_count;
+  options.model_class_names = training.label_names;
   if (!options.is_undirected.has_value() && !input.is_prepared()) {
     options.is_undirected = training.is_symmetric;
     if (training.is_symmetric) {
@@ -63,12 +73,6 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
                 "outputs; where only the outputs differ, pass the graph's input files instead of a dataset",
                 training.feature_count, training.output_count, get_task_name(training.task),
                 graph.feature_count, graph.output_count, get_task_name(graph.task));
-  }
-  check_feature_names(training.feature_name_hashes, graph.feature_name_hashes);
-  if (training.is_symmetric && !graph.is_symmetric) {
-    print_notice(
-        "warning: the model was trained on a symmetric graph, but this one is not; if its edges have no "
-        "direction, prepare it with --undirected");
   }
   config.edge_weights = config.edge_weights && training.has_edge_weights;
   if (config.edge_weights && !graph.has_edge_weights) {
@@ -108,6 +112,9 @@ void run_predict_command(const PredictFlags& flags) {
   const std::string& location = environment.get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
+  if (!flags.allows_mismatch) {
+    check_graph_matches_training(training, graph, flags.input.is_prepared());
+  }
   const SavedJob job = run_inference(
       environment.get_client(), {location, flags.worker_count, "predict", spec, weights, flags.selection},
       staging.get_path());
@@ -140,6 +147,9 @@ void add_predict_command(CLI::App& app) {
       ->required();
   add_workers_flag(*command, flags->worker_count)->capture_default_str();
   add_result_flags(*command, flags->selection);
+  command->add_flag("--allow-mismatch", flags->allows_mismatch,
+                    "Match feature columns by position, and accept an asymmetric dataset for a model that "
+                    "was trained on a symmetric one");
   command->add_flag("--overwrite", flags->overwrites, "Replace earlier predictions in the directory");
   flags->input.add_to_command(*command);
   add_optional_cluster_flags(*command, flags->client);

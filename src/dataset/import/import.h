@@ -68,6 +68,7 @@ struct ImportContext {
   ProgressCallback report_progress;
   // As in PrepareOptions.
   uint32_t min_sparse_feature_count = 0;
+  std::vector<std::string> model_class_names;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
   // Receives facts that the user should read, such as the columns in use. One sentence each.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
@@ -141,6 +142,15 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
   if (columns.size() == 1) {
     class_names = find_class_names(table.table, columns[0], options, context);
   }
+  if (!class_names.empty() &&
+      std::ranges::includes(std::set(context.model_class_names.begin(), context.model_class_names.end()),
+                            class_names)) {
+    class_names = context.model_class_names;
+  }
+  std::map<std::string_view, float> class_indices;
+  for (size_t index = 0; index < class_names.size(); ++index) {
+    class_indices.emplace(class_names[index], static_cast<float>(index));
+  }
   write_label_names(table.table, columns.size() == 1 ? class_names : list_column_names(table.table, columns),
                     context);
   const auto parse_label = [&](const Row& row, size_t column) {
@@ -150,9 +160,7 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
     if (class_names.empty()) {
       return row.parse_optional_value(column);
     }
-    const std::string_view name = get_label_name(row.fields[column], options);
-    return static_cast<float>(std::lower_bound(class_names.begin(), class_names.end(), name) -
-                              class_names.begin());
+    return class_indices.at(get_label_name(row.fields[column], options));
   };
 
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
@@ -169,7 +177,7 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
         file.write_rows(rows, values);
         for (size_t index = 0; index < rows.size(); ++index) {
           is_labeled[rows[index].node] =
-              std::ranges::all_of(values.subspan(index * columns.size(), columns.size()),
+              std::ranges::any_of(values.subspan(index * columns.size(), columns.size()),
                                   [](float value) { return !std::isnan(value); });
         }
       });

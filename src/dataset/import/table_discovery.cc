@@ -19,17 +19,18 @@ struct FileRole {
   std::string_view name_pattern;
 };
 
-// A file gets the first role that matches, so "edge_features" is no table of node features.
+// A file gets the first role that matches, so "edge_features" is no table of node features, and "train_nodes"
+// no table of nodes.
 constexpr FileRole kFileRoles[] = {
     {"--edges", &TableOptions::edges_file, "edges?|edge[-_ ]?(list|index)|links"},
     {"", nullptr, "edge.*"},
+    {"--train-ids", &TableOptions::train_ids_file, "train([-_ ]?(ids?|idx|index|nodes))?"},
+    {"--valid-ids", &TableOptions::validation_ids_file, "val(id|idation)?([-_ ]?(ids?|idx|index|nodes))?"},
+    {"--test-ids", &TableOptions::test_ids_file, "test([-_ ]?(ids?|idx|index|nodes))?"},
     {"--nodes", &TableOptions::nodes_file, "nodes?|node[-_ ]?list|vertices"},
     {"--features", &TableOptions::features_file, "features?|feats?"},
     {"--labels", &TableOptions::labels_file, "labels?|targets?|classes"},
     {"--splits", &TableOptions::splits_file, "splits?"},
-    {"--train-ids", &TableOptions::train_ids_file, "train([-_ ]?(ids?|idx|index))?"},
-    {"--valid-ids", &TableOptions::validation_ids_file, "val(id|idation)?([-_ ]?(ids?|idx|index))?"},
-    {"--test-ids", &TableOptions::test_ids_file, "test([-_ ]?(ids?|idx|index))?"},
 };
 
 const FileRole* find_file_role(const std::string& stem) {

@@ -1,8 +1,10 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/edge_table.h"
 #include "dataset/import/feature_import.h"
+#include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/label_import.h"
 #include "dataset/import/node_collector.h"
@@ -89,6 +91,21 @@ NodeSet collect_nodes(const InputTables& tables, const TableOptions& options, Im
   return {std::move(collector).finish_dictionary(source, /*checks_spelling=*/!is_every_node_listed), source};
 }
 
+// The labels' own table excludes them from its features, but another table may hold a copy.
+void check_no_label_is_a_feature(const NodeTable& features, const NodeTable& labels) {
+  std::vector<std::string> label_names = list_column_names(labels.table, labels.label_columns);
+  std::ranges::transform(label_names, label_names.begin(), normalize_name);
+  for (const std::string& name : list_column_names(features.table, features.feature_columns)) {
+    const std::string normalized_name = normalize_name(name);
+    if (!normalized_name.empty() && std::ranges::count(label_names, normalized_name) > 0) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{}: column {} would be a feature, but {} has labels of that name; select the features "
+                  "with --feature-columns",
+                  features.table.get_path().native(), quote_text(name), labels.table.get_path().native());
+    }
+  }
+}
+
 void import_splits(const InputTables& tables, const NodeSet& nodes, std::vector<bool> is_labeled,
                    const TableOptions& options, ImportContext& context) {
   SplitImporter importer(nodes, std::move(is_labeled), context);
@@ -134,12 +151,18 @@ void select_files(const std::filesystem::path& input, TableOptions& options, Imp
 void import_tables(const std::filesystem::path& input, TableOptions options, ImportContext& context) {
   select_files(input, options, context);
   const InputTables tables = open_tables(options, context);
+  const NodeTable* features = tables.find_feature_table();
+  const NodeTable* labels =
+      tables.find_table([](const NodeTable& table) { return !table.label_columns.empty(); });
+  if (features != nullptr && labels != nullptr && features != labels && !features->feature_index_column &&
+      options.feature_columns.empty()) {
+    check_no_label_is_a_feature(*features, *labels);
+  }
   const NodeSet nodes = collect_nodes(tables, options, context);
   const uint64_t node_count = nodes.dictionary.get_node_count();
   nodes.dictionary.write_ids(context.output_directory / "node_ids.txt");
 
   // The node tables come first, because their errors are found sooner than those of the longer edge list.
-  const NodeTable* features = tables.find_feature_table();
   if (features != nullptr) {
     import_features(*features, nodes, context);
   }
@@ -148,8 +171,6 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
         *tables.nodes, nodes, /*allows_duplicates=*/false, context, [](const Row&, std::vector<char>&) {},
         [](std::span<const NodeRow>, std::span<const char>) {});
   }
-  const NodeTable* labels =
-      tables.find_table([](const NodeTable& table) { return !table.label_columns.empty(); });
   import_splits(
       tables, nodes,
       labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>(node_count),

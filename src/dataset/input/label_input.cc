@@ -42,6 +42,10 @@ struct LabelStatistics {
 
 // Why integer labels of one column may not be classes; empty if they are.
 std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_float_dtype) {
+  if (statistics.minimum == -1 && statistics.maximum == 1 && !statistics.has_class[0]) {
+    return "the labels are -1 and 1, but a negative class means unlabeled; write 0 for the class -1, or pass "
+           "--task multiclass if those nodes are unlabeled";
+  }
   const double class_count = std::ranges::count(statistics.has_class, true);
   const bool is_sparse = statistics.maximum >= std::max<double>(2 * class_count, kSmallClassCount);
   const bool is_class_range = statistics.minimum >= -1 && statistics.maximum < std::max(class_count, 2.0);
@@ -121,7 +125,9 @@ Task LabelInput::infer_task() const {
       ambiguity = find_class_ambiguity(statistics, labels_->get_header().type.kind == NpyKind::kFloat);
     }
   } else if (statistics.minimum < 0 || statistics.maximum > 1) {
-    ambiguity = "columns of whole numbers other than 0 and 1 need --task regression or --task multilabel";
+    ambiguity =
+        "columns of whole numbers other than 0 and 1 need --task regression, or --task multilabel if a "
+        "negative value means unlabeled";
   } else if (statistics.is_one_hot) {
     ambiguity = "every row has exactly one 1; pass --task multiclass or --task multilabel";
   }

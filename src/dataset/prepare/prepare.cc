@@ -198,13 +198,14 @@ struct ConvertedInput {
 ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
   fs::create_directory(import_directory);
   ThreadPool pool(get_thread_count(options));
-  ImportContext context{import_directory,
-                        pool,
-                        options.memory_limit_bytes,
-                        options.allows_negative_weights,
-                        options.report_progress,
-                        options.min_sparse_feature_count,
-                        options.is_undirected.has_value()};
+  ImportContext context{.output_directory = import_directory,
+                        .pool = pool,
+                        .memory_limit_bytes = options.memory_limit_bytes,
+                        .allows_negative_weights = options.allows_negative_weights,
+                        .report_progress = options.report_progress,
+                        .min_sparse_feature_count = options.min_sparse_feature_count,
+                        .model_class_names = options.model_class_names,
+                        .is_direction_stated = options.is_undirected.has_value()};
   fs::path directory = import_input(options.input_path, options.import_options, context);
   return {std::move(directory), std::move(context.notes), hash_feature_names(context.feature_names)};
 }
