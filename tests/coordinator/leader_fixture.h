@@ -41,7 +41,9 @@ class LeaderTest : public testing::Test {
   void commit_changes() {
     reconcile_cluster(state_);
     for (const std::vector<MetadataWrite>& transaction : take_pending_writes(state_)) {
+      EXPECT_LE(transaction.size(), 100);
       for (const MetadataWrite& write : transaction) {
+        written_byte_count_ += write.key.size() + write.value.value_or("").size();
         store_.erase(write.key);
         if (write.value) {
           store_[write.key] = *write.value;
@@ -202,6 +204,7 @@ class LeaderTest : public testing::Test {
 
   ClusterState state_;
   std::map<std::string, Bytes> store_;
+  size_t written_byte_count_ = 0;
   std::map<std::string, proto::Heartbeat> heartbeats_;
 };
 

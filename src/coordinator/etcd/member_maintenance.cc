@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 
 // A member that is only paused or cut off could still form a quorum later, so it is not removed early.
 constexpr Duration kRemovalTimeout = 30s;
-constexpr uint64_t kMinReclaimableBytes = uint64_t{16} << 20;
+// etcd maps the database, so its size also counts as resident memory.
+constexpr uint64_t kMinReclaimableBytes = uint64_t{4} << 20;
 // Defragmentation blocks a member, so the members take turns of this length.
 constexpr Duration kDefragmentationTurn = 2s;
 

@@ -113,7 +113,8 @@ struct Job {
   std::optional<proto::Manifest> manifest;
   std::optional<proto::Manifest> previous_manifest;
   bool is_manifest_changed = false;
-  std::set<std::string> stored_manifest_keys;
+  // The keys of the record and the manifests in the store, each with the keys of its segments.
+  std::map<std::string, std::set<std::string>> stored_keys;
   // The manifest was committed by an earlier leader, which may have reported it as saved.
   bool is_manifest_inherited = false;
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "coordinator/leader/job_entries.h"
 
 namespace halograph {
 namespace {
@@ -13,6 +14,7 @@ using Transaction = std::vector<MetadataWrite>;
 const std::string kClusterKey = "cluster";
 const std::string kJobPrefix = "jobs/";
 const std::string kManifestPrefix = "manifests/";
+const std::string kSegmentPrefix = "segments/";
 const std::string kTombstonePrefix = "tombstones/";
 const std::string kUserPrefix = "users/";
 const std::string kWorkerPrefix = "workers/";
@@ -43,10 +45,31 @@ void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
   worker.status_time = state.now;
 }
 
-void load_manifest(ClusterState& state, const std::string& key, proto::Manifest manifest) {
-  Job& job = state.jobs[manifest.job_id()];
-  job.stored_manifest_keys.insert(key);
-  job.previous_manifest = std::exchange(job.manifest, std::move(manifest));
+std::string get_segment_key(const std::string& job_id, const std::string& checksum) {
+  return fmt::format("{}{}/{}", kSegmentPrefix, job_id, checksum);
+}
+
+// `key` is that of a job's record or of one of its manifests.
+void load_job_entry(ClusterState& state, const std::map<std::string, Bytes>& contents,
+                    const std::string& key) {
+  const size_t id_offset = key.find('/') + 1;
+  const std::string job_id = key.substr(id_offset, key.find('/', id_offset) - id_offset);
+  Job& job = state.jobs[job_id];
+  std::set<std::string>& segment_keys = job.stored_keys[key];
+  const auto read_segment = [&](const std::string& checksum) {
+    const std::string& segment_key = *segment_keys.insert(get_segment_key(job_id, checksum)).first;
+    const auto segment = contents.find(segment_key);
+    if (segment == contents.end()) {
+      throw_error(ErrorCode::kCorruption, "metadata key {} refers to the missing key {}", key, segment_key);
+    }
+    return ByteView(segment->second);
+  };
+  const auto entry = parse_record<proto::JobEntry>(key, contents.at(key));
+  if (key.starts_with(kJobPrefix)) {
+    job.record = join_job_record(entry, read_segment);
+  } else {
+    job.previous_manifest = std::exchange(job.manifest, join_manifest(entry, read_segment));
+  }
 }
 
 void link_members(ClusterState& state, Job& job) {
@@ -64,24 +87,47 @@ void link_members(ClusterState& state, Job& job) {
   }
 }
 
-Transaction make_job_transaction(Job& job) {
-  Transaction writes = {{kJobPrefix + job.record.job_id(), job.record.SerializeAsString()}};
+std::set<std::string> list_stored_keys(const Job& job) {
   std::set<std::string> keys;
-  if (job.previous_manifest) {
-    keys.insert(get_manifest_key(*job.previous_manifest));
+  for (const auto& [entry_key, segment_keys] : job.stored_keys) {
+    keys.insert(entry_key);
+    keys.insert(segment_keys.begin(), segment_keys.end());
   }
-  if (job.manifest) {
-    keys.insert(get_manifest_key(*job.manifest));
-  }
+  return keys;
+}
+
+// Writes only the segments that the store lacks, and deletes those that no entry needs any more.
+Transaction make_job_transaction(Job& job) {
+  const std::string& job_id = job.record.job_id();
+  std::set<std::string> present_keys = list_stored_keys(job);
+  Transaction writes;
+  const auto write_entry = [&](const std::string& key, SplitEntry split) {
+    writes.push_back({key, split.entry.SerializeAsString()});
+    std::set<std::string>& segment_keys = job.stored_keys[key] = {};
+    for (auto& [checksum, data] : split.segments) {
+      const std::string& segment_key = *segment_keys.insert(get_segment_key(job_id, checksum)).first;
+      if (present_keys.insert(segment_key).second) {
+        writes.push_back({segment_key, std::move(data)});
+      }
+    }
+  };
+  write_entry(kJobPrefix + job_id, split_job_record(job.record));
   if (std::exchange(job.is_manifest_changed, false)) {
-    writes.push_back({get_manifest_key(*job.manifest), job.manifest->SerializeAsString()});
+    write_entry(get_manifest_key(*job.manifest), split_manifest(*job.manifest));
   }
-  for (const std::string& key : job.stored_manifest_keys) {
-    if (!keys.contains(key)) {
+  std::erase_if(job.stored_keys, [&](const auto& item) {
+    const auto has_key = [&](const std::optional<proto::Manifest>& manifest) {
+      return manifest && get_manifest_key(*manifest) == item.first;
+    };
+    return item.first.starts_with(kManifestPrefix) && !has_key(job.manifest) &&
+           !has_key(job.previous_manifest);
+  });
+  const std::set<std::string> needed_keys = list_stored_keys(job);
+  for (const std::string& key : present_keys) {
+    if (!needed_keys.contains(key)) {
       writes.push_back({key, std::nullopt});
     }
   }
-  job.stored_manifest_keys = std::move(keys);
   return writes;
 }
 
@@ -128,10 +174,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
   for (const auto& [key, value] : contents) {
     if (key == kClusterKey) {
       state.record = parse_record<proto::ClusterRecord>(key, value);
-    } else if (key.starts_with(kJobPrefix)) {
-      state.jobs[key.substr(kJobPrefix.size())].record = parse_record<proto::JobRecord>(key, value);
-    } else if (key.starts_with(kManifestPrefix)) {
-      load_manifest(state, key, parse_record<proto::Manifest>(key, value));
+    } else if (key.starts_with(kJobPrefix) || key.starts_with(kManifestPrefix)) {
+      load_job_entry(state, contents, key);
     } else if (key.starts_with(kTombstonePrefix)) {
       state.tombstones[key.substr(kTombstonePrefix.size())] =
           parse_record<proto::Tombstone>(key, value).sequence_number();
@@ -181,9 +225,8 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   proto::Tombstone tombstone;
   tombstone.set_sequence_number(take_sequence_number(state));
   state.tombstones[job_id] = tombstone.sequence_number();
-  Transaction writes = {{kJobPrefix + job_id, std::nullopt},
-                        {kTombstonePrefix + job_id, tombstone.SerializeAsString()}};
-  for (const std::string& key : state.jobs.at(job_id).stored_manifest_keys) {
+  Transaction writes = {{kTombstonePrefix + job_id, tombstone.SerializeAsString()}};
+  for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {
     writes.push_back({key, std::nullopt});
   }
   if (state.tombstones.size() > kMaxTombstoneCount) {

@@ -1,0 +1,103 @@
+// What the leader writes to the metadata store, and what the next leader reads.
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/checkpoint_commit.h"
+#include "tests/coordinator/leader_fixture.h"
+#include "tests/support/error_matchers.h"
+#include "training/model_state.h"
+
+namespace halograph {
+namespace {
+
+using testing::Contains;
+using testing::Key;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr int kShardCount = 40'000;
+constexpr int kHistoryPieceCount = 122;
+
+// A job on workers "a" and "b" with a large partition map, the longest history and a full event log.
+class StatePersistenceTest : public LeaderTest {
+ protected:
+  StatePersistenceTest() {
+    start_workers({"a", "b"});
+    submit_job(2);
+    get_job().record.mutable_layout()->mutable_partition_map()->mutable_shard_partitions()->Resize(
+        kShardCount, 1);
+    save_checkpoints(250);
+  }
+
+  void save_checkpoints(int checkpoint_count) {
+    for (int index = 0; index < checkpoint_count; ++index) {
+      proto::Manifest manifest;
+      manifest.set_job_id(kJobId);
+      manifest.set_step(kHistoryPieceCount + ++checkpoint_count_);
+      manifest.set_generation(1);
+      *manifest.mutable_partition_map() = get_job().record.layout().partition_map();
+      manifest.set_config_json(get_job().record.config_json());
+      *manifest.add_pieces() = encode_piece(std::string(kModelPieceName), manifest.step(), 1, "").piece;
+      for (Step step = 1; step <= kHistoryPieceCount; ++step) {
+        *manifest.add_pieces() = encode_piece(get_history_piece_name(step), step, 1, "").piece;
+      }
+      commit_manifest(state_, get_job(), manifest);
+      commit_changes();
+      store_ordered_manifest("a");
+      store_ordered_manifest("b");
+      ASSERT_TRUE(is_manifest_saved(get_job()));
+    }
+  }
+
+  int checkpoint_count_ = 0;
+};
+
+// etcd keeps thousands of transactions in memory.
+TEST_F(StatePersistenceTest, CheckpointRewritesNeitherPartitionMapNorHistoryNorEvents) {
+  written_byte_count_ = 0;
+  save_checkpoints(100);
+  EXPECT_LT(written_byte_count_ / 100, 3000);
+}
+
+TEST_F(StatePersistenceTest, NextLeaderReadsTheSameRecordAndManifest) {
+  const Bytes record = serialize_message(get_job().record);
+  const Bytes manifest = serialize_message(get_job().manifest.value());
+  start_term();
+  EXPECT_EQ(serialize_message(get_job().record), record);
+  EXPECT_EQ(serialize_message(get_job().manifest.value()), manifest);
+}
+
+TEST_F(StatePersistenceTest, UnsavedManifestKeepsTheSegmentsOfTheSavedOne) {
+  proto::Manifest manifest = get_job().manifest.value();
+  manifest.set_step(manifest.step() + 1);
+  manifest.mutable_partition_map()->set_shard_partitions(0, 0);
+  commit_manifest(state_, get_job(), manifest);
+  commit_changes();
+  start_term();
+  EXPECT_EQ(get_job().manifest.value().partition_map().shard_partitions(0), 0);
+  EXPECT_EQ(get_job().previous_manifest.value().partition_map().shard_partitions(0), 1);
+}
+
+TEST_F(StatePersistenceTest, NoSegmentOutlivesItsUseAcrossLeaders) {
+  const size_t key_count = store_.size();
+  start_term();
+  send_heartbeat("a");
+  send_heartbeat("b");
+  save_checkpoints(100);
+  EXPECT_EQ(store_.size(), key_count);
+
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "cancelled");
+  commit_changes();
+  delete_job(state_, kJobId);
+  commit_changes();
+  for (const char* prefix : {"jobs/", "manifests/", "segments/"}) {
+    EXPECT_THAT(store_, Not(Contains(Key(StartsWith(prefix)))));
+  }
+}
+
+TEST_F(StatePersistenceTest, MissingSegmentIsReported) {
+  store_.erase(store_.lower_bound("segments/"));
+  EXPECT_THAT([&] { start_term(); }, throws_error(ErrorCode::kCorruption, "missing key segments/job/"));
+}
+
+}  // namespace
+}  // namespace halograph
