@@ -214,11 +214,21 @@ def test_damaged_files_are_replaced_by_their_replicas_at_a_restore(start_job):
 
 
 def test_caches_are_rebuilt_when_both_replicas_are_gone(start_job):
-    job = start_job(*CHECKPOINT_FLAGS, failure_timeout=3)
+    job = start_job(failure_timeout=3)
+    # With only this checkpoint, none can be committed after the crash.
+    job.wait_for_step(100)
+    job.cluster.send_request("POST", f"/v1/jobs/{job.job_id}/checkpoint")
     name = job.stall_job()
     saved_step = job.get_manifest()["step"]
+    # The leader re-creates a replica as soon as it misses one, and such a copy would outlast the deletion.
+    wait_until(lambda: name not in job.get_replica_paths("cache-1"), "the lost replica to be re-created")
+    survivors = set(job.cluster.get_process_names("worker")) - {name}
+    for survivor in survivors:
+        job.cluster.pause_process(survivor)
     for path in job.cluster.directory.glob("worker-*/jobs/*/cache-1.*.piece"):
         path.unlink()
+    for survivor in survivors:
+        job.cluster.resume_process(survivor)
     job.cluster.restart_process(name)
     summary = job.finish_job()
     assert summary["cache_rebuild_count"] == 1
