@@ -17,7 +17,7 @@ class ControlHandler : public ConnectionHandler {
  public:
   ControlHandler(Runtime& runtime, Duration failure_timeout) : contacts_(runtime, failure_timeout) {}
 
-  WorkerContacts& get_contacts() { return contacts_; }
+  ContactRecord& get_contacts() { return contacts_; }
 
   std::shared_ptr<Leader> get_leader() {
     const std::lock_guard lock(mutex_);
@@ -35,9 +35,7 @@ class ControlHandler : public ConnectionHandler {
       throw_error(ErrorCode::kCorruption, "a control message of {} bytes is not a heartbeat", message.size());
     }
     if (heartbeat.is_leader_query()) {
-      proto::FollowerStatus status;
-      status.set_worker_count(contacts_.count_workers());
-      connection->send_message(status.SerializeAsString());
+      connection->send_message(contacts_.get_status().SerializeAsString());
       return;
     }
     validate_worker_info(heartbeat.worker());
@@ -54,7 +52,7 @@ class ControlHandler : public ConnectionHandler {
   }
 
  private:
-  WorkerContacts contacts_;
+  ContactRecord contacts_;
   std::mutex mutex_;
   std::shared_ptr<Leader> leader_;
 };

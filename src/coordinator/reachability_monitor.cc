@@ -7,20 +7,23 @@
 
 namespace halograph {
 
-void WorkerContacts::record_heartbeat(const std::string& worker) {
+void ContactRecord::record_heartbeat(const std::string& worker) {
   const std::lock_guard lock(mutex_);
   heartbeat_times_[worker] = runtime_.get_time();
 }
 
-uint32_t WorkerContacts::count_workers() {
+proto::FollowerStatus ContactRecord::get_status() {
   const Instant start_time = runtime_.get_time() - window_;
   const std::lock_guard lock(mutex_);
   std::erase_if(heartbeat_times_, [&](const auto& entry) { return entry.second < start_time; });
-  return heartbeat_times_.size();
+  proto::FollowerStatus status;
+  status.set_worker_count(heartbeat_times_.size());
+  status.set_unreachable_api_term(unreachable_api_term_);
+  return status;
 }
 
 ReachabilityMonitor::ReachabilityMonitor(const ClusterConfig& cluster,
-                                         const CoordinatorEnvironment& environment, WorkerContacts& contacts)
+                                         const CoordinatorEnvironment& environment, ContactRecord& contacts)
     : cluster_(cluster),
       environment_(environment),
       contacts_(contacts),
@@ -38,29 +41,72 @@ ReachabilityMonitor::~ReachabilityMonitor() {
 
 Instant ReachabilityMonitor::check_reachability() {
   receive_answers();
-  const uint32_t own_count = contacts_.count_workers();
   const std::optional<Leadership> leadership = environment_.store.get_leadership();
   const Instant now = environment_.runtime.get_time();
   const Instant next_check_time = now + failure_timeout_ / 20;
   if (!leadership || !leadership->is_self) {
     disconnect_followers();
     follower_time_ = now;
-    minority_time_ = kNoDeadline;
+    fault_time_ = kNoDeadline;
+    if (leadership) {
+      probe_leader(*leadership);
+    }
     return next_check_time;
   }
-  const uint32_t follower_count = query_followers(leadership->leader_name);
+  query_followers(leadership->leader_name);
   // At first the followers also count workers that they heard before this term, and that may have died since.
-  const bool is_comparable = now - follower_time_ >= failure_timeout_ / 2;
-  minority_time_ = is_comparable && follower_count > own_count ? std::min(minority_time_, now) : kNoDeadline;
+  std::string fault = now - follower_time_ >= failure_timeout_ / 2 ? diagnose_control_port() : "";
+  if (fault.empty()) {
+    fault = diagnose_http_port(leadership->term);
+  }
+  fault_time_ = fault.empty() ? kNoDeadline : std::min(fault_time_, now);
   // With the contacts' window, this is still before the workers would be evicted, so their jobs lose no step.
-  if (minority_time_ <= now - failure_timeout_ / 4) {
-    spdlog::warn(
-        "resigning: {} workers reach a follower, but only {} this coordinator; check its control port",
-        follower_count, own_count);
+  if (fault_time_ <= now - failure_timeout_ / 4) {
+    spdlog::warn("resigning: {}", fault);
     environment_.store.suspend_campaigns(3 * failure_timeout_);
     environment_.store.resign_leadership(leadership->term);
   }
   return next_check_time;
+}
+
+void ReachabilityMonitor::probe_leader(const Leadership& leadership) {
+  const auto leader =
+      std::ranges::find(cluster_.coordinators, leadership.leader_name, &CoordinatorConfig::name);
+  const bool is_unreachable =
+      leader != cluster_.coordinators.end() && !environment_.is_api_reachable(*leader, failure_timeout_ / 10);
+  contacts_.set_unreachable_api_term(is_unreachable ? leadership.term : 0);
+}
+
+std::string ReachabilityMonitor::diagnose_control_port() {
+  const uint32_t own_count = contacts_.get_status().worker_count();
+  for (const auto& [name, follower] : followers_) {
+    if (follower.status && follower.status->worker_count() > own_count) {
+      return fmt::format("{} workers reach {}, but only {} this coordinator; check its control port",
+                         follower.status->worker_count(), name, own_count);
+    }
+  }
+  return "";
+}
+
+// One follower with a bad link must not depose every leader, so all that answer must agree. A firewall
+// between the coordinators may block all their HTTP ports and no client, so one follower's port must be
+// reachable.
+std::string ReachabilityMonitor::diagnose_http_port(uint64_t term) {
+  const auto reaches_leader = [&](const auto& entry) {
+    return entry.second.status && entry.second.status->unreachable_api_term() != term;
+  };
+  if (std::ranges::any_of(followers_, reaches_leader)) {
+    return "";
+  }
+  for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
+    const auto follower = followers_.find(coordinator.name);
+    if (follower != followers_.end() && follower->second.status &&
+        environment_.is_api_reachable(coordinator, failure_timeout_ / 10)) {
+      return fmt::format("no follower reaches this coordinator's HTTP port, but it reaches that of {}",
+                         coordinator.name);
+    }
+  }
+  return "";
 }
 
 void ReachabilityMonitor::receive_answers() {
@@ -70,16 +116,15 @@ void ReachabilityMonitor::receive_answers() {
     proto::FollowerStatus status;
     if (follower != followers_.end() && !event->close_reason && status.ParseFromString(event->message)) {
       follower->second.activity_time = environment_.runtime.get_time();
-      follower->second.worker_count = status.worker_count();
+      follower->second.status = status;
     }
   }
 }
 
-uint32_t ReachabilityMonitor::query_followers(const std::string& own_name) {
+void ReachabilityMonitor::query_followers(const std::string& own_name) {
   const Instant now = environment_.runtime.get_time();
   proto::Heartbeat query;
   query.set_is_leader_query(true);
-  uint32_t max_worker_count = 0;
   for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
     if (coordinator.name == own_name) {
       continue;
@@ -93,9 +138,7 @@ uint32_t ReachabilityMonitor::query_followers(const std::string& own_name) {
       follower = {environment_.network.open_connection(address, Service::kControl, inbox_), now};
     }
     follower.connection->send_message(query.SerializeAsString());
-    max_worker_count = std::max(max_worker_count, follower.worker_count);
   }
-  return max_worker_count;
 }
 
 void ReachabilityMonitor::disconnect_followers() {

@@ -1,13 +1,15 @@
-// Ends the term of a leader that fewer workers reach than reach a follower.
+// Ends the term of a leader whose control port or HTTP port is less reachable than a follower's.
 //
-// Such a leader may still connect out, and so renew its lease. It cannot tell unreachable workers from ones
-// that are down, for which no other leader would do better. So it asks the followers how many workers reach
-// them. See journal/leader.md.
+// Such a leader may still connect out, and so renew its lease. It cannot tell unreachable workers or clients
+// from ones that are down, for which no other leader would do better. So it asks the followers how many
+// workers reach them, and whether they reach its HTTP port. See journal/leader.md.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "common/background_loop.h"
@@ -16,29 +18,32 @@
 
 namespace halograph {
 
-// When each worker last reached this coordinator. Thread-safe; no method blocks.
-class WorkerContacts {
+// Which workers reach this coordinator, and whether it reaches the leader. Thread-safe; no method blocks.
+class ContactRecord {
  public:
-  WorkerContacts(Runtime& runtime, Duration failure_timeout)
+  ContactRecord(Runtime& runtime, Duration failure_timeout)
       : runtime_(runtime), window_(failure_timeout / 2) {}
 
   void record_heartbeat(const std::string& worker);
 
-  // Of the workers heard in the last half of a failure timeout.
-  uint32_t count_workers();
+  void set_unreachable_api_term(uint64_t term) { unreachable_api_term_ = term; }
+
+  // Counts the workers heard in the last half of a failure timeout.
+  proto::FollowerStatus get_status();
 
  private:
   Runtime& runtime_;
   const Duration window_;
   std::mutex mutex_;
   std::map<std::string, Instant> heartbeat_times_;
+  std::atomic<uint64_t> unreachable_api_term_ = 0;
 };
 
 // Works on its own thread until it is destroyed. The arguments must outlive it.
 class ReachabilityMonitor {
  public:
   ReachabilityMonitor(const ClusterConfig& cluster, const CoordinatorEnvironment& environment,
-                      WorkerContacts& contacts);
+                      ContactRecord& contacts);
   ~ReachabilityMonitor();
 
  private:
@@ -46,24 +51,27 @@ class ReachabilityMonitor {
     std::shared_ptr<Connection> connection;
     // Of its latest answer, or of the connection's start.
     Instant activity_time;
-    uint32_t worker_count = 0;
+    std::optional<proto::FollowerStatus> status;
   };
 
   Instant check_reachability();
   void receive_answers();
-  // Returns the highest worker_count of a follower's latest answer.
-  uint32_t query_followers(const std::string& own_name);
+  void probe_leader(const Leadership& leadership);
+  void query_followers(const std::string& own_name);
+  // Each returns why a follower would be a better leader, or an empty string.
+  std::string diagnose_control_port();
+  std::string diagnose_http_port(uint64_t term);
   void disconnect_followers();
 
   const ClusterConfig& cluster_;
   const CoordinatorEnvironment& environment_;
-  WorkerContacts& contacts_;
+  ContactRecord& contacts_;
   const Duration failure_timeout_;
   const std::shared_ptr<ConnectionInbox> inbox_ = std::make_shared<ConnectionInbox>([] {});
   std::map<std::string, Follower> followers_;
   Instant follower_time_;  // when this coordinator was last seen not to lead
-  // Since when a follower has heard more workers than this leader.
-  Instant minority_time_ = kNoDeadline;
+  // Since when a follower would be a better leader.
+  Instant fault_time_ = kNoDeadline;
   BackgroundLoop loop_;
 };
 

@@ -34,6 +34,7 @@ proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
 }  // namespace
 
 void StepStatistics::add_step(const StepMeasurement& measurement) {
+  const bool is_first_step = !totals_.phase_seconds().contains("steps");
   add_phase_time("snapshot", measurement.snapshot_time);
   if (measurement.kind != StepMeasurement::Kind::kPlain) {
     // The update inside such a step is assumed to take the median time.
@@ -52,6 +53,9 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   recent_steps_.push_back(measurement);
   if (recent_steps_.size() > kRecentStepCount) {
     recent_steps_.pop_front();
+  }
+  if (is_first_step && measurement.is_fresh) {
+    totals_.set_first_fresh_step_seconds(convert_to_seconds(measurement.step_time));
   }
   if (measurement.is_fresh) {
     totals_.set_fresh_step_count(totals_.fresh_step_count() + 1);

@@ -274,6 +274,49 @@ TEST_F(RunningJobTest, NoMoveIsWorthwhileNearTheEnd) {
   EXPECT_FALSE(get_job().generation.move);
 }
 
+// Worker "b" is three times slower, and moving its shards would gain about 5 s over the remaining steps. The
+// pause costs 1 s.
+class RebuildCostTest : public RunningJobTest {
+ protected:
+  bool is_move_started(double first_step_seconds) {
+    const Step first_step = get_job().config.steps - 52;
+    for (const std::string name : {"a", "b"}) {
+      edit_run(name).mutable_statistics()->set_first_fresh_step_seconds(first_step_seconds);
+      edit_run(name).mutable_statistics()->set_step_seconds_median(0.1);
+      edit_run(name).mutable_statistics()->set_stale_step_count(first_step);
+    }
+    for (Step step = first_step; step < first_step + 12; ++step) {
+      set_step_timing("a", step, 0.1);
+      set_step_timing("b", step, 0.3);
+      advance_seconds(1);
+    }
+    return get_job().generation.move.has_value();
+  }
+};
+
+TEST_F(RebuildCostTest, ShardsMoveIfStartUpPassesAreCheap) { EXPECT_TRUE(is_move_started(0.2)); }
+
+TEST_F(RebuildCostTest, ShardsStayIfStartUpPassesCostMoreThanTheyGain) { EXPECT_FALSE(is_move_started(1.1)); }
+
+TEST_F(RebuildCostTest, FreshJobHasOnlyOneStartUpPass) {
+  edit_run("a").mutable_summary()->set_is_fresh(true);
+  EXPECT_TRUE(is_move_started(1.1));
+}
+
+TEST_F(RebuildCostTest, SpareNeedsNoStartUpPasses) {
+  start_workers({"c"});
+  EXPECT_TRUE(is_move_started(100));
+}
+
+TEST_F(RebuildCostTest, FirstStepIsRememberedAcrossARecovery) {
+  for (const std::string name : {"a", "b"}) {
+    edit_run(name).mutable_statistics()->set_first_fresh_step_seconds(1.1);
+    send_heartbeat(name);
+  }
+  start_workers({"b"});
+  EXPECT_FALSE(is_move_started(0));
+}
+
 TEST_F(RunningJobTest, RecoveredWorkerGetsItsShardsBackForASmallLoss) {
   get_job().record.mutable_layout()->set_relative_speeds(1, 0.98);
   get_job().record.mutable_layout()->set_expected_seconds(1, 0.98);
@@ -322,7 +365,8 @@ TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
     edit_stored_job("b").clear_pieces();
     save_checkpoint(step);
   }
-  EXPECT_THAT(store_, SizeIs(5));  // The cluster, two workers, the job and one manifest.
+  // The cluster, two workers, the job and one manifest, and the segments of the last two.
+  EXPECT_THAT(store_, SizeIs(5 + 4 + 9));
   EXPECT_THAT(get_job().record.events(), SizeIs(200));
 }
 

@@ -142,9 +142,12 @@ void SimulatedCluster::run_coordinator(Process& process, Network& network) {
   const auto get_wall_time = [this] {
     return convert_to_seconds(scheduler_.get_time().time_since_epoch()) + wall_clock_offset_seconds_;
   };
-  const std::unique_ptr<Coordinator> coordinator =
-      start_coordinator({config_, kAdministratorToken},
-                        {process, network, *store, make_dataset_opener(scenario_), get_wall_time});
+  // A rollback of the store takes the coordinators' directories with it, and HTTP is not simulated.
+  const auto get_machine_list = [] { return proto::MachineList(); };
+  const auto is_api_reachable = [](const CoordinatorConfig&, Duration) { return true; };
+  const std::unique_ptr<Coordinator> coordinator = start_coordinator(
+      {config_, kAdministratorToken}, {process, network, *store, make_dataset_opener(scenario_),
+                                       get_wall_time, get_machine_list, is_api_reachable});
   hooks_.run_client(process, *coordinator);
 }
 

@@ -11,6 +11,8 @@
 #include "common/directory_lock.h"
 #include "coordinator/api_gateway.h"
 #include "coordinator/etcd/member_process.h"
+#include "coordinator/http/port_probe.h"
+#include "coordinator/machine_list_mirror.h"
 #include "net/address.h"
 #include "net/credentials.h"
 #include "net/tcp_network.h"
@@ -48,6 +50,10 @@ double get_wall_time() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+bool is_api_reachable(const CoordinatorConfig& coordinator, Duration timeout) {
+  return is_port_reachable(coordinator.host, coordinator.http_port, timeout);
+}
+
 // When a whole allocation ends, workers save a last checkpoint, whose commit needs the leader and its quorum.
 void wait_for_shutdown_checkpoints(ApiGateway& gateway) {
   Runtime& runtime = get_system_runtime();
@@ -81,8 +87,10 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   const std::unique_ptr<Network> network =
       make_tcp_network({options.cluster.credentials_directory,
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
+  MachineListMirror machine_list_mirror(options.cluster, *store, arguments.directory);
   const std::unique_ptr<Coordinator> coordinator =
-      start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset, get_wall_time});
+      start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset, get_wall_time,
+                                  [&] { return machine_list_mirror.get_list(); }, is_api_reachable});
   ApiGateway gateway(options, arguments.name, *coordinator, *store);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name,
                arguments.machine.empty() ? get_host_name() : arguments.machine,
@@ -93,6 +101,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   spdlog::info("received signal {}; shutting down", signal_number);
   wait_for_shutdown_checkpoints(gateway);
   coordinator->stop_leading();
+  store->abort_reads();
 }
 
 void add_coordinator_command(CLI::App& app) {

@@ -129,6 +129,8 @@ class GatewayStore final : public EtcdStore {
     return election_.commit_writes(term, std::move(etcd_writes));
   }
 
+  void abort_reads() override { http_client_.abort_requests(); }
+
   std::string get_unavailability_reason() override {
     if (std::string reason = supervisor_ ? supervisor_->get_wait_reason() : ""; !reason.empty()) {
       return reason;

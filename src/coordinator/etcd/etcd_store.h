@@ -28,6 +28,9 @@ class EtcdStore : public MetadataStore {
  public:
   // Why no leader is known, such as the coordinators that a restart waits for. Does not block.
   virtual std::string get_unavailability_reason() = 0;
+
+  // Makes every current and later read_prefix throw kAborted, so that a shutdown waits for no lost quorum.
+  virtual void abort_reads() = 0;
 };
 
 // Returns at once; the member starts, and the store campaigns, in the background. A cluster is created when

@@ -7,6 +7,7 @@
 
 #include "common/cluster_config.h"
 #include "common/runtime.h"
+#include "control.pb.h"
 #include "coordinator/interfaces/metadata_store.h"
 #include "dataset/dataset.h"
 #include "net/network.h"
@@ -14,7 +15,7 @@
 namespace halograph {
 
 struct CoordinatorOptions {
-  // Of this, the coordinator reads cluster_id, the coordinators' control addresses, dataset_roots,
+  // Of this, the coordinator reads cluster_id, the coordinators' addresses, dataset_roots,
   // failure_timeout_seconds and is_simulated.
   ClusterConfig cluster;
   std::string administrator_token;
@@ -32,6 +33,10 @@ struct CoordinatorEnvironment {
       open_dataset;
   // Seconds since the Unix epoch. No decision depends on it.
   std::function<double()> get_wall_time;
+  // The latest list of machines that this coordinator has kept outside the store, or one of version 0.
+  std::function<proto::MachineList()> get_machine_list;
+  // Whether this coordinator can connect to the HTTP port of `other` within `timeout`.
+  std::function<bool(const CoordinatorConfig& other, Duration timeout)> is_api_reachable;
 };
 
 }  // namespace halograph

@@ -61,7 +61,7 @@ struct RollbackGuard {
   bool is_active = true;
   // The highest term of an earlier leader that the store or a worker knew.
   uint64_t previous_leader_term = 0;
-  // Named by manifests or by a worker's MachineList, although the store lists no worker on them.
+  // Named by manifests or by a MachineList, although the store lists no worker on them.
   std::set<std::string> unlisted_machines;
   // Of the latest MachineList whose machines were added to those.
   uint64_t adopted_machine_list_version = 0;

@@ -112,6 +112,7 @@ void Leader::post_event(Event event) {
 }
 
 void Leader::load_state() {
+  const proto::MachineList own_machine_list = environment_.get_machine_list();
   const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
   state_.now = environment_.runtime.get_time();
   state_.wall_time = environment_.get_wall_time();
@@ -130,6 +131,7 @@ void Leader::load_state() {
   state_.guard.previous_leader_term = state_.record.leader_term();
   state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));
   state_.pending.is_cluster_record_changed = true;
+  compare_own_machine_list_with_store(state_, own_machine_list);
   next_check_time_ = state_.now;
   sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& worker) {
     return environment_.network.open_connection(

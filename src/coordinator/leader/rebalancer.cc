@@ -6,9 +6,11 @@
 
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/timing_sampler.h"
 #include "coordinator/leader/worker_pool.h"
+#include "exchange/schedule.h"
 
 namespace halograph {
 namespace {
@@ -41,7 +43,7 @@ std::vector<double> list_planned_speeds(const Job& job) {
 
 // The pause of a move: a checkpoint, the setup and the rebuilding step take about twice the setup. Shards are
 // read before the pause. The partition that loaded last waited for no other during its setup.
-double estimate_move_seconds(const Job& job) {
+double estimate_pause_seconds(const Job& job) {
   double setup_seconds = job.record.totals().startup_seconds();
   for (const PartitionStatus& status : job.generation.partitions) {
     if (status.report && status.report->statistics().phase_seconds().contains("setup")) {
@@ -51,12 +53,27 @@ double estimate_move_seconds(const Job& job) {
   return 1 + 2 * setup_seconds;
 }
 
+// What the start-up passes after a cache rebuild take beyond ordinary steps (exchange/schedule.h). Together
+// they send every row about once per phase, and wait for it. The first resembles the job's own first step,
+// and the others send wire_bits where that one sends at least 8.
+double estimate_rebuild_seconds(const Job& job) {
+  const proto::RunStatistics statistics = compute_job_statistics(job);
+  const double first_pass_seconds =
+      std::max(0.0, statistics.first_fresh_step_seconds() - statistics.step_seconds_median());
+  const uint32_t pass_count = job.record.summary().is_fresh() ? 1 : get_phase_count(job.config);
+  const double size_ratio = std::min(1.0, static_cast<double>(job.config.wire_bits) / 8);
+  return first_pass_seconds * (1 + (pass_count - 1) * size_ratio);
+}
+
 bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
-  const double step_gain = estimate_step_gain(estimate, list_planned_speeds(job), new_speeds);
+  const std::vector<double> planned_speeds = list_planned_speeds(job);
+  const double step_gain = estimate_step_gain(estimate, planned_speeds, new_speeds);
   const auto step_count = static_cast<double>(job.config.steps - compute_leading_step(job));
   const bool has_straggler = std::ranges::any_of(
       estimate.causes, [](StragglerCause cause) { return cause != StragglerCause::kNone; });
-  const double move_seconds = estimate_move_seconds(job);
+  const bool keeps_caches = std::ranges::equal(planned_speeds, new_speeds);
+  const double move_seconds =
+      estimate_pause_seconds(job) + (keeps_caches ? 0 : estimate_rebuild_seconds(job));
   return step_gain * step_count > kGainMargin * move_seconds ||
          (!has_straggler && step_gain > 0 &&
           estimate.pace_seconds * step_count > kReturnMargin * move_seconds);
@@ -234,7 +251,7 @@ void consider_rebalance(ClusterState& state, Job& job) {
     return;
   }
   const SpeedEstimate estimate =
-      job.generation.straggler_detector.estimate_speeds(convert_to_duration(estimate_move_seconds(job)));
+      job.generation.straggler_detector.estimate_speeds(convert_to_duration(estimate_pause_seconds(job)));
   if (!estimate.speeds.empty() && !consider_growth(state, job, estimate) &&
       are_step_timings_attributable(state, job)) {
     consider_stragglers(state, job, estimate);

@@ -41,16 +41,27 @@ std::set<std::string> list_machines(const ClusterState& state) {
   return machines;
 }
 
-void report_rollback(ClusterState& state, const Worker& worker, const std::string& evidence) {
+std::string describe_worker(const Worker& worker) { return "worker " + worker.info.name(); }
+
+void report_rollback(ClusterState& state, const std::string& source, const std::string& evidence) {
   if (state.guard.is_active && state.guard.trust == StoreTrust::kRolledBack) {
     return;
   }
-  spdlog::warn("the metadata store was rolled back: worker {} knows {}", worker.info.name(), evidence);
+  spdlog::warn("the metadata store was rolled back: {} knows {}", source, evidence);
   state.guard.trust = StoreTrust::kRolledBack;
   state.record.set_verified_term(0);
   state.pending.is_cluster_record_changed = true;
   if (!std::exchange(state.guard.is_active, true)) {
     state.guard.start_time = state.now;
+  }
+}
+
+// A worker's `list` has no machines until the leader asks for them.
+void adopt_machine_list(ClusterState& state, const std::string& source, const proto::MachineList& list) {
+  report_rollback(state, source, fmt::format("version={} of the list of machines", list.version()));
+  if (!list.machines().empty()) {
+    state.guard.unlisted_machines.insert(list.machines().begin(), list.machines().end());
+    state.guard.adopted_machine_list_version = list.version();
   }
 }
 
@@ -106,7 +117,7 @@ void compare_term_with_store(ClusterState& state, const Worker& worker) {
   if (term <= state.guard.previous_leader_term || term == state.record.leader_term()) {
     return;
   }
-  report_rollback(state, worker, fmt::format("leader_term={}", term));
+  report_rollback(state, describe_worker(worker), fmt::format("leader_term={}", term));
   state.guard.previous_leader_term = std::max(term, state.guard.previous_leader_term);
   if (term > state.record.leader_term()) {
     // Only a coordinator that still leads can commit this, and so use it.
@@ -122,11 +133,12 @@ void compare_inventory_with_store(ClusterState& state, Worker& worker) {
             state, job_id,
             {stored.manifest_step(), stored.manifest_generation(), stored.manifest_revision()})) {
       worker.has_unknown_manifests = true;
-      report_rollback(state, worker, fmt::format("step={} of job {}", stored.manifest_step(), job_id));
+      report_rollback(state, describe_worker(worker),
+                      fmt::format("step={} of job {}", stored.manifest_step(), job_id));
     }
     const auto entry = state.jobs.find(job_id);
     if (entry != state.jobs.end() && stored.highest_generation() > entry->second.record.generation()) {
-      report_rollback(state, worker,
+      report_rollback(state, describe_worker(worker),
                       fmt::format("generation={} of job {}", stored.highest_generation(), job_id));
       restart_job(state, entry->second, stored.highest_generation());
     }
@@ -134,16 +146,16 @@ void compare_inventory_with_store(ClusterState& state, Worker& worker) {
 }
 
 void compare_machine_list_with_store(ClusterState& state, Worker& worker, const proto::MachineList& list) {
-  const uint64_t version = list.cluster_id() == state.config.cluster_id ? list.version() : 0;
-  worker.machine_list_version = version;
-  if (version <= get_known_machine_list_version(state)) {
-    return;
+  worker.machine_list_version = list.cluster_id() == state.config.cluster_id ? list.version() : 0;
+  if (worker.machine_list_version > get_known_machine_list_version(state)) {
+    adopt_machine_list(state, describe_worker(worker), list);
+    state.pending.outdated_workers.insert(worker.info.name());
   }
-  report_rollback(state, worker, fmt::format("version={} of the list of machines", version));
-  state.pending.outdated_workers.insert(worker.info.name());
-  if (!list.machines().empty()) {
-    state.guard.unlisted_machines.insert(list.machines().begin(), list.machines().end());
-    state.guard.adopted_machine_list_version = version;
+}
+
+void compare_own_machine_list_with_store(ClusterState& state, const proto::MachineList& list) {
+  if (list.version() > get_known_machine_list_version(state)) {
+    adopt_machine_list(state, "this coordinator", list);
   }
 }
 
@@ -167,8 +179,7 @@ void update_machine_list(ClusterState& state) {
   state.machine_list.set_version(
       std::max(get_known_machine_list_version(state) + 1, state.record.leader_term()));
   state.machine_list.mutable_machines()->Assign(machines.begin(), machines.end());
-  state.record.set_machine_list_version(state.machine_list.version());
-  state.pending.is_cluster_record_changed = true;
+  put_machine_list(state);
   for (const auto& [name, worker] : state.workers) {
     state.pending.outdated_workers.insert(name);
   }
@@ -179,7 +190,8 @@ void adopt_stored_manifests(ClusterState& state, Worker& worker,
   for (const proto::Manifest& manifest : manifests) {
     if (is_manifest_unknown(state, manifest.job_id(),
                             {manifest.step(), manifest.generation(), manifest.revision()})) {
-      report_rollback(state, worker, fmt::format("step={} of job {}", manifest.step(), manifest.job_id()));
+      report_rollback(state, describe_worker(worker),
+                      fmt::format("step={} of job {}", manifest.step(), manifest.job_id()));
       adopt_manifest(state, manifest);
     }
   }

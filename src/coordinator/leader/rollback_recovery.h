@@ -12,6 +12,8 @@ namespace halograph {
 void compare_term_with_store(ClusterState& state, const Worker& worker);
 void compare_inventory_with_store(ClusterState& state, Worker& worker);
 void compare_machine_list_with_store(ClusterState& state, Worker& worker, const proto::MachineList& list);
+// The same for the list in this coordinator's directory.
+void compare_own_machine_list_with_store(ClusterState& state, const proto::MachineList& list);
 
 // Whether the worker has a manifest or a list of machines that the leader must ask for.
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker);

@@ -13,6 +13,7 @@ using Transaction = std::vector<MetadataWrite>;
 
 const std::string kClusterKey = "cluster";
 const std::string kJobPrefix = "jobs/";
+const std::string kMachineListKey = "machines";
 const std::string kManifestPrefix = "manifests/";
 const std::string kSegmentPrefix = "segments/";
 const std::string kTombstonePrefix = "tombstones/";
@@ -242,6 +243,18 @@ void delete_job(ClusterState& state, const std::string& job_id) {
   state.pending.changed_job_ids.erase(job_id);
   state.repair_job_ids.erase(job_id);
   state.jobs.erase(job_id);
+}
+
+void put_machine_list(ClusterState& state) {
+  state.record.set_machine_list_version(state.machine_list.version());
+  // This record is committed first, so no copy of the list is ahead of it unless the store was rolled back.
+  state.pending.is_cluster_record_changed = true;
+  state.pending.transactions.push_back({{kMachineListKey, state.machine_list.SerializeAsString()}});
+}
+
+proto::MachineList read_machine_list(MetadataStore& store) {
+  return parse_record<proto::MachineList>(kMachineListKey,
+                                          store.read_prefix(kMachineListKey)[kMachineListKey]);
 }
 
 void put_user(ClusterState& state, const proto::UserRecord& user) {

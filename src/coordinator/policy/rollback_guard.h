@@ -15,7 +15,7 @@ enum class StoreTrust : uint8_t {
   kContinuous,
   // This process just started, so the store may have started from an old directory.
   kUnknown,
-  // A worker knows a later term, generation or manifest than the store does.
+  // A worker or this coordinator knows a later term, generation, manifest or list of machines than the store.
   kRolledBack,
 };
 

@@ -1,0 +1,37 @@
+// Keeps a copy of the store's list of machines in the coordinator's directory.
+//
+// If the store is emptied while every worker that knows the list is down, only this copy shows that the
+// cluster is not new. See journal/leader.md.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+
+#include "common/background_loop.h"
+#include "common/cluster_config.h"
+#include "control.pb.h"
+#include "coordinator/interfaces/metadata_store.h"
+
+namespace halograph {
+
+// Thread-safe. Reads `store`, which must outlive it, on its own thread.
+class MachineListMirror {
+ public:
+  MachineListMirror(const ClusterConfig& cluster, MetadataStore& store,
+                    const std::filesystem::path& directory);
+
+  // The latest list that the store has had, or one of version 0.
+  proto::MachineList get_list();
+
+ private:
+  Instant update_copy();
+
+  MetadataStore& store_;
+  const std::filesystem::path path_;
+  const Duration poll_interval_;
+  std::mutex mutex_;
+  proto::MachineList list_;
+  BackgroundLoop loop_;
+};
+
+}  // namespace halograph

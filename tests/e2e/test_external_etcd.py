@@ -1,0 +1,140 @@
+"""Coordinators that use an etcd cluster which they do not supervise."""
+
+import contextlib
+import json
+import shutil
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from e2e_support import EndlessJob, send_request, wait_until
+
+FAILURE_TIMEOUT = 2
+
+
+def find_free_ports(port_count):
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(port_count)]
+        return [listener.getsockname()[1] for listener in listeners]
+
+
+class ExternalEtcd:
+    def __init__(self, directory):
+        self.directory = directory
+        self.url, self.peer_url = (f"http://127.0.0.1:{port}" for port in find_free_ports(2))
+        self.process = None
+
+    def start_empty_member(self):
+        command = ["etcd", "--data-dir", self.directory, "--initial-cluster", f"default={self.peer_url}"]
+        command += ["--listen-client-urls", self.url, "--advertise-client-urls", self.url]
+        command += ["--listen-peer-urls", self.peer_url, "--initial-advertise-peer-urls", self.peer_url]
+        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def destroy_member(self):
+        self.process.kill()
+        self.process.wait()
+        shutil.rmtree(self.directory)
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    member = ExternalEtcd(tmp_path / "etcd")
+    member.start_empty_member()
+    yield member
+    member.destroy_member()
+
+
+@pytest.fixture
+def cluster(etcd, start_cluster):
+    """Its coordinators are stopped, and use `etcd` when they restart."""
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4, coordinators=3)
+    for name in cluster.get_process_names("coordinator"):
+        cluster.kill_process(name)
+        shutil.rmtree(cluster.processes[name]["directory"])
+        cluster.processes[name]["command"] += ["--etcd", etcd.url]
+    return cluster
+
+
+def move_http_port(cluster, name):
+    """The coordinator then listens at another port than the one that all others connect to."""
+    config = json.loads(cluster.cluster_file.read_text())
+    (entry,) = (entry for entry in config["coordinators"] if entry["name"] == name)
+    (entry["http_port"],) = find_free_ports(1)
+    path = cluster.directory / f"{name}.json"
+    path.write_text(json.dumps(config))
+    command = cluster.processes[name]["command"]
+    command[command.index("--cluster") + 1] = str(path)
+    return f"http://127.0.0.1:{entry['http_port']}"
+
+
+def wait_for_health(url):
+    def get_health():
+        with contextlib.suppress(OSError):
+            response = send_request(url, "GET", "/v1/health")
+            return response.status == 200 and response.parse_json()
+
+    return wait_until(get_health, f"a leader to answer at {url}")
+
+
+def test_a_leader_whose_http_port_is_unreachable_resigns(cluster, small_dataset):
+    moved_url = move_http_port(cluster, "coordinator-0")
+    cluster.restart_process("coordinator-0")
+    assert wait_for_health(moved_url)["leader"] == "coordinator-0"
+    cluster.restart_process("coordinator-1")
+    cluster.restart_process("coordinator-2")
+    assert cluster.get_json("/v1/health")["leader"] != "coordinator-0"
+    EndlessJob(cluster, small_dataset, 2).save_checkpoint()
+
+
+def test_a_leader_stays_if_no_http_port_is_reachable_between_the_coordinators(cluster):
+    urls = {name: move_http_port(cluster, name) for name in cluster.get_process_names("coordinator")}
+    cluster.restart_process("coordinator-0")
+    term = wait_for_health(urls["coordinator-0"])["leader_term"]
+    cluster.restart_process("coordinator-1")
+    cluster.restart_process("coordinator-2")
+    time.sleep(2 * FAILURE_TIMEOUT)
+    assert wait_for_health(urls["coordinator-0"])["leader_term"] == term
+
+
+def test_an_emptied_store_with_only_empty_workers_denies_no_job(cluster, etcd, small_dataset, tmp_path):
+    coordinators = cluster.get_process_names("coordinator")
+    for name in coordinators:
+        cluster.restart_process(name)
+    body = {"dataset": str(small_dataset), "workers": 2, "config": {"steps": 20, "threads": 1}}
+    submission = {"body": body, "headers": {"Idempotency-Key": "key"}}
+    job_id = cluster.send_request("POST", "/v1/jobs", **submission).parse_json()["job_id"]
+    cluster.run_command("wait", job_id)
+    time.sleep(FAILURE_TIMEOUT)
+    for name in cluster.processes:
+        cluster.kill_process(name)
+    etcd.destroy_member()
+    etcd.start_empty_member()
+    empty_workers = ["worker-2", "worker-3"]
+    for name in empty_workers:
+        Path(cluster.processes[name]["directory"]).rename(tmp_path / name)
+    for name in coordinators + empty_workers:
+        cluster.restart_process(name)
+
+    def is_refused(method, path, **options):
+        with contextlib.suppress(OSError):
+            url = cluster.config["coordinator_urls"][0]
+            response = send_request(url, method, path, token=cluster.token, **options)
+            assert response.status == 503, response.body
+            return "waits for machines [machine-0, machine-1]" in response.body.decode()
+
+    # The first answers come from before the failure timeout, and the last ones from after it.
+    for delay in (0, 2 * FAILURE_TIMEOUT):
+        time.sleep(delay)
+        wait_until(lambda: is_refused("GET", f"/v1/jobs/{job_id}/progress"), "a refusal")
+        wait_until(lambda: is_refused("GET", "/v1/jobs"), "a refusal")
+        wait_until(lambda: is_refused("POST", "/v1/jobs", **submission), "a refusal")
+    for name in empty_workers:
+        cluster.kill_process(name)
+        shutil.rmtree(cluster.processes[name]["directory"])
+        (tmp_path / name).rename(cluster.processes[name]["directory"])
+    for name in cluster.get_process_names("worker"):
+        cluster.restart_process(name)
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 4, "the workers to return")
+    assert cluster.send_request("POST", "/v1/jobs", **submission).parse_json()["job_id"] == job_id
