@@ -92,6 +92,7 @@ which take one `pwrite` each (13 of the 28 CPU seconds in the last row are syste
 | `predict` on a table with its columns in another order | Wrong predictions without a message | Refused |
 | `predict` on columns with other names, or on an asymmetric dataset with a model of a symmetric graph | Possibly wrong predictions, with a warning | Refused without `--allow-mismatch` |
 | A column `speed` in the labels and also in the table of nodes | The label was a feature too | Refused without `--feature-columns` |
+| Splits under other names, such as `idx_train.npy` | A random split, which trained on the user's test nodes | Refused |
 | `labels.npy` with -1 and 1, and no split files | Every -1 was unlabeled, so the model learned a constant and scored 100% | Refused without `--task` |
 
 For the columns, the dataset stores two hashes of the names instead of the names, because its description is part of

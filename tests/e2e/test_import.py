@@ -196,6 +196,26 @@ def test_dataset_keeps_user_ids_and_label_names(prepare_input, tmp_path):
     assert '"rail"' in (tmp_path / "dataset/dataset.json").read_text()
 
 
+def test_a_split_under_another_name_is_not_replaced_with_a_random_one(expect_error, prepare_input, tmp_path):
+    arrays = {name: ARRAYS[name] for name in ("edge_index", "features", "labels")}
+    (tmp_path / "arrays").mkdir()
+    for name, array in (arrays | {"idx_train": GRAPH.train_index}).items():
+        np.save(tmp_path / f"arrays/{name}.npy", array)
+    expect_error(r'"idx_train\.npy" may be one', tmp_path / "arrays")
+    np.savez(tmp_path / "graph.npz", Train=GRAPH.train_index, **arrays)
+    expect_error(r'"Train\.npy" may be one', tmp_path / "graph.npz")
+    np.savez(tmp_path / "graph.npz", pretrained=GRAPH.features, constraints=[1], **arrays)
+    assert f"{NODE_COUNT} nodes" in prepare_input(tmp_path / "graph.npz")
+
+    write_table(tmp_path / "csv/edges.csv", GRAPH.edge_index.T, header="src,dst")
+    write_table(tmp_path / "csv/labels.csv", list(enumerate(GRAPH.labels)), header="id,label")
+    write_table(tmp_path / "csv/training_set.txt", GRAPH.train_index, header="id")
+    expect_error(r'"training_set\.txt" may be one', tmp_path / "csv")
+    assert f"{NODE_COUNT} nodes" in prepare_input(
+        tmp_path / "csv", "--train-ids", tmp_path / "csv/training_set.txt"
+    )
+
+
 def test_negative_weight_is_refused_with_its_line(expect_error, prepare_input, tmp_path):
     (tmp_path / "edges.csv").write_text("from,to,weight\n0,1,1\n1,2,-2\n")
     expect_error(r"edges\.csv, line 3: .*negative edge weight", tmp_path / "edges.csv")

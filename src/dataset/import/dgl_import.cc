@@ -121,6 +121,7 @@ class DglImporter {
       });
       if (role == roles.end()) {
         context_.notes.push_back(fmt::format("{}: {} \"{}\" is unused.", metadata_path_.native(), key, name));
+        context_.other_names.push_back(name);
         continue;
       }
       if (std::filesystem::exists(context_.output_directory / role->output_name)) {

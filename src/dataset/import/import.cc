@@ -38,6 +38,16 @@ InputFormat detect_file_format(const std::filesystem::path& path) {
                                 : InputFormat::kTables;
 }
 
+std::vector<std::string> list_array_files(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == ".npy") {
+      names.push_back(entry.path().filename());
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 void ImportContext::report_file_progress(const std::filesystem::path& path, double completed_share) const {
@@ -66,6 +76,7 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   }
   switch (format) {
     case InputFormat::kNumpyLayout:
+      context.other_names = list_array_files(input);
       return input;
     case InputFormat::kNpz:
       import_npz_file(input, context);

@@ -73,6 +73,8 @@ struct ImportContext {
   bool is_direction_stated = false;
   // Receives facts that the user should read, such as the columns in use. One sentence each.
   std::vector<std::string> notes;
+  // Receives the names of the input's files or arrays that may hold a split that was not recognized.
+  std::vector<std::string> other_names;
   // Receives the normalized names of the feature columns, if they have names.
   std::vector<std::string> feature_names;
 

@@ -27,11 +27,10 @@ std::string get_output_name(const std::string& member) {
 void import_npz_file(const std::filesystem::path& path, ImportContext& context) {
   const NpzFile archive(path);
   std::map<std::string, std::string> members_by_output;
-  std::vector<std::string> unused_members;
   for (const std::string& member : archive.list_members()) {
     const std::string output_name = get_output_name(member);
     if (output_name.empty()) {
-      unused_members.push_back(member);
+      context.other_names.push_back(member);
     } else if (const auto [entry, is_new] = members_by_output.emplace(output_name, member); !is_new) {
       throw_error(ErrorCode::kInvalidArgument, "{} has both {} and {}; keep one", path.native(),
                   entry->second, member);
@@ -44,9 +43,9 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
   for (const auto& [output_name, member] : members_by_output) {
     archive.extract_member(member, output_name, context);
   }
-  if (!unused_members.empty()) {
+  if (!context.other_names.empty()) {
     context.notes.push_back(
-        fmt::format("{}: unused members: {}.", path.native(), fmt::join(unused_members, ", ")));
+        fmt::format("{}: unused members: {}.", path.native(), fmt::join(context.other_names, ", ")));
   }
 }
 

@@ -54,7 +54,6 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
   const TableOptions user_options = options;
   const std::regex table_name(R"(([^.].*)\.(csv|tsv|txt)(\.gz)?)");
   const std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(directory), {});
-  std::vector<std::string> unused_names;
   for (const std::filesystem::path& path : paths) {
     const std::string name = convert_to_lower_case(path.filename().native());
     std::smatch match;
@@ -63,7 +62,7 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
     }
     const FileRole* role = find_file_role(match[1]);
     if (role == nullptr || !(user_options.*role->member).empty()) {
-      unused_names.push_back(path.filename());
+      context.other_names.push_back(path.filename());
     } else if ((options.*role->member).empty()) {
       options.*role->member = path;
     } else {
@@ -71,9 +70,9 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
                   (options.*role->member).native(), path.native(), role->flag);
     }
   }
-  if (!unused_names.empty()) {
+  if (!context.other_names.empty()) {
     context.notes.push_back(
-        fmt::format("{}: unused files: {}.", directory.native(), fmt::join(unused_names, ", ")));
+        fmt::format("{}: unused files: {}.", directory.native(), fmt::join(context.other_names, ", ")));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <regex>
 
 #include "dataset/format.h"
 #include "dataset/input/text_lines.h"
@@ -95,6 +96,20 @@ void read_split_file(const std::array<fs::path, 4>& paths, Split split, const La
   });
 }
 
+// A drawn split would train on the user's test nodes.
+void check_no_split_is_ignored(std::span<const std::string> names) {
+  const std::regex split_name("(^|[^a-z])train(?!ed)", std::regex::icase);
+  for (const std::string& name : names) {
+    if (std::regex_search(name, split_name)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the input has no recognized split, but {:?} may be one; name arrays train_index or "
+                  "train_mask (likewise valid and test), select text files with --train-ids or --splits, or "
+                  "rename it to get a random split",
+                  name);
+    }
+  }
+}
+
 void draw_splits(const LabelInput& labels, uint64_t seed, LargeVector<Split>& splits) {
   uint32_t labeled_count = 0;
   for (uint32_t node = 0; node < splits.size(); ++node) {
@@ -117,12 +132,16 @@ void draw_splits(const LabelInput& labels, uint64_t seed, LargeVector<Split>& sp
 }  // namespace
 
 LargeVector<Split> read_splits(const fs::path& directory, uint32_t node_count, const LabelInput& labels,
-                               uint64_t seed, std::vector<std::string>& notes) {
+                               uint64_t seed, std::span<const std::string> other_names,
+                               std::vector<std::string>& notes) {
   const std::array<fs::path, 4> paths = {fs::path(), find_split_file(directory, {"train"}),
                                          find_split_file(directory, {"valid", "val", "validation"}),
                                          find_split_file(directory, {"test"})};
   LargeVector<Split> splits(node_count, Split::kNone);
   if (std::ranges::all_of(paths, &fs::path::empty)) {
+    if (labels.has_labels()) {
+      check_no_split_is_ignored(other_names);
+    }
     draw_splits(labels, seed, splits);
     notes.push_back(
         labels.has_labels()

@@ -192,6 +192,7 @@ struct ConvertedInput {
   // Has the NumPy layout: the input itself, or the directory of the import.
   fs::path directory;
   std::vector<std::string> notes;
+  std::vector<std::string> other_names;
   FeatureNameHashes feature_name_hashes;
 };
 
@@ -207,7 +208,8 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
                         .model_class_names = options.model_class_names,
                         .is_direction_stated = options.is_undirected.has_value()};
   fs::path directory = import_input(options.input_path, options.import_options, context);
-  return {std::move(directory), std::move(context.notes), hash_feature_names(context.feature_names)};
+  return {std::move(directory), std::move(context.notes), std::move(context.other_names),
+          hash_feature_names(context.feature_names)};
 }
 
 PrepareResult prepare_numpy_layout(const PrepareOptions& options, const ConvertedInput& input,
@@ -223,7 +225,7 @@ PrepareResult prepare_numpy_layout(const PrepareOptions& options, const Converte
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const LabelInput labels(input_directory, node_count, options.task, options.output_count);
   const LargeVector<Split> splits =
-      read_splits(input_directory, node_count, labels, options.seed, result.notes);
+      read_splits(input_directory, node_count, labels, options.seed, input.other_names, result.notes);
   const NodeInput nodes{features, labels, splits};
   DatasetManifest manifest{describe_nodes(nodes)};
   manifest.info.feature_name_hashes = input.feature_name_hashes;
