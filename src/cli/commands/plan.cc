@@ -1,7 +1,7 @@
+// plan: reports the partitions of a job and estimates what each worker needs.
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -9,12 +9,11 @@
 #include "cli/arguments/job_flags.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
+#include "cli/plan/planned_graph.h"
 #include "cli/plan/step_calibration.h"
 #include "cli/progress_bar.h"
-#include "common/arithmetic.h"
 #include "common/byte_count.h"
 #include "dataset/format.h"
-#include "dataset/partition/partition_statistics.h"
 #include "training/resource_estimate.h"
 
 namespace halograph {
@@ -24,8 +23,6 @@ using Json = nlohmann::ordered_json;
 
 // The text output lists at most this many partitions, the most loaded ones.
 constexpr size_t kMaxPrintedPartitionCount = 16;
-// The node count of the road-sensor graph over its largest degree.
-constexpr uint64_t kNodesPerHubNeighbor = 360;
 // Of a worker's threads. See journal/plan.md for both.
 constexpr double kParallelEfficiency = 0.85;
 // The processor time to send one byte and receive another, through TCP and TLS.
@@ -43,23 +40,7 @@ struct PlanOptions {
   bool skips_timing = false;
   std::filesystem::path assignment_directory;
   JobFlags job_flags;
-
-  // Without a dataset. The default shares are those of the road-sensor graph.
-  DatasetInfo info{.feature_count = 32, .output_count = 16};
-  double cut_edge_share = 0.09;
-  double halo_rows_per_node = 0.35;
-  double training_share = 0.2;
-  std::optional<uint64_t> max_degree;
-};
-
-struct PlannedGraph {
-  DatasetInfo info;
-  std::vector<PartitionSize> partitions;
-  // Unknown without a dataset.
-  std::optional<uint64_t> boundary_node_count;
-  // Samples the partition at typical_index, which has the median load.
-  SampleSource make_sample;
-  size_t typical_index = 0;
+  GraphSizes sizes;
 };
 
 // What the estimates of all partitions share.
@@ -68,83 +49,6 @@ struct PlannedJob {
   JobLayout layout;
   std::optional<StepCalibration> calibration;
 };
-
-// The one with the median load among those that have nodes.
-PartitionId find_typical_partition(std::span<const PartitionSize> sizes) {
-  std::vector<PartitionId> partitions;
-  for (PartitionId partition = 0; partition < sizes.size(); ++partition) {
-    if (sizes[partition].node_count > 0) {
-      partitions.push_back(partition);
-    }
-  }
-  std::ranges::sort(partitions, {}, [&](PartitionId partition) { return sizes[partition].load; });
-  return partitions.at(partitions.size() / 2);
-}
-
-PlannedGraph measure_dataset(const PlanOptions& options) {
-  const std::shared_ptr<Dataset> dataset = open_dataset(options.dataset_location);
-  const PartitionMap map = compute_partition_map(*dataset, options.worker_count);
-  ThreadPool pool(get_core_count());
-  if (!options.assignment_directory.empty()) {
-    write_assignment_files(*dataset, map, options.assignment_directory, pool);
-  }
-  PartitionStatistics statistics = measure_partitions(*dataset, map, pool);
-  const PartitionId typical_index = find_typical_partition(statistics.partitions);
-  return {
-      dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count,
-      [=](uint32_t node_count) { return read_sample_partition(*dataset, map, typical_index, node_count); },
-      typical_index};
-}
-
-// Assumes that halo rows come in small groups from random owners, as in the road-sensor graph.
-uint32_t estimate_neighbor_count(uint64_t halo_row_count, int worker_count) {
-  constexpr double kRowsPerGroup = 5;
-  const double other_count = worker_count - 1;
-  return std::lround(other_count *
-                     -std::expm1(-static_cast<double>(halo_row_count) / kRowsPerGroup / other_count));
-}
-
-// The partition of the node with the most neighbors, which lie anywhere in the graph. A node is never split,
-// and other nodes fill the partition up to the load of `typical`.
-PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degree, uint32_t worker_count) {
-  const uint64_t halo_row_count = degree * (worker_count - 1) / worker_count;
-  const double hub_load = compute_partition_load({1, degree, halo_row_count, halo_row_count});
-  const double other_share = std::max(1 - hub_load / typical.load, 0.0);
-  PartitionSize size = scale_partition_size(typical, static_cast<uint64_t>(other_share * typical.node_count));
-  const auto reader_count = static_cast<uint32_t>(std::min<uint64_t>(halo_row_count, worker_count - 1));
-  size.boundary_slot_count = size.halo_row_count + reader_count;
-  size.neighbor_count = std::max(typical.neighbor_count, reader_count);
-  size.node_count += 1;
-  size.edge_count += degree;
-  size.cut_edge_count += halo_row_count;
-  size.halo_row_count += halo_row_count;
-  size.load = compute_partition_load(size);
-  return size;
-}
-
-PlannedGraph divide_sizes(const PlanOptions& options) {
-  if (options.info.node_count == 0) {
-    throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
-  }
-  PartitionSize size{divide_rounding_up(options.info.node_count, options.worker_count),
-                     options.info.edge_count / options.worker_count};
-  if (options.worker_count > 1) {
-    size.cut_edge_count = static_cast<uint64_t>(options.cut_edge_share * size.edge_count);
-    size.halo_row_count = static_cast<uint64_t>(options.halo_rows_per_node * size.node_count);
-    size.neighbor_count = estimate_neighbor_count(size.halo_row_count, options.worker_count);
-  }
-  size.load = compute_partition_load(size);
-  DatasetInfo info = options.info;
-  info.train_count = static_cast<uint64_t>(options.training_share * info.node_count);
-  std::vector partitions(options.worker_count, size);
-  const uint64_t max_degree =
-      std::min(options.max_degree.value_or(info.node_count / kNodesPerHubNeighbor), info.edge_count);
-  if (options.worker_count > 1 && max_degree > 0) {
-    partitions.back() = estimate_hub_partition(size, max_degree, options.worker_count);
-  }
-  return {info, std::move(partitions), std::nullopt,
-          [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
-}
 
 PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
   const DatasetInfo& info = graph.info;
@@ -214,7 +118,9 @@ Json find_column_maximum(const Json& partitions, const char* key) {
 Json compute_plan(const PlanOptions& options) {
   const JobConfig config = resolve_job_config(options.job_flags.read_config(), is_bf16_faster(), 1);
   const PlannedGraph graph =
-      options.dataset_location.empty() ? divide_sizes(options) : measure_dataset(options);
+      options.dataset_location.empty()
+          ? divide_sizes(options.sizes, options.worker_count)
+          : measure_dataset(options.dataset_location, options.worker_count, options.assignment_directory);
   const DatasetInfo& info = graph.info;
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   Json partitions = Json::array();
@@ -288,7 +194,7 @@ void print_plan(const Json& plan) {
   }
 }
 
-void add_size_flags(CLI::App& command, CLI::Option* dataset_option, PlanOptions& options) {
+void add_size_flags(CLI::App& command, CLI::Option* dataset_option, GraphSizes& sizes) {
   const auto add_size_flag = [&](const char* name, auto& value, const char* description, double minimum,
                                  double maximum) {
     return command.add_option(name, value, description)
@@ -296,19 +202,19 @@ void add_size_flags(CLI::App& command, CLI::Option* dataset_option, PlanOptions&
         ->excludes(dataset_option)
         ->group("Sizes, instead of a dataset");
   };
-  CLI::Option* nodes = add_size_flag("--nodes", options.info.node_count, "Number of nodes", 1, kMaxNodeCount);
-  nodes->needs(add_size_flag("--edges", options.info.edge_count, "Number of directed edges", 0, 1e14));
-  add_size_flag("--features", options.info.feature_count, "Features per node", 1, kMaxFeatureCount)
+  CLI::Option* nodes = add_size_flag("--nodes", sizes.info.node_count, "Number of nodes", 1, kMaxNodeCount);
+  nodes->needs(add_size_flag("--edges", sizes.info.edge_count, "Number of directed edges", 0, 1e14));
+  add_size_flag("--features", sizes.info.feature_count, "Features per node", 1, kMaxFeatureCount)
       ->capture_default_str();
-  add_size_flag("--classes", options.info.output_count, "Classes", 1, kMaxOutputCount)->capture_default_str();
-  add_size_flag("--cut-edge-share", options.cut_edge_share, "Share of the edges between partitions", 0, 1)
+  add_size_flag("--classes", sizes.info.output_count, "Classes", 1, kMaxOutputCount)->capture_default_str();
+  add_size_flag("--cut-edge-share", sizes.cut_edge_share, "Share of the edges between partitions", 0, 1)
       ->capture_default_str();
-  add_size_flag("--halo-rows-per-node", options.halo_rows_per_node, "Copies on other partitions per node", 0,
+  add_size_flag("--halo-rows-per-node", sizes.halo_rows_per_node, "Copies on other partitions per node", 0,
                 kMaxWorkerCount)
       ->capture_default_str();
-  add_size_flag("--max-degree", options.max_degree, "Neighbors of the largest hub (default: --nodes / 360)",
-                0, kMaxNodeCount);
-  add_size_flag("--training-share", options.training_share, "Share of the nodes in the training split", 0, 1)
+  add_size_flag("--max-degree", sizes.max_degree, "Neighbors of the largest hub (default: --nodes / 360)", 0,
+                kMaxNodeCount);
+  add_size_flag("--training-share", sizes.training_share, "Share of the nodes in the training split", 0, 1)
       ->capture_default_str();
 }
 
@@ -332,7 +238,7 @@ void add_plan_command(CLI::App& app) {
                    "Write each node's partition to DIR/partition.npy, and the nodes' order to DIR/order.npy")
       ->type_name("DIR")
       ->needs(dataset_option);
-  add_size_flags(*command, dataset_option, *options);
+  add_size_flags(*command, dataset_option, options->sizes);
   options->job_flags.add_to_command(*command);
   command->callback([options] {
     start_termination_thread();

@@ -1,0 +1,95 @@
+#include "cli/plan/planned_graph.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/arithmetic.h"
+#include "dataset/partition/partition_statistics.h"
+
+namespace halograph {
+namespace {
+
+// The node count of the road-sensor graph over its largest degree.
+constexpr uint64_t kNodesPerHubNeighbor = 360;
+
+// The one with the median load among those that have nodes.
+PartitionId find_typical_partition(std::span<const PartitionSize> sizes) {
+  std::vector<PartitionId> partitions;
+  for (PartitionId partition = 0; partition < sizes.size(); ++partition) {
+    if (sizes[partition].node_count > 0) {
+      partitions.push_back(partition);
+    }
+  }
+  std::ranges::sort(partitions, {}, [&](PartitionId partition) { return sizes[partition].load; });
+  return partitions.at(partitions.size() / 2);
+}
+
+// Assumes that halo rows come in small groups from random owners, as in the road-sensor graph.
+uint32_t estimate_neighbor_count(uint64_t halo_row_count, int worker_count) {
+  constexpr double kRowsPerGroup = 5;
+  const double other_count = worker_count - 1;
+  return std::lround(other_count *
+                     -std::expm1(-static_cast<double>(halo_row_count) / kRowsPerGroup / other_count));
+}
+
+// The partition of the node with the most neighbors, which lie anywhere in the graph. A node is never split,
+// and other nodes fill the partition up to the load of `typical`.
+PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degree, uint32_t worker_count) {
+  const uint64_t halo_row_count = degree * (worker_count - 1) / worker_count;
+  const double hub_load = compute_partition_load({1, degree, halo_row_count, halo_row_count});
+  const double other_share = std::max(1 - hub_load / typical.load, 0.0);
+  PartitionSize size = scale_partition_size(typical, static_cast<uint64_t>(other_share * typical.node_count));
+  const auto reader_count = static_cast<uint32_t>(std::min<uint64_t>(halo_row_count, worker_count - 1));
+  size.boundary_slot_count = size.halo_row_count + reader_count;
+  size.neighbor_count = std::max(typical.neighbor_count, reader_count);
+  size.node_count += 1;
+  size.edge_count += degree;
+  size.cut_edge_count += halo_row_count;
+  size.halo_row_count += halo_row_count;
+  size.load = compute_partition_load(size);
+  return size;
+}
+
+}  // namespace
+
+PlannedGraph measure_dataset(const std::string& location, int worker_count,
+                             const std::filesystem::path& assignment_directory) {
+  const std::shared_ptr<Dataset> dataset = open_dataset(location);
+  const PartitionMap map = compute_partition_map(*dataset, worker_count);
+  ThreadPool pool(get_core_count());
+  if (!assignment_directory.empty()) {
+    write_assignment_files(*dataset, map, assignment_directory, pool);
+  }
+  PartitionStatistics statistics = measure_partitions(*dataset, map, pool);
+  const PartitionId typical_index = find_typical_partition(statistics.partitions);
+  return {
+      dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count,
+      [=](uint32_t node_count) { return read_sample_partition(*dataset, map, typical_index, node_count); },
+      typical_index};
+}
+
+PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count) {
+  if (sizes.info.node_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
+  }
+  PartitionSize size{divide_rounding_up(sizes.info.node_count, worker_count),
+                     sizes.info.edge_count / worker_count};
+  if (worker_count > 1) {
+    size.cut_edge_count = static_cast<uint64_t>(sizes.cut_edge_share * size.edge_count);
+    size.halo_row_count = static_cast<uint64_t>(sizes.halo_rows_per_node * size.node_count);
+    size.neighbor_count = estimate_neighbor_count(size.halo_row_count, worker_count);
+  }
+  size.load = compute_partition_load(size);
+  DatasetInfo info = sizes.info;
+  info.train_count = static_cast<uint64_t>(sizes.training_share * info.node_count);
+  std::vector partitions(worker_count, size);
+  const uint64_t max_degree =
+      std::min(sizes.max_degree.value_or(info.node_count / kNodesPerHubNeighbor), info.edge_count);
+  if (worker_count > 1 && max_degree > 0) {
+    partitions.back() = estimate_hub_partition(size, max_degree, worker_count);
+  }
+  return {info, std::move(partitions), std::nullopt,
+          [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};
+}
+
+}  // namespace halograph
