@@ -85,15 +85,18 @@ class Benchmark:
             self.topology.set_link_rate(0, self.arguments.slow_link_mbit)
             stack.callback(self.topology.set_link_rate, 0, self.arguments.link_mbit)
 
+    def get_progress(self, job_id: str) -> Any:
+        return json.loads(self.cluster.run_client("status", job_id, "--json"))
+
     def follow_job(self, job_id: str, scenario: Scenario) -> dict[str, float]:
         """Returns the steps until worker-0 was named, the last quarter's step time and the final shares."""
         onset_step = None
         naming_steps = float("nan")
         late_step_seconds = []
         with ExitStack() as stack:
-            while (progress := json.loads(self.cluster.run_client("status", job_id, "--json")))[
-                "state"
-            ] not in ("succeeded", "failed"):
+            while (progress := self.get_progress(job_id))["state"] != "succeeded":
+                if progress["state"] in ("failed", "cancelled"):
+                    raise RuntimeError(f"job {job_id} is {progress['state']}: {progress['reason']}")
                 step = progress["step"]
                 if onset_step is None and step >= SLOWDOWN_STEP:
                     onset_step = step

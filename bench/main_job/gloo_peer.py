@@ -14,14 +14,9 @@ from typing import Any
 
 from bench.main_job.cluster import start_process
 from bench.main_job.namespaces import INTERFACE, SUBNET, Topology
+from bench.peers import ALLOCATOR_ENVIRONMENT
 
-# With the default allocator, page faults make PyTorch up to twice as slow.
-PEER_ENVIRONMENT = {
-    "LD_PRELOAD": "libjemalloc.so.2",
-    "MALLOC_CONF": "thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1,oversize_threshold:0",
-    "OMP_NUM_THREADS": "1",
-    "GLOO_SOCKET_IFNAME": INTERFACE,
-}
+PEER_ENVIRONMENT = ALLOCATOR_ENVIRONMENT | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": INTERFACE}
 
 
 def run_gloo_peer(

@@ -15,19 +15,15 @@ import tempfile
 from pathlib import Path
 
 from bench.models.accuracy import run_halograph
+from bench.peers import ALLOCATOR_ENVIRONMENT
 
 MODEL_FLAGS = {"sage": [], "gcn": [], "gin": [], "gat": ["--heads", "4"]}
-# With the default allocator, the peer spends most of a step in page faults.
-PEER_ENVIRONMENT = {
-    "LD_PRELOAD": "libjemalloc.so.2",
-    "MALLOC_CONF": "thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1,oversize_threshold:0",
-}
 
 
 def measure_peer(options: argparse.Namespace, run_directory: Path, thread_count: int) -> float:
     command = [sys.executable, "-m", "bench.models.peer_step", str(options.graph), str(run_directory)]
     command += [f"--threads={thread_count}", f"--steps={options.peer_steps}", f"--clock={options.clock}"]
-    return float(subprocess.check_output(command, env=os.environ | PEER_ENVIRONMENT))
+    return float(subprocess.check_output(command, env=os.environ | ALLOCATOR_ENVIRONMENT))
 
 
 def measure_cpu_seconds(*arguments: object) -> float:
