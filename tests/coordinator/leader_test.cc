@@ -365,8 +365,8 @@ TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
     edit_stored_job("b").clear_pieces();
     save_checkpoint(step);
   }
-  // The cluster, two workers, the job and one manifest, and the segments of the last two.
-  EXPECT_THAT(store_, SizeIs(5 + 4 + 9));
+  // The cluster, two workers, the job and one manifest; two segments with the config, and eight of events.
+  EXPECT_THAT(store_, SizeIs(5 + 2 + 8));
   EXPECT_THAT(get_job().record.events(), SizeIs(200));
 }
 
