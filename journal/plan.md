@@ -47,8 +47,8 @@ per worker on a host at a load of 400, the real-size step was 0.71, and with the
 
 ## Memory with many workers
 
-On 920 machines the largest worker took about 106 MB. `plan` gave 0.49 of that from sizes, and 0.70 to 0.82 from a
-dataset at about 1,000. Two terms were missing, and neither showed on loopback with a dataset.
+On 920 machines the largest worker took about 106 MB. `plan` gave 0.49 of that from sizes, and 0.70 to 0.82 of the
+largest worker from a dataset at about 1,000. Two terms were missing, and neither showed on loopback with a dataset.
 
 **Connections.** A TLS connection has two record buffers of 81 KiB, OpenSSL's own buffers and its session; a loopback
 connection has one buffer of 16 KiB. The same job ran both ways in one network namespace: a million nodes, hidden 32,
@@ -74,4 +74,5 @@ adjusted afterwards.
 | The hub's | 97.2 MiB | 97.9 MiB | 82.7 MiB |
 | Median | 42.5 MiB | 48.9 MiB | 33.7 MiB |
 
-The leader's estimate for placement omits connections, because it counts no neighbors.
+From sizes, the 920-machine job now gets 109 MB, and the 64-machine job 434 MB against the measured 472 to 489. Neither
+ran again. The leader's estimate for placement omits connections, because it counts no neighbors.

@@ -353,16 +353,16 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
                 "no worker on a machine other than {} is available for the second replica; start one",
                 destination.local_member.machine());
   }
-  const auto get_pace = [&] {
+  const auto get_priority = [&] {
     const std::lock_guard lock(mutex_);
     throw_if_abandoned(checkpoint);
     if (!is_same_member(target, replica_target_)) {
       throw_error(ErrorCode::kAborted, "the replica target was replaced");
     }
-    return checkpoint.is_urgent ? TransferPace::kUrgent : TransferPace::kBackground;
+    return checkpoint.is_urgent ? TransferPriority::kUrgent : TransferPriority::kBackground;
   };
   const EncodedPiece& encoded = *pending.encoded;
-  const PieceTransfer transfer{target.address(), destination.job_id, encoded.piece, get_pace,
+  const PieceTransfer transfer{target.address(), destination.job_id, encoded.piece, get_priority,
                                pending.min_transfer_duration};
   ReplicaClient& client = *checkpoint.session->client;
   if (pending.remote_holder && is_same_member(*pending.remote_holder, target)) {

@@ -17,9 +17,9 @@ struct FlowLimits {
 };
 
 // A background chunk occupies a 400 Mbit/s link for 1.3 ms. See journal/checkpoint-replication.md.
-FlowLimits get_flow_limits(TransferPace pace) {
-  return pace == TransferPace::kBackground ? FlowLimits{size_t{64} << 10, 1}
-                                           : FlowLimits{size_t{256} << 10, 16};
+FlowLimits get_flow_limits(TransferPriority priority) {
+  return priority == TransferPriority::kBackground ? FlowLimits{size_t{64} << 10, 1}
+                                                   : FlowLimits{size_t{256} << 10, 16};
 }
 
 class ResponseQueue final : public ConnectionHandler {
@@ -82,7 +82,7 @@ class ReplicaClient::Session {
     connection_->close_connection();
   }
 
-  // Receives responses until the pace allows another request, and returns the size of its chunk.
+  // Receives responses until the priority allows another request, and returns the size of its chunk.
   size_t wait_for_window(const std::function<void(ByteView)>& consume_chunk) {
     const FlowLimits limits = get_flow_limits(wait_for_schedule());
     receive_responses(limits.max_unanswered_count - 1, consume_chunk);
@@ -124,12 +124,12 @@ class ReplicaClient::Session {
     next_chunk_time_ += convert_to_duration(share * convert_to_seconds(transfer_.min_background_duration));
   }
 
-  TransferPace wait_for_schedule() {
+  TransferPriority wait_for_schedule() {
     while (true) {
-      const TransferPace pace = transfer_.get_pace();
+      const TransferPriority priority = transfer_.get_priority();
       const Duration delay = next_chunk_time_ - client_.runtime_.get_time();
-      if (pace == TransferPace::kUrgent || delay <= Duration{}) {
-        return pace;
+      if (priority == TransferPriority::kUrgent || delay <= Duration{}) {
+        return priority;
       }
       client_.runtime_.sleep_for(std::min<Duration>(delay, kCancellationInterval));
     }
@@ -153,7 +153,7 @@ class ReplicaClient::Session {
         }
         return response;
       }
-      transfer_.get_pace();
+      transfer_.get_priority();
     }
     throw_error(ErrorCode::kTimeout, "the worker at {} did not answer a request for piece {} within {} s",
                 transfer_.address, transfer_.piece.name(), convert_to_seconds(client_.response_timeout_));

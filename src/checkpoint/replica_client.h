@@ -12,7 +12,7 @@
 
 namespace halograph {
 
-enum class TransferPace : uint8_t {
+enum class TransferPriority : uint8_t {
   // One small chunk is in flight, so step traffic never queues behind more than that.
   kBackground,
   // Enough is in flight to fill the link.
@@ -24,8 +24,8 @@ struct PieceTransfer {
   std::string job_id;
   proto::Piece piece;
   // Called before each chunk and several times a second while waiting. It may throw to cancel the transfer.
-  std::function<TransferPace()> get_pace = [] { return TransferPace::kUrgent; };
-  // At the background pace, the piece's chunks are spread evenly over at least this time.
+  std::function<TransferPriority()> get_priority = [] { return TransferPriority::kUrgent; };
+  // At background priority, the piece's chunks are spread evenly over at least this time.
   Duration min_background_duration{};
 };
 

@@ -30,7 +30,7 @@ StoreMaintainer::StoreMaintainer(Network& network, Runtime& runtime, ReplicaStor
   replica_loop_.start_loop([this] { return maintain_replicas(); });
 }
 
-void StoreMaintainer::set_orders(const proto::Directive& directive) {
+void StoreMaintainer::apply_directive(const proto::Directive& directive) {
   for (const proto::Manifest& manifest : directive.manifests()) {
     validate_manifest(manifest, "the leader's manifest");
     store_.raise_manifest(manifest);
@@ -125,15 +125,15 @@ void StoreMaintainer::copy_piece(const proto::CopyOrder& order, const proto::Mem
   if (store_.has_piece(order.job_id(), order.piece())) {
     return;
   }
-  const auto get_pace = [&] {
+  const auto get_priority = [&] {
     replica_loop_.throw_if_stopping();
     if (!is_copy_ordered(order.job_id(), order.piece())) {
       throw_error(ErrorCode::kAborted, "the copy order was withdrawn");
     }
-    return TransferPace::kBackground;
+    return TransferPriority::kBackground;
   };
   const std::unique_ptr<PieceWriter> writer = store_.create_writer(order.job_id(), order.piece());
-  client_.stream_range({source.address(), order.job_id(), order.piece(), get_pace}, 0,
+  client_.stream_range({source.address(), order.job_id(), order.piece(), get_priority}, 0,
                        order.piece().byte_count(), [&](ByteView chunk) { writer->append_bytes(chunk); });
   store_.commit_piece(order.job_id(), *writer);
 }

@@ -16,7 +16,7 @@ class StoreMaintainer {
   StoreMaintainer(Network& network, Runtime& runtime, ReplicaStore& store, Duration response_timeout);
 
   // Replaces the orders with the manifests, retentions and copy_orders of `directive`. Never blocks.
-  void set_orders(const proto::Directive& directive);
+  void apply_directive(const proto::Directive& directive);
 
  private:
   Instant maintain_metadata();

@@ -170,9 +170,9 @@ bool JobRunner::agree_to_keep_graph(const proto::Assignment& assignment, const J
   const bool can_keep = graph_ && graph_->partition == assignment.partition() && graph_->config == config &&
                         graph_->dataset_checksum == assignment.dataset_checksum() &&
                         graph_->partition_map == get_partition_map(assignment);
-  std::array objection_count{can_keep ? 0.0 : 1.0};
-  all_reduce(mesh, std::span<double>(objection_count), TrafficClass::kSetup);
-  return objection_count[0] == 0;
+  std::array mismatch_count{can_keep ? 0.0 : 1.0};
+  all_reduce(mesh, std::span<double>(mismatch_count), TrafficClass::kSetup);
+  return mismatch_count[0] == 0;
 }
 
 void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {

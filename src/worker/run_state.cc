@@ -10,9 +10,9 @@ RunState::RunState(Runtime& runtime, proto::Assignment assignment)
   report_.set_step(assignment_.restore_manifest().step());
 }
 
-void RunState::set_orders(const RunOrders& orders) {
+void RunState::set_controls(const RunControls& controls) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(orders_, orders) != orders) {
+  if (std::exchange(controls_, controls) != controls) {
     condition_->notify_all();
   }
 }
@@ -38,16 +38,16 @@ void RunState::throw_if_aborted() const {
   throw_if_aborted_locked();
 }
 
-RunOrders RunState::get_orders() const {
+RunControls RunState::get_controls() const {
   const std::lock_guard lock(mutex_);
   throw_if_aborted_locked();
-  return orders_;
+  return controls_;
 }
 
-bool RunState::wait_for_orders(Instant deadline, const std::function<bool(const RunOrders&)>& is_ready) {
+bool RunState::wait_for_controls(Instant deadline, const std::function<bool(const RunControls&)>& is_ready) {
   std::unique_lock lock(mutex_);
   const bool result =
-      condition_->wait_until(lock, deadline, [&] { return is_aborted_ || is_ready(orders_); });
+      condition_->wait_until(lock, deadline, [&] { return is_aborted_ || is_ready(controls_); });
   throw_if_aborted_locked();
   return result;
 }

@@ -12,14 +12,14 @@
 namespace halograph {
 
 // What the step loop needs of the latest directive and of the process.
-struct RunOrders {
+struct RunControls {
   Step saved_step = -1;
   Step requested_checkpoint_step = 0;
   bool pause_at_checkpoint = false;
   bool has_leader = false;
   bool is_shutting_down = false;
 
-  bool operator==(const RunOrders&) const = default;
+  bool operator==(const RunControls&) const = default;
 };
 
 // Thread-safe.
@@ -29,14 +29,14 @@ class RunState {
 
   const proto::Assignment& get_assignment() const { return assignment_; }
 
-  void set_orders(const RunOrders& orders);
+  void set_controls(const RunControls& controls);
 
   // Makes the mesh and the next three methods throw kAborted.
   void abort_run();
   void throw_if_aborted() const;
-  RunOrders get_orders() const;
+  RunControls get_controls() const;
   // Returns the final value of `is_ready`.
-  bool wait_for_orders(Instant deadline, const std::function<bool(const RunOrders&)>& is_ready);
+  bool wait_for_controls(Instant deadline, const std::function<bool(const RunControls&)>& is_ready);
 
   void wait_for_abort();
 
@@ -58,7 +58,7 @@ class RunState {
   const proto::Assignment assignment_;
   mutable std::mutex mutex_;
   std::unique_ptr<ConditionVariable> condition_;
-  RunOrders orders_;
+  RunControls controls_;
   bool is_aborted_ = false;
   PeerMesh* mesh_ = nullptr;
   proto::RunReport report_;

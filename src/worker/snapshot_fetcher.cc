@@ -59,17 +59,17 @@ Bytes SnapshotFetcher::fetch_payload(const proto::Piece& piece) {
   } catch (const Error& error) {
     last_error = error.what();
   }
-  const auto get_pace = [&] {
+  const auto get_priority = [&] {
     throw_if_cancelled();
-    return TransferPace::kUrgent;
+    return TransferPriority::kUrgent;
   };
   std::vector<proto::Member> holders = get_holders(piece);
   const Instant deadline = runtime_.get_time() + failure_timeout_ / 2;
   while (!holders.empty() && runtime_.get_time() < deadline) {
     for (auto holder = holders.begin(); holder != holders.end();) {
       try {
-        return decode_piece(
-            piece, client_.read_range({holder->address(), job_id, piece, get_pace}, 0, piece.byte_count()));
+        return decode_piece(piece, client_.read_range({holder->address(), job_id, piece, get_priority}, 0,
+                                                      piece.byte_count()));
       } catch (const Error& error) {
         throw_if_cancelled();
         if (error.get_code() == ErrorCode::kConflict) {

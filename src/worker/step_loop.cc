@@ -35,8 +35,8 @@ std::vector<PiecePayload> make_payload_list(PiecePayload payload) {
 }
 
 // Whether a new generation would start from a checkpoint of `step`.
-bool is_move_checkpoint(const RunOrders& orders, Step step) {
-  return orders.has_leader && orders.pause_at_checkpoint && step >= orders.requested_checkpoint_step;
+bool is_move_checkpoint(const RunControls& controls, Step step) {
+  return controls.has_leader && controls.pause_at_checkpoint && step >= controls.requested_checkpoint_step;
 }
 
 }  // namespace
@@ -67,8 +67,8 @@ void StepLoop::wait_while_paused() {
   if (snapshot_step_ != step) {
     return;
   }
-  context_.run.wait_for_orders(kNoDeadline, [&](const RunOrders& orders) {
-    const bool is_paused = orders.is_shutting_down || is_move_checkpoint(orders, step);
+  context_.run.wait_for_controls(kNoDeadline, [&](const RunControls& controls) {
+    const bool is_paused = controls.is_shutting_down || is_move_checkpoint(controls, step);
     if (is_paused) {
       context_.checkpoint_writer.expedite_checkpoint();
     }
@@ -79,12 +79,12 @@ void StepLoop::wait_while_paused() {
 void StepLoop::run_step() {
   Runtime& runtime = context_.runtime;
   const Instant start_time = runtime.get_time();
-  if (is_checkpoint_due(context_.run.get_orders())) {
+  if (is_checkpoint_due(context_.run.get_controls())) {
     wait_for_commit();
   }
-  const RunOrders orders = context_.run.get_orders();
-  const StepRequests local_requests{.checkpoint = is_checkpoint_due(orders),
-                                    .checkpoint_pending = is_checkpoint_pending(orders)};
+  const RunControls controls = context_.run.get_controls();
+  const StepRequests local_requests{.checkpoint = is_checkpoint_due(controls),
+                                    .checkpoint_pending = is_checkpoint_pending(controls)};
   const proto::ModelState& state = context_.trainer.get_model_state();
   const int64_t discarded_step_count = state.discarded_step_count();
   const MeshStatistics mesh_before = context_.mesh.get_statistics();
@@ -111,49 +111,49 @@ void StepLoop::run_step() {
   context_.run.update_report(
       [&](proto::RunReport& report, StepStatistics& /*statistics*/) { report.set_step(state.step()); });
   if (requests.checkpoint && !requests.checkpoint_pending && !context_.trainer.is_finished()) {
-    save_checkpoint(orders);
+    save_checkpoint(controls);
   }
   measurement.snapshot_time = runtime.get_time() - start_time - measurement.step_time;
   report_step(measurement);
 }
 
-bool StepLoop::is_checkpoint_due(const RunOrders& orders) const {
+bool StepLoop::is_checkpoint_due(const RunControls& controls) const {
   const Step next_step = get_step() + 1;
   const Step covered_step = snapshot_step_.value_or(first_step_);
   const Step interval = context_.checkpoint_interval;
   const bool is_periodic_due =
       interval > 0 ? next_step / interval > covered_step / interval
                    : context_.runtime.get_time() - context_.last_snapshot_time >= context_.checkpoint_period;
-  const Step requested_step = orders.requested_checkpoint_step;
-  const bool is_requested = orders.saved_step < requested_step &&
+  const Step requested_step = controls.requested_checkpoint_step;
+  const bool is_requested = controls.saved_step < requested_step &&
                             snapshot_step_.value_or(0) < requested_step && next_step >= requested_step;
-  return is_periodic_due || is_requested || orders.is_shutting_down;
+  return is_periodic_due || is_requested || controls.is_shutting_down;
 }
 
-bool StepLoop::is_checkpoint_pending(const RunOrders& orders) const {
+bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
   // When a whole allocation ends, no leader may be left to commit. The archive still needs the latest step.
-  const bool is_abandoned = orders.is_shutting_down && !orders.has_leader;
+  const bool is_abandoned = controls.is_shutting_down && !controls.has_leader;
   // A move would otherwise wait for two checkpoints, perhaps over a slow link.
   const bool is_replaced =
-      is_move_checkpoint(orders, get_step() + 1) && snapshot_step_ < orders.requested_checkpoint_step;
-  return snapshot_step_ && *snapshot_step_ > orders.saved_step && !is_abandoned && !is_replaced;
+      is_move_checkpoint(controls, get_step() + 1) && snapshot_step_ < controls.requested_checkpoint_step;
+  return snapshot_step_ && *snapshot_step_ > controls.saved_step && !is_abandoned && !is_replaced;
 }
 
 void StepLoop::wait_for_commit() {
-  if (!is_checkpoint_pending(context_.run.get_orders()) || std::exchange(has_waited_for_commit_, true)) {
+  if (!is_checkpoint_pending(context_.run.get_controls()) || std::exchange(has_waited_for_commit_, true)) {
     return;
   }
   context_.checkpoint_writer.expedite_checkpoint();
-  context_.run.wait_for_orders(context_.runtime.get_time() + kCommitTimeout, [&](const RunOrders& orders) {
-    return !orders.has_leader || !is_checkpoint_pending(orders);
-  });
+  context_.run.wait_for_controls(
+      context_.runtime.get_time() + kCommitTimeout,
+      [&](const RunControls& controls) { return !controls.has_leader || !is_checkpoint_pending(controls); });
 }
 
 PiecePayload StepLoop::make_model_payload(Bytes model_state) const {
   return {std::string(kModelPieceName), std::move(model_state), context_.mesh.get_partition() == 0};
 }
 
-void StepLoop::save_checkpoint(const RunOrders& orders) {
+void StepLoop::save_checkpoint(const RunControls& controls) {
   CheckpointWriter& writer = context_.checkpoint_writer;
   // It comes first, so that a checkpoint that it replaces is freed before the copy.
   writer.begin_checkpoint(get_step(), /*is_final=*/false);
@@ -163,7 +163,7 @@ void StepLoop::save_checkpoint(const RunOrders& orders) {
   const Instant now = context_.runtime.get_time();
   const double interval_seconds = convert_to_seconds(now - std::exchange(context_.last_snapshot_time, now));
   has_waited_for_commit_ = false;
-  if (orders.requested_checkpoint_step <= orders.saved_step && interval_seconds > 0) {
+  if (controls.requested_checkpoint_step <= controls.saved_step && interval_seconds > 0) {
     writer.limit_transfer_rate(
         std::max(kTransferBytesPerThreadSecond * context_.thread_count,
                  static_cast<double>(snapshot.cache_state.size()) / (kMaxTransferShare * interval_seconds)));
@@ -176,7 +176,7 @@ void StepLoop::save_checkpoint(const RunOrders& orders) {
   payloads.push_back(make_model_payload(std::move(snapshot.model_state)));
   payloads.push_back({get_cache_piece_name(context_.mesh.get_partition()), std::move(snapshot.cache_state)});
   writer.add_pieces(std::move(payloads), /*is_last=*/true);
-  if (orders.pause_at_checkpoint) {
+  if (controls.pause_at_checkpoint) {
     writer.expedite_checkpoint();
   }
 }

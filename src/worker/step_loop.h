@@ -43,11 +43,11 @@ class StepLoop {
  private:
   void run_step();
   void wait_while_paused();
-  bool is_checkpoint_due(const RunOrders& orders) const;
-  bool is_checkpoint_pending(const RunOrders& orders) const;
+  bool is_checkpoint_due(const RunControls& controls) const;
+  bool is_checkpoint_pending(const RunControls& controls) const;
   // Waits, once per checkpoint and for a bounded time, until the pending checkpoint is saved.
   void wait_for_commit();
-  void save_checkpoint(const RunOrders& orders);
+  void save_checkpoint(const RunControls& controls);
   void save_final_checkpoint();
   void report_step(const StepMeasurement& measurement);
   PiecePayload make_model_payload(Bytes model_state) const;

@@ -90,8 +90,9 @@ class Worker::Implementation {
     const std::optional<Instant> shutdown_deadline = shutdown_deadline_;
     lock.unlock();
     if (run_) {
-      run_->set_orders({directive_.saved_step(), directive_.requested_checkpoint_step(),
-                        directive_.pause_at_checkpoint(), link_.has_leader(), shutdown_deadline.has_value()});
+      run_->set_controls({directive_.saved_step(), directive_.requested_checkpoint_step(),
+                          directive_.pause_at_checkpoint(), link_.has_leader(),
+                          shutdown_deadline.has_value()});
     }
     update_prefetch();
 
@@ -135,7 +136,7 @@ class Worker::Implementation {
       checkpoint_writer_.set_saved_step(directive_.job_id(), directive_.saved_step());
       checkpoint_writer_.set_replica_target(directive_.replica_target());
     }
-    maintainer_.set_orders(directive_);
+    maintainer_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {
       shard_loader_.prefetch_shards(directive_.upcoming_assignment());
     }

@@ -76,8 +76,8 @@ TEST_F(ReplicaServiceTest, TimesOutOnASilentWorkerAndCanBeCancelled) {
               throws_error(ErrorCode::kTimeout, "cache-0"));
 
   int call_count = 0;
-  transfer_.get_pace = [&] {
-    return ++call_count < 3 ? TransferPace::kUrgent : throw Error(ErrorCode::kAborted, "cancelled");
+  transfer_.get_priority = [&] {
+    return ++call_count < 3 ? TransferPriority::kUrgent : throw Error(ErrorCode::kAborted, "cancelled");
   };
   EXPECT_THAT([&] { client_.read_range(transfer_, 0, 10); }, throws_error(ErrorCode::kAborted, "cancelled"));
 }
@@ -87,12 +87,12 @@ TEST_F(ReplicaServiceTest, ABackgroundTransferHasOneSmallChunkInFlight) {
   remote_.network->set_service_handler(Service::kReplica, silent_inbox);
   std::vector<size_t> request_sizes;
   int later_call_count = 0;
-  transfer_.get_pace = [&] {
+  transfer_.get_priority = [&] {
     while (const auto event = silent_inbox->pop_event()) {
       request_sizes.push_back(event->message.size());
     }
     later_call_count += request_sizes.empty() ? 0 : 1;
-    return later_call_count < 5 ? TransferPace::kBackground : throw Error(ErrorCode::kAborted, "");
+    return later_call_count < 5 ? TransferPriority::kBackground : throw Error(ErrorCode::kAborted, "");
   };
   EXPECT_THAT([&] { write_range(0, file_); }, throws_error(ErrorCode::kAborted, ""));
   EXPECT_THAT(request_sizes, testing::ElementsAre(testing::Lt(66'000)));
@@ -139,7 +139,7 @@ TEST_F(StoreMaintainerTest, CopiesFromTheSourceWhoseReplicaIsIntact) {
   *order.mutable_piece() = cache_.piece;
   *order.add_sources() = damaged_source.member;
   *order.add_sources() = remote_.member;
-  maintainer_.set_orders(directive);
+  maintainer_.apply_directive(directive);
   ASSERT_TRUE(wait_until([&] { return has_cache(); }));
   EXPECT_TRUE(local_.store.read_payload(kJobId, cache_.piece) == cache_.payload);
 }
@@ -157,7 +157,7 @@ TEST_F(StoreMaintainerTest, RetriesAManifestUntilTheDiskAcceptsIt) {
   local_.file_system.set_capacity(0);
   proto::Directive directive;
   *directive.add_manifests() = make_manifest(10);
-  maintainer_.set_orders(directive);
+  maintainer_.apply_directive(directive);
   EXPECT_EQ(local_.store.get_inventory().at(0).manifest_step(), -1);
   local_.file_system.set_capacity(1000);
   EXPECT_TRUE(wait_until([&] { return local_.store.get_inventory().at(0).manifest_step() == 10; }));

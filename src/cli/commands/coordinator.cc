@@ -16,7 +16,7 @@
 #include "net/address.h"
 #include "net/credentials.h"
 #include "net/tcp_network.h"
-#include "worker/process_facts.h"
+#include "worker/operating_system.h"
 
 namespace halograph {
 namespace {

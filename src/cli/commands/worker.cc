@@ -11,7 +11,7 @@
 #include "common/directory_lock.h"
 #include "net/address.h"
 #include "net/tcp_network.h"
-#include "worker/process_facts.h"
+#include "worker/operating_system.h"
 
 namespace halograph {
 namespace {

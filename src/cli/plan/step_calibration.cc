@@ -7,7 +7,7 @@
 #include "net/memory_transport.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
-#include "worker/process_facts.h"
+#include "worker/operating_system.h"
 
 namespace halograph {
 namespace {

@@ -18,7 +18,7 @@ constexpr size_t kMaxClassCount = 100'000;
 constexpr float kUnlabeled = std::numeric_limits<float>::quiet_NaN();
 
 // The kinds of values in a label column.
-struct LabelSurvey {
+struct LabelSummary {
   // Each text label with the first line that has it.
   std::map<std::string, uint64_t, std::less<>> name_lines;
   bool has_minus_one = false;
@@ -37,26 +37,28 @@ std::string_view get_label_name(std::string_view text, const TableOptions& optio
   return boolean ? (*boolean ? "True" : "False") : text;
 }
 
-LabelSurvey survey_labels(const Table& table, size_t column, const TableOptions& options,
-                          ImportContext& context) {
-  const auto parse_row = [&](const Row& row, LabelSurvey& survey) {
+LabelSummary summarize_labels(const Table& table, size_t column, const TableOptions& options,
+                              ImportContext& context) {
+  const auto parse_row = [&](const Row& row, LabelSummary& summary) {
     const std::string_view name = get_label_name(row.fields[column], options);
     if (is_unlabeled(row.fields[column], options)) {
       return;
     }
     const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(name);
     if (number && !std::isnan(*number)) {
-      (*number == -1 ? survey.has_minus_one : *number == 1 ? survey.has_one : survey.has_other_number) = true;
-    } else if (!survey.name_lines.contains(name)) {
-      survey.name_lines.emplace(name, row.line_number);
+      (*number == -1  ? summary.has_minus_one
+       : *number == 1 ? summary.has_one
+                      : summary.has_other_number) = true;
+    } else if (!summary.name_lines.contains(name)) {
+      summary.name_lines.emplace(name, row.line_number);
     }
   };
-  LabelSurvey total;
-  table.read_rows<LabelSurvey>(context, parse_row, [&](LabelSurvey& survey) {
-    total.name_lines.merge(survey.name_lines);
-    total.has_minus_one |= survey.has_minus_one;
-    total.has_one |= survey.has_one;
-    total.has_other_number |= survey.has_other_number;
+  LabelSummary total;
+  table.read_rows<LabelSummary>(context, parse_row, [&](LabelSummary& summary) {
+    total.name_lines.merge(summary.name_lines);
+    total.has_minus_one |= summary.has_minus_one;
+    total.has_one |= summary.has_one;
+    total.has_other_number |= summary.has_other_number;
     if (total.name_lines.size() > kMaxClassCount) {
       throw_error(ErrorCode::kInvalidArgument,
                   "{}: column {} has more than {} distinct text labels, such as {}; check --label-columns",
@@ -68,12 +70,12 @@ LabelSurvey survey_labels(const Table& table, size_t column, const TableOptions&
 }
 
 // Throws for a text label that is more likely a malformed number, a missing value or a misspelled class.
-void check_label_names(const Table& table, const LabelSurvey& survey) {
+void check_label_names(const Table& table, const LabelSummary& summary) {
   std::map<std::string, std::string_view> names_by_folded_name;
-  for (const auto& [name, line_number] : survey.name_lines) {
+  for (const auto& [name, line_number] : summary.name_lines) {
     const auto [entry, is_new] = names_by_folded_name.emplace(fold_spelling(name), name);
     std::string cause;
-    if (survey.has_numbers()) {
+    if (summary.has_numbers()) {
       cause = is_missing_value(name) ? "" : "is not a number, but other labels are";
     } else if (is_missing_value(name)) {
       cause = "may be a class or a missing value";
@@ -95,24 +97,24 @@ void check_label_names(const Table& table, const LabelSurvey& survey) {
 // The sorted class names of a label column; empty for numbers.
 std::vector<std::string> find_class_names(const Table& table, size_t column, const TableOptions& options,
                                           ImportContext& context) {
-  const LabelSurvey survey = survey_labels(table, column, options, context);
-  if (survey.has_minus_one && survey.has_one && !survey.has_other_number) {
+  const LabelSummary summary = summarize_labels(table, column, options, context);
+  if (summary.has_minus_one && summary.has_one && !summary.has_other_number) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "{}: the labels are -1 and 1, but a negative class means unlabeled; pass --text-labels for two "
         "classes, or --missing-label=-1",
         table.get_path().native());
   }
-  if (!survey.has_numbers() && survey.name_lines.empty()) {
+  if (!summary.has_numbers() && summary.name_lines.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "{}: the label column {} has no values",
                 table.get_path().native(), table.describe_column(column));
   }
   if (!options.has_text_labels) {
-    check_label_names(table, survey);
+    check_label_names(table, summary);
   }
   std::vector<std::string> names;
-  if (!survey.has_numbers()) {
-    for (const auto& [name, line_number] : survey.name_lines) {
+  if (!summary.has_numbers()) {
+    for (const auto& [name, line_number] : summary.name_lines) {
       names.push_back(name);
     }
   }

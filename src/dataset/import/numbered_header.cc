@@ -17,7 +17,7 @@ constexpr int64_t kOtherId = -1;
 
 using IdPair = std::array<int64_t, 2>;
 
-struct Verdict {
+struct HeaderDecision {
   bool is_header = false;
   std::string_view evidence;
 };
@@ -43,7 +43,7 @@ void scan_ids(const Table& table, std::array<size_t, 2> columns, ImportContext& 
 }
 
 // Facts about the rows that scan_ids visits.
-struct IdSurvey {
+struct IdStatistics {
   int64_t row_count = 0;
   int64_t max_id = 0;
   bool has_id_zero = false;
@@ -52,7 +52,7 @@ struct IdSurvey {
   bool has_every_positive_id() const { return max_id == row_count && row_count >= kMinEvidenceCount; }
 };
 
-struct EdgeSurvey : IdSurvey {
+struct EdgeStatistics : IdStatistics {
   bool has_edge_zero_one = false;
   // The sum of compute_asymmetry. It is 0 if every edge has its reverse.
   uint64_t asymmetry = 0;
@@ -69,105 +69,106 @@ uint64_t compute_asymmetry(const IdPair& edge) {
   return hash_keys(0, edge[0], edge[1]) - hash_keys(0, edge[1], edge[0]);
 }
 
-IdSurvey survey_ids(const Table& table, size_t column, ImportContext& context) {
-  IdSurvey survey;
+IdStatistics compute_id_statistics(const Table& table, size_t column, ImportContext& context) {
+  IdStatistics statistics;
   scan_ids(table, {column, column}, context, [&](const IdPair& ids) {
-    ++survey.row_count;
-    survey.max_id = std::max(survey.max_id, ids[0]);
-    survey.has_id_zero |= ids[0] == 0;
+    ++statistics.row_count;
+    statistics.max_id = std::max(statistics.max_id, ids[0]);
+    statistics.has_id_zero |= ids[0] == 0;
   });
-  return survey;
+  return statistics;
 }
 
-EdgeSurvey survey_edges(const EdgeTable& edges, ImportContext& context) {
-  EdgeSurvey survey{{.max_id = 1}};
+EdgeStatistics compute_edge_statistics(const EdgeTable& edges, ImportContext& context) {
+  EdgeStatistics statistics{{.max_id = 1}};
   IdPair previous_edge = {kOtherId, kOtherId};
   scan_ids(edges.table, edges.endpoint_columns, context, [&](const IdPair& edge) {
-    survey.is_in_order_of_appearance &= survey.row_count > 0 || std::max(edge[0], edge[1]) > 1;
-    ++survey.row_count;
+    statistics.is_in_order_of_appearance &= statistics.row_count > 0 || std::max(edge[0], edge[1]) > 1;
+    ++statistics.row_count;
     for (const int64_t id : edge) {
-      survey.is_in_order_of_appearance &= id != kOtherId && id <= survey.max_id + 1;
-      survey.max_id = std::max(survey.max_id, id);
-      survey.has_id_zero |= id == 0;
+      statistics.is_in_order_of_appearance &= id != kOtherId && id <= statistics.max_id + 1;
+      statistics.max_id = std::max(statistics.max_id, id);
+      statistics.has_id_zero |= id == 0;
     }
-    survey.has_edge_zero_one |= edge == IdPair{0, 1};
-    survey.asymmetry += compute_asymmetry(edge);
-    survey.is_strictly_ascending &= previous_edge < edge;
-    survey.path_end += edge == IdPair{survey.path_end, survey.path_end + 1} ? 1 : 0;
+    statistics.has_edge_zero_one |= edge == IdPair{0, 1};
+    statistics.asymmetry += compute_asymmetry(edge);
+    statistics.is_strictly_ascending &= previous_edge < edge;
+    statistics.path_end += edge == IdPair{statistics.path_end, statistics.path_end + 1} ? 1 : 0;
     previous_edge = edge;
   });
-  return survey;
+  return statistics;
 }
 
 // Evidence is a regularity of the whole file that only one of the two readings has.
-std::optional<Verdict> judge_edges(const EdgeSurvey& survey, bool has_node_list) {
-  if (survey.row_count < kMinEvidenceCount) {
+std::optional<HeaderDecision> classify_edge_row(const EdgeStatistics& statistics, bool has_node_list) {
+  if (statistics.row_count < kMinEvidenceCount) {
     return std::nullopt;
   }
-  if (survey.asymmetry + compute_asymmetry({0, 1}) == 0) {
-    return Verdict{false, "with it, every edge has its reverse"};
+  if (statistics.asymmetry + compute_asymmetry({0, 1}) == 0) {
+    return HeaderDecision{false, "with it, every edge has its reverse"};
   }
-  if (survey.asymmetry == 0) {
-    return Verdict{true, "without it, every edge has its reverse"};
+  if (statistics.asymmetry == 0) {
+    return HeaderDecision{true, "without it, every edge has its reverse"};
   }
-  if (survey.has_edge_zero_one) {
-    return survey.is_strictly_ascending ? std::optional(Verdict{true, "it would be the only duplicate edge"})
-                                        : std::nullopt;
+  if (statistics.has_edge_zero_one) {
+    return statistics.is_strictly_ascending
+               ? std::optional(HeaderDecision{true, "it would be the only duplicate edge"})
+               : std::nullopt;
   }
   // Without a node 0, both patterns also fit a header above IDs that start at 1.
-  if (survey.max_id >= kMinEvidenceCount && (survey.has_id_zero || has_node_list)) {
-    if (survey.is_in_order_of_appearance) {
-      return Verdict{false, "with it, the IDs are numbered in order of appearance"};
+  if (statistics.max_id >= kMinEvidenceCount && (statistics.has_id_zero || has_node_list)) {
+    if (statistics.is_in_order_of_appearance) {
+      return HeaderDecision{false, "with it, the IDs are numbered in order of appearance"};
     }
-    if (survey.path_end == survey.max_id) {
-      return Verdict{false, "every other node has an edge to the next ID"};
+    if (statistics.path_end == statistics.max_id) {
+      return HeaderDecision{false, "every other node has an edge to the next ID"};
     }
   }
   return std::nullopt;
 }
 
-std::optional<Verdict> judge_node_table(const NodeTable& nodes, const EdgeTable& edges,
-                                        ImportContext& context) {
+std::optional<HeaderDecision> classify_node_row(const NodeTable& nodes, const EdgeTable& edges,
+                                                ImportContext& context) {
   if (nodes.feature_index_column || nodes.id_column > 0) {
     return std::nullopt;
   }
-  const IdSurvey rows = survey_ids(nodes.table, 0, context);
+  const IdStatistics rows = compute_id_statistics(nodes.table, 0, context);
   if (nodes.id_column && rows.has_id_zero) {
-    return Verdict{true, "node 0 has another row"};
+    return HeaderDecision{true, "node 0 has another row"};
   }
-  const EdgeSurvey graph = survey_edges(edges, context);
+  const EdgeStatistics graph = compute_edge_statistics(edges, context);
   if (nodes.id_column && graph.has_id_zero && rows.has_every_positive_id()) {
-    return Verdict{false, "node 0 has edges, and every other ID up to the largest has a row"};
+    return HeaderDecision{false, "node 0 has edges, and every other ID up to the largest has a row"};
   }
   if (!nodes.id_column && graph.max_id == rows.row_count) {
-    return Verdict{false, "without it, the last node of the edges would have no row"};
+    return HeaderDecision{false, "without it, the last node of the edges would have no row"};
   }
   return std::nullopt;
 }
 
-std::optional<Verdict> judge_id_list(const NodeTable& list, bool has_list_without_header,
-                                     int64_t numbered_list_count, ImportContext& context) {
-  const IdSurvey rows = survey_ids(list.table, 0, context);
+std::optional<HeaderDecision> classify_id_list_row(const NodeTable& list, bool has_list_without_header,
+                                                   int64_t numbered_list_count, ImportContext& context) {
+  const IdStatistics rows = compute_id_statistics(list.table, 0, context);
   if (rows.has_id_zero) {
-    return Verdict{true, "node 0 has another row"};
+    return HeaderDecision{true, "node 0 has another row"};
   }
   if (has_list_without_header) {
-    return Verdict{false, "the list of another split has no header"};
+    return HeaderDecision{false, "the list of another split has no header"};
   }
   if (numbered_list_count > 1) {
-    return Verdict{true, "the list of another split also starts with it"};
+    return HeaderDecision{true, "the list of another split also starts with it"};
   }
   if (rows.has_every_positive_id()) {
-    return Verdict{false, "every other ID up to the largest is listed"};
+    return HeaderDecision{false, "every other ID up to the largest is listed"};
   }
   return std::nullopt;
 }
 
-void apply_verdict(Table& table, const std::optional<Verdict>& verdict, ImportContext& context) {
+void apply_decision(Table& table, const std::optional<HeaderDecision>& decision, ImportContext& context) {
   const TableLayout& layout = table.get_layout();
   const std::string subject = fmt::format("{}: line {}, {},", table.get_path().native(),
                                           layout.column_numbers_line, quote_text(layout.column_numbers_text));
-  if (!verdict) {
+  if (!decision) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "{0} may be a header or data, because pandas numbers unnamed columns from 0; pass --header {1} "
@@ -175,9 +176,9 @@ void apply_verdict(Table& table, const std::optional<Verdict>& verdict, ImportCo
         subject, table.get_role());
   }
   context.notes.push_back(fmt::format("{} is read as {}, because {}; --{}header {} overrides this.", subject,
-                                      verdict->is_header ? "a header" : "data", verdict->evidence,
-                                      verdict->is_header ? "no-" : "", table.get_role()));
-  if (verdict->is_header) {
+                                      decision->is_header ? "a header" : "data", decision->evidence,
+                                      decision->is_header ? "no-" : "", table.get_role()));
+  if (decision->is_header) {
     table.skip_column_numbers();
   }
 }
@@ -188,13 +189,14 @@ bool has_column_numbers(const Table& table) { return table.get_layout().column_n
 
 void resolve_numbered_header(EdgeTable& edges, bool has_node_list, ImportContext& context) {
   if (has_column_numbers(edges.table)) {
-    apply_verdict(edges.table, judge_edges(survey_edges(edges, context), has_node_list), context);
+    apply_decision(edges.table, classify_edge_row(compute_edge_statistics(edges, context), has_node_list),
+                   context);
   }
 }
 
 void resolve_numbered_header(NodeTable& nodes, const EdgeTable& edges, ImportContext& context) {
   if (has_column_numbers(nodes.table)) {
-    apply_verdict(nodes.table, judge_node_table(nodes, edges, context), context);
+    apply_decision(nodes.table, classify_node_row(nodes, edges, context), context);
   }
 }
 
@@ -205,8 +207,9 @@ void resolve_numbered_headers(std::span<NodeTable> id_lists, ImportContext& cont
   const int64_t numbered_list_count = std::ranges::count_if(id_lists, has_column_numbers, &NodeTable::table);
   for (NodeTable& list : id_lists) {
     if (has_column_numbers(list.table)) {
-      apply_verdict(list.table, judge_id_list(list, has_list_without_header, numbered_list_count, context),
-                    context);
+      apply_decision(list.table,
+                     classify_id_list_row(list, has_list_without_header, numbered_list_count, context),
+                     context);
     }
   }
 }

@@ -1,4 +1,4 @@
-#include "worker/process_facts.h"
+#include "worker/operating_system.h"
 
 #include <fcntl.h>
 #include <malloc.h>
