@@ -170,6 +170,7 @@ def test_labels_decide_the_task(prepare_arrays, labels, flags, expected_task, ex
         ({"labels": [0.5, float("inf"), 1, 1]}, "labels.npy: row 1: label inf"),
         ({"labels": [3.0, 5.0, 4.0, 1.0]}, "pass --task multiclass or --task regression"),
         ({"labels": [1, 1, -1, 1]}, "the labels are -1 and 1, but a negative class means unlabeled"),
+        ({"labels": [[1, NAN], [0, NAN], [1, NAN], [0, NAN]]}, "no row has a value in every column"),
         ({"labels": [120, 45000, 800, 7]}, "pass --task multiclass or --task regression"),
         ({"labels": [[1, 0], [0, 1], [0, 1], [1, 0]]}, "pass --task multiclass or --task multilabel"),
         (

@@ -18,6 +18,7 @@ constexpr size_t kSmallClassCount = 64;
 // What the labels look like, NaN aside.
 struct LabelStatistics {
   bool has_fraction = false;
+  bool has_complete_row = false;
   bool is_one_hot = true;
   double minimum = 0;
   double maximum = 0;
@@ -36,6 +37,7 @@ struct LabelStatistics {
         has_class[static_cast<size_t>(value)] = true;
       }
     }
+    has_complete_row = has_complete_row || !std::isnan(sum);
     is_one_hot = is_one_hot && (std::isnan(sum) || sum == 1);
   }
 };
@@ -128,6 +130,8 @@ Task LabelInput::infer_task() const {
     ambiguity =
         "columns of whole numbers other than 0 and 1 need --task regression, or --task multilabel if a "
         "negative value means unlabeled";
+  } else if (!statistics.has_complete_row) {
+    ambiguity = "no row has a value in every column; check the labels, or pass --task";
   } else if (statistics.is_one_hot) {
     ambiguity = "every row has exactly one 1; pass --task multiclass or --task multilabel";
   }
