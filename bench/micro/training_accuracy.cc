@@ -143,6 +143,8 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
   nlohmann::json description = {
       {"metrics", Metrics(outcome.state.final_metrics().begin(), outcome.state.final_metrics().end())},
       {"fresh_step_count", std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh)},
+      {"damped_step_count",
+       std::ranges::count_if(outcome.state.history(), &proto::StepRecord::rate_reduction)},
       {"discarded_step_count", outcome.state.discarded_step_count()},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},

@@ -1,9 +1,9 @@
 #include "exchange/staleness_monitor.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
+#include "exchange/loss_statistics.h"
 #include "exchange/schedule.h"
 
 namespace halograph {
@@ -16,36 +16,20 @@ constexpr double kMaxCurvature = 0.04;
 constexpr double kCurvaturePerDecrease = 2;
 // Even then a stale job lags a little, and needs later steps to catch up. The allowance fades out over these.
 constexpr double kAllowanceSteps = 128;
-constexpr double kMaxLossIncrease = 0.03;
-// Adam's first updates move every weight by the full learning rate, which raises the loss of a wide model in
-// any exchange mode. The lowest loss is that of later steps.
-constexpr int64_t kInitialSteps = 8;
 // Dropout noise in stale rows makes the sum negative. Its magnitude is then the part of the loss that this
 // noise causes and that stale gradients, which belong to other masks, cannot reduce.
 constexpr double kMaxNegativeCurvature = 0.06;
 // A first update that changes the loss by more than this, in either direction, shows gradients that are
-// obsolete after one step. Repeating them can deactivate so many units that the model never learns.
-constexpr double kMaxFirstLossChange = 0.15;
-constexpr double kLossDecay = 0.75;
-constexpr double kMinLossScale = 1e-30;
-
-// Where the cross-entropy is far below that of guessing, a large relative change of it moves few predictions.
-// The floor is about a third of log(class_count), from integer arithmetic so that it is the same everywhere.
-double get_min_loss_scale(const ModelSpec& spec) {
-  constexpr double kLossPerBit = 0.23;
-  return spec.task == Task::kMulticlass ? kLossPerBit * std::bit_width(spec.output_count - 1) : 0;
-}
-
-double update_average(double average, double value, double decay) {
-  return decay * average + (1 - decay) * value;
-}
+// obsolete after one step. Repeating them can deactivate so many units that the model never learns. The other
+// initial steps may lower the loss quickly, but have the same limit for a rise.
+constexpr double kMaxInitialLossChange = 0.15;
 
 }  // namespace
 
 StalenessMonitor::StalenessMonitor(const ModelSpec& spec)
     : window_decay_(1 - 1.0 / get_phase_count(spec.config)),
       dropout_(spec.config.dropout),
-      min_loss_scale_(get_min_loss_scale(spec)),
+      min_loss_scale_(get_loss_scale(spec, 0)),
       average_curvatures_(spec.config.layers - 1) {}
 
 void StalenessMonitor::add_step(const StepObservation& observation) {
@@ -53,9 +37,11 @@ void StalenessMonitor::add_step(const StepObservation& observation) {
     average_curvatures_[point] =
         update_average(average_curvatures_[point], observation.curvatures[point], window_decay_);
   }
-  first_loss_change_ = losses_.step_count == 1 && observation.has_stale_rows
-                           ? (observation.loss - losses_.average) / std::max(losses_.average, kMinLossScale)
-                           : 0;
+  initial_loss_change_ = 0;
+  if (observation.has_stale_rows && losses_.step_count >= 1 && losses_.step_count < kInitialSteps) {
+    const double change = (observation.loss - losses_.average) / std::max(losses_.average, kMinLossScale);
+    initial_loss_change_ = losses_.step_count == 1 ? change : std::max(change, 0.0);
+  }
   if (losses_.step_count == 0) {
     losses_.average = losses_.window_average = observation.loss;
   }
@@ -73,11 +59,11 @@ void StalenessMonitor::start_stale_period() {
 
 // The comparisons count NaN as an excess.
 std::string StalenessMonitor::describe_excess(double limit_factor) const {
-  if (std::abs(first_loss_change_) > kMaxFirstLossChange) {
-    return fmt::format("the first update changed the training loss by {:+.1f}% (limit {:.1f}%)",
-                       100 * first_loss_change_, 100 * kMaxFirstLossChange);
+  if (std::abs(initial_loss_change_) > kMaxInitialLossChange) {
+    return fmt::format("an initial update changed the training loss by {:+.1f}% (limit {:.1f}%)",
+                       100 * initial_loss_change_, 100 * kMaxInitialLossChange);
   }
-  const double scale = std::max({losses_.lowest_average, min_loss_scale_, kMinLossScale});
+  const double scale = std::max(losses_.lowest_average, min_loss_scale_);
   const double decrease = std::max(losses_.window_average - losses_.average, 0.0) / scale;
   // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
   const double allowance = std::max(1 - 2 * dropout_, 0.0) *

@@ -47,8 +47,8 @@ class StalenessMonitor {
   double min_loss_scale_;
   std::vector<double> average_curvatures_;  // by exchange point
   Losses losses_;
-  // Relative. It is zero unless the latest step followed the first update and had stale rows.
-  double first_loss_change_ = 0;
+  // Relative. It is zero unless the latest step followed an initial update and had stale rows.
+  double initial_loss_change_ = 0;
 };
 
 }  // namespace halograph

@@ -58,11 +58,11 @@ float get_clipping_scale(const JobConfig& config, std::span<const float> gradien
 }  // namespace
 
 void apply_update(const JobConfig& config, std::span<const float> gradient, OptimizerState& state,
-                  std::span<float> weights) {
+                  std::span<float> weights, double learning_rate_factor) {
   check_invariant(gradient.size() == weights.size() && state.first_moments.size() == weights.size() &&
                       state.second_moments.size() == weights.size(),
                   "the gradient and the moments are as long as the weights");
-  const double learning_rate = get_learning_rate(config, state.step_count);
+  const double learning_rate = learning_rate_factor * get_learning_rate(config, state.step_count);
   ++state.step_count;
   const auto step_size =
       static_cast<float>(learning_rate / (1 - compute_power(kFirstDecay, state.step_count)));

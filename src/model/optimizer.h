@@ -17,6 +17,6 @@ struct OptimizerState {
 
 // Applies one update and increments state.step_count. The result is bit-identical on every instruction set.
 void apply_update(const JobConfig& config, std::span<const float> gradient, OptimizerState& state,
-                  std::span<float> weights);
+                  std::span<float> weights, double learning_rate_factor = 1);
 
 }  // namespace halograph

@@ -16,7 +16,8 @@ Step get_warm_up_step_count(const ModelSpec& spec) {
 
 }  // namespace
 
-ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose) {
+ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose,
+                                        bool is_pretrained) {
   const JobConfig& config = spec.config;
   ExchangeSettings settings = {.wire_bits = static_cast<uint32_t>(config.wire_bits)};
   switch (purpose) {
@@ -24,7 +25,8 @@ ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& mode
       settings.form = RowForm::kHidden;
       settings.staleness_bound = config.staleness;
       settings.corrects_drift = config.correction;
-      settings.warm_up_step_count = get_warm_up_step_count(spec);
+      // Only step 0 has the short start-up of an untrained model; see schedule.h.
+      settings.warm_up_step_count = std::max(get_warm_up_step_count(spec), Step{is_pretrained});
       break;
     case ExchangePurpose::kFreshTraining:
       break;

@@ -48,6 +48,7 @@ void visit_step_records(ByteView records, const StepRecordVisitor& visit_record)
 void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& history) {
   history.set_step_count(record.step());
   history.set_fresh_step_count(history.fresh_step_count() + (record.is_fresh() ? 1 : 0));
+  history.set_damped_step_count(history.damped_step_count() + (record.rate_reduction() > 0 ? 1 : 0));
   history.set_max_staleness(std::max(history.max_staleness(), record.max_staleness()));
   if (!record.metrics().empty()) {
     history.mutable_latest_results()->set_step(record.step());

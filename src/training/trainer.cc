@@ -11,6 +11,7 @@
 #include "training/exchange_settings.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
+#include "training/spike_damper.h"
 #include "training/step_reduction.h"
 #include "training/weight_rounding.h"
 
@@ -146,6 +147,7 @@ class PartitionTrainer final : public Trainer {
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
     parameters_ = load_parameters(spec_, state_);
+    is_pretrained_ = state_.step() == 0 && parameters_.weights != make_initial_weights(spec_);
     weights_digest_ = compute_weights_digest(parameters_.weights);
     reduction_.emplace(parameters_.weights.size(), spec_.config);
     if (uses_stale_rows_ && spec_.config.guard) {
@@ -166,8 +168,8 @@ class PartitionTrainer final : public Trainer {
   }
 
   std::unique_ptr<BoundaryExchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_, *model_, purpose), layout_,
-                                              *all_to_all_, pool_);
+    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_, *model_, purpose, is_pretrained_),
+                                              layout_, *all_to_all_, pool_);
   }
 
   bool restore_caches(ByteView cache_state) {
@@ -199,6 +201,12 @@ class PartitionTrainer final : public Trainer {
                                    weights_digest_);
   }
 
+  // Applies the gradient that compute_gradient has left.
+  void update_parameters(double loss, Parameters& parameters, proto::SpikeDamperState& spike_damper) {
+    apply_update(spec_.config, reduction_->get_gradient(), parameters.optimizer, parameters.weights,
+                 update_learning_rate_factor(spec_, loss, spike_damper));
+  }
+
   StepTotals update_weights(StepRequests requests) {
     exchange_->start_pass(state_.step(), trace_ ? &*trace_ : nullptr);
     StepTotals totals = compute_gradient(*exchange_, parameters_, requests);
@@ -206,7 +214,7 @@ class PartitionTrainer final : public Trainer {
     if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
-    apply_update(spec_.config, reduction_->get_gradient(), parameters_.optimizer, parameters_.weights);
+    update_parameters(totals.loss, parameters_, *state_.mutable_spike_damper());
     if (!are_all_finite(parameters_.weights) || !are_all_finite(parameters_.optimizer.second_moments)) {
       throw_non_finite("update", state_.step() + 1, totals.loss);
     }
@@ -217,11 +225,12 @@ class PartitionTrainer final : public Trainer {
   // The trial has its own parameters and caches, so it leaves nothing behind but the guard's conclusion.
   std::string run_trial() {
     Parameters parameters = parameters_;
+    proto::SpikeDamperState spike_damper = state_.spike_damper();
     const std::unique_ptr<BoundaryExchange> exchange = make_exchange(ExchangePurpose::kStaleTraining);
     std::string decision = guard_->run_trial(state_.step(), [&](Step step) {
       exchange->start_pass(step, nullptr);
       StepTotals totals = compute_gradient(*exchange, parameters, {});
-      apply_update(spec_.config, reduction_->get_gradient(), parameters.optimizer, parameters.weights);
+      update_parameters(totals.loss, parameters, spike_damper);
       return StepObservation{totals.loss, std::move(totals.effects.curvatures)};
     });
     exchange->apply_pending_frames();
@@ -258,6 +267,7 @@ class PartitionTrainer final : public Trainer {
     record.set_loss(totals.loss);
     record.set_max_staleness(totals.max_staleness);
     record.set_is_fresh(exchange_->is_fresh_pass());
+    record.set_rate_reduction(static_cast<float>(state_.spike_damper().rate_reduction()));
     record.set_weights_digest(weights_digest_);
     const CacheErrorSums& errors = totals.effects.cache_errors;
     record.set_cache_error_before_correction(
@@ -314,6 +324,7 @@ class PartitionTrainer final : public Trainer {
   proto::ModelState state_;
   StepHistory history_;
   Parameters parameters_;
+  bool is_pretrained_ = false;  // whether this generation starts at step 0 from the user's weights
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;
   std::optional<Guard> guard_;  // present if it may change the exchange mode

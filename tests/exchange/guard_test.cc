@@ -76,6 +76,14 @@ TEST(GuardTest, ALargeFirstChangeOfTheLossEndsAStaleStart) {
   EXPECT_THAT(run_from_loss(3.3), IsEmpty());
 }
 
+TEST(GuardTest, ALaterInitialUpdateMayLowerTheLossButNotRaiseIt) {
+  const auto run_to_loss = [](double loss) {
+    return run_guard(30, [=](Step step) { return StepObservation{step < 3 ? 3 : loss, {0, 0}}; });
+  };
+  EXPECT_THAT(run_to_loss(4.5), ElementsAre(Pair(3, HasSubstr("changed the training loss by +50.0%"))));
+  EXPECT_THAT(run_to_loss(1.5), IsEmpty());
+}
+
 // The loss falls by 0.16 per staleness window until `last_step`.
 Scenario observe_falling_loss(Step last_step) {
   return [last_step](Step step) {

@@ -67,6 +67,7 @@ TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
   const proto::ModelState expected = run_job(graph, config, 3).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::StartsWith("switches to fresh"));
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
+  EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::rate_reduction), 0);
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
               serialize_message(expected));
 }
@@ -181,6 +182,21 @@ TEST(CacheRebuildTest, ContinuesOnAnotherPartitionMapAndWithMoreSteps) {
   });
   EXPECT_EQ(outcome.state.history_size(), 40);
   EXPECT_TRUE(outcome.state.history(29).is_fresh());
+}
+
+TEST(InitialWeightsTest, OnlyTheSeedsOwnWeightsHaveASingleStartUpPass) {
+  const MemoryGraph graph = make_memory_graph(600);
+  const ModelSpec spec = make_model_spec(kStale, graph.get_info());
+  const auto count_fresh_steps = [&](const std::vector<float>& weights) {
+    const JobOutcome outcome = run_job(graph, kStale, 3, [&](Trainer& trainer, Transport& transport) {
+      if (trainer.get_model_state().step() == 0) {
+        trainer.start_generation(transport, 1, make_initial_model_state(spec, weights), {});
+      }
+    });
+    return std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh);
+  };
+  EXPECT_EQ(count_fresh_steps(make_initial_weights(spec)), 1);
+  EXPECT_EQ(count_fresh_steps(load_parameters(spec, run_job(graph, kStale, 3).state).weights), 9);
 }
 
 TEST(ModelStateTest, RefusesMalformedStatesAndThoseOfAnotherModel) {

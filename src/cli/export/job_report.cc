@@ -32,6 +32,9 @@ nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
   if (!record.guard_decision().empty()) {
     line["guard_decision"] = record.guard_decision();
   }
+  if (record.rate_reduction() > 0) {
+    line["learning_rate_factor"] = 1 - record.rate_reduction();
+  }
   line.update(format_metrics(record.metrics()));
   return line;
 }
@@ -63,6 +66,7 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"stopped_early", state.stopped_early()},
       {"discarded_step_count", state.discarded_step_count()},
       {"fresh_step_count", history.fresh_step_count()},
+      {"damped_step_count", history.damped_step_count()},
       {"max_staleness", history.max_staleness()},
       {"exported_model", "final"},
       {"weights_digest", encode_hex(compute_weights_digest(decode_weights(job.spec, state.weights())))},
