@@ -56,7 +56,7 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
                             : std::numeric_limits<Step>::max();
   }
   plan_ = {.step = step,
-           .is_fresh = step < first_stale_step_,
+           .is_immediate = step < first_stale_step_,
            .phases = get_sent_phases(step, first_stale_step_, phase_count),
            .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
   // The threads share the first touch of the pages.
@@ -72,37 +72,6 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
   }
   for (CurvatureProbe& probe : probes_) {
     probe.record_old_embeddings(plan_);
-  }
-}
-
-void BoundaryExchange::start_evaluation_pass(Step step, BoundaryExchange& training) {
-  has_rows_ = false;
-  start_pass(step, nullptr);
-  // Only the first point qualifies: later caches hold the noise of dropout, or wider rows.
-  const bool builds_on_caches = has_state() && training.settings_.staleness_bound > 0 && training.has_rows_ &&
-                                training.settings_.wire_bits < plan_.wire_bits &&
-                                training.settings_.widths[0] == settings_.widths[0];
-  base_channel_ = builds_on_caches ? &training.get_embedding_channel(0) : nullptr;
-  if (builds_on_caches) {
-    training.apply_pending_frames();
-    get_embedding_channel(0).sender.start_pass(
-        {.phases = plan_.phases, .wire_bits = training.settings_.wire_bits});
-  }
-  if (!channels_.empty()) {
-    get_embedding_channel(0).sender.get_references().initialize_rows(
-        pool_, builds_on_caches ? &base_channel_->sender.get_references() : nullptr);
-  }
-}
-
-// Each array of an evaluation occupies memory only while the pass uses it.
-void BoundaryExchange::replace_evaluation_rows(int point) {
-  if (point > 0) {
-    get_embedding_channel(point - 1).cache.get_rows().discard_rows();
-  }
-  get_embedding_channel(point).cache.get_rows().initialize_rows(
-      pool_, point == 0 && base_channel_ != nullptr ? &base_channel_->cache.get_rows() : nullptr);
-  if (point + 1 < std::ssize(channels_)) {
-    get_embedding_channel(point + 1).sender.get_references().initialize_rows(pool_);
   }
 }
 
@@ -125,10 +94,7 @@ void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
 // directions do where rounds are relayed.
 void BoundaryExchange::send_embeddings(int point) {
   const size_t point_count = settings_.widths.size();
-  if (!settings_.has_gradients) {
-    get_embedding_channel(point).sender.get_references().discard_rows();
-  }
-  if (plan_.is_fresh) {
+  if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
   } else if (point + 1 == std::ssize(settings_.widths) && !all_to_all_.is_relayed()) {
     start_round(kStaleEmbeddingsTag, std::span(channels_).first(point_count));
@@ -137,7 +103,7 @@ void BoundaryExchange::send_embeddings(int point) {
 
 void BoundaryExchange::send_gradients(int point) {
   const size_t point_count = settings_.widths.size();
-  if (plan_.is_fresh) {
+  if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point_count + point, 1));
   } else if (point == 0) {
     start_round(kStaleGradientsTag, std::span(channels_).subspan(all_to_all_.is_relayed() ? 0 : point_count));
@@ -145,9 +111,6 @@ void BoundaryExchange::send_gradients(int point) {
 }
 
 void BoundaryExchange::wait_for_embeddings(int point) {
-  if (!settings_.has_gradients) {
-    replace_evaluation_rows(point);
-  }
   prepare_cache(get_embedding_channel(point));
   if (!predictors_.empty()) {
     predictors_[point].fit_maps(plan_);
@@ -211,7 +174,7 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
     trace_->trace_frames("send", plan_, channels, frames);
   }
   const Pairing pairing =
-      plan_.is_fresh ? Pairing{} : Pairing{layout_.halo_groups.phase_count, plan_.phases.begin};
+      plan_.is_immediate ? Pairing{} : Pairing{layout_.halo_groups.phase_count, plan_.phases.begin};
   all_to_all_.start_sparse_round(
       tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation,
       pairing);
@@ -232,7 +195,7 @@ void BoundaryExchange::apply_oldest_round() {
 
 // A stale round has the channels of all points in one direction, or in both.
 void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> frames) {
-  const bool is_stale = !round.plan.is_fresh;
+  const bool is_stale = !round.plan.is_immediate;
   const size_t predictor_count =
       is_stale && round.channels.front() == channels_.front() ? predictors_.size() : 0;
   const size_t probe_count = is_stale && round.channels.back() == channels_.back() ? probes_.size() : 0;
@@ -255,7 +218,7 @@ void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> f
 
 void BoundaryExchange::prepare_cache(const Channel& channel) {
   const auto is_due = [&](const Round& round) {
-    return (round.plan.is_fresh || round.plan.step < plan_.step) &&
+    return (round.plan.is_immediate || round.plan.step < plan_.step) &&
            std::ranges::find(round.channels, &channel) != round.channels.end();
   };
   while (std::ranges::any_of(pending_rounds_, is_due)) {

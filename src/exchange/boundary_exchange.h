@@ -31,7 +31,7 @@ struct ExchangeSettings {
 
 // Every method that sends or waits is a collective call. Destroy an exchange only after
 // apply_pending_frames, or together with its AllToAll.
-class BoundaryExchange final : public Boundary {
+class BoundaryExchange : public Boundary {
  public:
   // `layout`, `all_to_all` and `pool` must outlive the exchange.
   BoundaryExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
@@ -40,12 +40,8 @@ class BoundaryExchange final : public Boundary {
   // Precedes each pass of the model. Passes have consecutive steps. `trace` may be null.
   void start_pass(Step step, const RowTrace* trace);
 
-  // Replaces start_pass for a forward pass that depends on no earlier pass of this exchange. If `training` is
-  // a stale exchange, the first point's rows travel with its bits, as differences from its caches.
-  void start_evaluation_pass(Step step, BoundaryExchange& training);
-
   // Whether the pass uses no row of an earlier step.
-  bool is_fresh_pass() const { return plan_.is_fresh && plan_.phases.begin == 0; }
+  bool is_fresh_pass() const { return plan_.is_immediate && plan_.phases.begin == 0; }
 
   // The largest age among the rows that this pass has used, from their version stamps.
   int64_t get_max_staleness() const { return max_staleness_; }
@@ -71,6 +67,10 @@ class BoundaryExchange final : public Boundary {
   // Copies every cache to its sender.
   void restore_references();
 
+  const ExchangeSettings& get_settings() const { return settings_; }
+  bool has_rows() const { return has_rows_; }
+  Channel& get_embedding_channel(int point) const { return *channels_[point]; }
+
   RowForm get_row_form() const override { return settings_.form; }
   void write_embeddings(int point, const RowTile& owned_tile) override;
   void send_embeddings(int point) override;
@@ -82,6 +82,13 @@ class BoundaryExchange final : public Boundary {
   void wait_for_gradients(int point) override;
   void add_remote_gradients(int point, const RowTile& owned_tile, const MatrixView* activations) override;
 
+ protected:
+  const PassPlan& get_plan() const { return plan_; }
+  ThreadPool& get_pool() const { return pool_; }
+
+  // Makes the next pass a first one, of any step.
+  void forget_rows() { has_rows_ = false; }
+
  private:
   // A round that has started and is not applied yet.
   struct Round {
@@ -90,7 +97,6 @@ class BoundaryExchange final : public Boundary {
     PassPlan plan;
   };
 
-  Channel& get_embedding_channel(int point) const { return *channels_[point]; }
   Channel& get_gradient_channel(int point) const { return *channels_[settings_.widths.size() + point]; }
   RowRange get_halo_slots(const RowTile& tile) const {
     return {tile.rows.begin - layout_.owned_count, tile.rows.end - layout_.owned_count};
@@ -101,7 +107,6 @@ class BoundaryExchange final : public Boundary {
   void apply_frames(const Round& round, std::span<const Bytes> frames);
   // Applies every round that is due for `channel` and checks the ages of its rows against the bound.
   void prepare_cache(const Channel& channel);
-  void replace_evaluation_rows(int point);
   // One checksum per neighbor, of its references or of its caches in all channels.
   std::vector<Bytes> hash_channel_ends(bool hashes_references);
   // Finishes the round that carries the checksums of the neighbors' references.
@@ -117,8 +122,6 @@ class BoundaryExchange final : public Boundary {
   std::deque<DriftPredictor> predictors_;  // by point, or empty
   std::vector<CurvatureProbe> probes_;     // likewise
 
-  // The training channel from whose rows the first point of this evaluation pass starts, if any.
-  Channel* base_channel_ = nullptr;
   bool has_rows_ = false;
   Step first_stale_step_ = 0;
   PassPlan plan_;

@@ -16,8 +16,8 @@ namespace halograph {
 // What a pass sends. Both ends derive it from the job and the step.
 struct PassPlan {
   Step step = 0;
-  // Whether the sent rows are used in the step that computes them.
-  bool is_fresh = true;
+  // Whether the sent rows are used in the step that computes them, as in fresh and start-up passes.
+  bool is_immediate = true;
   PhaseRange phases;
   uint32_t wire_bits = 32;
 };

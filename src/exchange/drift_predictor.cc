@@ -90,7 +90,7 @@ void DriftPredictor::fit_maps(const PassPlan& plan) {
     ++latest_sample_;
   }
   regression_->set_sample(latest_sample_, sampled_rows_.get_view());
-  if (plan.is_fresh) {
+  if (plan.is_immediate) {
     std::fill(phase_samples_.begin() + plan.phases.begin, phase_samples_.end(), latest_sample_);
     if (plan.phases.begin == 0) {
       return;

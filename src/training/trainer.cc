@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "collective/all_reduce.h"
+#include "exchange/evaluation_exchange.h"
 #include "exchange/guard.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
@@ -167,9 +168,10 @@ class PartitionTrainer final : public Trainer {
     return uses_stale_rows_ ? channel_bytes * (config.layers - 1) / get_phase_count(config) : channel_bytes;
   }
 
-  std::unique_ptr<BoundaryExchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_, *model_, purpose, is_pretrained_),
-                                              layout_, *all_to_all_, pool_);
+  template <typename Exchange = BoundaryExchange>
+  std::unique_ptr<Exchange> make_exchange(ExchangePurpose purpose) {
+    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose, is_pretrained_),
+                                      layout_, *all_to_all_, pool_);
   }
 
   bool restore_caches(ByteView cache_state) {
@@ -281,15 +283,15 @@ class PartitionTrainer final : public Trainer {
       return std::nullopt;
     }
     if (!evaluation_exchange_) {
-      evaluation_exchange_ = make_exchange(ExchangePurpose::kEvaluation);
+      evaluation_exchange_ = make_exchange<EvaluationExchange>(ExchangePurpose::kEvaluation);
     }
-    evaluation_exchange_->start_evaluation_pass(step, *exchange_);
+    evaluation_exchange_->start_evaluation_pass(step, exchange_.get());
     return evaluate_weights(step, *evaluation_exchange_, nullptr);
   }
 
   Metrics evaluate_exactly(NodeOutputs& outputs) {
-    const std::unique_ptr<BoundaryExchange> exchange = make_exchange(ExchangePurpose::kExactEvaluation);
-    exchange->start_pass(state_.step(), nullptr);
+    const auto exchange = make_exchange<EvaluationExchange>(ExchangePurpose::kExactEvaluation);
+    exchange->start_evaluation_pass(state_.step(), nullptr);
     return evaluate_weights(state_.step(), *exchange, &outputs);
   }
 
@@ -319,7 +321,7 @@ class PartitionTrainer final : public Trainer {
   std::unique_ptr<AllToAll> all_to_all_;
   std::unique_ptr<BoundaryExchange> exchange_;
   ExchangePurpose purpose_ = ExchangePurpose::kFreshTraining;  // of exchange_
-  std::unique_ptr<BoundaryExchange> evaluation_exchange_;      // kept, because new pages are slow to touch
+  std::unique_ptr<EvaluationExchange> evaluation_exchange_;    // kept, because new pages are slow to touch
 
   proto::ModelState state_;
   StepHistory history_;

@@ -64,12 +64,9 @@ double get_largest_rise(const std::vector<double>& losses) {
   return largest_rise;
 }
 
-// Wrong labels keep the gradient from vanishing, so that plain Adam spikes with most seeds.
+// With this depth and rate, plain Adam spikes with most seeds.
 TEST(SpikeDamperTest, PreventsTheSpikesOfRealJobsAndRecordsItsUpdates) {
-  MemoryGraph graph = make_memory_graph(2'000);
-  for (size_t node = 0; node < graph.classes.size(); node += 7) {
-    graph.classes[node] = static_cast<int32_t>((node + 1) % MemoryGraph::kClassCount);
-  }
+  const MemoryGraph graph = make_memory_graph(2'000);
   double damped_rise_sum = 0;
   double plain_rise_sum = 0;
   for (const int seed : {0, 1, 2, 3}) {
