@@ -1,4 +1,4 @@
-"""Runs the accuracy matrix, one job per core. Exits with status 1 if a cell is more than one point behind."""
+"""Runs the accuracy matrix, one job per core. Exits with status 1 if a cell is behind or unfinished."""
 
 import argparse
 import os
@@ -55,7 +55,7 @@ def main() -> int:
     print(format_report(results))
     miss_count = sum(result.is_miss() for result in results)
     print(f"{len(results)} of {len(cells)} cells finished; {miss_count} more than one point behind.")
-    return 1 if miss_count else 0
+    return 0 if cells and len(results) == len(cells) and not miss_count else 1
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """The cells of the accuracy matrix, cheapest and most important first."""
 
+import random
 from dataclasses import dataclass, field
 
 from bench.accuracy.graphs import GENERATORS
@@ -15,6 +16,18 @@ EXTERNAL_GRAPHS = (
     *("cora", "minesweeper", "tolokers", "chameleon-regression", "amazon-computers"),
 )
 AXIS_GRAPHS = ("far-signal", "critical-bridges", "river-network", "purchases", "highcut-small", "road-small")
+LARGE_GRAPHS = ("highcut", "road")
+COMBINATIONS_PER_GRAPH = 2
+COMBINATION_VALUES: dict[str, tuple[float, ...]] = {
+    "hidden": (32, 64, 128, 256),
+    "layers": (2, 3, 4),
+    "dropout": (0, 0.1, 0.2, 0.3, 0.5),
+    "learning_rate": (0.003, 0.01, 0.03),
+    "steps": (150, 250, 400, 800, 2000),
+    "staleness": (4, 8, 8, 20),
+}
+# The largest product of hidden width, hidden layers and steps.
+MAX_COMBINATION_WORK = 80_000
 # The settings that the synchronous twin of a job does not share.
 EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision"})
 
@@ -49,10 +62,23 @@ def list_axis_cells() -> list[Cell]:
 
 
 def list_expensive_cells() -> list[Cell]:
-    graphs = ("far-signal", "critical-bridges", "purchases")
-    cells = [Cell("axes", graph, {"hidden": 32}, 256) for graph in (*graphs, "road-small")]
-    cells += [Cell("axes", graph, {"hidden": 256}) for graph in graphs]
+    cells = [Cell("axes", graph, {"hidden": 32}, 256) for graph in AXIS_GRAPHS]
+    cells += [Cell("axes", graph, {"hidden": 256}) for graph in AXIS_GRAPHS]
     return cells + [Cell("axes", graph, {"hidden": 32, "steps": 2000}) for graph in AXIS_GRAPHS]
+
+
+def draw_combination(graph: str, index: int) -> Cell:
+    """Draws every setting at once. The draw depends on the arguments alone."""
+    generator = random.Random(f"{graph} {index}")
+    while True:
+        settings = {name: generator.choice(values) for name, values in COMBINATION_VALUES.items()}
+        if settings["hidden"] * (settings["layers"] - 1) * settings["steps"] <= MAX_COMBINATION_WORK:
+            return Cell("combinations", graph, dict(settings), generator.choice((4, 8, 16, 32)))
+
+
+def list_combination_cells() -> list[Cell]:
+    graphs = [graph for graph in (*GENERATORS, *EXTERNAL_GRAPHS) if graph not in LARGE_GRAPHS]
+    return [draw_combination(graph, index) for index in range(COMBINATIONS_PER_GRAPH) for graph in graphs]
 
 
 def list_ablation_cells() -> list[Cell]:
@@ -75,6 +101,7 @@ def list_cells() -> list[Cell]:
         Cell("defaults", STAND_IN, {"hidden": 32, "dropout": 0.1}, 64),
         *list_axis_cells(),
         *list_ablation_cells(),
+        *list_combination_cells(),
         Cell("defaults", WIDE_STAND_IN, {"hidden": 256}, 16),
         *list_expensive_cells(),
     ]

@@ -1,10 +1,12 @@
 """Summarizes the outcomes of the matrix as Markdown tables and a plot."""
 
+import functools
 import statistics
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.accuracy.cells import Cell
+from bench.accuracy.cells import COMBINATION_VALUES, Cell
 from bench.accuracy.runner import SEED_COUNTS, Runner, compute_standard_error
 
 MAX_GAP_POINTS = 1.0
@@ -17,6 +19,7 @@ class CellResult:
     synchronous_score: float
     gaps: list[float]  # by seed, in points; negative is behind
     fresh_share: float
+    damped_share: float
 
     def get_gap(self) -> float:
         return statistics.mean(self.gaps)
@@ -43,6 +46,7 @@ def summarize_cell(runner: Runner, cell: Cell) -> CellResult | None:
         statistics.mean(graph.get_score(twin) for _, twin in outcomes),
         gaps,
         statistics.mean(job["fresh_step_count"] / twin["fresh_step_count"] for job, twin in outcomes),
+        statistics.mean(job["damped_step_count"] / twin["fresh_step_count"] for job, twin in outcomes),
     )
 
 
@@ -50,19 +54,22 @@ def format_table(header: list[str], rows: list[list[str]]) -> str:
     return "".join(f"| {' | '.join(row)} |\n" for row in [header, ["---"] * len(header), *rows])
 
 
-def format_graph_table(results: list[CellResult]) -> str:
+def format_graph_table(results: list[CellResult], setting_names: Sequence[str] = ()) -> str:
     rows = [
         [
             result.cell.graph,
+            *(str(result.cell.settings[name]) for name in setting_names),
             str(result.worker_count),
             str(len(result.gaps)),
             f"{result.synchronous_score:.1f}",
             result.format_gap(),
             f"{result.fresh_share:.0%}",
+            f"{result.damped_share:.0%}",
         ]
         for result in results
     ]
-    return format_table(["Graph", "Partitions", "Seeds", "Synchronous", "Gap", "Fresh steps"], rows)
+    result_names = ["Partitions", "Seeds", "Synchronous", "Gap", "Fresh steps", "Damped steps"]
+    return format_table(["Graph", *setting_names, *result_names], rows)
 
 
 def describe_variant(cell: Cell) -> str:
@@ -83,9 +90,10 @@ def format_variant_table(results: list[CellResult]) -> str:
 
 
 def format_report(results: list[CellResult]) -> str:
-    formatters = {
+    formatters: dict[str, Callable[[list[CellResult]], str]] = {
         "defaults": format_graph_table,
         "axes": format_variant_table,
+        "combinations": functools.partial(format_graph_table, setting_names=list(COMBINATION_VALUES)),
         "ablations": format_variant_table,
     }
     return "\n".join(

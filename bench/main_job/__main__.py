@@ -110,6 +110,7 @@ class Benchmark:
         config = {
             "hidden": arguments.hidden,
             "dropout": 0.1,
+            "seed": arguments.seed,
             "steps": min(arguments.steps, KERNEL_STEP_COUNT),
         }
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: arguments.workers]))
@@ -220,12 +221,14 @@ def main() -> None:
         if "synchronous" in summaries
         else arguments.reference_accuracy
     )
+    for variant in filter(HALOGRAPH_VARIANTS.__contains__, summaries):
+        accuracy = min(run["checked_accuracy"] for run in summaries[variant])
+        if not accuracy >= reference_accuracy - MAX_ACCURACY_GAP:
+            sys.exit(
+                f"variant={variant} has accuracy={accuracy:.4f}, "
+                f"over one point below reference_accuracy={reference_accuracy:.4f}"
+            )
     runs = summaries[arguments.variants[0]]
-    accuracy = min(run["checked_accuracy"] for run in runs)
-    if accuracy < reference_accuracy - MAX_ACCURACY_GAP:
-        sys.exit(
-            f"accuracy={accuracy:.4f} is over one point below reference_accuracy={reference_accuracy:.4f}"
-        )
     print(f"job_seconds {statistics.median(run['job_seconds'] for run in runs):.3f}")
 
 

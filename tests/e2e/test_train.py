@@ -60,6 +60,7 @@ def test_writes_a_complete_run_directory_and_leaves_no_process(small_graph, tmp_
     assert [record["step"] for record in history] == list(range(1, 61))
     assert summary["steps"] == summary["optimizer_step_count"] == summary["config"]["steps"] == 60
     assert summary["max_staleness"] == max(record["max_staleness"] for record in history) <= 8
+    assert summary["damped_step_count"] == sum("learning_rate_factor" in record for record in history)
     assert summary["fresh_step_count"] == sum(record["exchange_mode"] == "fresh" for record in history)
     assert summary["recovery_count"] == summary["rebalance_count"] == summary["cache_rebuild_count"] == 0
     assert summary["digest_comparable"] is True
