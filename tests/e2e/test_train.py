@@ -51,6 +51,14 @@ def undisturbed_digest(small_dataset, tmp_path_factory):
     return train_graph(small_dataset, tmp_path_factory.mktemp("undisturbed"), 2, *LONG_JOB).read_digest()
 
 
+def test_reports_the_steps_whose_learning_rate_the_guard_lowered(small_dataset, tmp_path):
+    run = train_graph(small_dataset, tmp_path / "run", 2, "--learning-rate", 1, "--dropout", 0.3)
+
+    factors = [step["learning_rate_factor"] for step in run.read_history() if "learning_rate_factor" in step]
+    assert run.read_summary()["damped_step_count"] == len(factors) > 0
+    assert all(0.049 < factor < 1 for factor in factors)
+
+
 def test_writes_a_complete_run_directory_and_leaves_no_process(small_graph, tmp_path):
     run = train_graph(small_graph.write_files(tmp_path / "input"), tmp_path / "run", 3, "--steps", 60)
 
@@ -60,7 +68,6 @@ def test_writes_a_complete_run_directory_and_leaves_no_process(small_graph, tmp_
     assert [record["step"] for record in history] == list(range(1, 61))
     assert summary["steps"] == summary["optimizer_step_count"] == summary["config"]["steps"] == 60
     assert summary["max_staleness"] == max(record["max_staleness"] for record in history) <= 8
-    assert summary["damped_step_count"] == sum("learning_rate_factor" in record for record in history)
     assert summary["fresh_step_count"] == sum(record["exchange_mode"] == "fresh" for record in history)
     assert summary["recovery_count"] == summary["rebalance_count"] == summary["cache_rebuild_count"] == 0
     assert summary["digest_comparable"] is True
