@@ -33,3 +33,45 @@ Only the last was built; the others were rejected on paper.
 - Killing the three about 50 ms apart left a real cluster without a quorum for over three minutes. A survivor had proposed the removal of the first victim. etcd does not flush a commit index alone, so every restart saw the removed member as a voter with the longest log, started it, committed the removal again and lost the quorum with it. A member that exits because it was removed is now passed over, which costs one more round of about 5 s. `RegainsAQuorumAfterACrashDuringARemoval` builds that state; the old code looped in it too, but escaped within 36 s.
 - On an overloaded host the tests timed out, and the logs showed members being restarted that were only slow. Every request had 1 s. One that timed out lost its connection, the next needed a TLS handshake, and that timed out too; a failed maintenance request even counted as a lost quorum. The timeouts now grow to 8 s with the time since the last quorum. With twelve tests at a time on two cores that other work shared, 12 of 43 failed before (343 s) and 1 after (80 s). The other load was lower in the second run, so this is not a controlled comparison. That one failure was a 5 MiB commit, so a request now also gets 2 s per MiB.
 - etcd derives a new member's ID from its URL and the current second, and refuses a removed ID with `member not found`. A second replacement within one second retries until the next.
+
+## Memory
+
+A one-hour soak failed because one member's peaks rose from 200 to 334 MB. The records showed no plateau at all: every
+member grew by about 25 MB a minute from its start, and fell only when a fault restarted it. The "usual 100 to 250 MB"
+was the distance between two restarts. The peaks rose in the last ten minutes, when the host's load fell and checkpoints came
+up to three times as fast.
+
+A heap profile of an undisturbed cluster had all growth in Raft entries of 48 and 90 KB. The soak's graph has 40,000
+shards, so its partition map takes 40 KB. Each checkpoint wrote it three times: in the job's record and the manifest at the
+commit, and in the record again when the step was saved. etcd 3.4 keeps 5,000 entries behind its latest snapshot for slow
+followers, and has no flag for that number (etcd's issue 17098 describes it).
+
+| Guess | Finding |
+|---|---|
+| `--snapshot-count` is too high | It was already 1,000, which adds at most a fifth to the 5,000 |
+| Manifests grow with their history pieces | True, but 25 pieces are about 5 KB of 90. The longest job has 122. |
+| The database, or its defragmentation | At most 19 MB, and flat |
+| The replay of the log after a restart | It explains why a restarted member can return to 190 MB at once, but not the growth |
+| The dataset's description, which the record and the manifest both hold | 340 bytes |
+
+| Option | Consequence |
+|---|---|
+| A lower `GOGC`, or `GOMEMLIMIT` | At most halves it, since the entries are live |
+| Restart members in turn | Each restart is a change of membership, and leaves no spare voter meanwhile |
+| Push large entries out with empty transactions | A hard bound, for about 70 more synced writes per checkpoint |
+| Compress the values | The map of a real graph shrinks by a constant factor, and the events and history are still repeated |
+| **Store what rarely changes under its checksum, and write only the segments that the store lacks** | One transaction still changes a job atomically. A job has up to about 20 keys instead of 2, and about 8 once it has ended. |
+
+A sole member, two workers, the soak's graph and a checkpoint at every step; one run each, side by side:
+
+| | Before | After |
+|---|---|---|
+| Mean transaction | 69 KB | 2.4 KB |
+| Resident memory after 1,000 transactions | 160 MB | 58 MB |
+| After 3,000 | 435 MB | 72 MB |
+| After 6,000 | 838 MB | 90 MB |
+| From 7,000 to 10,000 | 923 to 957 MB | 83 to 93 MB |
+| The coordinator's directory, at most | 262 MB | 127 MB |
+
+The database is mapped and so counts as resident. It now fills slowly, so it is defragmented 4 MiB above twice its live size
+instead of 16. What still scales is the list of a checkpoint's own pieces, at 140 bytes per worker: it is new each time.

@@ -78,8 +78,20 @@ timeout, and a repeated submission made a second job. A store without jobs was a
 
 A version above the store's is evidence of a rollback, like a later manifest. The list carries the cluster's ID, because a
 batch system may leave a worker's directory to the next allocation. Without any worker the leader still knows nothing, so
-it accepts and denies no job until it lists two machines; no job could run before that anyway. What remains cannot be
-decided: an empty store, and only workers with empty directories.
+it accepts and denies no job until it lists two machines; no job could run before that anyway.
+
+That left an empty store with only empty workers, which was written off as undecidable. It is not, if a coordinator's
+directory survives: with an external etcd, or when only etcd's subdirectory was deleted.
+
+| Option | Consequence |
+|---|---|
+| A marker that the cluster has existed | The leader would know that it must wait, but not for whom |
+| Job IDs that carry a signature | The request itself then proves that the job existed, even if every disk is empty. But that only changes a status code: the list of jobs and the idempotency keys stay wrong, and nothing tells when to stop answering 503. |
+| Followers send their lists to the leader | Also covers a leader with an empty directory next to an intact follower, but only if every submission waits for their answers. Not built. |
+| **Each coordinator copies the list from the store, and reads its copy when it becomes the leader** | The same evidence as a worker's, before the first request |
+
+With an external etcd that was emptied, the old build answered 404 in `test_external_etcd.py`; this one answers 503 and
+names the two machines. What remains is an empty store, an empty leader and only empty workers.
 
 ## A leader that cannot be reached
 
@@ -94,8 +106,17 @@ had heard workers before, and then won the next election itself, since it campai
 | **Resign if a follower hears more workers** | Workers contact followers only while they have no leader, so the count is zero in normal operation. Each change raises the number of workers that reach the leader |
 
 The leader then skips elections for three timeouts. It resigns after three quarters of a timeout, before it would evict
-the workers. Only the control port is judged: a leader whose HTTP port alone is blocked keeps its jobs running, and the
-API names it in every 503.
+the workers.
+
+At first only the control port was judged. A leader whose HTTP port alone was blocked kept its jobs running, and every
+request failed for as long as it led.
+
+| Option | Consequence |
+|---|---|
+| Followers report failed forwards | Without a client there is no evidence, and a slow request looks like a blocked port |
+| Followers probe with an HTTP request | 192 long polls occupy every handler, so users could depose a healthy leader |
+| Forward requests over the control port | No election, but a second transport for uploads of up to 1 GB |
+| **Followers probe with a TCP connection, and all that answer must agree** | The kernel accepts under any load. The leader must also reach a follower's port, or a firewall between the coordinators would rotate the leadership. |
 
 ## Cost at 1,000 workers
 
@@ -118,3 +139,14 @@ Ordering users by their running workers starves the large job of anyone who has 
 first-come order idles the cluster for days behind one large job. Backfilling by deadline needs run times, which a
 staleness guard and early stopping make unknown. Users therefore take turns, and a waiting job may be overtaken four
 times. The number four was not tuned.
+
+## A test that raced with the repair
+
+`test_caches_are_rebuilt_when_both_replicas_are_gone` killed a worker, deleted the files of one cache, and expected a
+rebuild. It failed once under load, and the output was lost. The guess was a checkpoint in flight at the kill.
+
+48 runs, four at a time on two cores, passed. With a random delay before the kill and two runs on one core, 1 of 60 had no
+rebuild. The killed worker held that cache's replica, so the leader ordered a copy to the third worker. It arrived 0.1 s
+after the loss, between the test's listing and its deletions, and the job restored it. The system was right and the test's
+premise was false. The test now waits for that copy, pauses the survivors while it deletes, and takes only one checkpoint.
+Its assertions are unchanged.

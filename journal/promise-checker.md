@@ -165,8 +165,7 @@ repeated.
 | Memory of the worker that never restarted; its disk | 56 MB; 13 MB | 58 MB; 22 MB, within the history's allowance |
 
 That member's memory is a sawtooth that falls to between 44 and 89 MB in every five minutes. Its peaks were 160 to 204 MB
-for 45 minutes, then 228, 293 and 334 MB. The cause is not known. Each manifest lists every history piece, so etcd's
-entries grow with the job, and the host's load fell meanwhile; neither was tested.
+for 45 minutes, then 228, 293 and 334 MB. The cause was [the size of the transactions](etcd-supervisor.md#memory) that etcd keeps in memory.
 
 ### On real machines
 

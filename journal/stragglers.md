@@ -163,7 +163,29 @@ The table and the method are in [scheduling.md](../docs/scheduling.md#measured-o
 - On 64 machines, a worker stopped for two thirds of the time from step 52 was moved at step 90. The job took 1.21 times as
   long, against 1.31 without rebalancing, and three undisturbed runs made no move. The move's checkpoint took 4 s and its setup
   2 s. The next ten steps took 17 s, because the first steps after a rebuild wait for their rows. That is now the largest cost of
-  a move, and the leader's estimate does not include it. Carrying the caches of unmoved rows into the new map would remove it.
+  a move. Carrying the caches of unmoved rows into the new map would remove it.
+
+## The cost of the start-up passes
+
+The leader's estimate of a move first omitted those 17 s, so a move late in a job could lose time.
+
+| Option | Consequence |
+|---|---|
+| Bytes over the link's rate | The leader knows no rate, and coding the rows takes time too |
+| The job's steps in fresh mode | Most jobs have none |
+| The time of the job's previous rebuild | The first move has none, and most jobs make one move |
+| **The job's first step, times the number of passes** | Step 0 is a start-up pass that sends every row in 8 bits. A rebuild sends each row about S times, once in 8 bits and then in `wire_bits`. |
+
+Five workers on a million nodes, with capped links, were drained to four. One run each on a loaded host, with steps timed
+by polling:
+
+| Link | First step | Ordinary step | Estimate | Start-up passes beyond ordinary steps |
+|---|---|---|---|---|
+| 40 Mbit/s | 1.71 s | 0.10 s | 7.2 s | 8.1 s |
+| 10 Mbit/s | 7.16 s | 0.44 s | 30 s | 39 s |
+
+The estimate is for the old map, and the four workers' ordinary steps took 1.3 times as long as the five's. It was not
+checked on 64 machines. A spare that takes a whole partition restores the caches, and is not charged.
 
 ## Accuracy after ten moves
 

@@ -24,6 +24,7 @@ LONG = (FAILURE_TIMEOUT * 1.7, FAILURE_TIMEOUT * 2.7)
 BEYOND_GRACE_PERIOD = (FAILURE_TIMEOUT * 3.5, FAILURE_TIMEOUT * 5.0)
 # The API and the control port. Blocking etcd's too would end the quorum while the third member is a learner.
 COORDINATOR_PORTS = "7400-7401"
+HTTP_PORT = "7400"
 ANY = (0.0, FAILURE_TIMEOUT * 2.0)
 
 
@@ -189,12 +190,12 @@ def isolate_machines(targets: Targets, machines: list[str], directions: str = "i
         yield targets.get_nodes(*machines)
 
 
-def block_leader_ports(targets: Targets) -> Injection:
+def block_leader_ports(targets: Targets, ports: str = COORDINATOR_PORTS) -> Injection:
     """The leader keeps its quorum and its lease. Another coordinator must take over while that lasts."""
     cluster = targets.cluster
     leader = cluster.find_leader()
     others = [machine for machine in MACHINES if machine != leader.machine]
-    with targets.network.drop_packets(others, [leader.machine], f"tcp dport {COORDINATOR_PORTS}"):
+    with targets.network.drop_packets(others, [leader.machine], f"tcp dport {ports}"):
         wait_until(
             lambda: cluster.client.retry_request("GET", "/v1/health").body["leader"] != leader.name,
             f"{leader.name} to resign",
@@ -326,6 +327,7 @@ FAULTS = {
     ),
     "fill_archive": Fault(fill_archive, needs_namespaces=True),
     "empty_all_coordinators": Fault(lambda t: replace_directories(t, t.cluster.coordinators, False), SHORT),
+    "block_leader_http_port": Fault(lambda t: block_leader_ports(t, HTTP_PORT), LONG, needs_namespaces=True),
 }
 # These lose jobs that have no saved step, so they suit only a single long job.
 STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators")

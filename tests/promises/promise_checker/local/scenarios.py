@@ -14,8 +14,9 @@ from .faults import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS, Targets
 from .resource_sampler import record_resources
 from .workloads import SHAPES, make_workloads
 
-# These restart every coordinator, which would hide a leak.
-SOAK_EXCLUSIONS = ("kill_everything", "roll_back_quorum", *STORE_LOSS_FAULTS)
+# The first uses no resource that block_leader_ports does not. The others restart every coordinator, which
+# would hide a leak.
+SOAK_EXCLUSIONS = ("block_leader_http_port", "kill_everything", "roll_back_quorum", *STORE_LOSS_FAULTS)
 
 
 def start_cluster(
