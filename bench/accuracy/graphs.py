@@ -207,6 +207,49 @@ def generate_relay_ring(random: np.random.Generator) -> Graph:
     return Graph(sources, destinations, features, labels, nodes, nodes % 5)
 
 
+def generate_keyword_links(random: np.random.Generator) -> Graph:
+    """An undirected graph with hubs, 300 sparse binary features, and labels in two of its eight partitions.
+
+    Class sizes follow a Zipf law. A page uses a few keywords of its class, and half of its links stay in it.
+    """
+    node_count, class_count, keyword_count, link_count = 22_000, 15, 300, 88_000
+    class_shares = 1 / np.arange(1, class_count + 1)
+    labels = np.sort(random.choice(class_count, node_count, p=class_shares / class_shares.sum()))
+    class_bounds = np.searchsorted(labels, np.arange(class_count + 1))
+    pages = random.integers(0, node_count, link_count)
+    classes = np.where(random.random(link_count) < 0.5, labels[pages], random.permutation(labels[pages]))
+    offsets = np.diff(class_bounds)[classes] * random.random(link_count) ** 4
+    targets = class_bounds[classes] + offsets.astype(np.int64)
+    keyword_rates = 0.03 + 0.05 * (random.random((class_count, keyword_count)) < 0.1)
+    features = (random.random((node_count, keyword_count)) < keyword_rates[labels]).astype(np.float64)
+    partition = random.integers(0, 8, node_count)
+    sources, destinations = np.concatenate([pages, targets]), np.concatenate([targets, pages])
+    return Graph(sources, destinations, features, labels, np.flatnonzero(partition < 2), partition)
+
+
+def generate_supply_tiers(random: np.random.Generator) -> Graph:
+    """A regression on four directed tiers with their own partitions, so that every edge is cut.
+
+    Only the first tier has prices and only the last has targets, which are skewed and not normalized. Each
+    firm multiplies the mean price of its two suppliers by its own margin.
+    """
+    tier_size, tier_count, supplier_count = 8_000, 4, 2
+    nodes = np.arange(tier_count * tier_size)
+    features = random.standard_normal((nodes.size, 6))
+    features[tier_size:, 0] = 0
+    suppliers = (tier_size * random.random((nodes.size, supplier_count)) ** 2).astype(np.int64)
+    suppliers += (nodes[:, None] // tier_size - 1) * tier_size
+    prices = 10 * np.exp(0.6 * features[:, 0])
+    for tier in nodes.reshape(tier_count, tier_size)[1:]:
+        prices[tier] = prices[suppliers[tier]].mean(axis=1) * np.exp(0.2 + 0.1 * features[tier, 1])
+    targets = (prices + random.standard_normal(nodes.size)).astype(np.float32)
+    destinations = np.repeat(nodes[tier_size:], supplier_count)
+    partition = nodes // tier_size * 3 + nodes % 3
+    return Graph(
+        suppliers[tier_size:].ravel(), destinations, features, targets, nodes[-tier_size:], partition
+    )
+
+
 GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "critical-bridges": generate_critical_bridges,
     "hub-citations": generate_hub_citations,
@@ -216,6 +259,8 @@ GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "heat-mesh": generate_heat_mesh,
     "org-chart": generate_org_chart,
     "relay-ring": generate_relay_ring,
+    "keyword-links": generate_keyword_links,
+    "supply-tiers": generate_supply_tiers,
 }
 
 
