@@ -42,6 +42,16 @@ The last was chosen. For each weight, the P partitions take P evenly spaced offs
 
 With 4 partitions the gap is +0.2, and with 2 it is -0.5.
 
-## Left open
+## Few partitions
 
-One partition still rounds to nearest, and lost 1.7 points in this case (seed 0). `--precision fp32` avoids that. Offsets per chunk of tiles would too, with several packed copies of the weights.
+One partition still rounded to nearest. Each partition of a small job now keeps several packed copies of the weights, so that the job has at least four roundings, and the copies take turns over 128 runs of rows. Eight seeds of the same case:
+
+| Partitions | One copy each | At least four roundings |
+|---|---|---|
+| 1 | -1.6 | -0.2 |
+| 2 | -0.5 | -0.1 |
+| 3 | -0.3 | 0.0 |
+
+With old and new sharing one core, a one-partition step took the same CPU time at hidden 32 (262,000 nodes) and 3 and 7% more at hidden 256 (65,000 nodes, two pairs). Making fp32 the default for one worker would have been simpler, and 1.8 times slower.
+
+The rounding moved from the trainer to the packing of the weights. That also stopped it for the first layer over sparse features, whose product is fp32 and had been given rounded weights for nothing.

@@ -58,7 +58,8 @@ def list_axis_cells() -> list[Cell]:
     variants = [{}, *variants, {"steps": 150, "dropout": 0.5}]
     cells = [Cell("axes", graph, {"hidden": 32, **variant}) for variant in variants for graph in AXIS_GRAPHS]
     cells += [Cell("axes", graph, {"hidden": 32}, count) for count in (4, 64) for graph in AXIS_GRAPHS]
-    return cells
+    # A lone partition has no other to cancel its rounding errors, which matter most at a low rate.
+    return cells + [Cell("axes", graph, {"hidden": 32, "learning_rate": 0.003}, 1) for graph in AXIS_GRAPHS]
 
 
 def list_expensive_cells() -> list[Cell]:

@@ -30,10 +30,11 @@ class Convolution : public Layer {
 
  protected:
   // `own_rows` is unused without a self weight.
-  void transform_rows(const MatrixView& aggregate, const MatrixView& own_rows,
+  void transform_rows(const Tile& tile, const MatrixView& aggregate, const MatrixView& own_rows,
                       const MatrixView& output) const {
-    const std::array<ProductTerm, 2> terms = {{{aggregate, &neighbor_weight_.forward},
-                                               {own_rows, self_weight_ ? &self_weight_->forward : nullptr}}};
+    const std::array<ProductTerm, 2> terms = {
+        {{aggregate, &neighbor_weight_.get_forward(tile)},
+         {own_rows, self_weight_ ? &self_weight_->get_forward(tile) : nullptr}}};
     multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, {.bias = bias_.values.data()});
   }
 
@@ -75,7 +76,7 @@ class InputConvolution final : public Convolution {
 
   void compute_output(Tile tile, const MatrixView& output) override {
     prefetch_inputs(tile);
-    transform_rows(select_rows(tile, aggregate_), select_rows(tile, input_), output);
+    transform_rows(tile, select_rows(tile, aggregate_), select_rows(tile, input_), output);
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -125,7 +126,7 @@ class SourceSideConvolution final : public Convolution {
   void compute_messages(Tile tile) override {
     if (transforms_first_) {
       const MatrixView product = tile.allocate_rows(ElementType::kFloat32, output_width_);
-      multiply_rows(input_.get_rows(tile.get_rows()), neighbor_weight_.forward, product);
+      multiply_rows(input_.get_rows(tile.get_rows()), neighbor_weight_.get_forward(tile), product);
       copy_rows(product, messages_.get_rows(tile.get_rows()));
     }
   }
@@ -137,13 +138,13 @@ class SourceSideConvolution final : public Convolution {
             : MatrixView();
     if (transforms_first_) {
       aggregation_.aggregate_rows(tile, messages_, output);
-      const ProductTerm term{own_rows, self_weight_ ? &self_weight_->forward : nullptr};
+      const ProductTerm term{own_rows, self_weight_ ? &self_weight_->get_forward(tile) : nullptr};
       multiply_rows({&term, self_weight_ ? 1U : 0U}, output,
                     {.bias = bias_.values.data(), .accumulate = true});
     } else {
       const MatrixView aggregate = tile.allocate_rows(product_type_, input_width_);
       aggregation_.aggregate_rows(tile, input_, aggregate);
-      transform_rows(aggregate, own_rows, output);
+      transform_rows(tile, aggregate, own_rows, output);
     }
   }
 
@@ -162,10 +163,10 @@ class SourceSideConvolution final : public Convolution {
     if (gradients.remote_messages) {
       copy_rows(*gradients.remote_messages, message_gradient, {.accumulate = true});
     }
-    std::array<ProductTerm, 2> terms = {{{message_gradient, &*neighbor_weight_.backward}}};
+    std::array<ProductTerm, 2> terms = {{{message_gradient, &neighbor_weight_.get_backward(tile)}}};
     const bool has_self_term = self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count;
     if (has_self_term) {
-      terms[1] = {tile.allocate_rows(product_type_, output_width_), &*self_weight_->backward};
+      terms[1] = {tile.allocate_rows(product_type_, output_width_), &self_weight_->get_backward(tile)};
       aggregation_.load_own_gradient(tile, gradients_, terms[1].rows, /*accumulate=*/false);
     }
     const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
@@ -201,7 +202,7 @@ class DestinationSideConvolution final : public Convolution {
     if (self_weight_ != nullptr) {
       aggregation_.copy_own_rows(tile, input_, get_own_rows(tile));
     }
-    transform_rows(aggregate, get_own_rows(tile), output);
+    transform_rows(tile, aggregate, get_own_rows(tile), output);
   }
 
   // Replaces the stored aggregates and own rows with their gradients.
@@ -210,10 +211,10 @@ class DestinationSideConvolution final : public Convolution {
     const MatrixView converted_gradient = tile.convert_rows(gradient, product_type_);
     add_weight_gradients(tile, converted_gradient, aggregates_.get_rows(tile.get_rows()), get_own_rows(tile));
     const MatrixView product = tile.allocate_rows(ElementType::kFloat32, input_width_);
-    multiply_rows(converted_gradient, *neighbor_weight_.backward, product);
+    multiply_rows(converted_gradient, neighbor_weight_.get_backward(tile), product);
     aggregation_.store_gradient(tile, product, aggregates_);
     if (self_weight_ != nullptr) {
-      multiply_rows(converted_gradient, *self_weight_->backward, product);
+      multiply_rows(converted_gradient, self_weight_->get_backward(tile), product);
       aggregation_.store_gradient(tile, product, own_rows_);
     }
   }

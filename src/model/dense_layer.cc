@@ -24,7 +24,7 @@ class DenseLayer final : public LayerDecorator {
     inner_->compute_output(tile, values);
     const MatrixView activations = destinations_.get_saved_rows(tile, activations_);
     apply_relu_and_dropout(values, make_dropout(), destinations_.select_nodes(tile), activations);
-    multiply_rows(activations, weight_.forward, output, {.bias = bias_.values.data()});
+    multiply_rows(activations, weight_.get_forward(tile), output, {.bias = bias_.values.data()});
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -47,7 +47,7 @@ class DenseLayer final : public LayerDecorator {
     const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
     const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
     weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(activations));
-    multiply_rows(converted_gradient, *weight_.backward, input_gradient);
+    multiply_rows(converted_gradient, weight_.get_backward(tile), input_gradient);
     apply_derivative(Derivative::kReluAndDropout, make_dropout(), activations, input_gradient);
   }
 

@@ -83,7 +83,7 @@ class MessageTransform {
       fill_with_zeros(messages);
       add_sparse_product(*sparse_input_, tile.get_rows().begin, sparse_weight_->values.get_view(), messages);
     } else {
-      multiply_rows(input_.get_rows(tile.get_rows()), weight_->forward, messages);
+      multiply_rows(input_.get_rows(tile.get_rows()), weight_->get_forward(tile), messages);
     }
   }
 
@@ -98,7 +98,7 @@ class MessageTransform {
     const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
     weight_->add_gradient(tile, Tile(tile).pack_operand(converted_gradient), input);
     if (input_gradient) {
-      multiply_rows(converted_gradient, *weight_->backward, *input_gradient);
+      multiply_rows(converted_gradient, weight_->get_backward(tile), *input_gradient);
     }
   }
 

@@ -10,7 +10,8 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                        bool is_inference_only, TileScheduler& scheduler, StaticExchange& exchange)
     : last_index_(static_cast<int>(spec.config.layers) - 1),
       interior_begin_(rows.interior_begin),
-      parameters_(spec, rows.features.get_matrix().get_view().type, scheduler),
+      parameters_(spec, rows.features.get_matrix().get_view().type, rows.position, rows.owned_count,
+                  scheduler),
       context_{.spec = spec,
                .element_type = rows.features.get_matrix().get_view().type,
                .is_inference_only = is_inference_only,

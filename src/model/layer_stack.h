@@ -20,6 +20,7 @@ struct PartitionRows {
   LocalRowId owned_count = 0;
   LocalRowId halo_count = 0;
   LocalRowId interior_begin = 0;
+  PartitionPosition position;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
   FeatureStore features;

@@ -9,6 +9,11 @@
 
 namespace halograph {
 
+struct PartitionPosition {
+  PartitionId partition = 0;
+  uint32_t partition_count = 1;
+};
+
 // Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
 struct LocalGraph {
   LocalRowId owned_count = 0;
@@ -25,6 +30,8 @@ struct LocalGraph {
   uint32_t feature_count = 0;
   LargeVector<float> features;  // [owned_count, feature_count]
   NodeTargets targets;          // of the owned rows
+
+  PartitionPosition position;  // selects the partition's roundings of the weights
 };
 
 }  // namespace halograph

@@ -51,6 +51,7 @@ class TiledModel final : public Model {
         rows_{graph.owned_count,
               graph.halo_count,
               graph.interior_begin,
+              graph.position,
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
               load_features(training_type_, graph, exchange, scheduler_)},

@@ -10,6 +10,9 @@ namespace {
 
 // The number of rows of a tensor that one task adds up or transposes.
 constexpr uint32_t kRowsPerTask = 16;
+// Enough turns of the weights' copies that each sees every part of the graph, and so few that a copy stays in
+// the processor's cache for many tiles.
+constexpr uint32_t kCopyTurnCount = 128;
 
 template <typename Value>
 struct StridedValues {
@@ -74,12 +77,24 @@ void GradientSums::collect_gradient(std::span<float> gradient, ThreadPool& pool)
   });
 }
 
-ParameterStore::ParameterStore(const ModelSpec& spec, ElementType element_type,
-                               const TileScheduler& scheduler)
+ParameterStore::ParameterStore(const ModelSpec& spec, ElementType element_type, PartitionPosition position,
+                               LocalRowId owned_count, const TileScheduler& scheduler)
     : layouts_(get_tensor_layouts(spec)),
       weight_count_(get_weight_count(spec)),
       element_type_(element_type),
-      scheduler_(scheduler) {}
+      scheduler_(scheduler),
+      rows_per_copy_(std::max(owned_count / kCopyTurnCount, scheduler.get_tile_row_count())) {
+  if (get_product_type(element_type) == ElementType::kBfloat16) {
+    roundings_ = make_weight_roundings(weight_count_, position);
+  }
+}
+
+void ParameterStore::fill_copies(std::vector<PackedWeights>& copies, uint32_t input_count,
+                                 uint32_t output_count) const {
+  while (copies.size() < get_copy_count()) {
+    copies.emplace_back(element_type_, input_count, output_count);
+  }
+}
 
 const TensorLayout& ParameterStore::find_layout(const std::string& key) const {
   const auto layout = std::ranges::find(layouts_, key, &TensorLayout::key);
@@ -89,17 +104,18 @@ const TensorLayout& ParameterStore::find_layout(const std::string& key) const {
 
 LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_input_gradient) {
   const TensorLayout& layout = find_layout(key);
-  const uint32_t output_count = layout.shape.at(0);
-  const uint32_t input_count = layout.shape.at(1);
   if (!linears_.contains(key)) {
-    linears_.emplace(
-        key, LinearParameter{layout, PackedWeights(element_type_, input_count, output_count), std::nullopt,
-                             GradientSums(layout, output_count, scheduler_.get_chunk_count())});
+    linears_.emplace(key,
+                     LinearParameter{layout,
+                                     {},
+                                     {},
+                                     rows_per_copy_,
+                                     GradientSums(layout, layout.shape.at(0), scheduler_.get_chunk_count())});
   }
   LinearParameter& linear = linears_.at(key);
-  if (needs_input_gradient && !linear.backward) {
-    linear.backward =
-        PackedWeights(element_type_, /*input_count=*/layout.shape[0], /*output_count=*/layout.shape[1]);
+  fill_copies(linear.forward_copies, layout.shape.at(1), layout.shape.at(0));
+  if (needs_input_gradient) {
+    fill_copies(linear.backward_copies, layout.shape.at(0), layout.shape.at(1));
   }
   return linear;
 }
@@ -137,13 +153,15 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   for (const auto& [key, parameter] : transposed_) {
     load_transposed(weights, parameter, pool);
   }
-  pool.run_tasks(2 * linears_.size(), [&](size_t task_index, int /*thread_index*/) {
-    LinearParameter& linear = std::next(linears_.begin(), task_index / 2)->second;
-    const float* values = &weights[linear.layout.offset];
-    if (task_index % 2 == 0) {
-      linear.forward.assign_values(values, 1, linear.layout.shape[1]);
-    } else if (is_training && linear.backward) {
-      linear.backward->assign_values(values, linear.layout.shape[1], 1);
+  pool.run_tasks(linears_.size() * get_copy_count(), [&](size_t task_index, int /*thread_index*/) {
+    LinearParameter& linear = std::next(linears_.begin(), task_index / get_copy_count())->second;
+    const size_t copy_index = task_index % get_copy_count();
+    const float* values = is_training && !roundings_.empty()
+                              ? roundings_[copy_index].round_tensor(weights, linear.layout)
+                              : &weights[linear.layout.offset];
+    linear.forward_copies[copy_index].assign_values(values, 1, linear.layout.shape[1]);
+    if (is_training && !linear.backward_copies.empty()) {
+      linear.backward_copies[copy_index].assign_values(values, linear.layout.shape[1], 1);
     }
   });
   pool.run_tasks(is_training ? scheduler_.get_chunk_count() : 0,

@@ -1,9 +1,9 @@
 // The tensors of a model in the layouts of the kernels, with the sums of their gradients.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +11,7 @@
 #include "kernels/gemm.h"
 #include "model/model_spec.h"
 #include "model/tile_scheduler.h"
+#include "model/weight_rounding.h"
 
 namespace halograph {
 
@@ -42,10 +43,18 @@ struct LinearParameter {
     add_transposed_product(output_gradient, input, gradient.get_sums(tile.get_chunk_index()));
   }
 
+  const PackedWeights& get_forward(const Tile& tile) const { return forward_copies[get_copy_index(tile)]; }
+  // Maps an output gradient to an input gradient. A caller of get_linear must have asked for it.
+  const PackedWeights& get_backward(const Tile& tile) const { return backward_copies[get_copy_index(tile)]; }
+  size_t get_copy_index(const Tile& tile) const {
+    return tile.get_rows().begin / rows_per_copy % forward_copies.size();
+  }
+
   TensorLayout layout;
-  PackedWeights forward;
-  // Maps an output gradient to an input gradient. Present if any caller of get_linear asked for it.
-  std::optional<PackedWeights> backward;
+  // One copy per WeightRounding, or a single one. They take turns every rows_per_copy rows.
+  std::vector<PackedWeights> forward_copies;
+  std::vector<PackedWeights> backward_copies;
+  LocalRowId rows_per_copy = 1;
   GradientSums gradient;
 };
 
@@ -69,7 +78,8 @@ struct VectorParameter {
 // as long as the store. A tensor that no layer requests has a gradient of zero.
 class ParameterStore {
  public:
-  ParameterStore(const ModelSpec& spec, ElementType element_type, const TileScheduler& scheduler);
+  ParameterStore(const ModelSpec& spec, ElementType element_type, PartitionPosition position,
+                 LocalRowId owned_count, const TileScheduler& scheduler);
 
   LinearParameter& get_linear(const std::string& key, bool needs_input_gradient);
   // Excludes get_linear for the same key.
@@ -82,11 +92,15 @@ class ParameterStore {
 
  private:
   const TensorLayout& find_layout(const std::string& key) const;
+  size_t get_copy_count() const { return std::max<size_t>(roundings_.size(), 1); }
+  void fill_copies(std::vector<PackedWeights>& copies, uint32_t input_count, uint32_t output_count) const;
 
   std::vector<TensorLayout> layouts_;
   size_t weight_count_;
   ElementType element_type_;
   const TileScheduler& scheduler_;
+  std::vector<WeightRounding> roundings_;  // empty unless the products have bf16 operands
+  LocalRowId rows_per_copy_;
   std::map<std::string, LinearParameter> linears_;
   std::map<std::string, TransposedParameter> transposed_;
   std::map<std::string, VectorParameter> vectors_;

@@ -22,7 +22,7 @@ class Residual final : public LayerDecorator {
     inner_->compute_output(tile, output);
     const MatrixView own_rows = destinations_.select_rows(tile, input_);
     if (weight_ != nullptr) {
-      multiply_rows(own_rows, weight_->forward, output, {.accumulate = true});
+      multiply_rows(own_rows, weight_->get_forward(tile), output, {.accumulate = true});
     } else {
       copy_rows(own_rows, output, {.accumulate = true});
     }
@@ -52,7 +52,7 @@ class Residual final : public LayerDecorator {
     weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
     if (has_input_gradient_) {
       const MatrixView input_gradient = tile.allocate_rows(ElementType::kFloat32, own_rows.column_count);
-      multiply_rows(converted_gradient, *weight_->backward, input_gradient);
+      multiply_rows(converted_gradient, weight_->get_backward(tile), input_gradient);
       copy_rows(input_gradient, input_gradients_.get_rows(tile.get_rows()));
     }
   }

@@ -14,7 +14,6 @@
 #include "training/node_results.h"
 #include "training/spike_damper.h"
 #include "training/step_reduction.h"
-#include "training/weight_rounding.h"
 
 namespace halograph {
 namespace {
@@ -55,9 +54,6 @@ class PartitionTrainer final : public Trainer {
                          transport.get_partition_count() > 1) {
     TransportStaticExchange static_exchange(layout_, transport);
     model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
-    if (has_bf16_products(spec_.config)) {
-      rounding_.emplace(spec_, transport.get_partition(), transport.get_partition_count());
-    }
   }
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
@@ -194,10 +190,8 @@ class PartitionTrainer final : public Trainer {
   // Runs the pass that `exchange` has started, and leaves the whole graph's gradient in reduction_.
   StepTotals compute_gradient(BoundaryExchange& exchange, const Parameters& parameters,
                               StepRequests requests) {
-    const std::span<const float> weights =
-        rounding_ ? rounding_->round_weights(parameters.weights) : parameters.weights;
-    const double loss = model_->compute_gradient(weights, parameters.optimizer.step_count, exchange,
-                                                 reduction_->get_gradient());
+    const double loss = model_->compute_gradient(parameters.weights, parameters.optimizer.step_count,
+                                                 exchange, reduction_->get_gradient());
     return reduction_->reduce_step(*transport_,
                                    {loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
                                    weights_digest_);
@@ -313,7 +307,6 @@ class PartitionTrainer final : public Trainer {
   const std::vector<InputNodeId> input_node_ids_;
   const bool uses_stale_rows_;
   std::unique_ptr<Model> model_;
-  std::optional<WeightRounding> rounding_;
 
   Transport* transport_ = nullptr;
   Generation generation_ = 0;
