@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from .processes import TIMEOUT_FACTOR
+
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("HALOGRAPH_BINARY", REPOSITORY / "build/release/halograph"))
 # Public graphs, which are not part of the repository. Tests skip where they are absent.
@@ -18,7 +20,9 @@ def run_halograph(
 ) -> subprocess.CompletedProcess[str]:
     """Runs a command to its end and asserts its `exit_status`, unless that is None."""
     command = [str(BINARY), *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    result = subprocess.run(
+        command, capture_output=True, text=True, timeout=timeout * TIMEOUT_FACTOR, **options
+    )
     assert exit_status in (None, result.returncode), (
         f"{' '.join(command)} exited with {result.returncode}, expected {exit_status}:\n{result.stderr}"
     )

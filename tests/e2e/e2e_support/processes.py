@@ -8,10 +8,13 @@ from pathlib import Path
 from typing import TypeVar
 
 Result = TypeVar("Result")
+# Lengthens the waits for conditions and commands, for a binary that a sanitizer slows down.
+TIMEOUT_FACTOR = float(os.environ.get("HALOGRAPH_TEST_TIMEOUT_FACTOR", "1"))
 
 
 def wait_until(get_result: Callable[[], Result | None], description: str, timeout: float = 120) -> Result:
     """Polls `get_result` and returns its first true value."""
+    timeout *= TIMEOUT_FACTOR
     deadline = time.monotonic() + timeout
     while not (result := get_result()):
         if time.monotonic() > deadline:
