@@ -7,9 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.accuracy.cells import COMBINATION_VALUES, Cell
-from bench.accuracy.runner import SEED_COUNTS, Runner, compute_standard_error
-
-MAX_GAP_POINTS = 1.0
+from bench.accuracy.runner import MAX_GAP_POINTS, SEED_COUNTS, Runner, compute_standard_error
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """Prepares graphs and trains jobs, keeping every outcome so that an interrupted matrix continues."""
 
+import hashlib
 import json
 import math
 import statistics
@@ -16,8 +17,7 @@ from bench.accuracy.graphs import GENERATORS, write_graph
 
 Outcome = dict[str, Any]
 SMALL_GRAPH_NODES = 20_000
-# A mean gap with a larger standard error, in points, cannot be compared with the limit of one point.
-MAX_STANDARD_ERROR = 1.0
+MAX_GAP_POINTS = 1.0
 SEED_COUNTS = (3, 10, 30)
 
 
@@ -45,8 +45,11 @@ def compute_standard_error(values: list[float]) -> float:
 
 
 def needs_more_seeds(gaps: list[float]) -> bool:
-    """Whether the mean is imprecise, and less than three standard errors from zero on either side."""
-    return compute_standard_error(gaps) > max(MAX_STANDARD_ERROR, abs(statistics.mean(gaps)) / 3)
+    """Whether the mean is too imprecise to compare with the limit, on either side of it."""
+    mean, standard_error = statistics.mean(gaps), compute_standard_error(gaps)
+    if len(gaps) == SEED_COUNTS[0] and abs(mean + MAX_GAP_POINTS) < 2 * standard_error:
+        return True
+    return standard_error > max(MAX_GAP_POINTS, abs(mean) / 3)
 
 
 def run_command(*arguments: object) -> str:
@@ -63,7 +66,9 @@ class Runner:
         self._lock = threading.Lock()
         self.graphs: dict[str, PreparedGraph] = {}
         output_directory.mkdir(parents=True, exist_ok=True)
-        self._outcomes_path = output_directory / "outcomes.jsonl"
+        # Outcomes of another build do not count.
+        program_hash = hashlib.sha256((build_directory / "training_accuracy").read_bytes()).hexdigest()
+        self._outcomes_path = output_directory / f"outcomes-{program_hash[:12]}.jsonl"
         self._outcomes_path.touch()
         lines = self._outcomes_path.read_text().splitlines()
         self._outcomes: dict[str, Outcome] = {outcome["job"]: outcome for outcome in map(json.loads, lines)}
