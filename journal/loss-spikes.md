@@ -38,6 +38,10 @@ The chosen variant has the best final accuracy among those that prevent a collap
 
 Not built: a lower rate over a job's last steps, which is a schedule that the user did not ask for and makes an extended job differ from a longer one; and rolling a spike back, which needs steps that are computed but held back from the history.
 
+## Dropout noise
+
+The first version took the noise of dropout masks for spikes. That did not show on classifiers, whose loss scale has a floor, but regressions with dropout had 53 to 89% of their steps damped. supply-tiers with 4 layers, dropout 0.3, rate 0.03 and S = 20 ended 1.4 ± 0.8 points behind. Its validation RMSE over 10 seeds was 2.45 in synchronous training, 2.50 without damping, 2.54 with it, and 2.52 once a rise had to exceed the measured noise. That margin applies only with dropout, because a loss without it has no noise.
+
 ## Result
 
 amazon-computers at 64 partitions, 30 seeds: +2.9 ± 1.2, with a median of 0.0 and a worst seed of -1.8. The mean is positive because three twins end inside a spike. Each run's best evaluation leaves that luck out, and there the default job has 89.6 against 89.8.

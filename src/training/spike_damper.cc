@@ -13,6 +13,18 @@ constexpr double kMinFactor = 0.05;
 constexpr double kRecoverySteps = 24;
 // The baseline follows a falling loss at once, and accepts a higher one with this decay per step.
 constexpr double kBaselineDecay = 1 - 1.0 / 32;
+// Dropout masks make the loss noisy. For Gaussian noise, this multiple of the average increase from one step
+// to the next is 3.4 standard deviations.
+constexpr double kNoiseMargin = 6;
+
+// The part of a rise of the loss that noise explains. Only later steps see the effect of `loss` on it.
+double update_noise_margin(double loss, proto::SpikeDamperState& state) {
+  const double margin = kNoiseMargin * state.average_step_increase();
+  state.set_average_step_increase(update_average(
+      state.average_step_increase(), std::max(loss - state.previous_loss(), 0.0), kBaselineDecay));
+  state.set_previous_loss(loss);
+  return margin;
+}
 
 }  // namespace
 
@@ -24,9 +36,12 @@ double update_learning_rate_factor(const ModelSpec& spec, double loss, proto::Sp
     state.set_initial_step_count(state.initial_step_count() + 1);
     state.set_average_loss(loss);
     state.set_baseline_loss(loss);
+    state.set_previous_loss(loss);
     return 1;
   }
-  const double increase = (loss - state.baseline_loss()) / get_loss_scale(spec, state.baseline_loss());
+  const double noise_margin = spec.config.dropout > 0 ? update_noise_margin(loss, state) : 0;
+  const double increase =
+      (loss - state.baseline_loss() - noise_margin) / get_loss_scale(spec, state.baseline_loss());
   const double max_factor =
       increase > kMaxLossIncrease ? std::max(kMaxLossIncrease / increase, kMinFactor) : 1;
   const double factor = std::min(1 - state.rate_reduction() + 1 / kRecoverySteps, max_factor);

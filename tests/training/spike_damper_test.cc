@@ -48,6 +48,16 @@ TEST(SpikeDamperTest, TheFactorHasAFloorAndAcceptsALossThatStaysHigher) {
   EXPECT_EQ(factors.back(), 1);
 }
 
+TEST(SpikeDamperTest, AJobWithDropoutLearnsToIgnoreItsNoiseButNotASpike) {
+  const auto get_noisy_loss = [](Step step) {
+    return step == 250 ? 2 : 1 + 0.2 * convert_to_unit_interval(hash_keys(0, step));
+  };
+  const std::vector<double> factors = compute_factors(get_noisy_loss, {.dropout = 0.1});
+  EXPECT_THAT(std::span(factors).subspan(100, 150), Each(1));
+  EXPECT_LT(factors[250], 0.1);
+  EXPECT_LT(compute_factors(get_noisy_loss)[200], 1);
+}
+
 TEST(SpikeDamperTest, TheSynchronousReferenceAndAJobWithoutGuardUsePlainAdam) {
   EXPECT_THAT(compute_factors(get_spiking_loss, {.staleness = 0}), Each(1));
   EXPECT_THAT(compute_factors(get_spiking_loss, {.guard = false}), Each(1));
