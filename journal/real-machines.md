@@ -70,10 +70,51 @@ the difference between those two is noise. On this fleet a threefold slowdown of
 
 ## The baseline
 
-The tag `baseline` is commit 007ccec300cc. Its only run on these machines is the first one above: 182 s. That run used
+The tag `baseline` is commit 007ccec300cc. Its first run on such machines is the one above: 182 s. That run used
 the generator before its class signal was weakened, with the same edges, so its time is comparable and its accuracy
 (99.3%) is not. It also preceded the guard. The later default runs took 125 and 118 s, 1.5 times faster; the runs
-were 45 minutes apart and did not alternate.
+were 45 minutes apart and did not alternate. So the comparison was repeated.
+
+### Alternating with commit 239685d
+
+64 new machines, capped at 400 Mbit/s, each ran one worker of each build. The idle worker used about 0.5% of the core.
+Both builds read one dataset, which 239685d generated and prepared, so `baseline` also gains from any change to the
+shards. Each build chose its own partition map, with a load imbalance of 1.042 and 1.007. Two uncapped 2-step jobs
+filled the dataset caches first, in 28.5 s and 23.0 s. The table has every other job, in the order in which they ran.
+
+| Build | Job | `job_seconds` | Median step | p99 step | Sent | Moves | Validation accuracy | `weights_digest` |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | Default | 188.9 | 359 ms | 2,106 ms | 46.3 GB | 2 | 93.80% | fb6cd849 |
+| 239685d | Default | 131.4 | 277 ms | 589 ms | 38.3 GB | 0 | 93.80% | 0770f29d |
+| `baseline` | Default | 218.2 | 401 ms | 2,316 ms | 55.8 GB | 5 | 93.85% | 37787c68 |
+| 239685d | Default | 135.5 | 295 ms | 546 ms | 38.3 GB | 0 | 93.80% | 0770f29d |
+| `baseline` | Default | 189.8 | 379 ms | 2,065 ms | 47.7 GB | 3 | 93.60% | 295ccd22 |
+| 239685d | Default | 118.0 | 252 ms | 425 ms | 38.3 GB | 0 | 93.80% | 0770f29d |
+| 239685d | Fresh, 40 steps | 31.0 | 586 ms | 1,448 ms | 18.8 GB | 0 | 65.37% | af2af189 |
+| 239685d | Synchronous, 12 steps | 35.7 | 2,484 ms | 3,158 ms | 34.1 GB | 0 | 34.69% | 611f2aa6 |
+| 239685d | Default, uncapped, 100 steps | 31.2 | 247 ms | 1,278 ms | 11.8 GB | 0 | 70.61% | 9019af6c |
+| 239685d | Fresh, uncapped, 100 steps | 63.4 | 580 ms | 1,150 ms | 41.1 GB | 0 | 69.68% | 24eeb845 |
+
+Fresh is `--staleness 0 --wire-bits 4 --precision bf16`, and synchronous is `--staleness 0 --precision fp32`.
+
+| `phase_seconds`, medians of the three default jobs | Load | Setup | Restore | Steps | Evaluation | Snapshot | Results |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 1.0 | 10.8 | 3.3 | 159.6 | 14.1 | 1.3 | 0.0 |
+| 239685d | 0.5 | 2.2 | 0.4 | 118.3 | 6.4 | 0.4 | 3.1 |
+
+The job is 1.44 times faster by the medians, and 1.44, 1.61 and 1.61 times in the three pairs. The median step is
+1.37 times faster. `baseline` has the [first straggler policy](#noise-triggered-moves), and each of its moves repeats
+the setup, reads new shards from the HTTP server and changes the digest.
+
+239685d was slower here than commit 16f2dc3 had been on other machines (115 to 119 s). The two send the same bytes
+and export identical `model.safetensors` files, whose accuracy the independent forward pass confirmed. The three runs
+here differ by 15% among themselves, which points to the machines, but the two commits never ran side by side. The
+other accuracies in the table are the jobs' own reports.
+
+Against the default's median of 277 ms, a synchronous step takes 9.0 times as long and a fresh one 2.1 times; on the
+earlier machines it was 11.9 and 2.9 times. Those two jobs ran once each, right after the default job of 252 ms.
+The p99 step is 1.7 to 2.1 times the median, so it still misses the target of 1.5. Removing the cap changed neither the
+default nor the fresh step by more than the noise.
 
 ## 1,000 machines
 
