@@ -250,6 +250,46 @@ def generate_supply_tiers(random: np.random.Generator) -> Graph:
     )
 
 
+def generate_voter_blocks(random: np.random.Generator) -> Graph:
+    """A dense undirected block model with few labels, whose edges mostly join different classes.
+
+    A node links to the next class in a cycle, and only half of the nodes have features.
+    """
+    node_count, class_count, link_count = 21_000, 7, 160_000
+    labels = np.arange(node_count) % class_count
+    voters = random.integers(0, node_count, link_count)
+    classes = np.where(random.random(link_count) < 0.35, labels[voters] + 1, random.permutation(voters))
+    targets = random.integers(0, node_count // class_count, link_count) * class_count + classes % class_count
+    features = 0.35 * random.standard_normal((class_count, 16))[labels]
+    features += random.standard_normal(features.shape)
+    features[random.random(node_count) < 0.5] = 0
+    sources, destinations = np.concatenate([voters, targets]), np.concatenate([targets, voters])
+    labeled_nodes = random.choice(node_count, 4_000, replace=False)
+    return Graph(sources, destinations, features, labels, labeled_nodes, random.integers(0, 6, node_count))
+
+
+def generate_airport_spokes(random: np.random.Generator) -> Graph:
+    """Directed stars whose 60 hubs share one partition, so that all signal passes through a few cut rows.
+
+    A spoke's label combines the sign of one of its features with the class of the hub that feeds its hub.
+    """
+    hub_count, node_count, class_count = 60, 26_000, 4
+    hub_classes = np.arange(hub_count) % class_count
+    feeders = random.permutation(hub_count)
+    spokes = np.arange(hub_count, node_count)
+    hubs = (hub_count * random.random(spokes.size) ** 2).astype(np.int64)
+    features = random.standard_normal((node_count, 10))
+    features[:hub_count, 1 : 1 + class_count] += 3 * np.eye(class_count)[hub_classes]
+    labels = np.zeros(node_count, np.int64)
+    labels[spokes] = 2 * hub_classes[feeders[hubs]] + (
+        features[spokes, 0] + 0.3 * random.standard_normal(spokes.size) > 0
+    )
+    sources = np.concatenate([feeders, hubs, random.permutation(spokes)])
+    destinations = np.concatenate([np.arange(hub_count), spokes, spokes])
+    partition = np.concatenate([np.zeros(hub_count, np.int64), random.integers(0, 9, spokes.size)])
+    return Graph(sources, destinations, features, labels, spokes, partition)
+
+
 GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "critical-bridges": generate_critical_bridges,
     "hub-citations": generate_hub_citations,
@@ -261,6 +301,8 @@ GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "relay-ring": generate_relay_ring,
     "keyword-links": generate_keyword_links,
     "supply-tiers": generate_supply_tiers,
+    "voter-blocks": generate_voter_blocks,
+    "airport-spokes": generate_airport_spokes,
 }
 
 

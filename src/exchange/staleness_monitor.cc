@@ -23,6 +23,11 @@ constexpr double kMaxNegativeCurvature = 0.06;
 // obsolete after one step. Repeating them can deactivate so many units that the model never learns. The other
 // initial steps may lower the loss quickly, but have the same limit for a rise.
 constexpr double kMaxInitialLossChange = 0.15;
+// A model that fits its labels within a few staleness windows has vanishing gradients, while the caches
+// repeat the large ones of earlier steps. It then overfits further than a synchronous one. Later in a job,
+// the same ratio is the harmless decay of a loss near zero.
+constexpr double kMaxWindowLossRatio = 1.5;
+constexpr int64_t kWindowLossRatioSteps = 32;
 
 }  // namespace
 
@@ -62,6 +67,12 @@ std::string StalenessMonitor::describe_excess(double limit_factor) const {
   if (std::abs(initial_loss_change_) > kMaxInitialLossChange) {
     return fmt::format("an initial update changed the training loss by {:+.1f}% (limit {:.1f}%)",
                        100 * initial_loss_change_, 100 * kMaxInitialLossChange);
+  }
+  if (losses_.step_count <= kWindowLossRatioSteps &&
+      losses_.window_average > kMaxWindowLossRatio * losses_.average) {
+    return fmt::format("the training loss has fallen by {:.1f}% within a staleness window (limit {:.1f}%)",
+                       100 * (1 - losses_.average / losses_.window_average),
+                       100 * (1 - 1 / kMaxWindowLossRatio));
   }
   const double scale = std::max(losses_.lowest_average, min_loss_scale_);
   const double decrease = std::max(losses_.window_average - losses_.average, 0.0) / scale;

@@ -84,6 +84,17 @@ TEST(GuardTest, ALaterInitialUpdateMayLowerTheLossButNotRaiseIt) {
   EXPECT_THAT(run_to_loss(1.5), IsEmpty());
 }
 
+TEST(GuardTest, ALossThatCollapsesEndsAStalePeriodOnlyEarlyInTheJob) {
+  const auto collapse_from = [](Step first_step) {
+    return [=](Step step) {
+      return StepObservation{2 * std::pow(0.87, std::max<Step>(step - first_step, 0)), {0, 0}};
+    };
+  };
+  EXPECT_THAT(run_guard(40, collapse_from(0)),
+              ElementsAre(Pair(testing::Le(10), HasSubstr("within a staleness window (limit 33.3%)"))));
+  EXPECT_THAT(run_guard(200, collapse_from(50)), IsEmpty());
+}
+
 // The loss falls by 0.16 per staleness window until `last_step`.
 Scenario observe_falling_loss(Step last_step) {
   return [last_step](Step step) {
