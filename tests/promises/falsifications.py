@@ -133,6 +133,24 @@ def truncate_archived_pieces(evidence, job):
         sizes |= {name: 0 for name in sizes if name.startswith("cache-1")}
 
 
+@expect_violation(Promise.ARCHIVED)
+def archive_only_a_discarded_step(evidence, job):
+    job.archive_listings[-1]["checkpoints"] = {"step-0000009999-generation-000000": None}
+
+
+@expect_violation(Promise.DAMPING)
+def damp_step_without_guard(evidence, job):
+    job.result["history"][10]["learning_rate_factor"] = 0.99
+    job.result["summary"]["damped_step_count"] = 1
+
+
+@expect_violation(Promise.DAMPING)
+def forget_learning_rate_factor(evidence, job):
+    job.submission["config"]["guard"] = True
+    job.result["history"][10]["learning_rate_factor"] = 0.9
+    job.result["summary"]["damped_step_count"] = 1
+
+
 @expect_violation(Promise.FILES_DELETED)
 def keep_files_of_deleted_job(evidence, job):
     for audit in evidence.records["audit"]:

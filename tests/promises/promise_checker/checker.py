@@ -5,6 +5,7 @@ from pathlib import Path
 
 from .checks.archives import check_archives
 from .checks.checkpoints import check_checkpoints
+from .checks.damping import check_damping, count_damped_recoveries
 from .checks.holdings import Holdings
 from .checks.replies import check_replies
 from .checks.resources import check_resources
@@ -18,11 +19,14 @@ from .report import Promise, Report
 def describe_features(jobs: list[JobEvidence]) -> str:
     """Shows which of the features that only some workloads reach were in use."""
     manifests = [reply["body"] for job in jobs for reply in job.get_replies("checkpoint")]
-    entries = (entry for job in jobs if job.result for entry in job.result["history"])
+    histories = [job.result["history"] for job in jobs if job.result]
+    entries = [entry for history in histories for entry in history]
     decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
         "switches to fresh": sum(decision.startswith("switches") for decision in decisions),
         "returns to stale": sum(decision.startswith("returns") for decision in decisions),
+        "damped steps": sum("learning_rate_factor" in entry for entry in entries),
+        "recoveries or moves at a damped step": sum(map(count_damped_recoveries, histories)),
         "history pieces": len({p["checksum"] for manifest in manifests for p in manifest["history_pieces"]}),
         "bytes in the largest piece": max(
             (p["byte_count"] for m in manifests for p in m["pieces"]), default=0
@@ -65,6 +69,7 @@ def check_evidence(evidence: Evidence) -> Report:
     check_archives(evidence, report)
     check_traces(evidence, report)
     check_results(evidence, holdings, report)
+    check_damping(evidence, report)
     check_resources(evidence, report)
     check_coverage(evidence, report)
     return report

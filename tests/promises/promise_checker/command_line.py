@@ -144,7 +144,8 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--faults", nargs="+", default=[], help="names of faults; by default, all")
         command.add_argument("--no-namespaces", action="store_true", help="no network cuts or full disks")
         if name == "run":
-            command.add_argument("--workload", choices=("small", "long", "heavy", "wide"), default="small")
+            workloads = ("small", "long", "heavy", "damped", "wide")
+            command.add_argument("--workload", choices=workloads, default="small")
     return parser
 
 

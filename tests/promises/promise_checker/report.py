@@ -22,6 +22,7 @@ class Promise(enum.Enum):
     JUSTIFIED_DIVERGENCE = (
         "digests differ only after a new partition map or the loss of all replicas of a cache"
     )
+    DAMPING = "only the guard lowers the learning rate, which regains at most 1/24 per step"
     SAVED_STEP_NEVER_FALLS = "saved_step never falls"
     STEP_ORDER = "step falls only with a higher generation, and never below a saved step"
     PARTITIONS_REPORTED = "a running job reports each partition"

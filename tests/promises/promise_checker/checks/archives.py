@@ -18,11 +18,20 @@ def parse_checkpoint_name(name: str) -> tuple[int, int]:
     return int(step), int(generation)
 
 
+def has_saved_step(listing: Record, manifests: dict[tuple[int, int], Record]) -> bool:
+    """Whether `--resume-from` would take the saved step or a successor, and no step that was discarded."""
+    saved_step = listing["saved_step"]
+    saved_generation = next((generation for step, generation in manifests if step == saved_step), 0)
+    checkpoints = map(parse_checkpoint_name, listing["checkpoints"])
+    step, generation = max(checkpoints, key=lambda checkpoint: checkpoint[::-1], default=(-1, 0))
+    return bool(step >= saved_step and generation >= saved_generation)
+
+
 def check_listing(listing: Record, manifests: dict[tuple[int, int], Record], report: Report) -> None:
     """`listing` was made after the reply that it quotes."""
     checkpoints = listing["checkpoints"]
     if listing["saved_step"] is not None and not listing["archive_error"]:
-        is_archived = any(parse_checkpoint_name(name)[0] >= listing["saved_step"] for name in checkpoints)
+        is_archived = has_saved_step(listing, manifests)
         report.check_promise(Promise.ARCHIVED, is_archived, "the saved step is missing:", listing)
     for name, sizes in checkpoints.items():
         manifest = manifests.get(parse_checkpoint_name(name))

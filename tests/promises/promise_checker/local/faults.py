@@ -130,6 +130,25 @@ def roll_back_quorum(targets: Targets) -> Injection:
     targets.cluster.start_nodes(others)
 
 
+def empty_store_with_empty_workers(targets: Targets) -> Injection:
+    """Each coordinator keeps only its list of machines, and the only live workers have empty directories."""
+    cluster = targets.cluster
+    empty_workers = targets.get_nodes(*MACHINES[3:])
+    for _ in stop_nodes(targets, cluster.nodes):
+        for node in cluster.coordinators + empty_workers:
+            node.directory.rename(f"{node.directory}.old")
+            node.directory.mkdir()
+        for node in cluster.coordinators:
+            shutil.copy(f"{node.directory}.old/machine_list", node.directory)
+            shutil.rmtree(f"{node.directory}.old")
+        cluster.start_nodes(cluster.coordinators + empty_workers)
+        yield empty_workers
+        cluster.stop_nodes(empty_workers)
+        for node in empty_workers:
+            shutil.rmtree(node.directory)
+            Path(f"{node.directory}.old").rename(node.directory)
+
+
 def damage_pieces(targets: Targets, damage_file: Callable[[int, int], object]) -> Injection:
     """Damages every piece of one machine. Then a worker dies, so that a recovery reads them."""
     nodes = targets.draw_stoppable_workers()
@@ -328,7 +347,8 @@ FAULTS = {
     "fill_archive": Fault(fill_archive, needs_namespaces=True),
     "empty_all_coordinators": Fault(lambda t: replace_directories(t, t.cluster.coordinators, False), SHORT),
     "block_leader_http_port": Fault(lambda t: block_leader_ports(t, HTTP_PORT), LONG, needs_namespaces=True),
+    "empty_store_with_empty_workers": Fault(empty_store_with_empty_workers, LONG, damages_disk=True),
 }
 # These lose jobs that have no saved step, so they suit only a single long job.
-STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators")
+STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators", "empty_store_with_empty_workers")
 REPEATED_JOB_FAULTS = [name for name in FAULTS if name not in STORE_LOSS_FAULTS]

@@ -1,0 +1,49 @@
+"""Checks the guard's learning rate factors, also in jobs that no undisturbed run matches."""
+
+from itertools import pairwise
+
+from ..evidence import Evidence, JobEvidence
+from ..records import Record
+from ..report import Promise, Report
+
+MIN_FACTOR = 0.05
+FACTOR_GROWTH_PER_STEP = 1 / 24
+UNDAMPED_STEP_COUNT = 9
+TOLERANCE = 1e-6
+
+
+def get_factor(entry: Record) -> float:
+    return float(entry.get("learning_rate_factor", 1))
+
+
+def count_damped_recoveries(history: list[Record]) -> int:
+    """The generations that started from a step after which the factor must stay below 1."""
+    return sum(
+        entry["generation"] > previous["generation"] and get_factor(previous) + FACTOR_GROWTH_PER_STEP < 1
+        for previous, entry in pairwise(history)
+    )
+
+
+def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
+    """A recovery that forgot the factor would raise it to 1 at once."""
+    history = result["history"]
+    has_guard = job.submission["config"].get("guard", True) and job.staleness_bound > 0
+    damped_steps = [entry["step"] for entry in history if "learning_rate_factor" in entry]
+    report.check_promise(
+        Promise.DAMPING,
+        len(damped_steps) == result["summary"]["damped_step_count"]
+        and (not damped_steps or (has_guard and damped_steps[0] > UNDAMPED_STEP_COUNT)),
+        f"{job.job_id} has damped_step_count {result['summary']['damped_step_count']} and the damped steps",
+        damped_steps,
+    )
+    for previous, entry in pairwise(history):
+        if min(get_factor(previous), get_factor(entry)) < 1:
+            max_factor = get_factor(previous) + FACTOR_GROWTH_PER_STEP
+            is_in_range = MIN_FACTOR - TOLERANCE <= get_factor(entry) <= max_factor + TOLERANCE
+            report.check_promise(Promise.DAMPING, is_in_range, job.job_id, "has", entry, "after", previous)
+
+
+def check_damping(evidence: Evidence, report: Report) -> None:
+    for job in evidence.jobs.values():
+        if job.result:
+            check_factors(job, job.result, report)
