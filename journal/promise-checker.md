@@ -253,7 +253,8 @@ Four machines drifted by 5 to 15 ms from their medians, so a replica that was la
 
 ### On one host
 
-Commit 04b39d7 adds two values to the damper's saved state. It was not checked on real machines.
+Commit 8a2541c adds two values to the damper's saved state, and 70d5f59 includes a later rule of the guard. Neither was
+checked on real machines.
 
 | Commit | Workload | Seed | Faults | Jobs | Recoveries | Moves | Also reached | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -261,8 +262,9 @@ Commit 04b39d7 adds two values to the damper's saved state. It was not checked o
 | 239685d | A 3-minute soak; 13 empty or old stores | 43 | 17 | 1 | 14 | 0 | | Passed |
 | 239685d | `small` | 44 | 44 | 20 | 18 | 2 | | Passed |
 | 239685d | `heavy` | 45 | 26 | 8 | 14 | 2 | 115 damped steps | Passed |
-| 04b39d7 | `damped`; kills, drains and empty directories | 47 | 37 | 15 | 33 | 4 | 329 damped steps, 8 generations started at one | Passed |
-| 04b39d7 | `small` | 49 | 32 | 24 | 13 | 1 | 1,116 damped steps | Passed |
+| 8a2541c | `damped`; kills, drains and empty directories | 47 | 37 | 15 | 33 | 4 | 329 damped steps, 8 generations started at one | Passed |
+| 8a2541c | `small` | 49 | 32 | 24 | 13 | 1 | 1,116 damped steps | Passed |
+| 70d5f59 | `damped` | 50 | 33 | 20 | 13 | 2 | 240 damped steps, 1 generation started at one; 20 switches to fresh | Passed |
 
 A `long` run, seed 46, was stopped for lack of time while it computed its references, before any fault. `wide` was not run.
 
@@ -271,7 +273,7 @@ A `long` run, seed 46, was stopped for lack of time while it computed its refere
 The first `damped` workload had 3 layers, 300 steps, a learning rate of 0.05 and dropout 0.5. Seed 41 drew GIN with S = 4,
 and its 22 jobs all ended at 71.7 or 71.8%, against 95.6% for synchronous training. So did the undisturbed run, so no
 fault caused it. Every other promise held. The loss overshoots to 8.3 in the second step, and then stays near 0.55, where
-the synchronous run reaches 0.26. Commit 04b39d7 gives 71.7% too.
+the synchronous run reaches 0.26. Commit 8a2541c gives 71.7% too.
 
 | The same job, at 239685d | Below 90% in seeds 41 to 60 | In seeds 41 to 120 | Mean accuracy |
 |---|---|---|---|
