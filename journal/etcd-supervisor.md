@@ -75,3 +75,14 @@ A sole member, two workers, the soak's graph and a checkpoint at every step; one
 
 The database is mapped and so counts as resident. It now fills slowly, so it is defragmented 4 MiB above twice its live size
 instead of 16. What still scales is the list of a checkpoint's own pieces, at 140 bytes per worker: it is new each time.
+
+The soak was then run twice with its limits, workload and seed unchanged, and passed both times:
+
+| Commit | Minutes | Faults | Steps | Peaks of the three members in the first half | In the second |
+|---|---|---|---|---|---|
+| 16f2dc3, the failure | 60 | 532 | 215,900 | 200, 237, 201 MB | **334**, 153, 189 MB |
+| c174688 | 45 | 429 | 173,200 | 88, 77, 80 MB | 89, 79, 78 MB |
+| 400462c | 60 | 489 | 135,250 | 94, 91, 92 MB | 92, 74, 84 MB |
+
+The last run shared its cores with sanitized tests, and so had fewer checkpoints than the failure. Faults restart every
+member within minutes, so a soak never reaches the plateau; only the run without faults above does.

@@ -24,6 +24,22 @@ With real processes one report remained: the last release of an exception that t
 - **Nothing else.** With AddressSanitizer and UndefinedBehaviorSanitizer, all 571 C++ module tests and 116 end-to-end tests
   passed. With ThreadSanitizer, so did the 406 C++ tests of the modules other than kernels, dataset, model and cli.
 
+### At commit 400462c
+
+No sanitizer reported an error in the product. The host's load average was 80 to 900.
+
+| | AddressSanitizer and UndefinedBehaviorSanitizer | ThreadSanitizer |
+|---|---|---|
+| C++ tests | All 610 passed | All 610 passed |
+| Simulation | 60 seeds and the checkers' tests passed | Not applicable |
+| End-to-end tests, of 413 without `test_packaging.py` | 374 passed, 9 skipped, 4 failed, 26 not run | 45 passed, 4 failed, the others not run |
+
+- Two tests of `prepare` set `RLIMIT_DATA`, under which the sanitizer's runtime cannot start.
+- The other six failures are straggler tests, which slow a worker of a wide model ten times. Five reached pytest's limit
+  of 600 s; under ThreadSanitizer one such job ran 2 steps in 9 minutes. In the sixth, the slowed worker was silent for the
+  failure timeout of 3 s and was replaced as lost. The likely cause is the slowdown itself, which stops a worker for nine times
+  as long as its own thread overslept. All of `test_rebalance.py` passes on the release build.
+
 ## One libcurl handle per request
 
 `HttpClient` kept its easy handles and called `curl_easy_reset`. In libcurl 7.88 that call leaves two things behind.
