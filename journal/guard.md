@@ -84,6 +84,21 @@ In both the loss jumps in the first update (2.8 to 5.3, and 8.6 to 3.7). The lik
 
 There are now two rules. Where rate times fan-in exceeds 1, the schedule starts with 8 fresh steps, which needs no trial. Any other job goes fresh if its first update changes the loss by more than 15%; the three GIN seeds tried then reach 54.0, 60.7 and 62.6 at step 100, against 51.0, 60.4 and 63.1. Eight fresh steps for every job would be simpler, and were estimated at 4% of the main job.
 
+## A loss that collapses
+
+The matrix had changed one setting at a time, on six graphs. Drawing all settings at random on every graph found a bias that it had missed: cora with 4 layers, hidden 32 and rate 0.03. Its first 30 seeds gave -0.9 ± 1.0 and, after a change of rounding, -1.6 ± 0.8, which looked like noise. Eighty seeds of 120 steps did not:
+
+| Variant | Gap | Fresh steps |
+|---|---|---|
+| The guard as it was | -2.3 ± 0.5 | 16 |
+| Guard off | -3.0 ± 0.5 | 9 |
+| Always fresh, 4 bits | -0.7 ± 0.5 | 120 |
+| Fresh once the loss collapses | -0.1 ± 0.4 | 41 |
+
+This model fits its training nodes within about 20 steps. The likely cause is that the caches then repeat gradients that have vanished, and push it further into overfitting. The floor of the loss scale and the allowance for a falling loss both hid that, and both had been added against [false alarms](#false-alarms). The job now goes fresh if its smoothed loss falls a third below its window average in the first 32 steps. Only that one limit was tried. It fires in 23 of 202 cells, mostly at S = 20 and on regressions, for about 35 fresh steps, and not on the main job or its wide variant.
+
+The same search found payments with dropout 0.1, rate 0.003 and 150 steps at -1.0 ± 0.1. fp32, 32-bit rows and a tighter limit on negative curvature change nothing, S = 4 gives -0.6, no correction -1.3, and fresh rows -0.1. Its curvature stays within 0.1%. No signal for it was found.
+
 ## Strong dropout
 
 far-signal with dropout 0.5 and 150 steps, 6 to 10 seeds. No signal stands out before step 40, when the harm is done.
@@ -110,6 +125,6 @@ The price is that a job can end shortly after an alarm. On highcut-small with 4 
 
 - The limit on negative curvature cannot tell far-signal-half with dropout 0.5 (-7.1 without guard) from purchases (+0.5) or river-network (+0.2); they reach about -16%, -19% and -10%. Jobs with dropout and a high cut therefore run fresh more than they need to.
 - A stale job can oscillate within the limits, and far-signal at hidden 256 ends only just within a point. highcut and river-network end 0.8 and 0.9 behind at default settings, where the first version's fresh steps gave 0.0 and +0.4.
-- A violent start that meets neither rule, such as one that begins with the second update, would go unnoticed.
+- The rules for the first steps were each added after a failure, so another kind of bad start may exist.
 - Fresh steps that the guard forces do not overlap with interior rows. Ordering all boundary rows first, as `--staleness 0` does, cost stale steps 0, 3 and 11% more CPU time in three pairs of concurrent runs. Commit 88a2764 orders them within blocks of 1,024 rows and lets fresh passes defer the interior tiles. It passes the unit tests and changed the stale step by -4 to +7% (mean +1.4%, six pairs on a loaded host). Its gain on a capped network was not measured, so it is not in the product.
-- The two cells with loss spikes were extended to the 30 seeds that the matrix allows. amazon-computers went from -6.6 ± 5.9 (10 seeds) to -3.7 ± 2.6 and remains a miss; highcut-small with 4 layers went from -1.9 ± 3.5 (14 seeds) to -0.1 ± 1.7.
+- The two cells with loss spikes were extended to the 30 seeds that the matrix allows. amazon-computers went from -6.6 ± 5.9 (10 seeds) to -3.7 ± 2.6, and highcut-small with 4 layers from -1.9 ± 3.5 (14 seeds) to -0.1 ± 1.7. [Damping the spikes](loss-spikes.md) settled both.

@@ -45,3 +45,14 @@ On an idle Zen 5 host the capped job's step took 147 to 160 ms. The guess was th
 hardware threads, so that pinned workers share cores while the kernel benchmark did not. But 16 copies of
 `model_step` took 180 to 265 ns per node pinned and 207 to 262 ns unpinned, which is 83 ms on the slowest. About
 65 ms of each step was unexplained. The cause turned out to be [TCP's congestion control](congestion-control.md).
+
+## What separates a step from its kernels now
+
+Three alternating runs on the Zen 5 gave steps of 141, 112 and 114 ms, and kernels alone of 93, 111 and 89 ms. So the
+ratio of a pair is anywhere from 1.02 to 1.52, and both sides move with the host's other tenants. A timeline of four
+steps showed equal partitions taking 60 ms on one core and 105 ms on another, with the slow core changing from step to
+step. The slowest worker was idle for 4 to 6 ms per step, and the network threads had 5% of all samples. The third
+default run carried that 4 s profile.
+
+Exchanging only those halo rows of the last point that training rows read was counted and not built. It drops a third
+of that point's rows, which is about 3% of a step, and needs a halo layout per point.
