@@ -52,7 +52,8 @@ Three alternating runs on the Zen 5 gave steps of 141, 112 and 114 ms, and kerne
 ratio of a pair is anywhere from 1.02 to 1.52, and both sides move with the host's other tenants. A timeline of four
 steps showed equal partitions taking 60 ms on one core and 105 ms on another, with the slow core changing from step to
 step. The slowest worker was idle for 4 to 6 ms per step, and the network threads had 5% of all samples. The third
-default run carried that 4 s profile.
+default run carried that 4 s profile. Three more runs, with only two other cores busy, were no faster: 114, 125 and
+130 ms, beside kernels of 110, 89 and 101 ms.
 
 Exchanging only those halo rows of the last point that training rows read was counted and not built. It drops a third
 of that point's rows, which is about 3% of a step, and needs a halo layout per point.
