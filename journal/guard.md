@@ -121,6 +121,10 @@ The first version waited 200 steps, compared the trial's loss with 48 fresh step
 
 The price is that a job can end shortly after an alarm. On highcut-small with 4 layers, a switch to fresh is often followed by a loss spike: mixed ages damp Adam's fastest oscillation, and the weights have become too sharp for fresh steps. **Lowering the learning rate after the switch did not help.** With a factor that rises from 0.25 or 0.5 to 1 over 32 or 64 steps, the spikes came at the end of the ramp instead, and the mean gap over all evaluations from step 125 on was +0.6, 0.0 and -0.2, against +0.9 without (4 seeds). Synchronous runs of that cell spike too.
 
+## How many seeds
+
+road-small at hidden 256 gave -1.2 ± 0.7 over three seeds. The matrix then began to give ten seeds to every cell within two standard errors of the limit, on either side of it. That cell became -0.3 ± 0.5. The same rule turned two passing combinations into misses: payments, and supply-tiers, which led to the [noise margin](loss-spikes.md#dropout-noise) of the damping.
+
 ## Left open
 
 - The limit on negative curvature cannot tell far-signal-half with dropout 0.5 (-7.1 without guard) from purchases (+0.5) or river-network (+0.2); they reach about -16%, -19% and -10%. Jobs with dropout and a high cut therefore run fresh more than they need to.
