@@ -16,7 +16,6 @@
 namespace halograph {
 namespace {
 
-constexpr size_t kMaxGroupSize = 16;
 // Below this many bytes sent per member, one round of whole vectors is faster than two rounds of slices.
 constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
 // The size at which a message's bytes take about as long as its fixed cost.
@@ -32,7 +31,7 @@ std::span<T> get_part(std::span<T> values, size_t index, size_t part_count) {
 
 size_t choose_group_count(size_t member_count) {
   size_t level_count = 1;
-  while (compute_radix(member_count, level_count) > kMaxGroupSize) {
+  while (compute_radix(member_count, level_count) > kMaxReductionGroupSize) {
     ++level_count;
   }
   return member_count / compute_radix(member_count, level_count);
@@ -51,7 +50,7 @@ class Reduction {
     if (members.size() == 1) {
       return;
     }
-    if (members.size() <= kMaxGroupSize &&
+    if (members.size() <= kMaxReductionGroupSize &&
         (members.size() - 1) * values.size_bytes() <= kMaxSingleRoundBytes) {
       send_to_members(members, [&](size_t /*index*/) { return values; });
       sum_from_members(members, values);

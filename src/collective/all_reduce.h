@@ -1,11 +1,15 @@
 // Sums over all partitions.
 #pragma once
 
+#include <cstddef>
 #include <span>
 
 #include "net/transport.h"
 
 namespace halograph {
+
+// The partitions of one group exchange their values directly.
+constexpr size_t kMaxReductionGroupSize = 16;
 
 // Replaces `values` with their element-wise sums. The order of additions depends only on the partition
 // count and values.size(), and every partition receives the same bits. Every partition makes the same calls

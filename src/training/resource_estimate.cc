@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
 #include "common/pages.h"
 #include "exchange/drift_predictor.h"
@@ -28,8 +29,6 @@ constexpr double kBytesPerListedEdge = 5;
 constexpr double kPredictorBytesPerSavedByte = 8;
 // At the sender, in the transport and at the receiver.
 constexpr double kFrameCopyCount = 3;
-// The other members of an all-reduce group.
-constexpr double kMaxReductionPeerCount = 15;
 
 // The sizes that the formulas share, with padded widths.
 struct JobShape {
@@ -117,7 +116,7 @@ double estimate_boundary_bytes(const JobShape& job, const JobLayout& layout) {
 double estimate_connection_count(const JobShape& job, const JobLayout& layout) {
   return estimate_peer_count(layout.partition_count, estimate_round_size(job, layout),
                              static_cast<uint32_t>(job.phases)) +
-         std::min(layout.partition_count - 1.0, kMaxReductionPeerCount);
+         std::min(layout.partition_count - 1.0, kMaxReductionGroupSize - 1.0);
 }
 
 // The samples of the drift predictors, in bf16.
