@@ -86,3 +86,7 @@ The soak was then run twice with its limits, workload and seed unchanged, and pa
 
 The last run shared its cores with sanitized tests, and so had fewer checkpoints than the failure. Faults restart every
 member within minutes, so a soak never reaches the plateau; only the run without faults above does.
+
+## An unexplained failure of the control test
+
+`PlainEtcdRollsBackFrom20To10/Empty`, which runs etcd without the supervisor, failed once on a loaded host. For two minutes the emptied member B exited with "incompatible with current running cluster". The first guess, that C had stopped before it applied any entry, was wrong: the set-up already reads the first write from C. The next guess, not tested, is that C restarted without a stored cluster version. The test is unchanged.
