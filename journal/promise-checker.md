@@ -288,6 +288,8 @@ outcomes, so these runs show no harm from staleness, but promise 5 does not hold
 
 The check was not repeated or relaxed. The workload was replaced: since the damper ignores the noise of dropout, three of
 the four models had no damped step in a trial of it. The new one uses only GCN, so it no longer reaches the case that failed.
+That hid a failure which the system has not fixed, so the first workload is back, unchanged, as `unstable`. An untried
+remedy is to let the guard damp the first updates too, which would also address the inactive units of the wide variant.
 
 ### Review of the changed fault tests
 

@@ -144,7 +144,7 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--faults", nargs="+", default=[], help="names of faults; by default, all")
         command.add_argument("--no-namespaces", action="store_true", help="no network cuts or full disks")
         if name == "run":
-            workloads = ("small", "long", "heavy", "damped", "wide")
+            workloads = ("small", "long", "heavy", "damped", "unstable", "wide")
             command.add_argument("--workload", choices=workloads, default="small")
     return parser
 
