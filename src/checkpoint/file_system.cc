@@ -169,15 +169,7 @@ class SystemFileSystem final : public FileSystem {
   }
 
   void sync_directory(const std::filesystem::path& directory) override {
-    // This process cannot have changed an ancestor that it may not write, and may be unable to open it.
-    if (::access(directory.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS)) {
-      return;
-    }
-    const File file(directory, O_RDONLY | O_DIRECTORY);
-    // EINVAL comes from a file system without stored directories, such as an automounter's.
-    if (::fsync(file.get_descriptor()) != 0 && errno != EINVAL) {
-      throw_system_error("fsync", directory.native());
-    }
+    halograph::sync_directory(directory);
   }
 };
 

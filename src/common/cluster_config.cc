@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include "common/files.h"
 
 namespace halograph {
@@ -41,6 +42,14 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
     }
   }
   return config;
+}
+
+const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name) {
+  const auto entry = std::ranges::find(cluster.coordinators, name, &CoordinatorConfig::name);
+  if (entry == cluster.coordinators.end()) {
+    throw_error(ErrorCode::kInvalidArgument, "the cluster file lists no coordinator named '{}'", name);
+  }
+  return *entry;
 }
 
 nlohmann::json format_cluster_config(const ClusterConfig& config) { return config; }

@@ -28,7 +28,7 @@ struct ClusterConfig {
   std::filesystem::path ca_file;  // verifies https:// coordinators
 
   std::string cluster_id;
-  // The files of net/credentials.h, and admin-token.
+  // The files of net/credentials.h.
   std::filesystem::path credentials_directory;
   std::vector<CoordinatorConfig> coordinators;
   // Jobs may read datasets, and write archives, only below these directories or URLs.
@@ -40,6 +40,9 @@ struct ClusterConfig {
 
 // Throws kInvalidArgument, naming the file and the key. The paths in the result are absolute.
 ClusterConfig read_cluster_config(const std::filesystem::path& path);
+
+// Throws kInvalidArgument if `cluster` has no coordinator with that name.
+const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name);
 
 nlohmann::json format_cluster_config(const ClusterConfig& config);
 

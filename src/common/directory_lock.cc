@@ -21,16 +21,6 @@ File open_lock_file(const std::filesystem::path& directory) {
   return {directory / kLockFileName, O_RDWR | O_CREAT};
 }
 
-bool try_lock_file(const File& file, int operation) {
-  if (::flock(file.get_descriptor(), operation | LOCK_NB) == 0) {
-    return true;
-  }
-  if (errno != EWOULDBLOCK) {
-    throw_system_error("lock", file.get_path().native());
-  }
-  return false;
-}
-
 // Returns 0 if the file holds no process ID.
 pid_t read_process_id(const File& file) {
   const Bytes text = read_file(file.get_path());
@@ -41,11 +31,23 @@ pid_t read_process_id(const File& file) {
 
 }  // namespace
 
+bool try_lock_file(const File& file, int operation) {
+  // Lustre without the flock option answers ENOSYS, and NFS without a lock daemon ENOLCK.
+  if (::flock(file.get_descriptor(), operation | LOCK_NB) == 0 || errno == ENOSYS || errno == ENOLCK ||
+      errno == EOPNOTSUPP) {
+    return true;
+  }
+  if (errno != EWOULDBLOCK) {
+    throw_system_error("lock", file.get_path().native());
+  }
+  return false;
+}
+
 DirectoryLock::DirectoryLock(const std::filesystem::path& directory) : file_(open_lock_file(directory)) {
   for (int attempt = 1; !try_lock_file(file_, LOCK_EX); ++attempt) {
     if (attempt == kAttemptCount) {
       throw_error(ErrorCode::kConflict,
-                  "directory {} is in use by process {}; stop that process or pass another --directory",
+                  "directory {} is in use by process {}; stop that process or choose another directory",
                   directory.native(), read_process_id(file_));
     }
     get_system_runtime().sleep_for(kRetryInterval);

@@ -10,6 +10,10 @@
 
 namespace halograph {
 
+// Applies LOCK_SH or LOCK_EX without waiting, and returns false if another process holds a conflicting lock.
+// A file system without flock(2) has no such process, so it gives true.
+bool try_lock_file(const File& file, int operation);
+
 // Holds flock(2) on `directory`/lock, which contains the ID of this process, until it is destroyed or the
 // process ends. Creates `directory` if it is missing. Waits briefly for a previous holder that is still
 // exiting, then throws kConflict naming it.

@@ -107,7 +107,15 @@ void write_file_atomically(const std::filesystem::path& path, ByteView bytes, mo
 }
 
 void sync_directory(const std::filesystem::path& directory) {
-  File(directory, O_RDONLY | O_DIRECTORY).sync_to_disk();
+  // This process cannot have changed an ancestor that it may not write, and may be unable to open it.
+  if (::access(directory.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS)) {
+    return;
+  }
+  const File file(directory, O_RDONLY | O_DIRECTORY);
+  // EINVAL comes from a file system that cannot sync a directory, such as an automounter's or CIFS.
+  if (::fsync(file.get_descriptor()) != 0 && errno != EINVAL) {
+    throw_system_error("fsync", directory.native());
+  }
 }
 
 TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent) {

@@ -77,11 +77,10 @@ struct ResponseBody {
 
 size_t append_to_body(char* data, size_t /*item_size*/, size_t byte_count, void* context) {
   auto& body = *static_cast<ResponseBody*>(context);
-  if (byte_count > body.max_byte_count - body.bytes.size()) {
-    return 0;
-  }
-  body.bytes.append(data, byte_count);
-  return byte_count;
+  // A lower count than byte_count ends the transfer with CURLE_WRITE_ERROR.
+  const size_t accepted_count = std::min(byte_count, body.max_byte_count - body.bytes.size());
+  body.bytes.append(data, accepted_count);
+  return accepted_count;
 }
 
 ErrorCode get_error_code(CURLcode result) {
@@ -195,10 +194,12 @@ class HttpClient::Session {
     ResponseBody body{.max_byte_count = request.max_response_bytes};
     set_option(CURLOPT_WRITEFUNCTION, append_to_body);
     set_option(CURLOPT_WRITEDATA, &body);
-    check_result(run_transfer(request), request);
-
+    const CURLcode result = run_transfer(request);
     long status = 0;
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &status);
+    if (result != CURLE_WRITE_ERROR || status / 100 == 2) {
+      check_result(result, request);
+    }
     HttpResponse response{.status = static_cast<int>(status), .body = std::move(body.bytes)};
     for (curl_header* header = nullptr;
          (header = curl_easy_nextheader(easy_.get(), CURLH_HEADER, -1, header)) != nullptr;) {

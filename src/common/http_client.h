@@ -47,6 +47,7 @@ struct HttpRequest {
   std::optional<HttpByteRange> range;
   // For the whole request, with connecting and redirects.
   Duration timeout = std::chrono::seconds(30);
+  // The longer body of a status other than 2xx is truncated instead of refused.
   size_t max_response_bytes = size_t{64} << 20;
   // Polled during the transfer. Once it returns true, the request throws kAborted.
   std::function<bool()> is_cancelled = [] { return false; };

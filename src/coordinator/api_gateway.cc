@@ -142,12 +142,4 @@ HttpResponse ApiGateway::forward_request(const HttpServerRequest& request, const
   }
 }
 
-const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name) {
-  const auto entry = std::ranges::find(cluster.coordinators, name, &CoordinatorConfig::name);
-  if (entry == cluster.coordinators.end()) {
-    throw_error(ErrorCode::kInvalidArgument, "the cluster file lists no coordinator named '{}'", name);
-  }
-  return *entry;
-}
-
 }  // namespace halograph

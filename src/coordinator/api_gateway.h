@@ -37,7 +37,4 @@ class ApiGateway {
   std::unique_ptr<HttpServer> server_;
 };
 
-// The entry of `cluster` with that name. Throws kInvalidArgument.
-const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name);
-
 }  // namespace halograph

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/arithmetic.h"
+#include "common/backoff.h"
 #include "common/http_client.h"
 #include "dataset/range_cache.h"
 
@@ -21,7 +22,6 @@ using namespace std::chrono_literals;
 constexpr uint64_t kPartBytes = uint64_t{2} << 20;
 constexpr uint64_t kConnectionsPerRange = 4;
 constexpr int kMaxConnectionCount = 8;
-constexpr size_t kMaxErrorPageBytes = size_t{64} << 10;
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
@@ -86,7 +86,7 @@ class HttpSource final : public ByteSource {
     // A proxy must not answer with the manifest of an earlier dataset.
     request.headers["Cache-Control"] = "no-cache";
     std::optional<HttpResponse> response = send_with_retries(request);
-    if (!response || response->body.size() > max_byte_count) {
+    if (!response) {
       throw_error(ErrorCode::kCorruption, "{} is longer than {} bytes", request.url, max_byte_count);
     }
     return std::move(response->body);
@@ -110,7 +110,7 @@ class HttpSource final : public ByteSource {
     return {.url = base_url_ + encode_url_component(file_name),
             .headers = {{"Accept-Encoding", "identity"}},
             .timeout = kRequestTimeout,
-            .max_response_bytes = std::max(byte_count, kMaxErrorPageBytes)};
+            .max_response_bytes = byte_count};
   }
 
   // Throws unless the status is 200, or 206 or 416 for a range.
@@ -130,7 +130,7 @@ class HttpSource final : public ByteSource {
   std::optional<HttpResponse> send_with_retries(const HttpRequest& request) const {
     Runtime& runtime = get_system_runtime();
     Instant deadline = kNoDeadline;
-    for (Duration delay = kFirstRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+    for (int failure_count = 0;; ++failure_count) {
       try {
         return send_once(request);
       } catch (const Error& error) {
@@ -146,6 +146,7 @@ class HttpSource final : public ByteSource {
                       convert_to_seconds(retry_timeout_));
         }
       }
+      const Duration delay = compute_backoff(kFirstRetryDelay, kMaxRetryDelay, failure_count);
       // The jitter keeps all workers from returning to a restarted server at once.
       runtime.sleep_for(delay / 2 + Duration(runtime.generate_random_number() % (delay.count() / 2)));
     }

@@ -5,8 +5,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstdio>
+#include "common/directory_lock.h"
 
 namespace halograph {
 namespace {
@@ -34,7 +34,7 @@ StagingDirectory::StagingDirectory(const fs::path& output_directory, std::vector
       output_directory_.parent_path() / fmt::format(".{}.partial", output_directory_.filename().native());
   fs::create_directories(partial_directory_);
   lock_file_.emplace(partial_directory_ / "lock", O_RDWR | O_CREAT);
-  if (::flock(lock_file_->get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+  if (!try_lock_file(*lock_file_, LOCK_EX)) {
     throw_error(ErrorCode::kConflict, "another process is writing {}", output_directory_.native());
   }
   if (fs::exists(partial_directory_ / "previous") && !fs::exists(output_directory_)) {

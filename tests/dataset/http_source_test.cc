@@ -35,7 +35,7 @@ http {{
     location /slow/ {{ alias files/; limit_rate 1m; }}
     location /no-ranges/ {{ alias files/; max_ranges 0; }}
     location /forbidden/ {{ return 403; }}
-    location /overloaded/ {{ return 503; }}
+    location /overloaded/ {{ error_page 503 /files/data.bin; return 503; }}
   }}
 }})";
 

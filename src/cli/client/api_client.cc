@@ -7,6 +7,7 @@
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/terminal_text.h"
+#include "common/backoff.h"
 #include "common/files.h"
 #include "dataset/byte_source.h"
 #include "net/credentials.h"
@@ -137,7 +138,7 @@ Bytes ApiClient::send_request(HttpRequest request) {
   request.headers["Authorization"] = "Bearer " + token_;
   Runtime& runtime = get_system_runtime();
   const Instant start_time = runtime.get_time();
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (int failure_count = 0;; ++failure_count) {
     Round round = try_each_coordinator(request);
     if (round.response && round.response->status / 100 == 2) {
       return std::move(round.response->body);
@@ -156,7 +157,7 @@ Bytes ApiClient::send_request(HttpRequest request) {
     if (round.has_timed_out) {
       request.timeout = std::min(2 * request.timeout, kMaxAttemptTimeout);
     }
-    runtime.sleep_for(delay);
+    runtime.sleep_for(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count));
   }
 }
 

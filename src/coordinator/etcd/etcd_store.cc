@@ -20,14 +20,6 @@ constexpr auto kLeaseDuration = 4s;
 constexpr auto kSoleCoordinatorLeaseDuration = 600s;
 constexpr Duration kReadTimeout = 6s;
 
-const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const std::string& name) {
-  const auto coordinator = std::ranges::find(cluster.coordinators, name, &CoordinatorConfig::name);
-  if (coordinator == cluster.coordinators.end()) {
-    throw_error(ErrorCode::kInvalidArgument, "the cluster file has no coordinator named '{}'", name);
-  }
-  return *coordinator;
-}
-
 std::unique_ptr<EtcdSupervisor> start_supervisor(const EtcdStoreOptions& options) {
   if (!options.external_urls.empty()) {
     return nullptr;
@@ -38,8 +30,8 @@ std::unique_ptr<EtcdSupervisor> start_supervisor(const EtcdStoreOptions& options
                 "the cluster file has {} coordinators, expected 1 or 3; other counts need --etcd URL",
                 coordinator_count);
   }
-  return start_etcd_supervisor(options.cluster, find_coordinator(options.cluster, options.coordinator_name),
-                               options.directory);
+  return start_etcd_supervisor(
+      options.cluster, get_coordinator_config(options.cluster, options.coordinator_name), options.directory);
 }
 
 // Returns `url` without a trailing slash.
@@ -92,7 +84,7 @@ class GatewayStore final : public EtcdStore {
         election_({.client_options = make_client_options(options),
                    .urls = get_client_urls(options),
                    .key_prefix = fmt::format("halograph/{}/election/", cluster_.cluster_id),
-                   .candidate_name = find_coordinator(cluster_, options.coordinator_name).name,
+                   .candidate_name = get_coordinator_config(cluster_, options.coordinator_name).name,
                    .lease_duration =
                        cluster_.coordinators.size() == 1 ? kSoleCoordinatorLeaseDuration : kLeaseDuration,
                    .has_candidate_exited = [this](const std::string& name) { return has_exited(name); }}) {}
@@ -142,7 +134,7 @@ class GatewayStore final : public EtcdStore {
  private:
   bool has_exited(const std::string& name) {
     return supervisor_ &&
-           probe_supervisor(http_client_, find_coordinator(cluster_, name)) == Reachability::kRefused;
+           probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused;
   }
 
   const ClusterConfig cluster_;

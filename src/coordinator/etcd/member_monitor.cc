@@ -76,8 +76,7 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
 
 bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
   // A slow machine gets longer after each attempt that reached no quorum.
-  const int backoff_factor = get_backoff_factor(member.stop_count);
-  if (time_without_quorum < kQuorumTimeoutWithWaitingPeer * backoff_factor) {
+  if (time_without_quorum < extend_duration(kQuorumTimeoutWithWaitingPeer, member.stop_count)) {
     return false;
   }
   const SupervisorStatuses statuses = member.fetch_statuses();
@@ -90,7 +89,8 @@ bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) 
       });
   const bool has_waiting_peer =
       std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.wait_id != 0; });
-  return can_compare_logs && (has_waiting_peer || time_without_quorum > kQuorumTimeout * backoff_factor);
+  return can_compare_logs &&
+         (has_waiting_peer || time_without_quorum > extend_duration(kQuorumTimeout, member.stop_count));
 }
 
 }  // namespace

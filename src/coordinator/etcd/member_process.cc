@@ -9,6 +9,9 @@
 #include <cstdlib>
 #include <sstream>
 
+#include <sys/mman.h>
+#include "common/files.h"
+#include "common/scope_exit.h"
 #include "common/subprocess.h"
 #include "net/address.h"
 #include "net/credentials.h"
@@ -27,6 +30,18 @@ std::string format_initial_cluster(const std::vector<CoordinatorConfig>& members
     entries.push_back(member.name + "=" + get_etcd_peer_url(member));
   }
   return fmt::format("{}", fmt::join(entries, ","));
+}
+
+// Whether the program is etcd 3.4 or 3.5, in which some flags have a prefix that etcd 3.7 refuses.
+bool needs_experimental_prefix() {
+  // The output goes to memory, because the disk may be full.
+  const int descriptor = memfd_create("etcd-version", MFD_CLOEXEC);
+  const ScopeExit close_descriptor([&] { close(descriptor); });
+  const std::filesystem::path output_path = fmt::format("/proc/self/fd/{}", descriptor);
+  const pid_t pid = spawn_process({find_etcd_program(), "--version"}, {.log_path = output_path});
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  const Bytes output = read_file(output_path);
+  return output.starts_with("etcd Version: 3.4.") || output.starts_with("etcd Version: 3.5.");
 }
 
 std::vector<std::string> make_arguments(const MemberOptions& options) {
@@ -49,8 +64,6 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
       "--pre-vote",
       // The check delays every replacement by 5 s, and the supervisor removes only members that are down.
       "--strict-reconfig-check=false",
-      // A machine with several interfaces may connect from an address that its certificate does not name.
-      "--experimental-peer-skip-client-san-verification",
       "--quota-backend-bytes=4294967296",
       // With 1,000 workers of the longest names, a job's record and manifest exceed the default of 1.5 MiB.
       "--max-request-bytes=8388608",
@@ -61,6 +74,11 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
       "--log-outputs=stderr",
       "--log-level=error",
   };
+  if (!options.is_sole_member) {
+    // A machine with several interfaces may connect from an address that its certificate does not name.
+    arguments.push_back(fmt::format("--{}peer-skip-client-san-verification",
+                                    needs_experimental_prefix() ? "experimental-" : ""));
+  }
   const CredentialPaths credentials = get_credential_paths(options.credentials_directory);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include "common/backoff.h"
 
 namespace halograph {
 
-int get_backoff_factor(int attempt_count) {
-  constexpr int kMaxExponent = 4;
-  return 1 << std::min(attempt_count, kMaxExponent);
+Duration extend_duration(Duration duration, int attempt_count) {
+  return compute_backoff(duration, 16 * duration, attempt_count);
 }
 
 SupervisedMember::SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,

@@ -14,8 +14,8 @@ namespace halograph {
 
 constexpr Duration kSupervisorWaitInterval = std::chrono::milliseconds(50);
 
-// The multiplier of a delay or a timeout after `attempt_count` unsuccessful attempts.
-int get_backoff_factor(int attempt_count);
+// A delay or a timeout after `attempt_count` unsuccessful attempts.
+Duration extend_duration(Duration duration, int attempt_count);
 
 // Other threads may call get_status and get_wait_reason, and abort the requests and sleeps.
 class SupervisedMember {

@@ -42,8 +42,8 @@ class Supervisor final : public EtcdSupervisor {
       });
       member_.process.reset();
       member_.learner_id.reset();
-    } while (member_.stop_signal.sleep_for(kSupervisorWaitInterval *
-                                           get_backoff_factor(member_.failed_start_count)));
+    } while (
+        member_.stop_signal.sleep_for(extend_duration(kSupervisorWaitInterval, member_.failed_start_count)));
   }
 
   SupervisedMember member_;
