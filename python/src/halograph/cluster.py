@@ -54,8 +54,11 @@ class Cluster:
         job.get_status()
         return job
 
-    def list_jobs(self) -> list[Progress]:
-        return [Progress.parse_reply(job) for job in self._get_json("/v1/jobs")["jobs"]]
+    def list_jobs(self, *, limit: int | None = None, owner: str = "", state: str = "") -> list[Progress]:
+        """Returns the latest `limit` matching jobs, oldest first. `state` may also be "unfinished"."""
+        query = {"owner": owner, "state": state, **({} if limit is None else {"limit": limit})}
+        reply = self._get_json(f"/v1/jobs?{urllib.parse.urlencode(query)}")
+        return [Progress.parse_reply(job) for job in reply["jobs"]]
 
     def list_workers(self) -> list[dict[str, Any]]:
         return list(self._get_json("/v1/workers")["workers"])

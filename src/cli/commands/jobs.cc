@@ -28,6 +28,11 @@ struct JobCommandFlags {
   std::optional<int64_t> step_count;
   int worker_count = 0;
 
+  int64_t list_limit = INT64_MAX;
+  int64_t list_before = INT64_MAX;
+  std::string list_owner;
+  std::string list_state;
+
   std::string dataset;
   SubmissionFlags submission;
   ExportOptions export_options;
@@ -96,13 +101,19 @@ void print_events(ApiClient& client, const JobCommandFlags& flags) {
 }
 
 void list_jobs(ApiClient& client, const JobCommandFlags& flags) {
-  const nlohmann::json reply = client.get_json("/v1/jobs");
+  const nlohmann::json reply = client.get_json(
+      fmt::format("/v1/jobs?limit={}&before={}&owner={}&state={}", flags.list_limit, flags.list_before,
+                  encode_url_component(flags.list_owner), encode_url_component(flags.list_state)));
   if (flags.prints_json) {
     fmt::print("{}", format_json(reply));
     return;
   }
   print_table(reply.at("jobs"),
               {"job_id", "owner", "state", "workers", "step", "total_steps", "saved_step", "name"});
+  if (!reply.at("next_before").is_null()) {
+    fmt::print(stderr, "{} of {} jobs; add --before {} for the earlier ones\n", reply.at("jobs").size(),
+               reply.at("job_count").dump(), reply.at("next_before").dump());
+  }
 }
 
 void request_checkpoint(ApiClient& client, const JobCommandFlags& flags) {
@@ -190,8 +201,13 @@ void add_job_commands(CLI::App& app) {
       flags->export_options);
   add_command("logs", "Show a job's events: starts, checkpoints, recoveries and errors", print_events)
       ->add_flag("--follow", flags->follows, "Keep printing until the job ends");
-  add_client_command(app, "list", "List the jobs of a cluster", flags, list_jobs)
-      ->add_flag("--json", flags->prints_json, "Print JSON");
+  CLI::App* list = add_client_command(app, "list", "List the jobs of a cluster", flags, list_jobs);
+  list->add_flag("--json", flags->prints_json, "Print JSON");
+  list->add_option("--limit", flags->list_limit, "Only the latest jobs, this many")
+      ->check(make_range_validator(1, 1e9));
+  list->add_option("--before", flags->list_before, "Continue with the jobs before an earlier page");
+  list->add_option("--owner", flags->list_owner, "Only this user's jobs");
+  list->add_option("--state", flags->list_state, "Only jobs in this state, or the unfinished ones");
   add_command("checkpoint", "Save a checkpoint of a running job now", request_checkpoint);
   add_command("cancel", "Stop a job and keep its saved checkpoint", cancel_job);
 

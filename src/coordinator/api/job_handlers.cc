@@ -1,5 +1,4 @@
 // Reading, cancelling and deleting jobs.
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "coordinator/api/handlers.h"
@@ -15,24 +14,6 @@ using nlohmann::json;
 constexpr double kMaxWaitSeconds = 20;
 
 }  // namespace
-
-ApiResponse handle_list_jobs(ApiCall& call) {
-  json jobs = json::array();
-  call.access_state([&](ClusterState& state) {
-    std::vector<Job*> listed_jobs;
-    for (auto& [job_id, job] : state.jobs) {
-      if (job.record.state() != proto::JobRecord::UPLOADING) {
-        listed_jobs.push_back(&job);
-      }
-    }
-    std::ranges::sort(listed_jobs, {},
-                      [](const Job* job) { return job->record.submission_sequence_number(); });
-    for (Job* job : listed_jobs) {
-      jobs.push_back(report_job_progress(state, *job));
-    }
-  });
-  return make_json_response({{"jobs", std::move(jobs)}});
-}
 
 ApiResponse handle_get_job(ApiCall& call) {
   json description;

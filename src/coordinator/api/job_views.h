@@ -1,6 +1,7 @@
 // The JSON forms of a job.
 #pragma once
 
+#include <array>
 #include <nlohmann/json_fwd.hpp>
 #include <string_view>
 
@@ -8,6 +9,9 @@
 #include "dataset/dataset.h"
 
 namespace halograph {
+
+constexpr std::array<std::string_view, 8> kJobStateNames = {"queued",  "starting",  "running", "recovering",
+                                                            "stalled", "succeeded", "failed",  "cancelled"};
 
 // One of the states of docs/api.md.
 std::string_view get_job_state_name(const Job& job);

@@ -10,9 +10,6 @@
 namespace halograph {
 namespace {
 
-constexpr std::array<std::string_view, 8> kJobStateNames = {"queued",  "starting",  "running", "recovering",
-                                                            "stalled", "succeeded", "failed",  "cancelled"};
-
 // One value per unfinished job.
 struct JobMetric {
   std::string_view name;

@@ -90,7 +90,15 @@ json make_operation(const Route& route) {
 std::span<const Route> get_routes() {
   static const std::vector<Route> routes = {
       {"GET", "/v1/health", kPublic, handle_get_health, "Whether a leader is ready, and its live workers"},
-      {"GET", "/v1/jobs", kUser, handle_list_jobs, "List the jobs in the order of submission"},
+      {"GET",
+       "/v1/jobs",
+       kUser,
+       handle_list_jobs,
+       "List the jobs in the order of submission",
+       {{"limit", "integer", "Only the latest jobs, this many"},
+        {"before", "integer", "The next_before of the previous page"},
+        {"owner", "string", "Only this user's jobs"},
+        {"state", "string", "Only jobs in this state, or the unfinished ones"}}},
       {.method = "POST",
        .path = "/v1/jobs",
        .access = kUser,
