@@ -51,11 +51,11 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
     std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0.0F);
   }
-  RowRange get_required_gradient_rows(int /*point*/) const override {
+  std::vector<RowRange> get_required_gradient_rows(int /*point*/) const override {
     const auto get_begin = [&](uint64_t phase) {
       return static_cast<LocalRowId>(halo_rows_.begin + halo_rows_.get_row_count() * phase / phase_count_);
     };
-    return {get_begin(phase_), get_begin(phase_ + 1)};
+    return {{get_begin(phase_), get_begin(phase_ + 1)}};
   }
   void write_halo_gradients(int /*point*/, const RowTile& /*tile*/) override {}
   void send_gradients(int point) override { finish_pass(fmt::format("before_send_{}", point)); }

@@ -78,8 +78,8 @@ class ZeroBoundary final : public Boundary {
   void read_halo_embeddings(int, const RowTile& tile) override {
     std::fill_n(tile.values, tile.rows.get_row_count() * tile.stride, 0);
   }
-  RowRange get_required_gradient_rows(int) const override {
-    return {layout_.owned_count, layout_.owned_count + layout_.halo_groups.get_phase_slots({0, 1}).end};
+  std::vector<RowRange> get_required_gradient_rows(int) const override {
+    return {{layout_.owned_count, layout_.owned_count + layout_.halo_groups.get_phase_slots({0, 1}).end}};
   }
   void write_halo_gradients(int, const RowTile&) override {}
   void send_gradients(int) override {}

@@ -103,7 +103,7 @@ AllToAll::AllToAll(Transport& transport, std::vector<PartitionId> neighbors, Rou
       is_relayed_(should_relay(transport.get_partition_count(), round_size)) {}
 
 void AllToAll::start_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
-  send_payloads(tag, std::move(payloads), traffic, {}, /*is_sparse=*/false);
+  send_payloads(add_round(tag, traffic, {}), tag, std::move(payloads), traffic, /*is_sparse=*/false);
 }
 
 std::vector<Bytes> AllToAll::finish_round(uint8_t tag) {
@@ -112,12 +112,14 @@ std::vector<Bytes> AllToAll::finish_round(uint8_t tag) {
 
 void AllToAll::start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
                                   Pairing pairing) {
-  send_payloads(tag, std::move(payloads), traffic, pairing, /*is_sparse=*/true);
+  send_payloads(add_round(tag, traffic, pairing), tag, std::move(payloads), traffic, /*is_sparse=*/true);
 }
 
-void AllToAll::send_payloads(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic, Pairing pairing,
-                             bool is_sparse) {
-  check_invariant(payloads.size() == neighbors_.size(), "one payload per neighbor");
+void AllToAll::send_directly(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
+  send_payloads({}, tag, std::move(payloads), traffic, /*is_sparse=*/true);
+}
+
+const AllToAll::Round& AllToAll::add_round(uint8_t tag, TrafficClass traffic, Pairing pairing) {
   std::deque<Round>& rounds = unfinished_rounds_[tag];
   for (const Round& earlier : rounds) {
     if (earlier.relay && earlier.pairing != pairing) {
@@ -129,6 +131,12 @@ void AllToAll::send_payloads(uint8_t tag, std::vector<Bytes> payloads, TrafficCl
     round.relay =
         std::make_shared<RelayRound>(transport_, std::move(route), get_transport_tag(tag) + 1, traffic);
   }
+  return round;
+}
+
+void AllToAll::send_payloads(const Round& round, uint8_t tag, std::vector<Bytes> payloads,
+                             TrafficClass traffic, bool is_sparse) {
+  check_invariant(payloads.size() == neighbors_.size(), "one payload per neighbor");
   // Starts after this partition, so that the partitions do not all send to the same one first.
   const size_t first_index = find_neighbor_index(transport_.get_partition());
   for (size_t offset = 0; offset < neighbors_.size(); ++offset) {
@@ -149,16 +157,10 @@ void AllToAll::send_payloads(uint8_t tag, std::vector<Bytes> payloads, TrafficCl
   }
 }
 
-std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
-                                                 const std::function<bool(size_t)>& has_payload) {
-  std::deque<Round>& rounds = unfinished_rounds_[tag];
-  check_invariant(!rounds.empty(), "finish_round follows start_round");
-  const Round round = std::move(rounds.front());
-  rounds.pop_front();
-
+std::vector<Bytes> AllToAll::receive_directly(uint8_t tag, const std::function<bool(size_t)>& has_payload) {
   std::vector<PartitionId> senders;
   for (size_t index = 0; index < neighbors_.size(); ++index) {
-    if (!is_relayed_to(round, index) && has_payload(index)) {
+    if (has_payload(index)) {
       senders.push_back(neighbors_[index]);
     }
   }
@@ -167,6 +169,18 @@ std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
   for (size_t index = 0; index < senders.size(); ++index) {
     payloads[find_neighbor_index(senders[index])] = std::move(messages[index]);
   }
+  return payloads;
+}
+
+std::vector<Bytes> AllToAll::finish_sparse_round(uint8_t tag,
+                                                 const std::function<bool(size_t)>& has_payload) {
+  std::deque<Round>& rounds = unfinished_rounds_[tag];
+  check_invariant(!rounds.empty(), "finish_round follows start_round");
+  const Round round = std::move(rounds.front());
+  rounds.pop_front();
+
+  std::vector<Bytes> payloads =
+      receive_directly(tag, [&](size_t index) { return !is_relayed_to(round, index) && has_payload(index); });
   if (round.relay) {
     for (auto& [source, payload] : round.relay->wait_for_deliveries()) {
       const size_t index = find_neighbor_index(source);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <map>
 
 #include "common/checksum.h"
 #include "exchange/frame.h"
@@ -19,7 +20,11 @@ constexpr uint32_t kMinFirstPassBits = 8;
 
 BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
                                    ThreadPool& pool)
-    : settings_(std::move(settings)), layout_(layout), all_to_all_(all_to_all), pool_(pool) {
+    : settings_(std::move(settings)),
+      layout_(layout),
+      all_to_all_(all_to_all),
+      pool_(pool),
+      sent_versions_(layout.halo_groups.phase_count) {
   const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, const SlotGroups& received) {
     for (size_t point = 0; point < settings_.widths.size(); ++point) {
       const RowFormat format = {settings_.widths[point], settings_.wire_bits};
@@ -36,7 +41,7 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
   effects_.curvatures.resize(point_count);
   for (int point = 0; point < point_count && settings_.staleness_bound > 0; ++point) {
     Channel& embeddings = get_embedding_channel(point);
-    probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache.get_rows());
+    probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache);
     if (layout.halo_groups.get_slot_count() > 0) {
       predictors_.emplace_back(layout, embeddings.cache, settings_.corrects_drift, pool);
     }
@@ -55,10 +60,45 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
                             ? get_first_stale_step(std::max(step, settings_.warm_up_step_count), phase_count)
                             : std::numeric_limits<Step>::max();
   }
-  plan_ = {.step = step,
-           .is_immediate = step < first_stale_step_,
-           .phases = get_sent_phases(step, first_stale_step_, phase_count),
-           .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
+  is_quorum_pass_ = false;
+  start_planned_pass(
+      {.step = step,
+       .is_immediate = step < first_stale_step_,
+       .phases = get_sent_phases(step, first_stale_step_, phase_count),
+       .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)},
+      trace);
+}
+
+void BoundaryExchange::start_quorum_pass(Step step, PhaseSet phases, const RowTrace* trace) {
+  check_invariant(is_stale_step(step) && step > plan_.step, "a quorum pass has a later, stale step");
+  is_quorum_pass_ = true;
+  start_planned_pass({step, /*is_immediate=*/false, phases, settings_.wire_bits}, trace);
+}
+
+// Each version is a round, so that a neighbor's frames are decoded in the order in which it sent them.
+void BoundaryExchange::admit_passes(Step step, std::span<const JoinedPass> passes) {
+  const std::vector<PartitionId>& neighbors = layout_.neighbors;
+  std::map<Step, std::vector<PhaseSet>> version_phases;
+  version_phases.try_emplace(step, neighbors.size());
+  for (const JoinedPass& pass : passes) {
+    if (const auto found = std::ranges::equal_range(neighbors, pass.partition); !found.empty()) {
+      version_phases.try_emplace(pass.step, neighbors.size())
+          .first->second[found.begin() - neighbors.begin()] = pass.phases;
+    }
+  }
+  const size_t point_count = settings_.widths.size();
+  for (const auto& [version, neighbor_phases] : version_phases) {
+    const PassPlan plan = {.step = version, .is_immediate = false, .wire_bits = settings_.wire_bits};
+    const bool is_measured = version == step && plan_.step == step;
+    pending_rounds_.push_back(
+        {kStaleEmbeddingsTag, std::span(channels_).first(point_count), plan, is_measured, neighbor_phases});
+    pending_rounds_.push_back(
+        {kStaleGradientsTag, std::span(channels_).last(point_count), plan, is_measured, neighbor_phases});
+  }
+}
+
+void BoundaryExchange::start_planned_pass(const PassPlan& plan, const RowTrace* trace) {
+  previous_pass_step_ = std::exchange(plan_, plan).step;
   // The threads share the first touch of the pages.
   for (size_t index = 0; index < channels_.size() && !has_rows_ && settings_.has_gradients; ++index) {
     channels_[index]->sender.get_references().initialize_rows(pool_);
@@ -71,19 +111,25 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
     channel->sender.start_pass(plan_);
   }
   for (CurvatureProbe& probe : probes_) {
-    probe.record_old_embeddings(plan_);
+    probe.record_old_embeddings(plan.step, get_scheduled_version(plan.step));
+  }
+  for (const uint32_t phase : plan.phases) {
+    sent_versions_[phase] = plan.step;
   }
 }
 
 void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
   RowSender& sender = get_embedding_channel(point).sender;
-  const std::span<const SlotIndex> indices =
-      is_fresh_pass()
-          ? std::span(&layout_.boundary_index, 1)
-          : std::span(layout_.phase_indices).subspan(plan_.phases.begin, plan_.phases.get_phase_count());
-  for (const SlotIndex& index : indices) {
+  const auto encode_rows_of = [&](const SlotIndex& index) {
     sender.get_references().prefetch_next_tile(index, owned_tile.rows);
     sender.encode_slots(owned_tile, index.find_entries(owned_tile.rows));
+  };
+  if (is_fresh_pass()) {
+    encode_rows_of(layout_.boundary_index);
+  } else {
+    for (const uint32_t phase : plan_.phases) {
+      encode_rows_of(layout_.phase_indices[phase]);
+    }
   }
   if (!predictors_.empty()) {
     predictors_[point].sample_owned_rows(owned_tile);
@@ -96,7 +142,7 @@ void BoundaryExchange::send_embeddings(int point) {
   const size_t point_count = settings_.widths.size();
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
-  } else if (point + 1 == std::ssize(settings_.widths) && !all_to_all_.is_relayed()) {
+  } else if (point + 1 == std::ssize(settings_.widths) && !is_pass_relayed()) {
     start_round(kStaleEmbeddingsTag, std::span(channels_).first(point_count));
   }
 }
@@ -106,14 +152,14 @@ void BoundaryExchange::send_gradients(int point) {
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point_count + point, 1));
   } else if (point == 0) {
-    start_round(kStaleGradientsTag, std::span(channels_).subspan(all_to_all_.is_relayed() ? 0 : point_count));
+    start_round(kStaleGradientsTag, std::span(channels_).subspan(is_pass_relayed() ? 0 : point_count));
   }
 }
 
 void BoundaryExchange::wait_for_embeddings(int point) {
   prepare_cache(get_embedding_channel(point));
   if (!predictors_.empty()) {
-    predictors_[point].fit_maps(plan_);
+    predictors_[point].fit_maps(plan_, previous_pass_step_);
   }
 }
 
@@ -136,16 +182,21 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile)
   }
 }
 
-RowRange BoundaryExchange::get_required_gradient_rows(int point) const {
-  const RowRange slots = get_gradient_channel(point).sender.get_sent_slots();
-  return {layout_.owned_count + slots.begin, layout_.owned_count + slots.end};
+std::vector<RowRange> BoundaryExchange::get_required_gradient_rows(int point) const {
+  std::vector<RowRange> ranges;
+  for (const RowRange slots : get_gradient_channel(point).sender.get_sent_slots()) {
+    ranges.push_back({layout_.owned_count + slots.begin, layout_.owned_count + slots.end});
+  }
+  return ranges;
 }
 
 void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile) {
   RowSender& sender = get_gradient_channel(point).sender;
   const RowRange slots = get_halo_slots(halo_tile);
-  check_invariant(slots.begin >= sender.get_sent_slots().begin && slots.end <= sender.get_sent_slots().end,
-                  "halo_tile holds required gradient rows only");
+  check_invariant(
+      std::ranges::any_of(sender.get_sent_slots(),
+                          [&](RowRange sent) { return slots.begin >= sent.begin && slots.end <= sent.end; }),
+      "halo_tile holds required gradient rows only");
   sender.get_references().prefetch_next_slots(slots);
   std::array<SlotEntry, kMaxTileRows> entries;
   for (uint32_t index = 0; index < slots.get_row_count(); ++index) {
@@ -170,49 +221,59 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   for (Channel* channel : channels) {
     channel->sender.discard_wire_rows();
   }
-  if (trace_ != nullptr) {
-    trace_->trace_frames("send", plan_, channels, frames);
+  for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
+    trace_->trace_frame("send", plan_, channels, neighbor, frames[neighbor]);
+  }
+  if (is_quorum_pass_) {
+    all_to_all_.send_directly(tag, std::move(frames), TrafficClass::kBoundary);
+    return;
   }
   const Pairing pairing =
-      plan_.is_immediate ? Pairing{} : Pairing{layout_.halo_groups.phase_count, plan_.phases.begin};
+      plan_.is_immediate ? Pairing{} : Pairing{layout_.halo_groups.phase_count, *plan_.phases.begin()};
   all_to_all_.start_sparse_round(
       tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation,
       pairing);
-  pending_rounds_.push_back({tag, channels, plan_});
+  pending_rounds_.push_back({tag, channels, plan_, /*is_measured=*/!plan_.is_immediate});
   pending_rounds_.back().plan.wire_bits = channels.front()->sender.get_wire_bits();
 }
 
 void BoundaryExchange::apply_oldest_round() {
-  const Round round = pending_rounds_.front();
+  const Round round = std::move(pending_rounds_.front());
   pending_rounds_.pop_front();
-  const std::vector<Bytes> frames = all_to_all_.finish_sparse_round(
-      round.tag, [&](size_t neighbor) { return expects_frame(round.channels, round.plan, neighbor); });
+  const auto has_frame = [&](size_t neighbor) {
+    return expects_frame(round.channels, round.get_neighbor_plan(neighbor), neighbor);
+  };
+  const std::vector<Bytes> frames = round.plan.phases.is_empty()
+                                        ? all_to_all_.receive_directly(round.tag, has_frame)
+                                        : all_to_all_.finish_sparse_round(round.tag, has_frame);
   apply_frames(round, frames);
-  if (trace_ != nullptr) {
-    trace_->trace_frames("receive", round.plan, round.channels, frames);
+  for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
+    trace_->trace_frame("receive", round.get_neighbor_plan(neighbor), round.channels, neighbor,
+                        frames[neighbor]);
   }
 }
 
 // A stale round has the channels of all points in one direction, or in both.
 void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> frames) {
-  const bool is_stale = !round.plan.is_immediate;
   const size_t predictor_count =
-      is_stale && round.channels.front() == channels_.front() ? predictors_.size() : 0;
-  const size_t probe_count = is_stale && round.channels.back() == channels_.back() ? probes_.size() : 0;
+      round.is_measured && round.channels.front() == channels_.front() ? predictors_.size() : 0;
+  const size_t probe_count =
+      round.is_measured && round.channels.back() == channels_.back() ? probes_.size() : 0;
   for (size_t point = 0; point < predictor_count; ++point) {
-    predictors_[point].record_forecasts(round.plan);
+    predictors_[point].record_forecasts(round.plan.step);
   }
   for (size_t point = 0; point < probe_count; ++point) {
-    probes_[point].record_old_gradients(round.plan);
+    probes_[point].record_old_gradients(round.plan.step);
   }
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
-    apply_frame(round.channels, round.plan, neighbor, frames[neighbor]);
+    apply_frame(round.channels, round.get_neighbor_plan(neighbor), neighbor, frames[neighbor]);
   });
   for (size_t point = 0; point < predictor_count; ++point) {
-    predictors_[point].score_forecasts(round.plan, effects_.cache_errors);
+    predictors_[point].score_forecasts(round.plan.step, effects_.cache_errors);
   }
   for (size_t point = 0; point < probe_count; ++point) {
-    effects_.curvatures[point] += probes_[point].measure_curvature(round.plan);
+    effects_.curvatures[point] +=
+        probes_[point].measure_curvature(round.plan.step, get_scheduled_version(round.plan.step));
   }
 }
 
@@ -314,12 +375,23 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
   }
   effects_.cache_errors = reader.read_value<CacheErrorSums>();
   reader.read_sized_into(std::span(effects_.curvatures));
+  std::ranges::fill(sent_versions_, plan_.step);
   for (DriftPredictor& predictor : predictors_) {
     predictor.restore_state(reader);
   }
   for (Channel* channel : channels_) {
     channel->cache.restore_state(reader);
   }
+}
+
+std::vector<Step> BoundaryExchange::get_cached_versions(uint32_t neighbor) const {
+  std::vector<Step> versions(sent_versions_.size(), plan_.step);
+  for (uint32_t phase = 0; phase < versions.size(); ++phase) {
+    for (const Channel* channel : channels_) {
+      versions[phase] = channel->cache.get_version(phase, neighbor).value_or(versions[phase]);
+    }
+  }
+  return versions;
 }
 
 // One channel at a time, because its frames are as large as its caches. Relayed frames are small, and their
@@ -333,14 +405,21 @@ void BoundaryExchange::restore_references() {
     const std::span channels = std::span(channels_).subspan(first_index, channels_per_round);
     std::vector<Bytes> payloads(layout_.neighbors.size());
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
+      ByteWriter(payloads[neighbor]).write_sized(get_cached_versions(neighbor));
       for (const Channel* channel : channels) {
         channel->cache.get_rows().write_neighbor_rows(neighbor, payloads[neighbor]);
       }
     });
     all_to_all_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
     payloads = all_to_all_.finish_round(kCacheStateTag);
+    std::vector<ByteReader> readers;
+    std::vector<Step> versions(sent_versions_.size());
+    for (const Bytes& payload : payloads) {
+      readers.emplace_back(payload, "frame of reference rows").read_sized_into(std::span(versions));
+      std::ranges::transform(sent_versions_, versions, sent_versions_.begin(), std::ranges::min);
+    }
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
-      ByteReader reader(payloads[neighbor], "frame of reference rows");
+      ByteReader& reader = readers[neighbor];
       for (Channel* channel : channels) {
         channel->sender.get_references().read_neighbor_rows(neighbor, reader);
       }

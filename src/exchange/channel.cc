@@ -20,9 +20,19 @@ RowSender::RowSender(const SlotGroups& groups, RowFormat format, bool keeps_refe
 void RowSender::start_pass(const PassPlan& plan) {
   format_.wire_bits = plan.wire_bits;
   phases_ = plan.phases;
-  sent_slots_ = groups_.get_phase_slots(plan.phases);
-  const size_t byte_count = sent_slots_.get_row_count() * format_.get_wire_bytes();
-  scales_.resize(sent_slots_.get_row_count());
+  sent_slots_.clear();
+  size_t slot_count = 0;
+  for (const uint32_t phase : plan.phases) {
+    const RowRange slots = groups_.get_phase_slots({phase, phase + 1});
+    slot_count += slots.get_row_count();
+    if (!sent_slots_.empty() && sent_slots_.back().end == slots.begin) {
+      sent_slots_.back().end = slots.end;
+    } else if (slots.get_row_count() > 0) {
+      sent_slots_.push_back(slots);
+    }
+  }
+  const size_t byte_count = slot_count * format_.get_wire_bytes();
+  scales_.resize(slot_count);
   // The first pass of a stale exchange sends many times more than the others.
   if (wire_rows_.capacity() > 4 * byte_count || wire_rows_.capacity() < byte_count) {
     wire_rows_ = LargeVector<std::byte>(byte_count);
@@ -30,16 +40,38 @@ void RowSender::start_pass(const PassPlan& plan) {
   wire_rows_.resize(byte_count);
 }
 
+SlotId RowSender::count_unsent_slots(SlotId sent_slot) const {
+  SlotId earlier_slot_count = 0;
+  for (const RowRange slots : sent_slots_) {
+    if (sent_slot >= slots.begin && sent_slot < slots.end) {
+      return slots.begin - earlier_slot_count;
+    }
+    earlier_slot_count += slots.get_row_count();
+  }
+  throw_error(ErrorCode::kInternal, "slot={} is not sent in this pass", sent_slot);
+}
+
+void RowSender::encode_slots(const RowTile& tile, std::span<const SlotEntry> entries) {
+  if (!entries.empty()) {
+    encode_rows(format_, tile, entries,
+                {keeps_references_ ? references_.get_row(0) : nullptr,
+                 count_unsent_slots(entries.front().slot), wire_rows_.data(), scales_.data()});
+  }
+}
+
 size_t RowSender::get_max_section_bytes(uint32_t neighbor) const {
-  return count_sent_rows(neighbor) * (format_.get_wire_bytes() + sizeof(ScaleCode)) + phases_.end -
-         phases_.begin;
+  return count_sent_rows(neighbor) * (format_.get_wire_bytes() + sizeof(ScaleCode)) +
+         phases_.get_phase_count();
 }
 
 void RowSender::write_section(uint32_t neighbor, Bytes& frame) const {
-  for (uint32_t phase = phases_.begin; phase < phases_.end; ++phase) {
+  for (const uint32_t phase : phases_) {
     const RowRange slots = groups_.get_group_slots(phase, neighbor);
-    const size_t first_index = slots.begin - sent_slots_.begin;
-    if (slots.get_row_count() > 0 && format_.is_delta_coded()) {
+    if (slots.get_row_count() == 0) {
+      continue;
+    }
+    const size_t first_index = slots.begin - count_unsent_slots(slots.begin);
+    if (format_.is_delta_coded()) {
       write_scales(std::span(scales_).subspan(first_index, slots.get_row_count()), frame);
     }
     frame.append(view_bytes(std::span(wire_rows_)
@@ -57,7 +89,7 @@ RowCache::RowCache(const SlotGroups& groups, RowFormat format)
 void RowCache::apply_section(uint32_t neighbor, const PassPlan& plan, Step version, ByteReader& reader) {
   const RowFormat format = {format_.width, plan.wire_bits};
   thread_local std::vector<ScaleCode> scales;
-  for (uint32_t phase = plan.phases.begin; phase < plan.phases.end; ++phase) {
+  for (const uint32_t phase : plan.phases) {
     const RowRange slots = groups_.get_group_slots(phase, neighbor);
     if (slots.get_row_count() == 0) {
       continue;
@@ -78,6 +110,15 @@ std::optional<Step> RowCache::get_version(uint32_t phase, uint32_t neighbor) con
     return std::nullopt;
   }
   return versions_[groups_.get_group_index(phase, neighbor)];
+}
+
+std::vector<Step> RowCache::get_versions(const SlotSample& sample) const {
+  std::vector<Step> versions(sample.slot_count);
+  for (uint32_t index = 0; index < sample.slot_count; ++index) {
+    const uint32_t neighbor = groups_.find_slot_neighbor(sample.phase, sample.get_slot(index));
+    versions[index] = versions_[groups_.get_group_index(sample.phase, neighbor)];
+  }
+  return versions;
 }
 
 int64_t RowCache::get_max_age(Step step) const {

@@ -13,12 +13,12 @@
 
 namespace halograph {
 
-// What a pass sends. Both ends derive it from the job and the step.
+// What a pass sends. Both ends derive it from the job, the step and the participation record.
 struct PassPlan {
   Step step = 0;
   // Whether the sent rows are used in the step that computes them, as in fresh and start-up passes.
   bool is_immediate = true;
-  PhaseRange phases;
+  PhaseSet phases;
   uint32_t wire_bits = 32;
 };
 
@@ -32,14 +32,12 @@ class RowSender {
   void start_pass(const PassPlan& plan);
 
   uint32_t get_wire_bits() const { return format_.wire_bits; }
-  RowRange get_sent_slots() const { return sent_slots_; }
+  // Ascending, and neither empty nor adjacent.
+  std::span<const RowRange> get_sent_slots() const { return sent_slots_; }
 
-  // Covers each of get_sent_slots() once per pass. Calls for different slots may run concurrently.
-  void encode_slots(const RowTile& tile, std::span<const SlotEntry> entries) {
-    encode_rows(format_, tile, entries,
-                {keeps_references_ ? references_.get_row(0) : nullptr, sent_slots_.begin, wire_rows_.data(),
-                 scales_.data()});
-  }
+  // Covers each of get_sent_slots() once per pass, and one range of them per call. Calls for different slots
+  // may run concurrently.
+  void encode_slots(const RowTile& tile, std::span<const SlotEntry> entries);
 
   size_t count_sent_rows(uint32_t neighbor) const { return groups_.count_neighbor_slots(phases_, neighbor); }
 
@@ -56,12 +54,15 @@ class RowSender {
   SlotRows& get_references() { return references_; }
 
  private:
+  // The number of slots before `sent_slot` that this pass does not send, and that have no wire row.
+  SlotId count_unsent_slots(SlotId sent_slot) const;
+
   const SlotGroups& groups_;
   RowFormat format_;
   bool keeps_references_;
   SlotRows references_;
-  PhaseRange phases_;
-  RowRange sent_slots_;
+  PhaseSet phases_;
+  std::vector<RowRange> sent_slots_;
   LargeVector<std::byte> wire_rows_;
   LargeVector<ScaleCode> scales_;
 };
@@ -81,6 +82,9 @@ class RowCache {
 
   // Empty if the group has no slots.
   std::optional<Step> get_version(uint32_t phase, uint32_t neighbor) const;
+
+  // The version of each slot of `sample`.
+  std::vector<Step> get_versions(const SlotSample& sample) const;
 
   // The largest age of a row when it is used in `step`; 0 without rows.
   int64_t get_max_age(Step step) const;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "exchange/channel.h"
 #include "kernels/matrix.h"
@@ -14,25 +15,36 @@
 namespace halograph {
 
 // For each stale pass: record_old_embeddings before the pass, and the other two methods around the
-// application of its gradient frames, which may be as late as the next pass.
+// application of the gradient frames of its step and update, which may be as late as the next pass.
 class CurvatureProbe {
  public:
   // Both arguments have boundary slots and must outlive the probe.
-  CurvatureProbe(const SlotRows& sent_embeddings, const SlotRows& received_gradients);
+  CurvatureProbe(const SlotRows& sent_embeddings, const RowCache& received_gradients);
 
-  void record_old_embeddings(const PassPlan& plan);
-  void record_old_gradients(const PassPlan& plan);
+  // `version` is that of the sent embeddings in the scheduled phase of `step`.
+  void record_old_embeddings(Step step, Step version);
+  void record_old_gradients(Step step);
 
-  // This partition's share of the sum, extrapolated from a sample of the refreshed phase to all phases.
-  double measure_curvature(const PassPlan& plan);
+  // This partition's share of the sum, extrapolated from a sample of the scheduled phase to all phases. Zero
+  // if no sampled slot's embedding and gradient were refreshed in the same steps, as when this partition
+  // sends early.
+  double measure_curvature(Step step, Step version);
 
  private:
+  struct OldEmbeddings {
+    Step step = -1;
+    Step version = 0;
+    Matrix rows;
+  };
+
+  SlotSample sample_slots(Step step) const;
   // Copies the sampled slots of `rows` to the start of `buffer`.
-  static MatrixView copy_sample(const SlotRows& rows, const PassPlan& plan, const Matrix& buffer);
+  MatrixView copy_sample(const SlotRows& rows, Step step, const Matrix& buffer) const;
 
   const SlotRows& sent_embeddings_;
-  const SlotRows& received_gradients_;
-  std::array<Matrix, 2> old_embeddings_;  // by the parity of the step
+  const RowCache& received_gradients_;
+  std::array<OldEmbeddings, 2> old_embeddings_;  // of the last two passes, the later one first
+  std::vector<Step> old_gradient_versions_;
   Matrix new_embeddings_;
   Matrix old_gradients_;
   Matrix new_gradients_;

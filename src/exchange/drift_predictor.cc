@@ -64,7 +64,7 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
   }
   sampled_rows_ = Matrix(ElementType::kBfloat16, sample_rows.size(), width);
   regression_.emplace(groups_.phase_count + 1, sample_rows.size(), width);
-  phase_samples_.resize(groups_.phase_count);
+  version_samples_.resize(groups_.phase_count);
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
     maps_.push_back({PackedWeights(cached_rows.type, width, width), std::vector<float>(width)});
   }
@@ -81,59 +81,86 @@ void DriftPredictor::sample_owned_rows(const RowTile& owned_tile) {
   }
 }
 
-void DriftPredictor::fit_maps(const PassPlan& plan) {
+void DriftPredictor::fit_maps(const PassPlan& plan, Step previous_step) {
   if (!regression_) {
     return;
   }
   // There is one sample more than there are phases, so one is unused.
-  for (latest_sample_ = 0; std::ranges::count(phase_samples_, latest_sample_) > 0;) {
+  for (latest_sample_ = 0; std::ranges::count(version_samples_, latest_sample_) > 0;) {
     ++latest_sample_;
   }
   regression_->set_sample(latest_sample_, sampled_rows_.get_view());
   if (plan.is_immediate) {
-    std::fill(phase_samples_.begin() + plan.phases.begin, phase_samples_.end(), latest_sample_);
-    if (plan.phases.begin == 0) {
+    for (const uint32_t phase : plan.phases) {
+      version_samples_[phase] = latest_sample_;
+    }
+    if (plan.phases.contains_phase(0)) {
       return;
     }
+  } else {
+    // A skipped step has the sample of the nearest pass.
+    for (Step step = previous_step + 1; step < plan.step; ++step) {
+      version_samples_[get_map_index(step)] = step - previous_step < plan.step - step
+                                                  ? version_samples_[get_map_index(previous_step)]
+                                                  : latest_sample_;
+    }
   }
+  index_map_runs();
   // The maps have their full gain until a forecast has been scored.
   const double least_squares_gain =
       scores_.forecast_squared == 0 ? 1 : scores_.forecast_times_drift / scores_.forecast_squared;
   gain_ = least_squares_gain > kMinGain ? static_cast<float>(std::min(least_squares_gain, 1.0)) : kMinGain;
   regression_->set_gain(gain_);
-  pool_.run_tasks(maps_.size(), [&](size_t phase, int thread_index) {
+  pool_.run_tasks(maps_.size(), [&](size_t index, int thread_index) {
     const MatrixView transition = transitions_[thread_index].get_view();
-    regression_->fit_drift(phase_samples_[phase], transition, maps_[phase].bias.data());
-    maps_[phase].transition.assign_values(transition.get_row(0), transition.stride, 1);
+    regression_->fit_drift(version_samples_[index], transition, maps_[index].bias.data());
+    maps_[index].transition.assign_values(transition.get_row(0), transition.stride, 1);
   });
 }
 
-void DriftPredictor::predict_rows(RowRange slots, const MatrixView& output) const {
+void DriftPredictor::index_map_runs() {
+  map_runs_.clear();
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
-    const RowRange phase_slots = groups_.get_phase_slots({phase, phase + 1});
-    const RowRange part = {std::max(slots.begin, phase_slots.begin), std::min(slots.end, phase_slots.end)};
-    if (part.begin < part.end) {
-      multiply_rows(cache_.get_rows().get_view().get_rows(part), maps_[phase].transition,
-                    output.get_rows({part.begin - slots.begin, part.end - slots.begin}),
-                    {.bias = maps_[phase].bias.data(), .adds_input = true});
+    for (uint32_t neighbor = 0; neighbor < groups_.neighbor_count; ++neighbor) {
+      if (const std::optional<Step> version = cache_.get_version(phase, neighbor)) {
+        if (map_runs_.empty() || map_runs_.back().map_index != get_map_index(*version)) {
+          map_runs_.push_back({.map_index = get_map_index(*version)});
+        }
+        map_runs_.back().end_slot = groups_.get_group_slots(phase, neighbor).end;
+      }
     }
   }
 }
 
-void DriftPredictor::record_forecasts(const PassPlan& plan) {
-  const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
+void DriftPredictor::predict_rows(RowRange slots, const MatrixView& output) const {
+  auto run = std::ranges::upper_bound(map_runs_, slots.begin, {}, &MapRun::end_slot);
+  for (RowRange part = {slots.begin, slots.begin}; part.end < slots.end; ++run) {
+    part = {part.end, std::min(slots.end, run->end_slot)};
+    const DriftMap& map = maps_[run->map_index];
+    multiply_rows(cache_.get_rows().get_view().get_rows(part), map.transition,
+                  output.get_rows({part.begin - slots.begin, part.end - slots.begin}),
+                  {.bias = map.bias.data(), .adds_input = true});
+  }
+}
+
+void DriftPredictor::record_forecasts(Step step) {
+  const SlotSample sample = sample_scheduled_slots(groups_, step, kMaxScoredRows);
+  const MatrixView rows = cache_.get_rows().view_sample(sample);
+  held_versions_ = cache_.get_versions(sample);
   copy_rows(rows, held_rows_.get_rows({0, rows.row_count}));
   const MatrixView drifts = forecast_drifts_.get_rows({0, rows.row_count});
   if (regression_ && rows.row_count > 0) {
-    const DriftMap& map = maps_[plan.phases.begin];
+    const DriftMap& map = maps_[sample.phase];
     multiply_rows(rows, map.transition, drifts, {.bias = map.bias.data()});
   } else {
     fill_with_zeros(drifts);
   }
 }
 
-void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums) {
-  const MatrixView rows = cache_.get_rows().view_sample(plan.phases, kMaxScoredRows, plan.step);
+void DriftPredictor::score_forecasts(Step step, CacheErrorSums& error_sums) {
+  const SlotSample sample = sample_scheduled_slots(groups_, step, kMaxScoredRows);
+  const MatrixView rows = cache_.get_rows().view_sample(sample);
+  const std::vector<Step> versions = cache_.get_versions(sample);
   copy_rows(rows, arrived_rows_.get_rows({0, rows.row_count}));
   const float* held = held_rows_.get_view().get_row(0);
   const float* forecast = forecast_drifts_.get_view().get_row(0);
@@ -141,12 +168,18 @@ void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error
   double rows_squared = 0;
   double drift_squared = 0;
   Scores scores;
-  for (size_t index = 0; index < size_t{rows.row_count} * rows.column_count; ++index) {
-    const double drift = arrived[index] - held[index];
-    rows_squared += double{arrived[index]} * arrived[index];
-    drift_squared += drift * drift;
-    scores.forecast_times_drift += forecast[index] * drift;
-    scores.forecast_squared += double{forecast[index]} * forecast[index];
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    // An owner that is late or sends early has not followed the forecast's schedule.
+    if (versions[row] != step || held_versions_[row] > std::max<Step>(step - groups_.phase_count, 0)) {
+      continue;
+    }
+    for (size_t index = row * rows.column_count; index < (row + 1) * rows.column_count; ++index) {
+      const double drift = arrived[index] - held[index];
+      rows_squared += double{arrived[index]} * arrived[index];
+      drift_squared += drift * drift;
+      scores.forecast_times_drift += forecast[index] * drift;
+      scores.forecast_squared += double{forecast[index]} * forecast[index];
+    }
   }
   error_sums.rows += rows_squared;
   error_sums.errors_before_correction += drift_squared;
@@ -155,23 +188,23 @@ void DriftPredictor::score_forecasts(const PassPlan& plan, CacheErrorSums& error
   scores_ = {kScoreDecay * scores_.forecast_times_drift + scores.forecast_times_drift / gain_,
              kScoreDecay * scores_.forecast_squared + scores.forecast_squared / gain_ / gain_};
   if (regression_) {
-    phase_samples_[plan.phases.begin] = latest_sample_;
+    version_samples_[sample.phase] = latest_sample_;
   }
 }
 
 void DriftPredictor::save_state(ByteWriter& writer) const {
   writer.write_value(scores_);
-  for (const size_t sample : phase_samples_) {
+  for (const size_t sample : version_samples_) {
     writer.write_sized(get_matrix_bytes(regression_->get_sample_rows(sample)));
   }
 }
 
 void DriftPredictor::restore_state(ByteReader& reader) {
   scores_ = reader.read_value<Scores>();
-  for (size_t phase = 0; phase < phase_samples_.size(); ++phase) {
+  for (size_t phase = 0; phase < version_samples_.size(); ++phase) {
     reader.read_sized_into(get_matrix_bytes(sampled_rows_.get_view()));
     regression_->set_sample(phase, sampled_rows_.get_view());
-    phase_samples_[phase] = phase;
+    version_samples_[phase] = phase;
   }
 }
 

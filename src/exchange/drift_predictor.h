@@ -1,7 +1,7 @@
 // Estimates the current value of cached halo embeddings.
 //
-// A partition knows how a sample of its own rows has moved since each phase was sent. A ridge regression
-// per phase turns that into an affine map, which is applied to the cached rows of that phase. Each arriving
+// A partition knows how a sample of its own rows has moved since each recent step. A ridge regression
+// per age turns that into an affine map, which is applied to the cached rows of that age. Each scheduled
 // phase scores the forecast made for it, and least squares on the scores sets the gain of the maps.
 #pragma once
 
@@ -20,8 +20,9 @@ namespace halograph {
 // The owned rows from which a predictor of rows of `width` learns, if the partition has that many.
 uint32_t get_predictor_sample_count(uint32_t width);
 
-// In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames of a
-// stale pass: record_forecasts, then score_forecasts, both before the next fit_maps.
+// In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames that
+// have the step of a stale pass and joined its update: record_forecasts, then score_forecasts, both before
+// the next fit_maps.
 class DriftPredictor {
  public:
   // `layout` has halo rows. Unless `is_enabled`, the predictor only measures errors. The references must
@@ -31,13 +32,14 @@ class DriftPredictor {
   // Thread-safe for disjoint tiles.
   void sample_owned_rows(const RowTile& owned_tile);
 
-  void fit_maps(const PassPlan& plan);
+  // `previous_step` is that of the preceding pass.
+  void fit_maps(const PassPlan& plan, Step previous_step);
 
   // Writes the cached rows of `slots` plus their predicted drift. Thread-safe. The predictor must be enabled.
   void predict_rows(RowRange slots, const MatrixView& output) const;
 
-  void record_forecasts(const PassPlan& plan);
-  void score_forecasts(const PassPlan& plan, CacheErrorSums& error_sums);
+  void record_forecasts(Step step);
+  void score_forecasts(Step step, CacheErrorSums& error_sums);
 
   // Valid while no frame is pending.
   void save_state(ByteWriter& writer) const;
@@ -55,6 +57,15 @@ class DriftPredictor {
     double forecast_squared = 0;
   };
 
+  // Consecutive slots that have the same map.
+  struct MapRun {
+    SlotId end_slot = 0;
+    size_t map_index = 0;
+  };
+
+  size_t get_map_index(Step version) const { return version % groups_.phase_count; }
+  void index_map_runs();
+
   const SlotGroups& groups_;
   const RowCache& cache_;
   ThreadPool& pool_;
@@ -63,13 +74,15 @@ class DriftPredictor {
   Matrix sampled_rows_;
   std::optional<DriftRegression> regression_;  // absent unless the predictor is enabled
   size_t latest_sample_ = 0;
-  std::vector<size_t> phase_samples_;  // the sample of the step that sent each cached phase
+  std::vector<size_t> version_samples_;  // by map index
 
   Scores scores_;
-  float gain_ = 1;                   // contained in maps_
-  std::vector<DriftMap> maps_;       // by phase
+  float gain_ = 1;  // contained in maps_
+  std::vector<DriftMap> maps_;
+  std::vector<MapRun> map_runs_;
   std::vector<Matrix> transitions_;  // scratch space, by thread
 
+  std::vector<Step> held_versions_;
   Matrix held_rows_;
   Matrix forecast_drifts_;
   Matrix arrived_rows_;

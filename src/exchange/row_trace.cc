@@ -2,30 +2,28 @@
 
 #include <fmt/ranges.h>
 
-#include <numeric>
-
 #include "common/checksum.h"
 
 namespace halograph {
 
-void RowTrace::trace_frames(std::string_view event, const PassPlan& plan, std::span<Channel* const> channels,
-                            std::span<const Bytes> frames) const {
+void RowTrace::trace_frame(std::string_view event, const PassPlan& plan, std::span<Channel* const> channels,
+                           uint32_t neighbor, ByteView frame) const {
+  if (frame.empty()) {
+    return;
+  }
   std::vector<std::string> names;
   for (const Channel* channel : channels) {
     names.push_back(fmt::format(R"("{}")", channel->name));
   }
-  std::vector<uint32_t> phases(plan.phases.end - plan.phases.begin);
-  std::iota(phases.begin(), phases.end(), plan.phases.begin);
-  for (size_t neighbor = 0; neighbor < frames.size(); ++neighbor) {
-    if (!frames[neighbor].empty()) {
-      write_line_(fmt::format(R"({{"event":"{}","generation":{},"partition":{},"peer":{},"version":{},)"
-                              R"("channels":[{}],"phases":[{}],"byte_count":{},"checksum":"{:016x}"}})",
-                              event, generation_, partition_, neighbors_[neighbor],
-                              ByteReader(frames[neighbor], "frame").read_varint(), fmt::join(names, ","),
-                              fmt::join(phases, ","), frames[neighbor].size(),
-                              compute_hash(frames[neighbor])));
-    }
+  std::vector<uint32_t> phases;
+  for (const uint32_t phase : plan.phases) {
+    phases.push_back(phase);
   }
+  write_line_(fmt::format(R"({{"event":"{}","generation":{},"partition":{},"peer":{},"version":{},)"
+                          R"("channels":[{}],"phases":[{}],"byte_count":{},"checksum":"{:016x}"}})",
+                          event, generation_, partition_, neighbors_[neighbor],
+                          ByteReader(frame, "frame").read_varint(), fmt::join(names, ","),
+                          fmt::join(phases, ","), frame.size(), compute_hash(frame)));
 }
 
 void RowTrace::trace_use(Step step, const Channel& channel) const {

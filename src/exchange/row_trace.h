@@ -22,10 +22,9 @@ class RowTrace {
         partition_(partition),
         neighbors_(neighbors) {}
 
-  // One line per frame that is not empty. `event` is "send" or "receive", and frames[i] is exchanged with
-  // neighbor i.
-  void trace_frames(std::string_view event, const PassPlan& plan, std::span<Channel* const> channels,
-                    std::span<const Bytes> frames) const;
+  // One line, unless `frame` is empty. `event` is "send" or "receive".
+  void trace_frame(std::string_view event, const PassPlan& plan, std::span<Channel* const> channels,
+                   uint32_t neighbor, ByteView frame) const;
 
   // One line with the version stamps in the channel's cache.
   void trace_use(Step step, const Channel& channel) const;

@@ -28,14 +28,19 @@ ByteView SlotRows::view_group(uint32_t phase, uint32_t neighbor) const {
   return view_bytes(std::span(get_row(slots.begin), get_row(slots.end)));
 }
 
-MatrixView SlotRows::view_sample(PhaseRange phases, uint32_t max_row_count, Step step) const {
-  RowRange slots = groups_.get_phase_slots(phases);
-  const size_t interval = std::max<size_t>(divide_rounding_up(slots.get_row_count(), max_row_count), 1);
-  slots.begin += step / groups_.phase_count % interval;
-  MatrixView sample = get_view().get_rows(slots);
-  sample.row_count = divide_rounding_up(sample.row_count, interval);
-  sample.stride *= interval;
-  return sample;
+SlotSample sample_scheduled_slots(const SlotGroups& groups, Step step, uint32_t max_slot_count) {
+  const auto phase = static_cast<uint32_t>(step % groups.phase_count);
+  RowRange slots = groups.get_phase_slots({phase, phase + 1});
+  const auto interval = std::max<uint32_t>(divide_rounding_up(slots.get_row_count(), max_slot_count), 1);
+  slots.begin += step / groups.phase_count % interval;
+  return {phase, slots.begin, interval,
+          static_cast<uint32_t>(divide_rounding_up(slots.get_row_count(), interval))};
+}
+
+MatrixView SlotRows::view_sample(const SlotSample& sample) const {
+  MatrixView rows = get_view().get_rows({sample.first_slot, sample.first_slot + sample.slot_count});
+  rows.stride *= sample.interval;
+  return rows;
 }
 
 void SlotRows::prefetch_next_tile(const SlotIndex& index, RowRange tile_rows) const {

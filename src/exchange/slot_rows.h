@@ -10,6 +10,20 @@
 
 namespace halograph {
 
+// Evenly spaced slots of one phase.
+struct SlotSample {
+  uint32_t phase = 0;
+  SlotId first_slot = 0;
+  uint32_t interval = 1;
+  uint32_t slot_count = 0;
+
+  SlotId get_slot(uint32_t index) const { return first_slot + index * interval; }
+};
+
+// At most `max_slot_count` slots of the phase that the fixed schedule sends in `step`. Steps that are
+// phase_count apart take turns, so that every slot is sampled in time.
+SlotSample sample_scheduled_slots(const SlotGroups& groups, Step step, uint32_t max_slot_count);
+
 // One row per slot, initially zero. `groups` must outlive the object.
 class SlotRows {
  public:
@@ -26,9 +40,7 @@ class SlotRows {
             stride, stride};
   }
 
-  // At most `max_row_count` evenly spaced rows of `phases`. Steps that are phase_count apart take turns, so
-  // that every row is sampled in time.
-  MatrixView view_sample(PhaseRange phases, uint32_t max_row_count, Step step) const;
+  MatrixView view_sample(const SlotSample& sample) const;
 
   const SlotGroups& get_groups() const { return groups_; }
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "common/ids.h"
 #include "kernels/matrix.h"
@@ -57,8 +58,9 @@ class Boundary {
   // Fills every column of the stride.
   virtual void read_halo_embeddings(int point, const RowTile& halo_tile) = 0;
 
-  // The halo rows whose gradients are sent in this pass. The model need not compute the others.
-  virtual RowRange get_required_gradient_rows(int point) const = 0;
+  // The halo rows whose gradients are sent in this pass, as ascending ranges. The model need not compute the
+  // others.
+  virtual std::vector<RowRange> get_required_gradient_rows(int point) const = 0;
   virtual void write_halo_gradients(int point, const RowTile& halo_tile) = 0;
   virtual void send_gradients(int point) = 0;
   virtual void wait_for_gradients(int point) = 0;

@@ -106,9 +106,14 @@ void ExchangePoint::read_halo_tile(Tile tile) const {
 
 void ExchangePoint::run_backward_pass() const {
   TileScheduler& scheduler = context_.scheduler;
-  const RowRange required_rows = boundary_.get_required_gradient_rows(point_);
-  const RowRange required_tiles = align_to_tiles(halo_rows_, required_rows);
-  scheduler.run_tiles(required_tiles, [&](const Tile& tile) { write_halo_gradient(tile, required_rows); });
+  const std::vector<RowRange> required_rows = boundary_.get_required_gradient_rows(point_);
+  std::vector<RowRange> other_tiles = {halo_rows_};
+  for (const RowRange rows : required_rows) {
+    RowRange tiles = align_to_tiles(halo_rows_, rows);
+    tiles.begin = other_tiles.back().end = std::max(tiles.begin, other_tiles.back().begin);
+    other_tiles.push_back({tiles.end, halo_rows_.end});
+    scheduler.run_tiles(tiles, [&](const Tile& tile) { write_halo_gradient(tile, required_rows); });
+  }
   boundary_.send_gradients(point_);
   if (!has_messages()) {
     // The other halo rows still contribute to the consumer's weight gradients.
@@ -116,8 +121,9 @@ void ExchangePoint::run_backward_pass() const {
       tile.prefetch_next_rows(activations_);
       consumer_.propagate_gradient(tile, {});
     };
-    scheduler.run_tiles({halo_rows_.begin, required_tiles.begin}, add_weight_gradients);
-    scheduler.run_tiles({required_tiles.end, halo_rows_.end}, add_weight_gradients);
+    for (const RowRange tiles : other_tiles) {
+      scheduler.run_tiles(tiles, add_weight_gradients);
+    }
   }
   const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(tile); };
   scheduler.run_tiles(interior_rows_, propagate_tile);
@@ -125,7 +131,7 @@ void ExchangePoint::run_backward_pass() const {
   scheduler.run_tiles(boundary_rows_, propagate_tile);
 }
 
-void ExchangePoint::write_halo_gradient(Tile tile, RowRange required_rows) const {
+void ExchangePoint::write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const {
   const RowRange rows = tile.get_rows();
   const MatrixView gradient = allocate_exchanged_rows(tile);
   if (has_messages()) {
@@ -135,9 +141,13 @@ void ExchangePoint::write_halo_gradient(Tile tile, RowRange required_rows) const
     consumer_.propagate_gradient(tile, {.input = gradient});
     apply_derivative(Derivative::kDropout, dropout_, activations_.get_rows(rows), gradient);
   }
-  const RowRange sent_rows{std::max(rows.begin, required_rows.begin), std::min(rows.end, required_rows.end)};
-  boundary_.write_halo_gradients(
-      point_, {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride});
+  for (const RowRange required : required_rows) {
+    const RowRange sent_rows{std::max(rows.begin, required.begin), std::min(rows.end, required.end)};
+    if (sent_rows.begin < sent_rows.end) {
+      boundary_.write_halo_gradients(
+          point_, {sent_rows, gradient.get_row(sent_rows.begin - rows.begin), gradient.stride});
+    }
+  }
 }
 
 void ExchangePoint::propagate_owned_tile(Tile tile) const {

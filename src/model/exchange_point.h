@@ -40,7 +40,7 @@ class ExchangePoint {
 
   void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
   void read_halo_tile(Tile tile) const;
-  void write_halo_gradient(Tile tile, RowRange required_rows) const;
+  void write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const;
   void propagate_owned_tile(Tile tile) const;
 
   const ModelContext& context_;

@@ -20,7 +20,7 @@ class InactiveHaloBoundary final : public Boundary, public StaticExchange {
   void read_halo_embeddings(int /*point*/, const RowTile& tile) override {
     std::fill_n(tile.values, kHiddenWidth, -1.0F);
   }
-  RowRange get_required_gradient_rows(int /*point*/) const override { return {1, 2}; }
+  std::vector<RowRange> get_required_gradient_rows(int /*point*/) const override { return {{1, 2}}; }
   void write_halo_gradients(int /*point*/, const RowTile& tile) override {
     halo_gradient.assign(tile.values, tile.values + kHiddenWidth);
   }

@@ -127,11 +127,16 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
     add_rows(embeddings_, tile);
   }
 
-  RowRange get_required_gradient_rows(int /*point*/) const override {
+  std::vector<RowRange> get_required_gradient_rows(int /*point*/) const override {
     const auto get_phase_begin = [&](uint32_t phase) {
       return halo_rows_.begin + halo_rows_.get_row_count() * phase / shared_.options.gradient_phase_count;
     };
-    return {get_phase_begin(shared_.gradient_phase), get_phase_begin(shared_.gradient_phase + 1)};
+    // Two ranges, which may share a tile.
+    const RowRange rows = {get_phase_begin(shared_.gradient_phase),
+                           get_phase_begin(shared_.gradient_phase + 1)};
+    const LocalRowId middle_row = rows.begin + rows.get_row_count() / 2;
+    return middle_row == rows.begin ? std::vector{rows}
+                                    : std::vector<RowRange>{{rows.begin, middle_row}, {middle_row, rows.end}};
   }
 
   void write_halo_gradients(int point, const RowTile& tile) override {
@@ -140,7 +145,8 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   }
 
   void send_gradients(int point) override {
-    expect_row_count(get_required_gradient_rows(point).get_row_count());
+    const std::vector<RowRange> ranges = get_required_gradient_rows(point);
+    expect_row_count(ranges.back().end - ranges.front().begin);
   }
 
   void wait_for_gradients(int /*point*/) override { shared_.barrier.arrive_and_wait(); }
