@@ -128,6 +128,7 @@ void run_benchmark(const BenchmarkOptions& options) {
 
   std::vector<float> weights = make_initial_weights(spec);
   std::vector<float> gradient(weights.size());
+  const auto optimizer = make_optimizer(spec, pool);
   OptimizerState state{0, gradient, gradient};
   std::vector<double> step_seconds;
   double loss = 0;
@@ -135,7 +136,7 @@ void run_benchmark(const BenchmarkOptions& options) {
     const double start = get_seconds();
     boundary.start_step(step);
     loss = model->compute_gradient(weights, step, boundary, gradient);
-    apply_update(config, gradient, state, weights);
+    optimizer->apply_update({gradient}, 1, state, weights);
     boundary.finish_pass("rest");
     step_seconds.push_back(get_seconds() - start);
   }

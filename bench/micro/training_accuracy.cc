@@ -11,6 +11,7 @@
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
+#include "model/adam.h"
 #include "model/metrics.h"
 #include "model/model.h"
 #include "net/memory_transport.h"
@@ -98,6 +99,7 @@ PartitionOutcome run_without_exchange(const TrainerOptions& options, const Datas
       build_partition(spec.config, dataset, options.partition_map, std::move(shards), transport, pool);
   TransportStaticExchange static_exchange(partition.layout, transport);
   const auto model = make_model(spec, std::move(partition.graph), static_exchange, pool);
+  const auto optimizer = make_adam(spec.config);
   ZeroBoundary boundary(partition.layout);
   Parameters parameters = load_parameters(spec, parse_model_state(spec, {}));
   std::vector<float> gradient(parameters.weights.size());
@@ -106,7 +108,7 @@ PartitionOutcome run_without_exchange(const TrainerOptions& options, const Datas
     outcome.times.measure_step([&] {
       model->compute_gradient(parameters.weights, step, boundary, gradient);
       all_reduce(transport, gradient, TrafficClass::kAllReduce);
-      apply_update(spec.config, gradient, parameters.optimizer, parameters.weights);
+      optimizer->apply_update({gradient}, 1, parameters.optimizer, parameters.weights);
     });
   }
   std::vector<double> sums = model->evaluate_nodes(parameters.weights, boundary, nullptr);

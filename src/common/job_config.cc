@@ -12,6 +12,16 @@ using Config = JobConfig;
 
 constexpr double kMaxSteps = 1e6;
 
+JobConfigField make_automatic(JobConfigField field) {
+  field.is_automatic_by_default = true;
+  return field;
+}
+
+template <typename Value>
+bool is_automatic(const JobConfigField& field, const Value& value) {
+  return field.is_automatic_by_default && nlohmann::json(value) == kAutomatic;
+}
+
 void read_field(const JobConfigField& field, const nlohmann::json& value, std::string& output) {
   if (!value.is_string()) {
     throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected a string", field.name, value.dump());
@@ -33,6 +43,10 @@ void read_field(const JobConfigField& field, const nlohmann::json& value, bool& 
 
 template <typename Number>
 void read_field(const JobConfigField& field, const nlohmann::json& value, Number& output) {
+  if (field.is_automatic_by_default && value == "auto") {
+    output = kAutomatic;
+    return;
+  }
   constexpr bool kIsInteger = std::is_integral_v<Number>;
   const bool has_type = kIsInteger ? value.is_number_integer() : value.is_number();
   if (!has_type || !(value.get<double>() >= field.minimum && value.get<double>() <= field.maximum)) {
@@ -76,21 +90,36 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        {"auto", "on", "off"}},
       {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
-      {"steps", &Config::steps, "Number of optimizer updates", 0, kMaxSteps},
-      {"learning_rate", &Config::learning_rate, "Learning rate of Adam", 0, 1e30},
+      {"optimizer",
+       &Config::optimizer,
+       "Update rule; it determines the settings that are auto",
+       0,
+       0,
+       {"adam", "adamw"}},
+      make_automatic(
+          {"steps", &Config::steps, "Number of optimizer updates; auto is 400 for adam", 0, kMaxSteps}),
+      make_automatic({"learning_rate", &Config::learning_rate, "Learning rate", 0, 1e30}),
       {"learning_rate_schedule",
        &Config::learning_rate_schedule,
        "Learning rate over the job's steps",
        0,
        0,
        {"constant", "cosine"}},
-      {"weight_decay", &Config::weight_decay, "L2 penalty, as in torch.optim.Adam", 0, 1e3},
+      make_automatic({"warmup_steps", &Config::warmup_steps,
+                      "Steps over which the learning rate rises linearly; auto is 0 for adam", 0, kMaxSteps}),
+      make_automatic({"beta2", &Config::beta2,
+                      "Decay of the average of squared gradients; auto is 0.999 for adam", 0, 0.999999}),
+      make_automatic({"weight_decay", &Config::weight_decay,
+                      "L2 penalty of adam, or decoupled decay of the other optimizers; auto is 0 for adam", 0,
+                      1e3}),
       {"max_gradient_norm", &Config::max_gradient_norm, "Clip gradients to this L2 norm; 0 disables", 0,
        1e30},
       {"class_weights", &Config::class_weights,
        "Loss weights: 'balanced', or one number per class with commas"},
-      {"early_stopping_evaluations", &Config::early_stopping_evaluations,
-       "Stop after this many evaluations without a better validation metric; 0 disables", 0, kMaxSteps},
+      make_automatic({"early_stopping_evaluations", &Config::early_stopping_evaluations,
+                      "Stop after this many evaluations without a better validation metric; 0, which is auto "
+                      "for adam, disables",
+                      0, kMaxSteps}),
       {"metric",
        &Config::metric,
        "Validation metric that selects the best model; auto follows the task",
@@ -114,7 +143,8 @@ std::span<const JobConfigField> get_job_config_fields() {
        {"auto", "fp32", "bf16"}},
       {"threads", &Config::threads, "Threads per worker; 0 is the worker's share of its machine's cores", 0,
        1024},
-      {"evaluation_interval", &Config::evaluation_interval, "Steps between evaluations", 1, kMaxSteps},
+      make_automatic({"evaluation_interval", &Config::evaluation_interval,
+                      "Steps between evaluations; auto is 25 for adam", 1, kMaxSteps}),
       {"checkpoint_interval", &Config::checkpoint_interval, "Steps between checkpoints; 0 is every 5 minutes",
        0, kMaxSteps},
       {"keep_checkpoints", &Config::keep_checkpoints, "Number of saved checkpoints to retain", 1, 100},
@@ -135,6 +165,11 @@ JobConfig parse_job_config(const nlohmann::json& object) {
   }
   JobConfig config;
   const auto fields = get_job_config_fields();
+  for (const JobConfigField& field : fields) {
+    if (field.is_automatic_by_default) {
+      std::visit([&](auto member) { read_field(field, "auto", config.*member); }, field.member);
+    }
+  }
   for (const auto& item : object.items()) {
     const auto field = std::ranges::find(fields, item.key(), &JobConfigField::name);
     if (field == fields.end()) {
@@ -150,9 +185,26 @@ JobConfig parse_job_config(const nlohmann::json& object) {
 nlohmann::json format_job_config(const JobConfig& config) {
   nlohmann::json object = nlohmann::json::object();
   for (const JobConfigField& field : get_job_config_fields()) {
-    std::visit([&](auto member) { object[std::string(field.name)] = config.*member; }, field.member);
+    object[std::string(field.name)] = std::visit(
+        [&](auto member) {
+          return is_automatic(field, config.*member) ? "auto" : nlohmann::json(config.*member);
+        },
+        field.member);
   }
   return object;
+}
+
+JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
+  for (const JobConfigField& field : get_job_config_fields()) {
+    std::visit(
+        [&](auto member) {
+          if (is_automatic(field, config.*member)) {
+            config.*member = values.*member;
+          }
+        },
+        field.member);
+  }
+  return config;
 }
 
 JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker) {

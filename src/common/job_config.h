@@ -11,6 +11,9 @@
 
 namespace halograph {
 
+// The value of a number that is "auto"; see JobConfigField::is_automatic_by_default.
+constexpr int64_t kAutomatic = -1;
+
 struct JobConfig {
   std::string model = "sage";
   int64_t layers = 3;
@@ -21,15 +24,21 @@ struct JobConfig {
   bool residual = false;
   std::string linear_head = "auto";
   bool edge_weights = true;
+  std::string standardize = "auto";
+  std::string model_outputs;
 
+  std::string optimizer = "adam";
   int64_t steps = 400;
   double learning_rate = 0.01;
   std::string learning_rate_schedule = "constant";
+  int64_t warmup_steps = 0;
+  double beta2 = 0.999;
   double weight_decay = 0;
   double max_gradient_norm = 0;
   std::string class_weights;
   int64_t early_stopping_evaluations = 0;
   std::string metric = "auto";
+  double target_metric = 0;
   int64_t seed = 0;
 
   int64_t staleness = 8;
@@ -37,6 +46,7 @@ struct JobConfig {
   bool correction = true;
   bool guard = true;
   bool rebalance = true;
+  std::string quorum = "auto";
   std::string precision = "auto";
   int64_t threads = 0;
 
@@ -61,6 +71,9 @@ struct JobConfigField {
   double maximum = 0;
   // The accepted values of a string; empty accepts any.
   std::vector<std::string_view> choices = {};
+  // Marks a number that parse_job_config sets to kAutomatic if it is absent or "auto". The coordinator
+  // replaces that with resolve_optimizer_defaults when it admits the job.
+  bool is_automatic_by_default = false;
 };
 
 std::span<const JobConfigField> get_job_config_fields();
@@ -70,6 +83,9 @@ std::span<const JobConfigField> get_job_config_fields();
 JobConfig parse_job_config(const nlohmann::json& object);
 
 nlohmann::json format_job_config(const JobConfig& config);
+
+// Replaces every kAutomatic in `config` by the same member of `values`.
+JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values);
 
 // Replaces the automatic values of wire_bits, precision and threads. A job does this once, at its first
 // start, from what all of its workers support.

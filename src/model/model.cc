@@ -71,7 +71,7 @@ class TiledModel final : public Model {
   }
 
   double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
-                          std::span<float> gradient) override {
+                          std::span<float> gradient, std::span<float> /*statistics*/) override {
     LayerStack& layers = select_layers(training_type_);
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);

@@ -32,9 +32,10 @@ class Model {
 
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
   // partition's share of the gradient and returns its share of the loss. Both are already divided by global
-  // counts, so their sums over the partitions are those of the mean training loss.
+  // counts, so their sums over the partitions are those of the mean training loss. `statistics` is empty or
+  // has Optimizer::get_statistic_count(step) values, which are overwritten with this partition's sums.
   virtual double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
-                                  std::span<float> gradient) = 0;
+                                  std::span<float> gradient, std::span<float> statistics = {}) = 0;
 
   // Runs the forward pass without dropout. Returns this partition's share of the sums from which
   // compute_metrics (model/metrics.h) derives the metrics of every split. Fills `outputs` unless it is null.

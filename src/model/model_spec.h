@@ -19,6 +19,10 @@ struct ModelSpec {
   Task task = Task::kMulticlass;
   // Whether the dataset has edge weights, whatever config.edge_weights says.
   bool dataset_has_edge_weights = false;
+  // Of the whole graph.
+  uint64_t node_count = 0;
+  uint64_t train_count = 0;
+  uint64_t validation_count = 0;
 };
 
 // Throws kInvalidArgument for settings that the model would ignore or that PyTorch Geometric cannot load.

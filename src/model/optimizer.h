@@ -1,22 +1,45 @@
-// Adam with weight decay, gradient clipping and a learning rate schedule.
+// The update rule of a job.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "common/ids.h"
-#include "common/job_config.h"
+#include "common/parallel.h"
+#include "model/model_spec.h"
 
 namespace halograph {
 
+// All that an optimizer keeps between updates. A copy continues as the original would.
 struct OptimizerState {
   Step step_count = 0;
   std::vector<float> first_moments;   // as long as the weights, initially zero
   std::vector<float> second_moments;  // likewise
+  std::vector<float> preconditioner;  // in the optimizer's own layout, initially empty
 };
 
-// Applies one update and increments state.step_count. The result is bit-identical on every instruction set.
-void apply_update(const JobConfig& config, std::span<const float> gradient, OptimizerState& state,
-                  std::span<float> weights, double learning_rate_factor = 1);
+// Sums over the partitions that took part in a step's reduction.
+struct ReducedSums {
+  std::span<const float> gradient;
+  std::span<const float> statistics = {};  // Optimizer::get_statistic_count values
+};
+
+class Optimizer {
+ public:
+  virtual ~Optimizer() = default;
+
+  // The number of values that Model::compute_gradient adds to the reduction of the pass of `step`. They are
+  // plain sums that include their own sample counts, so a sum over any subset of the partitions is valid.
+  virtual size_t get_statistic_count(Step /*step*/) const { return 0; }
+
+  // Applies one update and increments state.step_count. The result is a function of the arguments, and is
+  // bit-identical on every instruction set and for every thread count.
+  virtual void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
+                            std::span<float> weights) const = 0;
+};
+
+// The optimizer that spec.config.optimizer names. `pool` must outlive it.
+std::unique_ptr<Optimizer> make_optimizer(const ModelSpec& spec, ThreadPool& pool);
 
 }  // namespace halograph

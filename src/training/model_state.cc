@@ -6,6 +6,7 @@
 #include <climits>
 #include <cmath>
 
+#include "model/optimizer_defaults.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -24,11 +25,16 @@ std::vector<float> load_array(ByteView bytes, size_t weight_count, std::string_v
 }  // namespace
 
 ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset) {
-  return {.config = config,
-          .feature_count = dataset.feature_count,
-          .output_count = dataset.output_count,
-          .task = dataset.task,
-          .dataset_has_edge_weights = dataset.has_edge_weights};
+  ModelSpec spec = {.config = config,
+                    .feature_count = dataset.feature_count,
+                    .output_count = dataset.output_count,
+                    .task = dataset.task,
+                    .dataset_has_edge_weights = dataset.has_edge_weights,
+                    .node_count = dataset.node_count,
+                    .train_count = dataset.train_count,
+                    .validation_count = dataset.validation_count};
+  spec.config = resolve_optimizer_defaults(spec);
+  return spec;
 }
 
 Bytes make_initial_model_state(const ModelSpec& spec, std::span<const float> weights) {
@@ -60,15 +66,18 @@ proto::ModelState parse_model_state(const ModelSpec& spec, ByteView bytes) {
 
 Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state) {
   const size_t weight_count = get_weight_count(spec);
-  return {load_array(state.weights(), weight_count, "weights"),
-          {state.optimizer_step_count(), load_array(state.first_moments(), weight_count, "first_moments"),
-           load_array(state.second_moments(), weight_count, "second_moments")}};
+  return {
+      load_array(state.weights(), weight_count, "weights"),
+      {state.optimizer_step_count(), load_array(state.first_moments(), weight_count, "first_moments"),
+       load_array(state.second_moments(), weight_count, "second_moments"),
+       load_array(state.preconditioner(), state.preconditioner().size() / sizeof(float), "preconditioner")}};
 }
 
 void store_parameters(const Parameters& parameters, proto::ModelState& state) {
   state.mutable_weights()->assign(view_bytes(parameters.weights));
   state.mutable_first_moments()->assign(view_bytes(parameters.optimizer.first_moments));
   state.mutable_second_moments()->assign(view_bytes(parameters.optimizer.second_moments));
+  state.mutable_preconditioner()->assign(view_bytes(parameters.optimizer.preconditioner));
   state.set_optimizer_step_count(parameters.optimizer.step_count);
 }
 

@@ -30,11 +30,12 @@ enum FieldIndex : size_t {
 StepReduction::StepReduction(size_t weight_count, const JobConfig& config)
     : weight_count_(weight_count),
       point_count_(config.layers - 1),
-      values_(weight_count + kFirstCurvature + point_count_ + config.staleness + 1) {}
+      statistics_offset_(weight_count + kFirstCurvature + point_count_ + config.staleness + 1),
+      values_(statistics_offset_) {}
 
 StepTotals StepReduction::reduce_step(Transport& transport, const StepTotals& share,
                                       ByteView weights_digest) {
-  const std::span<float> fields = std::span(values_).subspan(weight_count_);
+  const std::span<float> fields = std::span(values_).first(statistics_offset_).subspan(weight_count_);
   const std::span<float> staleness_counts = fields.subspan(kFirstCurvature + point_count_);
   const std::span<float> curvatures = fields.subspan(kFirstCurvature, point_count_);
   std::ranges::copy(share.effects.curvatures, curvatures.begin());

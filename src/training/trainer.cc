@@ -42,9 +42,10 @@ float get_relative_error(double squared_error, double squared_norm) {
 
 class PartitionTrainer final : public Trainer {
  public:
-  PartitionTrainer(const TrainerOptions& options, const DatasetInfo& dataset, Partition partition,
-                   Transport& transport, ThreadPool& pool)
-      : spec_(make_model_spec(options.config, dataset)),
+  PartitionTrainer(const TrainerOptions& options, ModelSpec spec, std::unique_ptr<Optimizer> optimizer,
+                   Partition partition, Transport& transport, ThreadPool& pool)
+      : spec_(std::move(spec)),
+        optimizer_(std::move(optimizer)),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         pool_(pool),
         layout_(std::move(partition.layout)),
@@ -190,8 +191,10 @@ class PartitionTrainer final : public Trainer {
   // Runs the pass that `exchange` has started, and leaves the whole graph's gradient in reduction_.
   StepTotals compute_gradient(BoundaryExchange& exchange, const Parameters& parameters,
                               StepRequests requests) {
-    const double loss = model_->compute_gradient(parameters.weights, parameters.optimizer.step_count,
-                                                 exchange, reduction_->get_gradient());
+    const Step step = parameters.optimizer.step_count;
+    reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
+    const double loss = model_->compute_gradient(parameters.weights, step, exchange,
+                                                 reduction_->get_gradient(), reduction_->get_statistics());
     return reduction_->reduce_step(*transport_,
                                    {loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
                                    weights_digest_);
@@ -199,8 +202,9 @@ class PartitionTrainer final : public Trainer {
 
   // Applies the gradient that compute_gradient has left.
   void update_parameters(double loss, Parameters& parameters, proto::SpikeDamperState& spike_damper) {
-    apply_update(spec_.config, reduction_->get_gradient(), parameters.optimizer, parameters.weights,
-                 update_learning_rate_factor(spec_, loss, spike_damper));
+    optimizer_->apply_update({reduction_->get_gradient(), reduction_->get_statistics()},
+                             update_learning_rate_factor(spec_, loss, spike_damper), parameters.optimizer,
+                             parameters.weights);
   }
 
   StepTotals update_weights(StepRequests requests) {
@@ -301,6 +305,7 @@ class PartitionTrainer final : public Trainer {
   }
 
   const ModelSpec spec_;
+  const std::unique_ptr<Optimizer> optimizer_;
   const RowTrace::LineWriter write_trace_line_;
   ThreadPool& pool_;
   const HaloLayout layout_;
@@ -330,10 +335,11 @@ class PartitionTrainer final : public Trainer {
 
 std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const DatasetInfo& dataset,
                                       ShardData shards, Transport& transport, ThreadPool& pool) {
-  validate_model_spec(make_model_spec(options.config, dataset));
+  const ModelSpec spec = make_model_spec(options.config, dataset);
+  validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
   return std::make_unique<PartitionTrainer>(
-      options, dataset,
+      options, spec, make_optimizer(spec, pool),
       build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool),
       transport, pool);
 }

@@ -19,6 +19,7 @@
 
 namespace halograph {
 
+// The result's config has passed through resolve_optimizer_defaults.
 ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset);
 
 // The state of one step. Both members are complete files' payloads.

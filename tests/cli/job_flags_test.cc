@@ -18,7 +18,7 @@ class JobFlagsTest : public testing::Test {
     JobFlags flags;
     flags.add_to_command(app);
     app.parse(command_line);
-    return flags.read_config();
+    return replace_automatic_numbers(flags.read_config(), {});
   }
 
   JobConfig parse_toml(std::string_view text, const std::string& flags = "") const {

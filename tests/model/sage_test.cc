@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "model/adam.h"
 #include "model/metrics.h"
-#include "model/optimizer.h"
 #include "tests/model/partitioned_model.h"
 #include "tests/model/relative_error.h"
 #include "tests/model/sage_reference.h"
@@ -131,8 +131,9 @@ class SageTrainingTest : public testing::Test {
 TEST_F(SageTrainingTest, MemorizesRandomLabels) {
   PartitionedModel model(spec_, graph_, {.first_nodes = {0, 200}});
   OptimizerState state{0, std::vector<float>(weights_.size()), std::vector<float>(weights_.size())};
+  const auto optimizer = make_adam(spec_.config);
   for (Step step = 0; step < 150; ++step) {
-    apply_update(spec_.config, model.compute_gradient(weights_, step).gradient, state, weights_);
+    optimizer->apply_update({model.compute_gradient(weights_, step).gradient}, 1, state, weights_);
   }
   const Metrics metrics = compute_metrics(spec_, model.evaluate_nodes(weights_).sums);
   EXPECT_GT(metrics.at("train_accuracy"), 0.98);

@@ -39,10 +39,13 @@ class JobOptions(TypedDict, total=False):
     linear_head: bool | Literal["auto"]
     edge_weights: bool
 
+    optimizer: Literal["adam", "adamw", "whitened"]
     steps: int
     learning_rate: float
     weight_decay: float
     learning_rate_schedule: Literal["constant", "cosine"]
+    warmup_steps: int
+    beta2: float
     max_gradient_norm: float
     class_weights: Literal["balanced"] | Sequence[float]
     metric: Literal["accuracy", "f1", "roc_auc", "mae", "rmse"]

@@ -15,6 +15,7 @@
 #include "common/byte_count.h"
 #include "dataset/format.h"
 #include "training/resource_estimate.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -53,8 +54,7 @@ struct PlannedJob {
 PlannedJob make_planned_job(const JobConfig& config, const PlannedGraph& graph, bool skips_timing) {
   const DatasetInfo& info = graph.info;
   const auto partition_count = static_cast<uint32_t>(graph.partitions.size());
-  PlannedJob job{{config, info.feature_count, info.output_count, info.task, info.has_edge_weights},
-                 {partition_count, get_training_share(info)}};
+  PlannedJob job{make_model_spec(config, info), {partition_count, get_training_share(info)}};
   validate_model_spec(job.spec);
   for (const PartitionSize& size : graph.partitions) {
     job.layout.mean_neighbor_count += static_cast<double>(size.neighbor_count) / partition_count;

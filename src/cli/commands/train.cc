@@ -14,6 +14,7 @@
 #include "cli/json_files.h"
 #include "cli/notice.h"
 #include "common/checksum.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -24,20 +25,24 @@ struct TrainFlags {
   ExportOptions export_options;
 };
 
-// What must be equal for a second run to continue the first, by the name that a refusal shows.
+// What must be equal for a second run to continue the first, by the name that a refusal shows. It omits
+// the numbers that are automatic, which depend on the dataset.
 nlohmann::json describe_settings(const Submission& submission) {
   nlohmann::json settings = {{"--workers", submission.worker_count}};
   const nlohmann::json config = format_job_config(submission.config);
-  for (const auto& item : config.items()) {
-    settings[get_flag_name(item.key())] = item.value();
+  for (const JobConfigField& field : get_job_config_fields()) {
+    const nlohmann::json& value = config.at(std::string(field.name));
+    if (!field.is_automatic_by_default || value != "auto") {
+      settings[get_flag_name(field.name)] = value;
+    }
   }
   return settings;
 }
 
-nlohmann::json describe_inputs(const Submission& submission) {
+nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset) {
   const Bytes& initial_state = submission.initial_model_state;
   const auto& checkpoint = submission.checkpoint;
-  return {{"the dataset's checksum", open_dataset(submission.dataset_location)->get_info().checksum},
+  return {{"the dataset's checksum", dataset.checksum},
           {"the checksum of --initial-weights", initial_state.empty() ? "" : compute_checksum(initial_state)},
           {"the checksum of --resume-from",
            checkpoint ? find_piece(checkpoint->manifest, kModelPieceName)->checksum() : ""}};
@@ -62,7 +67,10 @@ class TrainingRun {
     nlohmann::json settings = describe_settings(submission);
     bool continues = has_earlier_run && can_continue_run(settings);
     flags_.submission.attach_dataset(submission, flags_.input.make_dataset(get_dataset_directory()));
-    settings.update(describe_inputs(submission));
+    const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
+    submission.config = make_model_spec(submission.config, dataset).config;
+    settings = describe_settings(submission);
+    settings.update(describe_inputs(submission, dataset));
     continues = continues && can_continue_run(settings);
 
     const bool is_finished = std::filesystem::exists(get_finished_path()) &&

@@ -119,7 +119,9 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
 }
 
 JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& saved) {
-  JobConfig config = requested;
+  JobConfig config = replace_automatic_numbers(requested, saved);
+  config.steps = requested.steps;
+  config.early_stopping_evaluations = requested.early_stopping_evaluations;
   config.precision = config.precision == "auto" ? saved.precision : config.precision;
   config.wire_bits = config.wire_bits == 0 ? saved.wire_bits : config.wire_bits;
   config.threads = config.threads == 0 ? saved.threads : config.threads;

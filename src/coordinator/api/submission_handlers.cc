@@ -110,9 +110,12 @@ bool is_checkpoint_upload(const Submission& submission) {
 
 void plan_submission(const Dataset& dataset, Submission& submission) {
   const DatasetInfo& info = dataset.get_info();
+  submission.config = make_model_spec(submission.config, info).config;
   validate_job_for_dataset(submission.config, info);
   const proto::Manifest& manifest = submission.upload.upload_manifest();
-  if (!submission.upload_id.empty() && !is_checkpoint_upload(submission)) {
+  if (is_checkpoint_upload(submission)) {
+    require_steps_from(manifest.step(), submission.config);
+  } else if (!submission.upload_id.empty()) {
     const uint64_t byte_count = get_weight_count(make_model_spec(submission.config, info)) * sizeof(float);
     if (submission.upload.upload_weight_bytes() != byte_count) {
       throw_error(ErrorCode::kInvalidArgument, "the uploaded weights have {} bytes, but the model needs {}",
@@ -201,7 +204,6 @@ ApiResponse handle_submit_job(ApiCall& call) {
         is_checkpoint_upload(submission)) {
       submission.config =
           merge_checkpoint_config(submission.config, parse_job_config(json::parse(manifest.config_json())));
-      require_steps_from(manifest.step(), submission.config);
     }
     submission.predicted_config = predict_resolved_config(state, submission.config);
   });

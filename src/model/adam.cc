@@ -1,0 +1,58 @@
+#include "model/adam.h"
+
+#include <cmath>
+#include <utility>
+
+#include "common/error.h"
+#include "model/update_scales.h"
+
+namespace halograph {
+namespace {
+
+// The defaults of torch.optim.Adam.
+constexpr double kFirstDecay = 0.9;
+constexpr float kEpsilon = 1e-8F;
+
+class Adam final : public Optimizer {
+ public:
+  explicit Adam(JobConfig config) : config_(std::move(config)) {}
+
+  void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
+                    std::span<float> weights) const override {
+    const std::span<const float> gradient = sums.gradient;
+    check_invariant(gradient.size() == weights.size() && state.first_moments.size() == weights.size() &&
+                        state.second_moments.size() == weights.size(),
+                    "the gradient and the moments are as long as the weights");
+    const double learning_rate = learning_rate_factor * get_learning_rate(config_, state.step_count);
+    ++state.step_count;
+    const auto step_size =
+        static_cast<float>(learning_rate / get_bias_correction(kFirstDecay, state.step_count));
+    const auto correction =
+        static_cast<float>(std::sqrt(get_bias_correction(config_.beta2, state.step_count)));
+    const auto second_decay = static_cast<float>(config_.beta2);
+    const auto second_rate = static_cast<float>(1 - config_.beta2);
+    const float clipping_scale = get_clipping_scale(config_, gradient);
+    const bool is_decoupled = config_.optimizer == "adamw";
+    const auto penalty = static_cast<float>(is_decoupled ? 0 : config_.weight_decay);
+    const auto weight_scale = static_cast<float>(is_decoupled ? 1 - learning_rate * config_.weight_decay : 1);
+    float* first_moments = state.first_moments.data();
+    float* second_moments = state.second_moments.data();
+    for (size_t index = 0; index < weights.size(); ++index) {
+      const float value = gradient[index] * clipping_scale + penalty * weights[index];
+      first_moments[index] += (value - first_moments[index]) * static_cast<float>(1 - kFirstDecay);
+      second_moments[index] = second_moments[index] * second_decay + second_rate * value * value;
+      weights[index] =
+          weights[index] * weight_scale -
+          step_size * first_moments[index] / (std::sqrt(second_moments[index]) / correction + kEpsilon);
+    }
+  }
+
+ private:
+  JobConfig config_;
+};
+
+}  // namespace
+
+std::unique_ptr<Optimizer> make_adam(const JobConfig& config) { return std::make_unique<Adam>(config); }
+
+}  // namespace halograph
