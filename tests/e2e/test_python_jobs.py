@@ -25,6 +25,11 @@ def cluster(shared_cluster):
     return halograph.Cluster(shared_cluster.cluster_file)
 
 
+def test_the_package_has_the_version_of_the_binary():
+    version_line = subprocess.run([BINARY, "--version"], capture_output=True, text=True, check=True).stdout
+    assert halograph.__version__ == version_line.split()[1]
+
+
 def test_training_equals_the_command_and_the_model_reproduces_it(small_graph, small_dataset, tmp_path):
     results = halograph.train_model(
         small_dataset,
@@ -49,9 +54,7 @@ def test_training_equals_the_command_and_the_model_reproduces_it(small_graph, sm
     assert results.read_embeddings().shape == (1000, 16)
     assert results.read_node_ids() == [str(row) for row in range(1000)]
     np.testing.assert_array_equal(results.read_predictions(), results.read_scores().argmax(axis=1))
-    assert {name.removeprefix("output_") for name in summary["config"]} <= set(
-        halograph.JobOptions.__annotations__
-    )
+    halograph.binary.check_option_names("train", summary["config"])
 
     predicted = halograph.predict_nodes(results, small_dataset, tmp_path / "predicted", scores=True)
     np.testing.assert_allclose(predicted.read_scores(), results.read_scores(), atol=1e-4)
@@ -157,7 +160,7 @@ def test_errors_have_types_and_messages(cluster, small_dataset, tmp_path, monkey
     diverging_job = {**ENDLESS_JOB, "learning_rate": 1e30}
     with pytest.raises(halograph.JobFailedError, match="finite"):
         cluster.submit_job(small_dataset, **diverging_job).wait_for_success()
-    with pytest.raises(halograph.UsageError, match="--hiden"):
+    with pytest.raises(halograph.UsageError, match=r"keyword argument 'hiden' \(did you mean 'hidden'"):
         cluster.submit_job(small_dataset, workers=2, hiden=8)
     with pytest.raises(halograph.CommandError, match="dropout"):
         cluster.submit_job(small_dataset, workers=2, dropout=2)

@@ -17,11 +17,12 @@ from .errors import (
     UsageError,
     WaitTimeoutError,
 )
-from .options import JobOptions, PrepareOptions
 from .parquet import prepare_dgl_chunks, prepare_parquet
 from .progress import Progress
 from .results import Results
 from .training import predict_nodes, train_model
+
+__version__ = "0.1.0"
 
 __all__ = [
     "ApiError",
@@ -34,8 +35,6 @@ __all__ = [
     "Job",
     "JobCancelledError",
     "JobFailedError",
-    "JobOptions",
-    "PrepareOptions",
     "Progress",
     "Results",
     "UsageError",

@@ -4,7 +4,7 @@ import math
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, TypeAlias, Unpack
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -18,7 +18,7 @@ from .dataset import (
     write_array_chunks,
 )
 from .errors import InputError
-from .options import PrepareOptions, StrPath
+from .options import StrPath
 
 Names: TypeAlias = Sequence[int] | Sequence[str] | NDArray[Any]
 
@@ -36,7 +36,7 @@ def prepare_arrays(
     node_ids: Names | None = None,
     label_names: Names | None = None,
     quiet: bool = False,
-    **options: Unpack[PrepareOptions],
+    **options: object,
 ) -> Dataset:
     """Prepares arrays, memory maps or tensors with the shapes of the NumPy layout.
 
@@ -54,7 +54,7 @@ def prepare_arrays(
         "test_index": test_index,
         "edge_weight": edge_weight,
     }
-    with make_conversion_directory(output_directory) as directory:
+    with make_conversion_directory(output_directory, options) as directory:
         for name, values in arrays.items():
             if values is not None:
                 write_array(directory / f"{name}.npy", values)
@@ -74,7 +74,7 @@ def prepare_pyg_data(
     node_ids: Names | None = None,
     label_names: Names | None = None,
     quiet: bool = False,
-    **options: Unpack[PrepareOptions],
+    **options: object,
 ) -> Dataset:
     """Prepares x, edge_index, y, edge_weight and the three masks of a torch_geometric.data.Data.
 

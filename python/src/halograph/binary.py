@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import IO
 
 from .errors import (
@@ -18,7 +18,7 @@ from .errors import (
     JobFailedError,
     UsageError,
 )
-from .options import StrPath, format_flags
+from .options import StrPath, describe_unknown_options, format_flags
 
 POLL_SECONDS = 0.2
 PR_SET_PDEATHSIG = 1
@@ -37,6 +37,17 @@ def find_binary() -> str:
     if path is None:
         raise CommandError(f"the program {name!r} was not found; add it to PATH or set HALOGRAPH_BINARY")
     return path
+
+
+def check_option_names(command: str, names: Collection[str]) -> None:
+    """Raises UsageError for the keyword arguments that are not flags of `halograph COMMAND`."""
+    if not names:
+        return
+    result = subprocess.run([find_binary(), command, "--help"], capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        raise CommandError(result.stderr.strip(), result.returncode)
+    if message := describe_unknown_options(names, result.stdout):
+        raise UsageError(message)
 
 
 class ErrorStream:
@@ -111,6 +122,7 @@ def run_command(
 
     `poll` is called every POLL_SECONDS while the command runs. Any exception stops the command.
     """
+    check_option_names(command, options)
     command_line = [find_binary(), command, *format_flags(options), "--", *map(os.fsdecode, arguments)]
     # Unlike a pipe, a file neither blocks the child during `poll` nor breaks when the interpreter dies.
     with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:

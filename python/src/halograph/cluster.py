@@ -6,12 +6,12 @@ import time
 import urllib.parse
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, Unpack
+from typing import Any
 
 from .api import ApiClient
 from .binary import run_command
 from .errors import JobCancelledError, JobFailedError, UsageError, WaitTimeoutError
-from .options import JobOptions, ModelChoice, StrPath
+from .options import ModelChoice, StrPath
 from .progress import Progress, ProgressCallback
 from .results import Results
 
@@ -44,7 +44,7 @@ class Cluster:
         self._retry_timeout = retry_timeout
         self._api = ApiClient(self.cluster_file, self._token_file)
 
-    def submit_job(self, dataset: StrPath, **options: Unpack[JobOptions]) -> "Job":
+    def submit_job(self, dataset: StrPath, **options: object) -> "Job":
         """Queues a job on `dataset`, a path or URL that every worker can read."""
         return Job(self, self._run_command("submit", dataset, options).strip())
 

@@ -4,14 +4,14 @@ import contextlib
 import fcntl
 import json
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .binary import run_command
+from .binary import check_option_names, run_command
 from .errors import CommandError, InputError
 from .options import StrPath
 
@@ -56,11 +56,15 @@ def prepare_files(
 
 
 @contextlib.contextmanager
-def make_conversion_directory(output_directory: StrPath) -> Iterator[Path]:
+def make_conversion_directory(
+    output_directory: StrPath, option_names: Collection[str] = ()
+) -> Iterator[Path]:
     """Yields a temporary directory beside the output, because /tmp is often small or in memory.
 
     Its name depends only on the output, so the next conversion removes what a killed one left.
+    `option_names` are checked first, because a conversion may take long.
     """
+    check_option_names("prepare", option_names)
     output_path = Path(output_directory).resolve()
     directory = output_path.with_name(f".{output_path.name}.input")
     directory.mkdir(parents=True, exist_ok=True)

@@ -1,72 +1,13 @@
-"""Keyword options. Each is the flag of the same name; the binary has the defaults and validates values."""
+"""Keyword options. Each is the flag of the same name; only the binary lists and validates them."""
 
+import difflib
 import os
-from collections.abc import Mapping, Sequence
-from typing import Literal, TypeAlias, TypedDict
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Literal, TypeAlias
 
 StrPath: TypeAlias = str | os.PathLike[str]
 ModelChoice: TypeAlias = Literal["final", "best"]
-
-
-class PrepareOptions(TypedDict, total=False):
-    """The flags of `halograph prepare` that apply to every input format."""
-
-    task: Literal["multiclass", "multilabel", "regression"]
-    undirected: bool
-    assignment: StrPath
-    allow_negative_weights: bool
-    memory_limit: int | str
-    seed: int
-    threads: int
-
-
-class JobOptions(TypedDict, total=False):
-    """The flags that `halograph train` and `halograph submit` share."""
-
-    workers: int
-    name: str
-    config: StrPath
-    initial_weights: StrPath
-    resume_from: StrPath
-
-    model: Literal["sage", "gcn", "gat", "gin"]
-    layers: int
-    hidden: int
-    heads: int
-    dropout: float
-    layer_norm: bool
-    residual: bool
-    linear_head: bool | Literal["auto"]
-    edge_weights: bool
-
-    optimizer: Literal["adam", "adamw", "whitened"]
-    steps: int
-    learning_rate: float
-    weight_decay: float
-    learning_rate_schedule: Literal["constant", "cosine"]
-    warmup_steps: int
-    beta2: float
-    max_gradient_norm: float
-    class_weights: Literal["balanced"] | Sequence[float]
-    metric: Literal["accuracy", "f1", "roc_auc", "mae", "rmse"]
-    early_stopping_evaluations: int
-    seed: int
-
-    staleness: int
-    wire_bits: Literal[4, 8, 16, 32]
-    correction: bool
-    guard: bool
-    rebalance: bool
-    precision: Literal["fp32", "bf16"]
-    threads: int
-
-    evaluation_interval: int
-    checkpoint_interval: int
-    keep_checkpoints: int
-    archive_directory: StrPath
-    scores: bool
-    embeddings: bool
-    trace_rows: bool
 
 
 def format_flags(options: Mapping[str, object]) -> list[str]:
@@ -85,3 +26,16 @@ def format_flag_value(value: object) -> str:
     if isinstance(value, Sequence) and not isinstance(value, str):
         return ",".join(map(format_flag_value, value))
     return "" if value is None else str(value)
+
+
+def describe_unknown_options(names: Iterable[str], help_text: str) -> str:
+    """Returns an error message for the `names` that are not flags in a command's `help_text`, or ""."""
+    declarations = " ".join(re.findall(r"^  (-\S+)", help_text, re.MULTILINE))
+    known_names = [flag.replace("-", "_") for flag in re.findall(r"--([\w-]+)", declarations)]
+    messages = []
+    for name in names:
+        if name not in known_names:
+            matches = difflib.get_close_matches(name, known_names, n=1)
+            suggestion = f" (did you mean {matches[0]!r}?)" if matches else ""
+            messages.append(f"unexpected keyword argument {name!r}{suggestion}")
+    return "; ".join(messages)

@@ -5,13 +5,13 @@ import json
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias, Unpack
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import numpy as np
 
 from .dataset import Dataset, make_conversion_directory, prepare_files, translate_input_errors
 from .errors import InputError, UsageError
-from .options import PrepareOptions, StrPath
+from .options import StrPath
 
 if TYPE_CHECKING:
     from .parquet_table import ParquetTable
@@ -34,7 +34,7 @@ def prepare_parquet(
     split_column: str | MaskColumns | None = None,
     skip_unknown_edges: bool = False,
     quiet: bool = False,
-    **options: Unpack[PrepareOptions],
+    **options: object,
 ) -> Dataset:
     """Prepares a table of edges and a table of nodes. Each is a file, a directory of files or a list.
 
@@ -56,7 +56,7 @@ def prepare_parquet(
         "text_ids": edge_table.has_text(source_column) or edge_table.has_text(destination_column),
         "skip_unknown_edges": skip_unknown_edges,
     }
-    with make_conversion_directory(output_directory) as directory:
+    with make_conversion_directory(output_directory, options) as directory:
         tables = {directory / "edges.csv": edge_table}
         if nodes is not None:
             columns = NodeColumns(id_column, feature_columns, label_columns, split_column)
@@ -131,13 +131,13 @@ def list_parquet_files(paths: ParquetPaths) -> list[Path]:
 
 
 def prepare_dgl_chunks(
-    input_path: StrPath, output_directory: StrPath, *, quiet: bool = False, **options: Unpack[PrepareOptions]
+    input_path: StrPath, output_directory: StrPath, *, quiet: bool = False, **options: object
 ) -> Dataset:
     """Prepares DGL's chunked format, from metadata.json or its directory. Chunks may be in Parquet."""
     metadata_path = Path(input_path).absolute()
     if metadata_path.is_dir():
         metadata_path /= "metadata.json"
-    with make_conversion_directory(output_directory) as directory:
+    with make_conversion_directory(output_directory, options) as directory:
         original_paths = {directory / "metadata.json": metadata_path}
         try:
             metadata = json.loads(metadata_path.read_bytes())

@@ -1,12 +1,11 @@
 """Jobs on a temporary cluster on this host."""
 
 from pathlib import Path
-from typing import Unpack
 
 from .api import ApiClient
 from .binary import run_command
 from .errors import HalographError
-from .options import JobOptions, ModelChoice, StrPath
+from .options import ModelChoice, StrPath
 from .progress import Progress, ProgressCallback
 from .results import Results
 
@@ -54,7 +53,7 @@ def train_model(
     checkpoint: bool = False,
     overwrite: bool = False,
     quiet: bool = False,
-    **options: Unpack[JobOptions],
+    **options: object,
 ) -> Results:
     """Runs `halograph train` on a dataset, or on any input that `prepare` reads without flags.
 
