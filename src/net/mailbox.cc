@@ -38,10 +38,13 @@ void Mailbox::post_receive(QueueId queue, ReceiveHandler handler) {
   }
 }
 
-bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block) {
+bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done,
+                           std::optional<Instant> deadline) {
   while (!is_done()) {
     std::unique_lock lock(mutex_);
-    condition_->wait_until(lock, kNoDeadline, [&] { return !may_block || is_aborted_ || !matches_.empty(); });
+    if (deadline) {
+      condition_->wait_until(lock, *deadline, [&] { return is_aborted_ || !matches_.empty(); });
+    }
     if (is_aborted_) {
       throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
                   awaited_peer);

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "common/runtime.h"
 #include "net/transport.h"
@@ -19,10 +20,11 @@ class Mailbox {
   void push_message(QueueId queue, Bytes message);
   void post_receive(QueueId queue, ReceiveHandler handler);
 
-  // Runs handlers until `is_done()`, and returns true. Unless `may_block`, it returns false instead of
-  // waiting for a message. Throws kAborted, naming `awaited_peer`, after abort_waits or a handler's
-  // exception.
-  bool run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block);
+  // Runs handlers until `is_done()`, and returns true. It returns false instead of waiting for a message
+  // beyond `deadline`, or at all without one. Throws kAborted, naming `awaited_peer`, after abort_waits or a
+  // handler's exception.
+  bool run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done,
+                    std::optional<Instant> deadline);
 
   void abort_waits();
 
@@ -34,6 +36,23 @@ class Mailbox {
   std::multimap<QueueId, ReceiveHandler> unmatched_handlers_;
   std::deque<std::pair<ReceiveHandler, Bytes>> matches_;
   bool is_aborted_ = false;
+};
+
+// The mailboxes of a Transport's two receiving threads.
+class LaneMailboxes {
+ public:
+  explicit LaneMailboxes(Runtime& runtime) : quorum_mailbox_(runtime), training_mailbox_(runtime) {}
+
+  Mailbox& get_mailbox(Lane lane) { return lane == Lane::kQuorum ? quorum_mailbox_ : training_mailbox_; }
+
+  void abort_waits() {
+    quorum_mailbox_.abort_waits();
+    training_mailbox_.abort_waits();
+  }
+
+ private:
+  Mailbox quorum_mailbox_;
+  Mailbox training_mailbox_;
 };
 
 // Thread-safe.

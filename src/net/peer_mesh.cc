@@ -38,12 +38,12 @@ class LinkTable final : public ConnectionPool::User {
       : pool_(pool),
         runtime_(runtime),
         membership_(std::move(membership)),
-        mailbox_(runtime),
+        mailboxes_(runtime),
         maintenance_condition_(runtime.make_condition_variable()),
         last_maintenance_time_(runtime.get_time()) {}
 
   const MeshMembership& get_membership() const { return membership_; }
-  Mailbox& get_mailbox() { return mailbox_; }
+  LaneMailboxes& get_mailboxes() { return mailboxes_; }
 
   void send_message(LinkId id, uint8_t tag, ByteView message, TrafficClass traffic) {
     const std::lock_guard lock(mutex_);
@@ -65,13 +65,15 @@ class LinkTable final : public ConnectionPool::User {
   void set_awaited(LinkId id, bool is_awaited) {
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
-    Link& link = get_link(id, now);
-    link.stream.set_awaited(is_awaited, now);
-    if (wait_start_) {
-      finished_wait_time_ += now - *wait_start_;
+    if (id.first != membership_.partition) {
+      Link& link = get_link(id, now);
+      link.stream.set_awaited(is_awaited, now);
+      connect_if_due(id, link, now);
     }
-    wait_start_ = is_awaited ? std::optional(now) : std::nullopt;
-    connect_if_due(id, link, now);
+    if (id.second != Lane::kQuorum) {
+      finished_wait_time_ += now - wait_start_.value_or(now);
+      wait_start_ = is_awaited ? std::optional(now) : std::nullopt;
+    }
   }
 
   void adopt_connections(std::vector<IdleConnection> connections) override {
@@ -120,7 +122,8 @@ class LinkTable final : public ConnectionPool::User {
     }
     lock.unlock();
     if (auto& tagged = delivery.tagged_message) {
-      mailbox_.push_message({id.first, id.second, tagged->first}, std::move(tagged->second));
+      mailboxes_.get_mailbox(id.second).push_message({id.first, id.second, tagged->first},
+                                                     std::move(tagged->second));
     }
   }
 
@@ -247,7 +250,7 @@ class LinkTable final : public ConnectionPool::User {
   ConnectionPool& pool_;
   Runtime& runtime_;
   const MeshMembership membership_;
-  Mailbox mailbox_;
+  LaneMailboxes mailboxes_;
   TrafficCounter traffic_;
 
   mutable std::mutex mutex_;
@@ -265,36 +268,52 @@ class LinkTable final : public ConnectionPool::User {
 class NetworkMesh final : public PeerMesh {
  public:
   NetworkMesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership)
-      : pool_(pool), links_(pool, runtime, std::move(membership)) {
+      : pool_(pool), runtime_(runtime), links_(pool, runtime, std::move(membership)) {
     maintenance_thread_ = runtime.start_thread("mesh", [this] { links_.maintain_links(); });
     pool.attach_user(links_);
   }
 
-  ~NetworkMesh() override { pool_.detach_user(); }
+  ~NetworkMesh() override {
+    abort_transport();
+    quorum_thread_.reset();
+    pool_.detach_user();
+  }
 
   PartitionId get_partition() const override { return links_.get_membership().partition; }
 
   uint32_t get_partition_count() const override { return links_.get_membership().addresses.size(); }
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
-    links_.send_message({peer, lane}, tag, message, traffic);
+    if (peer == get_partition()) {
+      links_.get_mailboxes().get_mailbox(lane).push_message({peer, lane, tag}, std::move(message));
+    } else {
+      links_.send_message({peer, lane}, tag, message, traffic);
+    }
   }
 
   void post_receive(QueueId queue, ReceiveHandler handler) override {
-    links_.request_connection({queue.peer, queue.lane});
-    links_.get_mailbox().post_receive(queue, std::move(handler));
+    if (queue.peer != get_partition()) {
+      links_.request_connection({queue.peer, queue.lane});
+    }
+    links_.get_mailboxes().get_mailbox(queue.lane).post_receive(queue, std::move(handler));
   }
 
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
-    Mailbox& mailbox = links_.get_mailbox();
-    if (!mailbox.run_handlers(queue.peer, is_done, /*may_block=*/false)) {
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
+    Mailbox& mailbox = links_.get_mailboxes().get_mailbox(queue.lane);
+    if (!mailbox.run_handlers(queue.peer, is_done, std::nullopt)) {
       links_.set_awaited({queue.peer, queue.lane}, true);
-      mailbox.run_handlers(queue.peer, is_done, /*may_block=*/true);
+      mailbox.run_handlers(queue.peer, is_done, deadline);
       links_.set_awaited({queue.peer, queue.lane}, false);
     }
   }
 
-  void abort_transport() override { links_.get_mailbox().abort_waits(); }
+  void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
+    check_invariant(!quorum_thread_, "a transport has one quorum thread");
+    quorum_thread_ =
+        runtime_.start_thread("quorum", [this, body = std::move(body)] { body(*this, runtime_); });
+  }
+
+  void abort_transport() override { links_.get_mailboxes().abort_waits(); }
 
   TrafficCounts get_sent_byte_counts() const override { return links_.get_sent_byte_counts(); }
 
@@ -306,8 +325,10 @@ class NetworkMesh final : public PeerMesh {
 
  private:
   ConnectionPool& pool_;
+  Runtime& runtime_;
   LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
+  std::unique_ptr<Thread> quorum_thread_;
 };
 
 }  // namespace

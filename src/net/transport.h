@@ -9,12 +9,14 @@
 
 #include "common/bytes.h"
 #include "common/ids.h"
+#include "common/runtime.h"
 
 namespace halograph {
 
-// Lanes have separate connections, so reductions never queue behind rows.
-enum class Lane : uint8_t { kRows, kReduction };
-constexpr size_t kLaneCount = 2;
+// Lanes have separate connections, so reductions never queue behind rows. kQuorum has its own receiving
+// thread: its handlers run in the waits for its queues and in no others.
+enum class Lane : uint8_t { kRows, kReduction, kQuorum };
+constexpr size_t kLaneCount = 3;
 
 // The counter to which a message's bytes are added.
 enum class TrafficClass : uint8_t { kBoundary, kAllReduce, kEvaluation, kCheckpoint, kSetup };
@@ -33,8 +35,8 @@ struct QueueId {
 // May send messages and post receives, but not wait.
 using ReceiveHandler = std::function<void(Bytes message)>;
 
-// The messages of a queue arrive once and in order, whatever happens to the connections. One thread sends and
-// receives; any thread may abort and read the counters.
+// The messages of a queue arrive once and in order, whatever happens to the connections. One thread receives
+// on Lane::kQuorum and one on the other lanes; any thread may send, abort and read the counters.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -42,21 +44,26 @@ class Transport {
   virtual PartitionId get_partition() const = 0;
   virtual uint32_t get_partition_count() const = 0;
 
-  // Returns without blocking. `message` may have any size. `peer` differs from get_partition().
+  // Returns without blocking. `message` may have any size. `peer` may be this partition.
   virtual void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message,
                             TrafficClass traffic) = 0;
 
   // Reserves the oldest unreserved message of `queue` for `handler`, and returns without calling it.
   virtual void post_receive(QueueId queue, ReceiveHandler handler) = 0;
 
-  // Runs the handlers of all queues as their messages arrive, until `is_done()`, however long that takes.
+  // Runs the handlers of this thread's queues as their messages arrive, until `is_done()` or `deadline`.
   // `queue` has a posted receive that `is_done` depends on; its peer is the one reported if it is silent.
   // Throws what a handler throws, and kAborted after abort_transport. The transport is then unusable.
-  virtual void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) = 0;
+  virtual void wait_for_receives(QueueId queue, const std::function<bool()>& is_done,
+                                 Instant deadline = kNoDeadline) = 0;
 
   // These post one receive per peer and wait for all of them.
   std::vector<Bytes> receive_messages(std::span<const PartitionId> peers, Lane lane, uint8_t tag);
   Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag);
+
+  // Starts the thread that receives on Lane::kQuorum, at most once. The destructor aborts its waits and joins
+  // it. `body` must not throw.
+  virtual void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) = 0;
 
   // Makes every current and later wait throw.
   virtual void abort_transport() = 0;
