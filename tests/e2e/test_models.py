@@ -101,7 +101,7 @@ def compute_loss(task, scores, labels, class_weights=None):
     return losses[~labels.isnan()].mean()
 
 
-def train_reference(model, run, graph, class_weights=None):
+def train_reference(model, run, graph, class_weights=None, learning_rates=None):
     """Trains `model` in PyTorch with the settings of `run`, and returns its losses."""
     config = run.read_summary()["config"]
     optimizer = torch.optim.Adam(
@@ -109,7 +109,9 @@ def train_reference(model, run, graph, class_weights=None):
     )
     schedule = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, config["steps"])
     losses = []
-    for _ in range(config["steps"]):
+    for step in range(config["steps"]):
+        if learning_rates:
+            optimizer.param_groups[0]["lr"] = learning_rates[step]
         optimizer.zero_grad()
         scores = compute_scores(model, run, graph)[graph.train_index]
         loss = compute_loss(
@@ -179,6 +181,43 @@ def test_optimizer_options_from_initial_weights_match_pytorch(model_name, datase
     run = run_job(dataset, *flags, "--max-gradient-norm", 0.3, "--learning-rate-schedule", "cosine")
 
     assert run.read_losses() == pytest.approx(train_reference(model, run, graph), rel=2e-4)
+
+
+def test_a_resumed_job_keeps_its_moments_at_a_lower_learning_rate(
+    datasets, run_job, shared_cluster, tmp_path
+):
+    graph, dataset = datasets["multiclass"]
+    model = torch_models.load_model(run_job(dataset, *EXACT, "--steps", 0).path)
+    job_id = shared_cluster.submit_job(dataset, 4, *EXACT, "--steps", 5, "--learning-rate", 0.02)
+    first = shared_cluster.finish_job(job_id, tmp_path / "first", "--checkpoint")
+    flags = ("--steps", 10, "--learning-rate", 0.002)
+
+    for rate in (-1, "nan"):
+        result = shared_cluster.run_command(
+            "resume", job_id, "--steps=10", f"--learning-rate={rate}", exit_status=1
+        )
+        assert "learning_rate" in result.stderr
+    shared_cluster.run_command("resume", job_id, *flags)
+    run = shared_cluster.finish_job(job_id, tmp_path / "resumed")
+
+    expected = train_reference(model, run, graph, learning_rates=[0.02] * 5 + [0.002] * 5)
+    assert run.read_losses() == pytest.approx(expected, rel=1e-4)
+    assert run_job(dataset, "--resume-from", first.path, *flags).read_digest() == run.read_digest()
+
+
+@pytest.mark.parametrize("rates", [(0.05, 0.005), (0.005, 0.05)])
+def test_the_learning_rate_may_change_during_the_warm_up_of_stale_rows(
+    rates, datasets, shared_cluster, tmp_path
+):
+    job_id = shared_cluster.submit_job(
+        datasets["multiclass"][1], 4, "--steps", 3, "--learning-rate", rates[0]
+    )
+    shared_cluster.run_command("wait", job_id)
+
+    shared_cluster.run_command("resume", job_id, "--steps", 60, "--learning-rate", rates[1])
+
+    losses = shared_cluster.finish_job(job_id, tmp_path / "run").read_losses()
+    assert losses[-1] < losses[0] / 4
 
 
 @pytest.mark.parametrize("model_name", MODEL_FLAGS)

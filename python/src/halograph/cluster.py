@@ -135,9 +135,12 @@ class Job:
         """Stops the job. Steps after its saved checkpoint are lost."""
         self._cluster._run_command("cancel", self.job_id, {})
 
-    def resume_job(self, *, steps: int | None = None, workers: int | None = None) -> None:
-        """Continues a cancelled or failed job, or extends a finished one to `steps` in all."""
-        self._cluster._run_command("resume", self.job_id, {"steps": steps, "workers": workers})
+    def resume_job(self, **options: object) -> None:
+        """Continues a cancelled or failed job, or extends a finished one to `steps` in all.
+
+        `options` are the flags of `halograph resume`, such as `steps`, `workers` and `learning_rate`.
+        """
+        self._cluster._run_command("resume", self.job_id, options)
 
     def delete_job(self) -> None:
         """Deletes a job that has ended, with its checkpoints and results."""

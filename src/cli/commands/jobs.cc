@@ -26,6 +26,7 @@ struct JobCommandFlags {
   bool is_quiet = false;
   std::optional<double> timeout_seconds;
   std::optional<int64_t> step_count;
+  std::optional<double> learning_rate;
   int worker_count = 0;
 
   int64_t list_limit = INT64_MAX;
@@ -138,6 +139,9 @@ void resume_job(ApiClient& client, const JobCommandFlags& flags) {
   if (flags.step_count) {
     body["steps"] = *flags.step_count;
   }
+  if (flags.learning_rate) {
+    body["learning_rate"] = *flags.learning_rate;
+  }
   if (flags.worker_count > 0) {
     body["workers"] = flags.worker_count;
   }
@@ -214,6 +218,7 @@ void add_job_commands(CLI::App& app) {
   CLI::App* resume =
       add_command("resume", "Continue a cancelled or failed job, or extend a finished one", resume_job);
   resume->add_option("--steps", flags->step_count, "The new total number of steps");
+  resume->add_option("--learning-rate", flags->learning_rate, "The learning rate of the remaining steps");
   add_workers_flag(*resume, flags->worker_count);
 
   add_command("delete", "Delete a job that has ended, with its checkpoints and results", delete_job);

@@ -155,6 +155,7 @@ std::span<const Route> get_routes() {
        .handle_call = handle_resume_job,
        .summary = "Continue a job that has ended from its saved step",
        .body_fields = {{"steps", "integer", "New total number of steps"},
+                       {"learning_rate", "number", "Learning rate of the remaining steps"},
                        {"workers", "integer", "New number of partitions"}}},
       {.method = "POST",
        .path = "/v1/uploads",

@@ -231,8 +231,12 @@ ApiResponse handle_submit_job(ApiCall& call) {
 
 ApiResponse handle_resume_job(ApiCall& call) {
   const Instant request_time = call.get_environment().runtime.get_time();
-  const json body = call.parse_json_body({"steps", "workers"});
+  const json body = call.parse_json_body({"steps", "learning_rate", "workers"});
   const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
+  if (body.contains("learning_rate") && !body.at("learning_rate").is_number()) {
+    throw_error(ErrorCode::kInvalidArgument, "learning_rate has type {}, expected a finite number",
+                body.at("learning_rate").type_name());
+  }
   proto::JobRecord record;
   JobConfig config;
   JobConfig predicted_config;
@@ -240,6 +244,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     const Job& job = call.get_owned_job(state);
     json settings = format_job_config(job.config);
     settings["steps"] = get_json_integer(body, "steps", 0, INT32_MAX).value_or(job.config.steps);
+    settings["learning_rate"] = body.value("learning_rate", job.config.learning_rate);
     config = parse_job_config(settings);
     require_resumable(job, config);
     record = job.record;
@@ -268,8 +273,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     *job.record.mutable_layout() = layout;
     enqueue_job(state, job, request_time);
     add_job_event(state, job,
-                  fmt::format("resumed by {} for {} steps on {} workers", call.get_caller().name(),
-                              config.steps, partition_count));
+                  fmt::format("resumed by {} for {} steps on {} workers, with learning rate {} from step {}",
+                              call.get_caller().name(), config.steps, partition_count, config.learning_rate,
+                              get_committed_step(job)));
     revise_manifest(state, job);
   });
   return make_json_response({{"job_id", record.job_id()}});
