@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "checkpoint/manifest.h"
+#include "common/backoff.h"
 #include "common/pages.h"
 
 namespace halograph {
@@ -63,11 +64,9 @@ struct CheckpointWriter::PendingCheckpoint {
   // Only the writer's thread uses these.
   bool is_archive_finished = false;
   Instant archive_deadline = kNoDeadline;
-  Duration retry_delay = kMinRetryDelay;
+  int64_t failure_count = 0;
 
-  Duration take_retry_delay() {
-    return std::exchange(retry_delay, std::min(2 * retry_delay, kMaxRetryDelay));
-  }
+  Duration take_retry_delay() { return compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count++); }
 
   void encode_pieces(const PieceList& added_pieces) const {
     for (const auto& pending : added_pieces) {
@@ -129,6 +128,7 @@ void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
                          [](const auto& pending) { return is_history_piece_name(pending->input.name); });
   }
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
+  session_->status.begun_step = step;
 }
 
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {

@@ -30,6 +30,7 @@ struct PiecePayload {
 
 struct CheckpointStatus {
   std::optional<proto::Receipt> receipt;  // the latest one of the generation
+  Step begun_step = 0;                    // of the latest begin_checkpoint
   // The latest step whose pieces the writer has tried to store at least once, or -1.
   Step attempted_step = -1;
   std::string error;

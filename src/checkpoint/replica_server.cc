@@ -10,6 +10,11 @@ constexpr uint64_t kMaxReadBytes = uint64_t{8} << 20;
 // replica at once. A larger one would delay other requests; its reader and the scrubber verify it.
 constexpr uint64_t kMaxEagerVerificationBytes = uint64_t{256} << 20;
 
+bool is_earlier_version(const proto::Piece& piece, const proto::Piece& successor) {
+  return piece.name() == successor.name() &&
+         std::pair(piece.generation(), piece.step()) < std::pair(successor.generation(), successor.step());
+}
+
 }  // namespace
 
 ReplicaServer::ReplicaServer(Network& network, Runtime& runtime, ReplicaStore& store)
@@ -98,6 +103,11 @@ void ReplicaServer::write_chunk(const proto::ReplicaRequest& request) {
   }
   std::unique_ptr<PieceWriter> writer = entry ? std::move(entry.mapped().writer) : nullptr;
   if (request.offset() == 0) {
+    // The sender has abandoned any earlier checkpoint, whose partial file would take this one's space.
+    std::erase_if(uploads_, [&](const auto& upload) {
+      return upload.first.parent_path() == path.parent_path() &&
+             is_earlier_version(upload.second.writer->get_piece(), request.piece());
+    });
     if (uploads_.size() >= kMaxUploadCount) {
       throw_error(ErrorCode::kResourceExhausted, "write {}: {} uploads are already open", path.native(),
                   uploads_.size());

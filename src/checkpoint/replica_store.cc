@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kStoreBlockBytes = size_t{16} << 20;
 constexpr uint64_t kMinUncachedBytes = uint64_t{4} << 20;
+constexpr size_t kRecentJobCount = 4;
 
 }  // namespace
 
@@ -21,12 +22,14 @@ ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path direct
       load_job(job_id);
     }
   }
+  changed_job_ids_.clear();
   notify_change_ = std::move(notify_change);
 }
 
 void ReplicaStore::load_job(const std::string& job_id) {
   const std::filesystem::path directory = get_directory(job_id);
   Job& job = jobs_[job_id];
+  unflushed_job_ids_.insert(job_id);
   // The previous process may have ended between a rename and its sync.
   for (const proto::Piece& piece : list_piece_files(file_system_, directory)) {
     job.unsynced_files.emplace(get_piece_file_name(piece), piece);
@@ -72,7 +75,7 @@ void ReplicaStore::sync_files(const std::string& job_id) {
       load_manifest(job_id, piece);
     }
   }
-  publish_change();
+  publish_change(job_id);
 }
 
 void ReplicaStore::load_manifest(const std::string& job_id, const proto::Piece& piece) {
@@ -94,6 +97,7 @@ void ReplicaStore::create_job_directory(const std::string& job_id) {
   create_durable_directory(file_system_, get_directory(job_id));
   const std::lock_guard lock(mutex_);
   jobs_[job_id].has_durable_directory = true;
+  changed_job_ids_.insert(job_id);
 }
 
 std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_id,
@@ -128,13 +132,14 @@ void ReplicaStore::commit_piece(const std::string& job_id, PieceWriter& writer) 
   } catch (const Error&) {
     const std::lock_guard lock(mutex_);
     jobs_[job_id].unsynced_files.emplace(get_piece_file_name(piece), piece);
+    unflushed_job_ids_.insert(job_id);
     throw;
   }
   {
     const std::lock_guard lock(mutex_);
     jobs_[job_id].inventory.add_piece(piece);
   }
-  publish_change();
+  publish_change(job_id);
 }
 
 void ReplicaStore::store_piece(const std::string& job_id, const EncodedPiece& encoded,
@@ -229,6 +234,7 @@ void ReplicaStore::raise_manifest(const proto::Manifest& manifest) {
   validate_job_id(manifest.job_id());
   std::unique_lock lock(mutex_);
   if (jobs_[manifest.job_id()].inventory.raise_manifest(manifest)) {
+    unflushed_job_ids_.insert(manifest.job_id());
     lock.unlock();
     raise_generation(manifest.job_id(), manifest.generation());
   }
@@ -239,11 +245,21 @@ void ReplicaStore::raise_generation(const std::string& job_id, Generation genera
   std::unique_lock lock(mutex_);
   if (jobs_[job_id].inventory.raise_generation(generation)) {
     lock.unlock();
-    publish_change();
+    publish_change(job_id);
   }
 }
 
 void ReplicaStore::flush_metadata(const std::string& job_id) {
+  try {
+    write_metadata(job_id);
+  } catch (const Error&) {
+    const std::lock_guard lock(mutex_);
+    unflushed_job_ids_.insert(job_id);
+    throw;
+  }
+}
+
+void ReplicaStore::write_metadata(const std::string& job_id) {
   sync_files(job_id);
   std::unique_lock lock(mutex_);
   const auto job = jobs_.find(job_id);
@@ -272,7 +288,7 @@ void ReplicaStore::apply_retention(const proto::Retention& retention) {
     lock.lock();
     jobs_.erase(retention.job_id());
     lock.unlock();
-    publish_change();
+    publish_change(retention.job_id());
   }
 }
 
@@ -298,12 +314,21 @@ void ReplicaStore::delete_pieces(
     }
   }
   if (!file_names.empty()) {
-    publish_change();
+    publish_change(job_id);
   }
 }
 
-void ReplicaStore::publish_change() {
-  ++inventory_version_;
+void ReplicaStore::publish_change(const std::string& job_id) {
+  {
+    const std::lock_guard lock(mutex_);
+    changed_job_ids_.insert(job_id);
+    unflushed_job_ids_.insert(job_id);
+    std::erase(recent_job_ids_, job_id);
+    recent_job_ids_.push_back(job_id);
+    if (recent_job_ids_.size() > kRecentJobCount) {
+      recent_job_ids_.pop_front();
+    }
+  }
   if (notify_change_) {
     notify_change_();
   }
@@ -316,21 +341,15 @@ Generation ReplicaStore::get_highest_generation(const std::string& job_id) const
 }
 
 Step ReplicaStore::get_highest_manifest_step(const std::string& job_id) const {
+  const std::optional<proto::Manifest> manifest = get_manifest(job_id);
+  return manifest ? manifest->step() : -1;
+}
+
+std::optional<proto::Manifest> ReplicaStore::get_manifest(const std::string& job_id) const {
   const std::lock_guard lock(mutex_);
   const auto job = jobs_.find(job_id);
   const proto::Manifest* manifest = job == jobs_.end() ? nullptr : job->second.inventory.get_manifest();
-  return manifest != nullptr ? manifest->step() : -1;
-}
-
-std::vector<proto::Manifest> ReplicaStore::get_manifests() const {
-  const std::lock_guard lock(mutex_);
-  std::vector<proto::Manifest> manifests;
-  for (const auto& [job_id, job] : jobs_) {
-    if (const proto::Manifest* manifest = job.inventory.get_manifest()) {
-      manifests.push_back(*manifest);
-    }
-  }
-  return manifests;
+  return manifest != nullptr ? std::optional(*manifest) : std::nullopt;
 }
 
 std::vector<proto::StoredJob> ReplicaStore::get_inventory() const {
@@ -343,22 +362,36 @@ std::vector<proto::StoredJob> ReplicaStore::get_inventory() const {
   return inventory;
 }
 
-std::vector<std::string> ReplicaStore::get_job_ids() const {
+void ReplicaStore::take_inventory_changes(proto::Heartbeat& heartbeat) {
   const std::lock_guard lock(mutex_);
-  std::vector<std::string> job_ids;
-  job_ids.reserve(jobs_.size());
-  for (const auto& [job_id, job] : jobs_) {
-    job_ids.push_back(job_id);
+  for (const std::string& job_id : std::exchange(changed_job_ids_, {})) {
+    if (const auto job = jobs_.find(job_id); job != jobs_.end()) {
+      *heartbeat.add_stored_jobs() = job->second.inventory.describe_job(job_id);
+    } else {
+      heartbeat.add_removed_job_ids(job_id);
+    }
   }
-  return job_ids;
 }
 
-std::vector<StoredPiece> ReplicaStore::get_all_pieces() const {
+std::set<std::string> ReplicaStore::take_unflushed_job_ids() {
   const std::lock_guard lock(mutex_);
+  return std::exchange(unflushed_job_ids_, {});
+}
+
+std::vector<StoredPiece> ReplicaStore::select_pieces_to_verify(std::string& cursor, size_t job_count) const {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> job_ids(recent_job_ids_.begin(), recent_job_ids_.end());
+  for (size_t count = std::min(job_count, jobs_.size()); count > 0; --count) {
+    const auto next_job = jobs_.upper_bound(cursor);
+    cursor = (next_job != jobs_.end() ? next_job : jobs_.begin())->first;
+    job_ids.insert(cursor);
+  }
   std::vector<StoredPiece> pieces;
-  for (const auto& [job_id, job] : jobs_) {
-    for (const auto& [file_name, piece] : job.inventory.get_files()) {
-      pieces.push_back({job_id, piece});
+  for (const std::string& job_id : job_ids) {
+    if (const auto job = jobs_.find(job_id); job != jobs_.end()) {
+      for (const auto& [file_name, piece] : job->second.inventory.get_files()) {
+        pieces.push_back({job_id, piece});
+      }
     }
   }
   return pieces;

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "checkpoint/job_inventory.h"
 #include "checkpoint/piece_writer.h"
@@ -60,14 +62,17 @@ class ReplicaStore {
   Generation get_highest_generation(const std::string& job_id) const;
   // Returns -1 without a manifest.
   Step get_highest_manifest_step(const std::string& job_id) const;
-  std::vector<proto::Manifest> get_manifests() const;
+  std::optional<proto::Manifest> get_manifest(const std::string& job_id) const;
 
-  // Rises with every change of get_inventory().
-  uint64_t get_inventory_version() const { return inventory_version_; }
   std::vector<proto::StoredJob> get_inventory() const;
-  std::vector<std::string> get_job_ids() const;
-  // Includes the files of manifests and generations.
-  std::vector<StoredPiece> get_all_pieces() const;
+  // Sets stored_jobs and removed_job_ids to the changes of the inventory since the previous call.
+  void take_inventory_changes(proto::Heartbeat& heartbeat);
+  // The jobs for which flush_metadata may have work. A job is listed again after a change or a failed flush.
+  std::set<std::string> take_unflushed_job_ids();
+
+  // The files of the few jobs that changed last, and of the `job_count` jobs after `cursor`, which advances
+  // and wraps around. Includes the files of manifests and generations.
+  std::vector<StoredPiece> select_pieces_to_verify(std::string& cursor, size_t job_count) const;
 
  private:
   struct Job {
@@ -89,15 +94,18 @@ class ReplicaStore {
   // Removes the selected pieces from the inventory, then deletes their files.
   void delete_pieces(const std::string& job_id,
                      const std::function<bool(const JobInventory&, const proto::Piece&)>& is_selected);
-  void publish_change();
+  void publish_change(const std::string& job_id);
+  void write_metadata(const std::string& job_id);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
   std::function<void()> notify_change_;
-  std::atomic<uint64_t> inventory_version_ = 0;
   std::atomic<uint64_t> writer_count_ = 0;
   mutable std::mutex mutex_;
   std::map<std::string, Job> jobs_;
+  std::set<std::string> changed_job_ids_;
+  std::set<std::string> unflushed_job_ids_;
+  std::deque<std::string> recent_job_ids_;  // the latest change last
 };
 
 }  // namespace halograph

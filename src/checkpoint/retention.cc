@@ -10,8 +10,11 @@ bool is_checkpoint_obsolete(const proto::Piece& piece, const proto::Retention& r
   const bool is_retained = std::ranges::any_of(retention.retained(), [&](const proto::CheckpointId& id) {
     return id.step() == piece.step() && id.generation() == piece.generation();
   });
-  return !is_retained &&
-         (piece.step() < retention.saved_step() || piece.generation() < retention.generation());
+  // The checkpoint that replaces an abandoned one takes over its history pieces.
+  const bool is_abandoned = piece.generation() == retention.generation() &&
+                            piece.step() < retention.min_pending_step() && !is_history_piece(piece);
+  return !is_retained && (is_abandoned || piece.step() < retention.saved_step() ||
+                          piece.generation() < retention.generation());
 }
 
 bool is_deletable(const proto::Piece& piece, const proto::Retention& retention) {

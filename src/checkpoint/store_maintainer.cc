@@ -10,7 +10,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 1s;
-// A pass over the store starts this long after the previous one, or later if that one takes longer.
+// A pass of size checks or of the scrub covers the jobs that changed last and this many others, so its work
+// does not grow with the number of finished jobs.
+constexpr size_t kJobsPerPass = 16;
+// A pass of the scrub starts this long after the previous one, or later if that one takes longer.
 constexpr Duration kScrubInterval = 5s;
 // About 0.2% of one core. A lab-sized partition with its replica, some 10 GB, takes 40 minutes.
 constexpr double kScrubBytesPerSecond = 4 << 20;
@@ -58,7 +61,7 @@ Instant StoreMaintainer::maintain_metadata() {
       metadata_log_.log_warning(fmt::format("maintain stored checkpoints: {}", error.what()));
     }
   };
-  for (const std::string& job_id : store_.get_job_ids()) {
+  for (const std::string& job_id : store_.take_unflushed_job_ids()) {
     run_logged([&] { store_.flush_metadata(job_id); });
   }
   std::unique_lock lock(mutex_);
@@ -75,7 +78,7 @@ Instant StoreMaintainer::maintain_metadata() {
 }
 
 void StoreMaintainer::verify_sizes() {
-  for (const auto& [job_id, piece] : store_.get_all_pieces()) {
+  for (const auto& [job_id, piece] : store_.select_pieces_to_verify(size_check_cursor_, kJobsPerPass)) {
     try {
       store_.verify_size(job_id, piece);
     } catch (const Error& error) {
@@ -90,7 +93,7 @@ Instant StoreMaintainer::maintain_replicas() {
   execute_copy_orders();
   if (runtime_.get_time() >= next_scrub_time_) {
     next_scrub_time_ = runtime_.get_time() + kScrubInterval;
-    for (const StoredPiece& stored : store_.get_all_pieces()) {
+    for (const StoredPiece& stored : store_.select_pieces_to_verify(scrub_cursor_, kJobsPerPass)) {
       scrub_piece(stored);
     }
   }

@@ -38,9 +38,11 @@ class StoreMaintainer {
 
   LogLimiter metadata_log_;
   Instant next_size_check_time_{};
+  std::string size_check_cursor_;
 
   LogLimiter replica_log_;
   Instant next_scrub_time_{};
+  std::string scrub_cursor_;
 
   BackgroundLoop metadata_loop_;
   BackgroundLoop replica_loop_;

@@ -31,16 +31,18 @@ MeshMembership get_membership(const proto::Assignment& assignment) {
 
 }  // namespace
 
-JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment, ReplicaStore& store,
+JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment,
+                     FileSystem& worker_file_system, FileSystem& archive_file_system, ReplicaStore& store,
                      CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
                      std::function<void()> notify_change)
     : options_(options),
       environment_(environment),
+      archive_file_system_(archive_file_system),
       store_(store),
       checkpoint_writer_(checkpoint_writer),
       shard_loader_(shard_loader),
       notify_change_(std::move(notify_change)),
-      trace_writer_(environment.file_system, options.directory),
+      trace_writer_(worker_file_system, options.directory),
       connection_pool_(environment.network),
       loop_(environment.runtime, "training") {
   loop_.start_loop([this] { return run_latest_assignment(); });
@@ -209,7 +211,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     *manifest.mutable_partition_map() = assignment.partition_map();
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
-    destination.archive.emplace(environment_.file_system, config.archive_directory, std::move(manifest),
+    destination.archive.emplace(archive_file_system_, config.archive_directory, std::move(manifest),
                                 assignment.partition(), config.keep_checkpoints);
   }
   return destination;
@@ -231,6 +233,7 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
     report.set_phase(proto::RunReport::FAILED);
     report.set_error(message);
     report.set_is_error_permanent(is_permanent_error(error));
+    report.set_is_dataset_damaged(dynamic_cast<const DamagedDatasetError*>(&error) != nullptr);
   });
   notify_change_();
 }

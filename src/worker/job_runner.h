@@ -14,7 +14,8 @@ namespace halograph {
 // thread. The references must outlive the runner.
 class JobRunner {
  public:
-  JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment, ReplicaStore& store,
+  JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment,
+            FileSystem& worker_file_system, FileSystem& archive_file_system, ReplicaStore& store,
             CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
             std::function<void()> notify_change);
   ~JobRunner();
@@ -50,6 +51,7 @@ class JobRunner {
 
   const WorkerOptions& options_;
   const WorkerEnvironment& environment_;
+  FileSystem& archive_file_system_;
   ReplicaStore& store_;
   CheckpointWriter& checkpoint_writer_;
   ShardLoader& shard_loader_;

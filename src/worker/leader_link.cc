@@ -65,6 +65,10 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
     disconnect_coordinator(coordinator);
     return std::nullopt;
   }
+  if (directive.request_inventory()) {
+    coordinator.has_requested_inventory = needs_heartbeat_ = true;
+    return std::nullopt;
+  }
   if (directive.leader_term() < highest_term_) {
     leader_ = leader_ == &coordinator ? nullptr : leader_;
     return std::nullopt;
@@ -73,7 +77,6 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
     spdlog::info("following the leader at {} in term {}", coordinator.address, directive.leader_term());
     leader_ = &coordinator;
     highest_term_ = directive.leader_term();
-    coordinator.sent_inventory_version.reset();
     needs_heartbeat_ = true;
   }
   last_directive_time_ = coordinator.last_activity_time;
@@ -102,26 +105,24 @@ void LeaderLink::disconnect_coordinator(Coordinator& coordinator) {
   if (coordinator.connection) {
     std::exchange(coordinator.connection, nullptr)->close_connection();
   }
-  coordinator.sent_inventory_version.reset();
+  coordinator.has_requested_inventory = false;
   if (leader_ == &coordinator) {
     spdlog::info("disconnected from the leader at {}", coordinator.address);
     leader_ = nullptr;
   }
 }
 
-void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat, uint64_t inventory_version,
+void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
                                 const std::function<void(proto::Heartbeat&)>& add_inventory) {
   needs_heartbeat_ = false;
   heartbeat.set_highest_leader_term(highest_term_);
-  // A follower discards inventories and may become the leader at any moment.
-  if (!has_leader() || leader_->sent_inventory_version != inventory_version) {
-    add_inventory(heartbeat);
-  }
   const auto message = std::make_shared<const Bytes>(heartbeat.SerializeAsString());
   for (Coordinator& coordinator : coordinators_) {
-    if (coordinator.connection) {
+    if (std::exchange(coordinator.has_requested_inventory, false)) {
+      add_inventory(heartbeat);
+      coordinator.connection->send_message(heartbeat.SerializeAsString());
+    } else if (coordinator.connection) {
       coordinator.connection->send_message(message);
-      coordinator.sent_inventory_version = inventory_version;
     }
   }
 }

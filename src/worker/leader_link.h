@@ -25,9 +25,9 @@ class LeaderLink {
   // Returns the leader's new directives in order, and opens and closes connections as needed.
   std::vector<proto::Directive> receive_directives();
 
-  // Sends `heartbeat` on every open connection. `add_inventory` is applied for those that may not have seen
-  // `inventory_version`.
-  void send_heartbeat(proto::Heartbeat heartbeat, uint64_t inventory_version,
+  // Sends `heartbeat` on every open connection. `add_inventory` is applied for a coordinator that has
+  // requested the inventory.
+  void send_heartbeat(proto::Heartbeat heartbeat,
                       const std::function<void(proto::Heartbeat&)>& add_inventory);
 
   // Whether a leader has spoken within a quarter of the failure timeout.
@@ -47,7 +47,7 @@ class LeaderLink {
     std::string address;
     std::shared_ptr<Connection> connection;
     Instant last_activity_time{};  // of opening, closing or receiving
-    std::optional<uint64_t> sent_inventory_version;
+    bool has_requested_inventory = false;
     bool has_refused = false;
   };
 

@@ -55,8 +55,8 @@ LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, Threa
     }
     return {info, dataset->read_shards(get_partition_shards(map, assignment.partition()), pool)};
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kCorruption) {
-      throw Error(ErrorCode::kConflict, error.what());
+    if (error.get_code() == ErrorCode::kCorruption || error.get_code() == ErrorCode::kConflict) {
+      throw DamagedDatasetError(error.what());
     }
     throw;
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/background_loop.h"
+#include "common/error.h"
 #include "worker/worker_environment.h"
 
 namespace halograph {
@@ -11,6 +12,12 @@ namespace halograph {
 struct LoadedShards {
   DatasetInfo dataset;
   ShardData data;
+};
+
+// The dataset, as this machine sees it, is damaged or differs from the job's.
+class DamagedDatasetError : public Error {
+ public:
+  explicit DamagedDatasetError(const std::string& message) : Error(ErrorCode::kCorruption, message) {}
 };
 
 // Throws kInvalidArgument unless the assignment's partition is in its map.
@@ -23,7 +30,7 @@ class ShardLoader {
   ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
               std::function<void()> notify_change);
 
-  // Takes the prefetched shards if they are the right ones. Throws kConflict if the dataset has changed.
+  // Takes the prefetched shards if they are the right ones. Throws DamagedDatasetError.
   LoadedShards load_shards(const proto::Assignment& assignment, ThreadPool& pool);
 
   // Starts to read the shards of `upcoming`, unless that has been done. Never blocks.

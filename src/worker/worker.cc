@@ -9,6 +9,7 @@
 #include "worker/job_runner.h"
 #include "worker/leader_link.h"
 #include "worker/machine_list_store.h"
+#include "worker/storage_monitor.h"
 
 namespace halograph {
 namespace {
@@ -30,6 +31,9 @@ WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& e
   return options;
 }
 
+// All workers use the dataset and the archive at once, so those may answer more slowly than a local disk.
+Duration get_shared_storage_timeout(const WorkerOptions& options) { return 3 * options.failure_timeout; }
+
 bool has_archive_directory(const proto::Assignment& assignment) {
   const auto config = nlohmann::json::parse(assignment.config_json(), nullptr, /*allow_exceptions=*/false);
   return config.is_object() && !config.value("archive_directory", "").empty();
@@ -46,13 +50,17 @@ class Worker::Implementation {
         runtime_(environment_.runtime),
         shutdown_condition_(runtime_.make_condition_variable()),
         loop_(runtime_, "control"),
-        store_(environment_.file_system, options_.directory, make_notifier()),
-        machine_list_(runtime_, environment_.file_system, options_.directory / kMachineListName),
+        storage_(environment_.file_system, runtime_, options_.directory, options_.failure_timeout,
+                 make_notifier()),
+        archive_file_system_(environment_.file_system, runtime_, get_shared_storage_timeout(options_)),
+        store_(storage_.get_file_system(), options_.directory, make_notifier()),
+        machine_list_(runtime_, storage_.get_file_system(), options_.directory / kMachineListName),
         server_(environment_.network, runtime_, store_),
         maintainer_(environment_.network, runtime_, store_, options_.failure_timeout),
         checkpoint_writer_(environment_.network, runtime_, store_, options_.failure_timeout, make_notifier()),
         shard_loader_(environment_, options_.directory / kDatasetCacheName, make_notifier()),
-        runner_(options_, environment_, store_, checkpoint_writer_, shard_loader_, make_notifier()),
+        runner_(options_, environment_, storage_.get_file_system(), archive_file_system_, store_,
+                checkpoint_writer_, shard_loader_, make_notifier()),
         link_(environment_.network, runtime_, options_.coordinator_addresses, options_.failure_timeout,
               [this] { loop_.wake_loop(); }) {
     loop_.start_loop([this] { return run_control_iteration(); });
@@ -112,7 +120,7 @@ class Worker::Implementation {
 
   void apply_directive(proto::Directive directive) {
     if (directive.request_stored_manifests()) {
-      are_manifests_requested_ = true;
+      requested_manifest_job_ids_ = directive.requested_manifest_job_ids();
       has_unreported_change_ = true;
     }
     if (directive.keep_previous()) {
@@ -170,19 +178,24 @@ class Worker::Implementation {
     if (run_) {
       *heartbeat.mutable_run() = make_run_report();
     }
-    const auto add_inventory = [&](proto::Heartbeat& message) {
+    storage_.fill_heartbeat(heartbeat);
+    store_.take_inventory_changes(heartbeat);
+    *heartbeat.mutable_machine_list() = machine_list_.get_list(requested_manifest_job_ids_.has_value());
+    if (const auto job_ids = std::exchange(requested_manifest_job_ids_, std::nullopt)) {
+      for (const std::string& job_id : *job_ids) {
+        if (std::optional<proto::Manifest> manifest = store_.get_manifest(job_id)) {
+          *heartbeat.add_stored_manifests() = std::move(*manifest);
+        }
+      }
+    }
+    link_.send_heartbeat(std::move(heartbeat), [&](proto::Heartbeat& message) {
       message.set_has_inventory(true);
+      message.clear_stored_jobs();
+      message.clear_removed_job_ids();
       for (proto::StoredJob& job : store_.get_inventory()) {
         *message.add_stored_jobs() = std::move(job);
       }
-    };
-    *heartbeat.mutable_machine_list() = machine_list_.get_list(are_manifests_requested_);
-    if (std::exchange(are_manifests_requested_, false)) {
-      for (proto::Manifest& manifest : store_.get_manifests()) {
-        *heartbeat.add_stored_manifests() = std::move(manifest);
-      }
-    }
-    link_.send_heartbeat(std::move(heartbeat), store_.get_inventory_version(), add_inventory);
+    });
   }
 
   proto::RunReport make_run_report() {
@@ -193,6 +206,7 @@ class Worker::Implementation {
     if (status.receipt) {
       *report.mutable_receipt() = *status.receipt;
     }
+    report.set_begun_checkpoint_step(status.begun_step);
     report.set_checkpoint_error(status.error);
     report.set_failed_replica_target(status.failed_replica_target);
     report.set_archive_error(status.archive_error);
@@ -241,6 +255,8 @@ class Worker::Implementation {
 
   // Declared before the components, whose threads wake it until they are destroyed.
   BackgroundLoop loop_;
+  StorageMonitor storage_;
+  DeadlineFileSystem archive_file_system_;
   ReplicaStore store_;
   MachineListStore machine_list_;
   ReplicaServer server_;
@@ -255,7 +271,7 @@ class Worker::Implementation {
   std::shared_ptr<RunState> run_;
   Instant last_heartbeat_time_{};
   Instant archive_exit_time_ = kNoDeadline;
-  bool are_manifests_requested_ = false;
+  std::optional<google::protobuf::RepeatedPtrField<std::string>> requested_manifest_job_ids_;
 };
 
 Worker::Worker(WorkerOptions options, WorkerEnvironment environment)

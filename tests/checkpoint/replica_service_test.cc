@@ -117,7 +117,7 @@ TEST_F(ReplicaServiceTest, SurvivesMutatedRequests) {
     }
     EXPECT_LE(send_raw_request(message).data().size(), model.piece.byte_count());
   }
-  EXPECT_EQ(remote_.store.get_all_pieces().size(), 1);
+  EXPECT_EQ(remote_.store.get_inventory().at(0).pieces_size(), 1);
   EXPECT_EQ(remote_.store.read_payload(kJobId, model.piece), model.payload);
 }
 
@@ -150,7 +150,7 @@ TEST_F(StoreMaintainerTest, NoticesAFlippedBitAndADeletedFileWithoutARead) {
   local_.store.store_piece(kJobId, cache_);
   local_.flip_bit(cache_);
   local_.file_system.remove_path("worker" / get_piece_path(kJobId, model.piece));
-  EXPECT_TRUE(wait_until([&] { return local_.store.get_all_pieces().empty(); }));
+  EXPECT_TRUE(wait_until([&] { return local_.store.get_inventory().at(0).pieces().empty(); }));
 }
 
 TEST_F(StoreMaintainerTest, RetriesAManifestUntilTheDiskAcceptsIt) {

@@ -200,7 +200,7 @@ TEST_F(ReplicaStoreTest, KeepsOnlyTheHighestManifestAndGeneration) {
   }
   EXPECT_EQ(list_files().size(), 2);
   lose_power();
-  EXPECT_EQ(store_->get_manifests().at(0).step(), 30);
+  EXPECT_EQ(store_->get_manifest(kJobId).value().step(), 30);
   EXPECT_EQ(store_->get_highest_generation(kJobId), 3);
 }
 

@@ -208,4 +208,17 @@ class LeaderTest : public testing::Test {
   std::map<std::string, proto::Heartbeat> heartbeats_;
 };
 
+// A job at step 0 on workers "a" and "b".
+class RunningJobTest : public LeaderTest {
+ protected:
+  RunningJobTest() {
+    start_workers({"a", "b"});
+    submit_job(2);
+    report_step("a", 0);
+    report_step("b", 0);
+  }
+
+  std::string get_reason() { return get_progress()["reason"]; }
+};
+
 }  // namespace halograph

@@ -1,6 +1,7 @@
 // The leader's decisions in orders of events that real processes rarely produce.
 #include <gmock/gmock.h>
 
+#include "checkpoint/retention.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/job_moves.h"
 #include "tests/coordinator/leader_fixture.h"
@@ -11,19 +12,6 @@ namespace {
 
 using testing::HasSubstr;
 using testing::SizeIs;
-
-// A job at step 0 on workers "a" and "b".
-class RunningJobTest : public LeaderTest {
- protected:
-  RunningJobTest() {
-    start_workers({"a", "b"});
-    submit_job(2);
-    report_step("a", 0);
-    report_step("b", 0);
-  }
-
-  std::string get_reason() { return get_progress()["reason"]; }
-};
 
 TEST_F(RunningJobTest, StepIsSavedOnlyAfterPiecesAndManifestAreOnTwoMachines) {
   const proto::Piece first_cache = take_checkpoint("a", 10);
@@ -48,6 +36,18 @@ TEST_F(RunningJobTest, SavedCheckpointIsRetainedUntilTheNextIsSaved) {
   store_ordered_manifest("b");
   EXPECT_EQ(get_directive("a").retentions(0).saved_step(), 20);
   EXPECT_THAT(get_directive("a").retentions(0).retained(), SizeIs(1));
+}
+
+TEST_F(RunningJobTest, CheckpointIsReleasedOnlyOnceItCanNeverBeCommitted) {
+  save_checkpoint(10);
+  const proto::Piece cache = take_checkpoint("a", 20);
+  edit_run("a").set_begun_checkpoint_step(21);
+  send_heartbeat("a");
+  EXPECT_FALSE(is_deletable(cache, get_directive("a").retentions(0)));
+  edit_run("b").set_begun_checkpoint_step(21);
+  send_heartbeat("b");
+  EXPECT_TRUE(is_deletable(cache, get_directive("a").retentions(0)));
+  EXPECT_FALSE(is_deletable(get_job().manifest->pieces(0), get_directive("a").retentions(0)));
 }
 
 TEST_F(RunningJobTest, ReplicaThatIsLostBeforeTheCommitIsCopiedAgain) {
@@ -205,43 +205,6 @@ TEST_F(RunningJobTest, CrashDuringAMoveAbandonsItAndFreesItsSpare) {
   EXPECT_EQ(get_progress()["generation"], 2);
   EXPECT_FALSE(get_directive("b").pause_at_checkpoint());
   EXPECT_EQ(state_.workers.at("c").job_id, "");
-}
-
-TEST_F(RunningJobTest, JobThatCrashesEveryWorkerBacksOffAndFreesItsWorkers) {
-  int crash_count = 0;
-  for (int second = 0; second < 3600; ++second) {
-    if (get_directive("b").job_id() == kJobId) {
-      report_step("b", 7);
-      start_workers({"b"});
-      ++crash_count;
-    }
-    advance_seconds(1);
-  }
-  EXPECT_EQ(crash_count, 13);
-  EXPECT_EQ(get_progress()["state"], "stalled");
-  EXPECT_THAT(get_reason(), HasSubstr("crashed 13 times without progress beyond step 7"));
-  submit_job(2, {}, "other");
-  EXPECT_EQ(get_directive("a").job_id(), "other");
-}
-
-TEST_F(RunningJobTest, CrashesWithProgressInBetweenCauseNoBackoff) {
-  for (Step step = 1; step <= 20; ++step) {
-    report_step("b", step);
-    // The second and third crash hit the recovery.
-    start_workers({"b", "a", "b"});
-    ASSERT_EQ(get_progress()["generation"], 1 + 3 * step);
-  }
-}
-
-TEST_F(RunningJobTest, CheckpointEndsACrashLoop) {
-  report_step("b", 50);
-  start_workers({"b", "b", "b", "b"});
-  EXPECT_EQ(get_progress()["state"], "stalled");
-  advance_seconds(5);
-  save_checkpoint(10);
-  start_workers({"b"});
-  EXPECT_EQ(get_progress()["state"], "recovering");
-  EXPECT_EQ(get_directive("b").job_id(), kJobId);
 }
 
 TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {

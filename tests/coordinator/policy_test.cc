@@ -145,9 +145,9 @@ TEST(ReplicaPlannerTest, TargetsAreOnOtherMachinesAndEvenlyLoaded) {
 }
 
 TEST(ReplicaPlannerTest, KeepsATargetUnlessItFailedOrLeft) {
-  const std::vector<ReplicaSource> sources = {{"a", "b1"}, {"a", "b1", "b1"}, {"b", "gone"}};
+  const std::vector<ReplicaSource> sources = {{"a", "b1"}, {"a", "b1", {"b1"}}, {"b", "gone"}};
   EXPECT_THAT(plan_replica_targets(sources, kCandidates), ElementsAre("b1", "b0", "a0"));
-  const std::vector<ReplicaSource> only_failed = {{"a", "b0", "b0"}};
+  const std::vector<ReplicaSource> only_failed = {{"a", "b0", {"b0"}}};
   EXPECT_THAT(plan_replica_targets(only_failed, std::span(kCandidates).first(3)), ElementsAre("b0"));
 }
 

@@ -147,8 +147,10 @@ TEST_F(WorkerRecoveryTest, RefusesToRestoreAStepBelowAStoredManifest) {
 
   start_generation(old_manifest);
   EXPECT_THAT(wait_for_failure(1).error(), HasSubstr("step 20 was saved"));
-  leader_->update_directive(
-      get_name(1), [](proto::Directive& directive) { directive.set_request_stored_manifests(true); });
+  leader_->update_directive(get_name(1), [](proto::Directive& directive) {
+    directive.set_request_stored_manifests(true);
+    directive.add_requested_manifest_job_ids(directive.job_id());
+  });
   ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).stored_manifests_size() == 1; }));
 }
 
@@ -161,7 +163,8 @@ TEST_F(WorkerRecoveryTest, AFailedRunLeavesTheWorkerUsable) {
   run_open_hook_ = [] { throw_error(ErrorCode::kCorruption, "a block has a wrong checksum"); };
   start_generation();
   for (const size_t index : members_) {
-    EXPECT_TRUE(wait_for_failure(index).is_error_permanent());
+    EXPECT_TRUE(wait_for_failure(index).is_dataset_damaged());
+    EXPECT_FALSE(wait_for_failure(index).is_error_permanent());
   }
   run_open_hook_ = [] {};
   start_generation();

@@ -39,7 +39,11 @@ class ScriptedLeader final : public ConnectionHandler {
     proto::Heartbeat heartbeat;
     check_invariant(heartbeat.ParseFromString(message), "a heartbeat is well-formed");
     WorkerRecord& record = workers_[heartbeat.worker().name()];
-    if (!heartbeat.has_inventory()) {
+    record.has_inventory =
+        heartbeat.has_inventory() || (record.has_inventory && record.connection == connection);
+    // The tests store one job, so any change replaces the whole inventory.
+    if (!heartbeat.has_inventory() && heartbeat.stored_jobs().empty() &&
+        heartbeat.removed_job_ids().empty()) {
       *heartbeat.mutable_stored_jobs() = record.heartbeat.stored_jobs();
     }
     record.heartbeat = std::move(heartbeat);
@@ -59,12 +63,14 @@ class ScriptedLeader final : public ConnectionHandler {
     std::shared_ptr<Connection> connection;
     proto::Heartbeat heartbeat;
     proto::Directive directive;
+    bool has_inventory = false;
   };
 
   void send_directive(const WorkerRecord& record) const {
     if (record.connection && !is_silent_ && term_ > 0) {
       proto::Directive directive = record.directive;
       directive.set_leader_term(term_);
+      directive.set_request_inventory(!record.has_inventory);
       record.connection->send_message(directive.SerializeAsString());
     }
   }

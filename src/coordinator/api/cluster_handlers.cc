@@ -8,6 +8,7 @@
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
 
 namespace halograph {
@@ -127,6 +128,7 @@ ApiResponse handle_list_workers(ApiCall& call) {
                          {"machine", worker.info.machine()},
                          {"address", worker.info.address()},
                          {"state", get_worker_state_name(state, worker)},
+                         {"exclusion_reason", get_exclusion_reason(worker)},
                          {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
                          {"partition", worker.partition ? json(*worker.partition) : json()},
                          {"core_count", worker.info.core_count()},
@@ -149,7 +151,12 @@ ApiResponse handle_drain_machine(ApiCall& call) {
 
 ApiResponse handle_undrain_machine(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
-  call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, false); });
+  call.access_state([&](ClusterState& state) {
+    set_machine_draining(state, machine, false);
+    for (const Worker* worker : list_machine_workers(state, machine)) {
+      clear_worker_faults(state, state.workers.at(worker->info.name()));
+    }
+  });
   return make_json_response({{"machine", machine}, {"is_drained", false}, {"reason", ""}});
 }
 

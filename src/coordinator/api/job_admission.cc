@@ -18,7 +18,7 @@ namespace halograph {
 namespace {
 
 // They bound the leader's memory and the size of the store.
-constexpr size_t kMaxJobCount = 10'000;
+constexpr size_t kMaxJobCount = 20'000;
 constexpr size_t kMaxUnfinishedJobsPerUser = 1000;
 
 // The settings that do not affect the steps already taken or the meaning of the saved state.

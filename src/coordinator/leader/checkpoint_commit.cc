@@ -46,8 +46,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   *manifest.mutable_partition_map() = job.record.layout().partition_map();
   manifest.set_config_json(job.record.config_json());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
-  job.failure_count = 0;
-  job.crash_loop = {};
+  job.failures = {};
   set_archive_error(state, job, find_archive_error(job, checkpoint.step()));
   if (manifest.is_final()) {
     job.generation.is_inherited = false;  // The final step is the highest.
@@ -72,10 +71,7 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   job.is_manifest_inherited = false;
   job.record.set_is_saved_step_unknown(false);
   if (job.manifest->generation() > 0) {
-    add_job_event(state, job, fmt::format("saved step {}", job.manifest->step()));
-  }
-  for (const auto& [worker, machine] : state.replicas.get_job_holders(job.record.job_id())) {
-    state.pending.outdated_workers.insert(worker);
+    add_job_event(state, job, fmt::format("{}{}", kSavedStepEventPrefix, job.manifest->step()));
   }
   mark_members_outdated(state, job);
   mark_job_changed(state, job);

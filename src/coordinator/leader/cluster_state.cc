@@ -12,6 +12,7 @@ constexpr size_t kMaxSourceCount = 4;
 // Together they keep a job's record far below the store's limit on a transaction.
 constexpr int kMaxEventCount = 200;
 constexpr size_t kMaxEventBytes = 600;
+constexpr int kMinRoutineEventCount = 20;
 
 }  // namespace
 
@@ -41,15 +42,23 @@ bool is_machine_draining(const ClusterState& state, const std::string& machine) 
   return std::ranges::count(state.record.draining_machines(), machine) > 0;
 }
 
-bool is_worker_usable(const ClusterState& state, const Worker& worker) {
+bool is_worker_in_service(const ClusterState& state, const Worker& worker) {
   return worker.status == WorkerStatus::kLive && !worker.is_shutting_down &&
          !is_machine_draining(state, worker.info.machine());
+}
+
+bool is_worker_faulty(const Worker& worker) {
+  return worker.faults.is_excluded || !worker.storage_error.empty();
+}
+
+bool is_worker_usable(const ClusterState& state, const Worker& worker) {
+  return is_worker_in_service(state, worker) && !is_worker_faulty(worker);
 }
 
 bool has_two_live_machines(const ClusterState& state) {
   const std::string* first_machine = nullptr;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status != WorkerStatus::kLive) {
+    if (worker.status != WorkerStatus::kLive || worker.has_storage_failed) {
       continue;
     }
     if (first_machine != nullptr && *first_machine != worker.info.machine()) {
@@ -88,10 +97,18 @@ void mark_job_changed(ClusterState& state, const Job& job) {
   const std::string& job_id = job.record.job_id();
   state.pending.changed_job_ids.insert(job_id);
   state.pending.outdated_job_ids.insert(job_id);
+  mark_retention_changed(state, job_id);
   if (is_job_unfinished(job)) {
     state.unfinished_job_ids.insert(job_id);
   } else {
     state.unfinished_job_ids.erase(job_id);
+  }
+}
+
+void mark_retention_changed(ClusterState& state, const std::string& job_id) {
+  for (const auto& [name, machine] : state.replicas.get_job_holders(job_id)) {
+    state.workers.at(name).cleanup_job_ids.insert(job_id);
+    state.pending.outdated_workers.insert(name);
   }
 }
 
@@ -114,7 +131,11 @@ void add_job_event(ClusterState& state, Job& job, const std::string& message) {
   auto& events = *job.record.mutable_events();
   const uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
   if (events.size() >= kMaxEventCount) {
-    events.DeleteSubrange(0, 1);
+    const auto is_routine = [](const proto::JobEvent& event) {
+      return event.message().starts_with(kSavedStepEventPrefix);
+    };
+    const bool drops_routine_event = std::ranges::count_if(events, is_routine) > kMinRoutineEventCount;
+    events.erase(drops_routine_event ? std::ranges::find_if(events, is_routine) : events.begin());
   }
   proto::JobEvent& event = *events.Add();
   event.set_index(index);

@@ -27,15 +27,20 @@ enum class WorkerStatus : uint8_t {
   kLost,
 };
 
+// Of this term. See worker_exclusion.h.
+struct WorkerFaults {
+  uint32_t fault_count = 0;
+  Instant last_fault_time = Instant::min();
+  bool is_excluded = false;
+  std::string cause;
+};
+
 struct Worker {
   proto::WorkerInfo info;
   WorkerStatus status = WorkerStatus::kUnconfirmed;
   Instant status_time;
-  // Losses and replacements in this term.
-  uint32_t fault_count = 0;
-  Instant fault_time;  // of the latest replacement as a straggler
-  // It left a job for that reason, so it gets no replicas while other workers can take them.
-  bool has_slow_network = false;
+  bool was_lost_in_term = false;
+  WorkerFaults faults;
   // It last gave up shards because its thread got too little CPU time.
   bool was_starved = false;
 
@@ -48,9 +53,14 @@ struct Worker {
   bool is_shutting_down = false;
   std::pair<std::string, Generation> current_run;
   std::pair<std::string, Generation> prepared_run;
-  // Its inventory shows a manifest that is later than the leader's.
-  bool has_unknown_manifests = false;
+  std::string storage_error;
+  bool has_storage_failed = false;
+  // The jobs of which its inventory shows a manifest that is later than the leader's.
+  std::set<std::string> unknown_manifest_job_ids;
   uint64_t machine_list_version = 0;
+
+  // The jobs of which it may hold obsolete files. Its directive considers no other job but its own.
+  std::set<std::string> cleanup_job_ids;
 };
 
 struct RollbackGuard {
@@ -104,6 +114,12 @@ struct ClusterState {
   // The queued and active jobs, and the jobs whose replicas need attention.
   std::set<std::string> unfinished_job_ids;
   std::set<std::string> repair_job_ids;
+  // Finished jobs whose replicas may need attention. A few at a time are examined, from the cursor on.
+  std::set<std::string> repair_backlog;
+  std::string repair_backlog_cursor;
+  // The sequence number of each user's latest job start.
+  std::map<std::string, uint64_t> last_start_numbers;
+  Instant next_upload_check_time = Instant::min();
   // A worker that is shutting down waits for a checkpoint, so no such worker may exit yet.
   bool is_shutdown_checkpoint_pending = false;
   Instant last_shutdown_time = Instant::min();
@@ -124,10 +140,16 @@ const Worker* find_worker(const ClusterState& state, const std::string& name);
 
 bool is_machine_draining(const ClusterState& state, const std::string& machine);
 
-// Whether the worker is live and may be given a partition.
+// Whether the worker is live, and neither shutting down nor draining.
+bool is_worker_in_service(const ClusterState& state, const Worker& worker);
+
+// Whether the worker is excluded or reports a storage error.
+bool is_worker_faulty(const Worker& worker);
+
+// Whether the worker may be given a partition: it is in service and not faulty.
 bool is_worker_usable(const ClusterState& state, const Worker& worker);
 
-// Whether workers on two machines are live, without which nothing can be saved.
+// Whether workers on two machines are live and can store files, without which nothing can be saved.
 bool has_two_live_machines(const ClusterState& state);
 
 // Equal for workers that share their cores.
@@ -143,13 +165,19 @@ std::vector<proto::Member> list_source_members(const ClusterState& state, const 
 // Marks the job's record for the next commit, and the job for examination.
 void mark_job_changed(ClusterState& state, const Job& job);
 
+// Marks the directives of the workers that hold files of the job, some of which may have become obsolete.
+void mark_retention_changed(ClusterState& state, const std::string& job_id);
+
 // Marks the directives of the job's members and of the workers that its move reserved.
 void mark_members_outdated(ClusterState& state, const Job& job);
 
 // Makes every job reconsider its workers and replicas.
 void mark_membership_changed(ClusterState& state);
 
-// Appends to the job's bounded event log and to the coordinator's log.
+constexpr std::string_view kSavedStepEventPrefix = "saved step ";
+
+// Appends to the job's bounded event log and to the coordinator's log. A full log drops its oldest event
+// about a saved step, unless it has only a few of those.
 void add_job_event(ClusterState& state, Job& job, const std::string& message);
 
 // Shortens UTF-8 text to about `max_byte_count` bytes and replaces control characters with spaces.

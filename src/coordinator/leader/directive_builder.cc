@@ -1,6 +1,7 @@
 #include "coordinator/leader/directive_builder.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
@@ -130,6 +131,7 @@ proto::Retention make_retention(const Job& job) {
   const auto& saved = job.record.saved_checkpoints();
   retention.set_saved_step(saved.empty() ? -1 : saved.rbegin()->step());
   retention.set_generation(job.record.generation() + (job.record.is_generation_running() ? 0 : 1));
+  retention.set_min_pending_step(job.generation.min_pending_step);
   *retention.mutable_retained() = saved;
   if (job.manifest && !is_manifest_saved(job)) {
     proto::CheckpointId& committed = *retention.add_retained();
@@ -156,7 +158,14 @@ bool find_obsolete_files(const Job& job, const proto::StoredJob& stored_job, pro
 
 // Files of a job that the leader does not know are left alone: the store may have lost that job.
 void add_retentions(const ClusterState& state, const Worker& worker, proto::Directive& directive) {
-  for (const auto& [job_id, stored_job] : state.replicas.get_inventory(worker.info.name())) {
+  const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(worker.info.name());
+  std::set<std::string> job_ids = worker.cleanup_job_ids;
+  job_ids.insert(worker.job_id);
+  for (const std::string& job_id : job_ids) {
+    if (!inventory.contains(job_id)) {
+      continue;
+    }
+    const proto::StoredJob& stored_job = inventory.at(job_id);
     const auto job = state.jobs.find(job_id);
     if (state.tombstones.contains(job_id)) {
       proto::Retention& retention = *directive.add_retentions();
@@ -205,6 +214,9 @@ proto::Directive build_keep_alive_directive(const ClusterState& state, const Wor
   directive.set_leader_term(state.record.leader_term());
   directive.set_keep_previous(true);
   directive.set_request_stored_manifests(has_unknown_metadata(state, worker));
+  for (const std::string& job_id : worker.unknown_manifest_job_ids | std::views::take(kMaxManifestCount)) {
+    directive.add_requested_manifest_job_ids(job_id);
+  }
   return directive;
 }
 

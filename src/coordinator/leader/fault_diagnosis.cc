@@ -6,6 +6,7 @@
 
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
@@ -16,14 +17,21 @@ bool has_lasted(const ClusterState& state, Instant start_time, Duration duration
   return start_time != kNoDeadline && state.now - start_time >= duration;
 }
 
+bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition) {
+  const std::vector<PartitionStatus>& partitions = job.generation.partitions;
+  return partition < partitions.size() && partitions[partition].report &&
+         !has_lasted(state, partitions[partition].report_time, get_failure_timeout(state) / 4) &&
+         find_member_process(state, job, partition) != nullptr;
+}
+
 std::optional<Fault> find_failed_run(const Job& job, bool is_permanent) {
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
     if (report && report->phase() == proto::RunReport::FAILED &&
         report->is_error_permanent() == is_permanent) {
       return Fault{.cause = fmt::format("worker {}: {}", get_member_name(job, partition), report->error()),
-                   .failed_partition = partition,
-                   .is_permanent = is_permanent};
+                   .kind = is_permanent ? Fault::Kind::kPermanentError : Fault::Kind::kFailedRun,
+                   .partition = partition};
     }
   }
   return std::nullopt;
@@ -38,42 +46,32 @@ std::optional<Fault> find_missing_member(const ClusterState& state, const Job& j
                         : worker->is_shutting_down && !is_saving ? "shut down"
                                                                  : nullptr;
     if (event != nullptr) {
-      return Fault{.cause = fmt::format("worker {} {}", get_member_name(job, partition), event),
-                   .is_crash = worker == nullptr || !worker->is_shutting_down};
+      const bool is_crash = worker == nullptr || !worker->is_shutting_down;
+      return Fault{fmt::format("worker {} {}", get_member_name(job, partition), event),
+                   is_crash ? Fault::Kind::kCrash : Fault::Kind::kOther, partition};
     }
   }
   return std::nullopt;
 }
 
-// Of the links that stay broken between members that the leader hears, excludes the end that has the most.
-std::optional<Fault> find_broken_link(const ClusterState& state, const Job& job) {
+// The peers of each partition to which its link stays broken, although both report to the leader.
+std::map<PartitionId, std::set<PartitionId>> find_broken_links(const ClusterState& state, const Job& job) {
   const std::vector<PartitionStatus>& partitions = job.generation.partitions;
-  const auto is_heard = [&](PartitionId partition) {
-    return partition < partitions.size() && partitions[partition].report &&
-           !has_lasted(state, partitions[partition].report_time, get_failure_timeout(state) / 4);
-  };
   std::map<PartitionId, std::set<PartitionId>> broken_links;
   for (PartitionId partition = 0; partition < partitions.size(); ++partition) {
     // The delay lets a worker that was paused reconnect.
-    if (!is_heard(partition) ||
-        !has_lasted(state, partitions[partition].unreachable_time, get_failure_timeout(state) / 4)) {
+    if (!has_lasted(state, partitions[partition].unreachable_time, get_failure_timeout(state) / 4) ||
+        !has_recent_report(state, job, partition)) {
       continue;
     }
     for (const PartitionId peer : partitions[partition].report->unreachable_partitions()) {
-      if (is_heard(peer)) {
+      if (has_recent_report(state, job, peer)) {
         broken_links[peer].insert(partition);
         broken_links[partition].insert(peer);
       }
     }
   }
-  if (broken_links.empty()) {
-    return std::nullopt;
-  }
-  const auto& [partition, peers] =
-      *std::ranges::max_element(broken_links, {}, [](const auto& item) { return item.second.size(); });
-  return Fault{.cause = fmt::format("workers {} and {} cannot reach each other",
-                                    get_member_name(job, partition), get_member_name(job, *peers.begin())),
-               .excluded_partitions = {partition}};
+  return broken_links;
 }
 
 std::string format_checkpoint_error(const Job& job, PartitionId partition) {
@@ -81,12 +79,11 @@ std::string format_checkpoint_error(const Job& job, PartitionId partition) {
                      job.generation.partitions[partition].report->checkpoint_error());
 }
 
-std::optional<Fault> find_failed_disk(const ClusterState& state, const Job& job) {
+std::optional<Fault> find_excluded_member(const ClusterState& state, const Job& job) {
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
-    const PartitionStatus& status = job.generation.partitions[partition];
-    if (has_lasted(state, status.checkpoint_error_time, get_grace_period(state)) &&
-        !status.replica_target.empty() && status.report->failed_replica_target().empty()) {
-      return Fault{.cause = format_checkpoint_error(job, partition), .excluded_partitions = {partition}};
+    const Worker* worker = find_member_process(state, job, partition);
+    if (worker != nullptr && worker->faults.is_excluded) {
+      return Fault{.cause = worker->faults.cause, .partition = partition};
     }
   }
   return std::nullopt;
@@ -110,13 +107,34 @@ std::optional<Fault> find_lost_uncommitted_piece(const ClusterState& state, cons
 
 }  // namespace
 
+void exclude_overdue_members(ClusterState& state, const Job& job) {
+  const auto exclude_member = [&](PartitionId partition, const std::string& cause) {
+    exclude_worker(state, state.workers.at(get_member_name(job, partition)), cause);
+  };
+  if (const auto broken_links = find_broken_links(state, job); !broken_links.empty()) {
+    const auto& [partition, peers] = *std::ranges::max_element(broken_links, {}, [&](const auto& item) {
+      return std::pair(item.second.size(),
+                       state.workers.at(get_member_name(job, item.first)).faults.is_excluded);
+    });
+    exclude_member(partition,
+                   fmt::format("workers {} and {} cannot reach each other", get_member_name(job, partition),
+                               get_member_name(job, *peers.begin())));
+  }
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
+    if (has_lasted(state, job.generation.partitions[partition].unexplained_error_time,
+                   get_grace_period(state)) &&
+        has_recent_report(state, job, partition)) {
+      exclude_member(partition, format_checkpoint_error(job, partition));
+    }
+  }
+}
+
 std::optional<Fault> diagnose_fault(const ClusterState& state, const Job& job) {
   std::optional<Fault> fault = find_failed_run(job, /*is_permanent=*/true);
   fault = fault ? fault : find_missing_member(state, job);
   fault = fault ? fault : find_failed_run(job, /*is_permanent=*/false);
   fault = fault ? fault : find_lost_uncommitted_piece(state, job);
-  fault = fault ? fault : find_broken_link(state, job);
-  return fault ? fault : find_failed_disk(state, job);
+  return fault ? fault : find_excluded_member(state, job);
 }
 
 std::string diagnose_storage(const ClusterState& state, const Job& job) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 
 #include "coordinator/leader/cluster_state.h"
@@ -10,16 +9,22 @@
 namespace halograph {
 
 struct Fault {
+  enum class Kind : uint8_t {
+    kOther,
+    kCrash,           // The process of a member ended or is silent.
+    kFailedRun,       // A member reports an error that another attempt may avoid.
+    kPermanentError,  // A member reports one that no attempt can.
+  };
+
   std::string cause;
-  // Live members that a new generation must not use. The fault may also end by itself.
-  std::set<PartitionId> excluded_partitions;
-  // The partition whose worker reported that its run failed.
-  std::optional<PartitionId> failed_partition;
-  bool is_permanent = false;
-  // The process of a member ended or is silent.
-  bool is_crash = false;
+  Kind kind = Kind::kOther;
+  PartitionId partition = 0;  // of that member
 };
 
+// Excludes the members that have missed the deadline for reaching their peers or for storing a checkpoint.
+void exclude_overdue_members(ClusterState& state, const Job& job);
+
+// A fault may also end by itself, as when a paused worker wakes up or an exclusion ends.
 std::optional<Fault> diagnose_fault(const ClusterState& state, const Job& job);
 
 // Why the job cannot save a checkpoint although its generation can continue, or empty.

@@ -24,8 +24,10 @@ struct PartitionStatus {
   // Since when the reports have had a checkpoint_error, or unreachable_partitions.
   Instant checkpoint_error_time = kNoDeadline;
   Instant unreachable_time = kNoDeadline;
+  // Since when they have had a checkpoint_error that no missing or faulty replica target explains.
+  Instant unexplained_error_time = kNoDeadline;
   std::string replica_target;
-  std::string failed_replica_target;
+  std::vector<std::string> failed_replica_targets;  // the latest failure last
 };
 
 // A planned change of a job's workers or partition map.
@@ -47,6 +49,8 @@ struct Move {
   // By new partition. There are no targets if the partition map stays.
   std::vector<std::string> workers;
   std::vector<PartitionTarget> targets;
+  // The members that leave because they are slow.
+  std::set<std::string> stragglers;
   proto::Layout layout;
 };
 
@@ -58,16 +62,26 @@ struct Outage {
   size_t highest_live_worker_count = 0;
   // Why the job cannot continue on the workers that remain, once that was tried.
   std::string shrink_error;
-  bool is_crash_counted = false;
 };
 
-// Crashes of members without progress in between: no commit, and no step above `highest_step`.
-struct CrashLoop {
-  uint32_t crash_count = 0;
+// Crashes and failed runs without progress in between: no commit, and no step above `highest_step`.
+struct FailureSeries {
+  uint32_t failure_count = 0;
   Step highest_step = 0;
+  // The workers that reported a failed run, and their machines.
+  std::set<std::string> failed_workers;
+  std::set<std::string> failed_machines;
+  std::set<std::string> damaged_dataset_machines;
   // The job stays in the queue until then, stalled with `reason`.
   Instant backoff_deadline = Instant::min();
   std::string reason;
+};
+
+// The events of the present stall.
+struct StallLog {
+  std::string logged_reason;
+  uint32_t event_count = 0;
+  Instant next_event_time = Instant::min();
 };
 
 // What is valid for one generation only.
@@ -82,6 +96,7 @@ struct GenerationStatus {
   CommitTracker commit_tracker;
   // When the tracker's latest checkpoint became complete.
   Instant receipts_complete_time;
+  Step min_pending_step = 0;  // as in proto::Retention
   // The ClusterState::membership_version for which the replica targets were chosen.
   uint64_t replica_plan_version = 0;
   std::optional<Outage> outage;
@@ -123,10 +138,10 @@ struct Job {
   uint32_t overtake_count = 0;
   std::string queue_reason;
   std::string stall_reason;
-  // Generations that workers reported as failed since the last commit, and the end of the backoff.
-  uint32_t failure_count = 0;
+  StallLog stall_log;
+  // No new generation starts before it.
   Instant restart_time;
-  CrashLoop crash_loop;
+  FailureSeries failures;
   // Optional moves wait until then, for longer after each one.
   Instant next_move_time;
   uint32_t recent_move_count = 0;

@@ -11,8 +11,9 @@ namespace {
 
 // Below this, a key and a checksum would take more bytes than the segment.
 constexpr size_t kMinSharedSegmentBytes = 128;
-// A new event changes the last segment of events, and the first once the oldest event is dropped.
+// A new event changes the last segment of events, and one more once old events are dropped.
 constexpr uint64_t kSegmentEventCount = 25;
+constexpr size_t kMaxRecordSegmentCount = 12;
 
 class SegmentListWriter {
  public:
@@ -73,7 +74,8 @@ SplitEntry split_job_record(proto::JobRecord record) {
   writer.add_shared_segment(fields);
   // A job that is not running gets few events, and a new leader reads every key.
   for (proto::JobEvent& event : *record.mutable_events()) {
-    if (record.is_generation_running() && event.index() % kSegmentEventCount == 0) {
+    if (record.is_generation_running() && event.index() % kSegmentEventCount == 0 &&
+        split.segments.size() < kMaxRecordSegmentCount) {
       writer.add_shared_segment(fields);
     }
     *fields.add_events() = std::move(event);

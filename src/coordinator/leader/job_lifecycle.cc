@@ -3,13 +3,17 @@
 #include <algorithm>
 
 #include "checkpoint/piece_file.h"
+#include "common/backoff.h"
 #include "common/error.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_statistics.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/fair_queue.h"
 
 namespace halograph {
 namespace {
+
+constexpr int kMaxStallEventTimeouts = 360;
 
 // The listed holders of `piece` that are not live, and so may return with it.
 std::vector<std::string> list_absent_holders(const ClusterState& state, const proto::Piece& piece) {
@@ -70,11 +74,25 @@ void assign_members(ClusterState& state, Job& job, const std::vector<std::string
     check_invariant(worker.job_id.empty(), "a new member belongs to no job");
     worker.job_id = job.record.job_id();
     worker.partition = partition;
-    worker.has_slow_network = false;
     proto::JobMember& member = *job.record.add_members();
     *member.mutable_member() = make_member(worker);
     member.set_incarnation(worker.info.incarnation());
     member.set_instruction_set(worker.info.instruction_set());
+  }
+}
+
+// Taking such a member back costs a move, and another outage if its fault returns.
+void drop_excluded_members(ClusterState& state, Job& job) {
+  std::vector<std::string> causes;
+  for (const proto::JobMember& member : job.record.members()) {
+    Worker* worker = find_worker(state, member.member().worker());
+    if (worker != nullptr && worker->job_id == job.record.job_id() && worker->faults.is_excluded) {
+      extend_exclusion(*worker);
+      causes.push_back(fmt::format("{} ({})", worker->info.name(), worker->faults.cause));
+    }
+  }
+  if (!causes.empty()) {
+    add_job_event(state, job, fmt::format("excluded {}", fmt::join(causes, ", ")));
   }
 }
 
@@ -95,7 +113,9 @@ void reset_generation_status(const ClusterState& state, Job& job, size_t partiti
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait) {
   if (!has_two_live_machines(state)) {
-    return {"a checkpoint needs live workers on two machines; start a worker on another machine"};
+    return {
+        "a checkpoint needs live workers on two machines whose disks accept writes; start a worker on "
+        "another machine"};
   }
   if (!job.manifest) {
     return {};
@@ -128,6 +148,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
                       proto::Layout layout, bool restores_caches, const std::string& cause) {
   check_invariant(workers.size() == layout.partition_map().partition_count(), "one worker per partition");
   job.generation.is_inherited = false;  // The generation rises below, so the step may fall.
+  drop_excluded_members(state, job);
   end_generation(state, job);
   resolve_automatic_settings(state, job, workers);
   record_numerical_changes(state, job, workers, layout);
@@ -207,8 +228,7 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.queue_time = request_time;
   job.restart_time = state.now;
   job.overtake_count = 0;
-  job.failure_count = 0;
-  job.crash_loop = {};
+  job.failures = {};
   job.generation = {};
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
@@ -244,9 +264,17 @@ Step request_checkpoint(ClusterState& state, Job& job) {
 }
 
 void set_stall_reason(ClusterState& state, Job& job, const std::string& reason) {
-  const std::string short_reason = abbreviate_text(reason, kMaxReasonBytes);
-  if (short_reason != job.stall_reason) {
-    job.stall_reason = short_reason;
+  const bool was_stalled = !std::exchange(job.stall_reason, abbreviate_text(reason, kMaxReasonBytes)).empty();
+  StallLog& log = job.stall_log;
+  if (!was_stalled) {
+    log = {};
+  }
+  if (reason.empty() ? was_stalled
+                     : job.stall_reason != log.logged_reason && state.now >= log.next_event_time) {
+    const Duration timeout = get_failure_timeout(state);
+    log.logged_reason = job.stall_reason;
+    log.next_event_time =
+        state.now + compute_backoff(timeout / 10, kMaxStallEventTimeouts * timeout, log.event_count++);
     add_job_event(state, job, reason.empty() ? "no longer stalled" : "stalled: " + reason);
   }
 }

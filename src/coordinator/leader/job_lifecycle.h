@@ -45,7 +45,8 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
 // Asks for a checkpoint of a step that no partition has reached, and returns that step.
 Step request_checkpoint(ClusterState& state, Job& job);
 
-// Logs a change of the reason. An empty one ends the stall.
+// An empty reason ends the stall. Within a stall, changes of the reason are logged at doubling intervals, so
+// a mass failure writes few events.
 void set_stall_reason(ClusterState& state, Job& job, const std::string& reason);
 
 // Reserves the move's workers and, if it has targets, asks the planner thread for its layout.

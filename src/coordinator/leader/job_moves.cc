@@ -6,6 +6,7 @@
 
 #include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 
 namespace halograph {
@@ -39,6 +40,9 @@ void complete_move(ClusterState& state, Job& job) {
   }
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_rebalance_count(totals.rebalance_count() + 1);
+  for (const std::string& name : move.stragglers) {
+    exclude_worker(state, state.workers.at(name), move.cause);
+  }
   start_generation(state, job, move.workers, move.layout, plan.restores_caches, move.cause);
 }
 
@@ -92,7 +96,8 @@ Move make_shrinking_move(const Job& job, const std::vector<std::string>& workers
 bool are_move_workers_available(const ClusterState& state, const Job& job) {
   return std::ranges::all_of(job.generation.move->workers, [&](const std::string& name) {
     const Worker* worker = find_worker(state, name);
-    return worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down;
+    return worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
+           !worker->faults.is_excluded;
   });
 }
 

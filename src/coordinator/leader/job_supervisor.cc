@@ -5,62 +5,27 @@
 #include <algorithm>
 
 #include "coordinator/leader/fault_diagnosis.h"
+#include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
-#include "coordinator/leader/worker_pool.h"
+#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
 
-// With the backoff below and the default failure timeout, a job fails after about an hour of retries.
-constexpr uint32_t kMaxFailureCount = 120;
-// From this many failures on, the job counts as stalled and a spare replaces the failing worker.
-constexpr uint32_t kPersistentFailureCount = 3;
-// From this many crashes without progress on, the job waits in the queue: half a failure timeout at first,
-// and at most about a day with the default timeout.
-constexpr uint32_t kCrashLoopCount = 4;
-constexpr uint32_t kMaxCrashBackoffExponent = 14;
-
 void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   cancel_move(state, job);
   job.generation.outage = Outage{.cause = fault.cause, .grace_deadline = state.now + get_grace_period(state)};
-  job.restart_time = state.now;
+  const bool is_failed_run = fault.kind == Fault::Kind::kFailedRun;
+  // The delay lets other members report the same error.
+  job.restart_time = state.now + (is_failed_run ? get_failure_timeout(state) / 100 : Duration{});
   job.next_move_time = std::min(job.next_move_time, state.now);
-  if (fault.failed_partition) {
-    const Duration backoff = get_failure_timeout(state) / 100 * (1 << std::min(job.failure_count++, 10U));
-    job.restart_time += std::min(backoff, get_grace_period(state));
-  }
   add_job_event(state, job, fault.cause);
-}
-
-// Counts one crash per outage, and returns whether the job is in a crash loop.
-bool record_crash(Job& job) {
-  CrashLoop& loop = job.crash_loop;
-  if (!std::exchange(job.generation.outage->is_crash_counted, true)) {
-    if (const Step step = compute_leading_step(job); step > loop.highest_step) {
-      loop = {.highest_step = step};
-    }
-    ++loop.crash_count;
+  if (is_failed_run || fault.kind == Fault::Kind::kCrash) {
+    record_job_failure(state, job, fault);
   }
-  return loop.crash_count >= kCrashLoopCount;
-}
-
-// A job that kills its workers looks the same as a series of machine faults, so it does not fail. The wait
-// doubles, which bounds both the workers that it can kill and the delay relative to the duration of the
-// faults.
-void begin_crash_backoff(ClusterState& state, Job& job, const Fault& fault) {
-  CrashLoop& loop = job.crash_loop;
-  const Duration backoff = get_failure_timeout(state) / 2 *
-                           (1 << std::min(loop.crash_count - kCrashLoopCount, kMaxCrashBackoffExponent));
-  loop.backoff_deadline = state.now + backoff;
-  loop.reason = fmt::format(
-      "{}; workers crashed {} times without progress beyond step {}, so the next attempt waits {:g} s. If "
-      "the "
-      "job runs out of memory, cancel it and resume it on more workers",
-      fault.cause, loop.crash_count, loop.highest_step, convert_to_seconds(backoff));
-  requeue_job(state, job);
 }
 
 // Machines that lost power together return one by one, so each new arrival restarts the grace period.
@@ -94,6 +59,22 @@ void abort_unobservable_generation(ClusterState& state, Job& job) {
   abort_generation(state, job);
 }
 
+// Gives `partition` to a spare, or exchanges it with a member's, on a machine whose dataset may be intact.
+void retry_on_another_machine(const ClusterState& state, const Job& job, PartitionId partition,
+                              std::vector<std::string>& workers) {
+  const auto is_untried = [&](const std::string& name) {
+    return !name.empty() &&
+           !job.failures.damaged_dataset_machines.contains(state.workers.at(name).info.machine());
+  };
+  std::vector<std::string> replaced = workers;
+  replaced[partition].clear();
+  if (fill_vacancies(state, job, replaced) && is_untried(replaced[partition])) {
+    workers = std::move(replaced);
+  } else if (const auto member = std::ranges::find_if(workers, is_untried); member != workers.end()) {
+    std::swap(*member, workers[partition]);
+  }
+}
+
 // Survivors and returned workers keep their partitions, and spares take the others.
 std::vector<std::string> choose_recovery_workers(const ClusterState& state, const Job& job,
                                                  const Fault& fault) {
@@ -101,27 +82,24 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {
     const Worker* worker = find_worker(state, get_member_name(job, partition));
     if (worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
-        worker->job_id == job.record.job_id() && !fault.excluded_partitions.contains(partition)) {
+        worker->job_id == job.record.job_id() && !worker->faults.is_excluded) {
       workers[partition] = worker->info.name();
     }
   }
-  if (fault.failed_partition && job.failure_count >= kPersistentFailureCount) {
-    std::vector<std::string> replaced = workers;
-    replaced[*fault.failed_partition].clear();
-    if (fill_vacancies(state, job, replaced)) {
-      return replaced;
-    }
+  if (fault.kind == Fault::Kind::kFailedRun && !workers[fault.partition].empty() &&
+      job.generation.partitions[fault.partition].report->is_dataset_damaged()) {
+    retry_on_another_machine(state, job, fault.partition, workers);
   }
   fill_vacancies(state, job, workers);
   return workers;
 }
 
 void restart_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
-                        proto::Layout layout) {
-  const Outage outage = *job.generation.outage;
+                        proto::Layout layout, const std::string& cause) {
+  const Outage& outage = *job.generation.outage;
   const RestorePlan plan = plan_restore(state, job, layout, state.now < outage.grace_deadline);
   if (!plan.obstacle.empty()) {
-    set_stall_reason(state, job, outage.cause + "; " + plan.obstacle);
+    set_stall_reason(state, job, cause + "; " + plan.obstacle);
     return;
   }
   proto::JobTotals& totals = *job.record.mutable_totals();
@@ -129,14 +107,7 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
   if (!is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
     totals.set_rebalance_count(totals.rebalance_count() + 1);
   }
-  for (const proto::JobMember& member : job.record.members()) {
-    Worker* worker = find_worker(state, member.member().worker());
-    if (worker != nullptr && worker->status == WorkerStatus::kLive &&
-        std::ranges::count(workers, worker->info.name()) == 0) {
-      ++worker->fault_count;
-    }
-  }
-  start_generation(state, job, workers, std::move(layout), plan.restores_caches, outage.cause);
+  start_generation(state, job, workers, std::move(layout), plan.restores_caches, cause);
 }
 
 // Two stalled jobs must not each hold workers that would let the other run.
@@ -151,23 +122,30 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
                       const std::vector<std::string>& workers) {
   const Outage& outage = *job.generation.outage;
   const size_t vacancy_count = std::ranges::count(workers, "");
-  const bool may_shrink = job.config.rebalance && fault.excluded_partitions.empty();
-  std::string reason = fmt::format("{}; {} of {} partitions have no worker and no spare is idle", fault.cause,
+  const Worker* worker = find_worker(state, get_member_name(job, fault.partition));
+  const std::string cause =
+      worker != nullptr && worker->faults.is_excluded ? worker->faults.cause : fault.cause;
+  std::string reason = fmt::format("{}; {} of {} partitions have no worker and no spare is idle", cause,
                                    vacancy_count, workers.size());
   if (!outage.shrink_error.empty()) {
     reason += "; " + outage.shrink_error;
   }
   set_stall_reason(state, job, reason);
-  if (state.now < outage.grace_deadline || vacancy_count == workers.size() ||
-      !fault.excluded_partitions.empty()) {
+  const bool may_shrink =
+      job.config.rebalance && vacancy_count < workers.size() && has_two_live_machines(state);
+  const bool needs_all_workers = !may_shrink || !outage.shrink_error.empty();
+  if (needs_all_workers) {
+    readmit_workers(state, job, vacancy_count);
+  }
+  if (state.now < outage.grace_deadline) {
     return;
   }
-  if ((!may_shrink || !outage.shrink_error.empty()) && should_release_workers(state, job)) {
+  if (needs_all_workers && should_release_workers(state, job)) {
     add_job_event(state, job, "the job returns to the queue so that other jobs can use its workers");
     requeue_job(state, job);
-  } else if (may_shrink && state.now >= job.next_move_time && has_two_live_machines(state)) {
+  } else if (may_shrink && state.now >= job.next_move_time) {
     Move move = make_shrinking_move(job, workers);
-    move.cause = fmt::format("{}; continuing on {} workers", fault.cause, move.workers.size());
+    move.cause = fmt::format("{}; continuing on {} workers", cause, move.workers.size());
     move.is_recovery = true;
     begin_move(state, job, std::move(move));
   }
@@ -177,23 +155,20 @@ void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   extend_grace_period(state, *job.generation.outage);
   abort_unobservable_generation(state, job);
   if (state.now < job.restart_time || has_unconfirmed_member(state, job)) {
-    set_stall_reason(state, job, job.failure_count >= kPersistentFailureCount ? fault.cause : "");
+    set_stall_reason(state, job, "");
     return;
   }
   if (job.generation.move && !are_move_workers_available(state, job)) {
     cancel_move(state, job);
   }
-  if (const std::optional<Move> move = job.generation.move) {
-    if (move->phase != Move::Phase::kPlanning) {
-      restart_generation(state, job, move->workers, move->layout);
-    }
-    return;
-  }
   const std::vector<std::string> workers = choose_recovery_workers(state, job, fault);
+  const std::optional<Move> move = job.generation.move;
   if (std::ranges::count(workers, "") == 0) {
-    restart_generation(state, job, workers, job.record.layout());
-  } else {
+    restart_generation(state, job, workers, job.record.layout(), std::string(job.generation.outage->cause));
+  } else if (!move) {
     wait_for_workers(state, job, fault, workers);
+  } else if (move->phase != Move::Phase::kPlanning) {
+    restart_generation(state, job, move->workers, move->layout, move->cause);
   }
 }
 
@@ -222,18 +197,15 @@ void supervise_job(ClusterState& state, Job& job) {
     set_stall_reason(state, job, diagnose_storage(state, job));
     return;
   }
+  exclude_overdue_members(state, job);
   const std::optional<Fault> fault = diagnose_fault(state, job);
   if (!fault) {
     continue_job(state, job);
-  } else if (fault->is_permanent || (fault->failed_partition && job.failure_count >= kMaxFailureCount)) {
+  } else if (fault->kind == Fault::Kind::kPermanentError) {
     finish_job(state, job, proto::JobRecord::FAILED, fault->cause);
   } else {
-    if (!job.generation.outage) {
-      begin_outage(state, job, *fault);
-    }
-    if (fault->is_crash && record_crash(job)) {
-      begin_crash_backoff(state, job, *fault);
-    } else {
+    job.generation.outage ? attribute_failed_runs(state, job) : begin_outage(state, job, *fault);
+    if (job.record.is_generation_running()) {
       recover_job(state, job, *fault);
     }
   }

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "common/backoff.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/timing_sampler.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "exchange/schedule.h"
 
@@ -17,8 +19,6 @@ namespace {
 
 // Below this speed, a worker's fixed costs exceed what it could contribute.
 constexpr double kMinimumUsefulSpeed = 0.05;
-// A straggler that left a job counts as this many losses, which delays its return.
-constexpr uint32_t kStragglerFaultCount = 4;
 
 // The predicted gain must be this many times the cost, because a slowdown may end.
 constexpr double kGainMargin = 2;
@@ -27,7 +27,7 @@ constexpr double kGainMargin = 2;
 constexpr double kReturnMargin = 6;
 
 constexpr int kQuietTimeouts = 60;
-constexpr uint32_t kMaxBackoffExponent = 8;
+constexpr int kMaxBackoffTimeouts = 256;
 
 std::vector<std::string> list_members(const Job& job) {
   std::vector<std::string> workers;
@@ -85,7 +85,8 @@ void begin_optional_move(ClusterState& state, Job& job, Move move) {
   if (state.now > job.next_move_time + kQuietTimeouts * timeout) {
     job.recent_move_count = 0;
   }
-  job.next_move_time = state.now + timeout * (1 << std::min(job.recent_move_count++, kMaxBackoffExponent));
+  job.next_move_time =
+      state.now + compute_backoff(timeout, kMaxBackoffTimeouts * timeout, job.recent_move_count++);
   begin_move(state, job, std::move(move));
 }
 
@@ -125,13 +126,6 @@ std::vector<double> list_target_speeds(const Move& move) {
   return speeds;
 }
 
-// After each fault, a worker must stay live for twice as long before a healthy job moves to it.
-bool is_worker_stable(const ClusterState& state, const Worker& worker) {
-  return worker.fault_count == 0 ||
-         state.now - std::max(worker.status_time, worker.fault_time) >=
-             get_failure_timeout(state) * (1 << std::min(worker.fault_count - 1, kMaxBackoffExponent));
-}
-
 std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate, PartitionId partition) {
   const StragglerCause cause = estimate.causes[partition];
   return fmt::format("worker {} {} (relative speed {:.2f})", get_member_name(job, partition),
@@ -154,7 +148,7 @@ std::vector<std::string> replace_stragglers(const ClusterState& state, const Job
   }
   fill_vacancies(state, job, workers);
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {
-    if (workers[partition].empty() || !is_worker_stable(state, state.workers.at(workers[partition]))) {
+    if (workers[partition].empty() || has_recent_fault(state, state.workers.at(workers[partition]))) {
       workers[partition] = get_member_name(job, partition);
     }
   }
@@ -192,7 +186,7 @@ bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimat
   const size_t kept_count = move.workers.size();
   for (const std::string& name :
        select_idle_workers(state, job, job.record.requested_worker_count() - members.size(), members)) {
-    if (is_worker_stable(state, state.workers.at(name))) {
+    if (!has_recent_fault(state, state.workers.at(name))) {
       move.workers.push_back(name);
       move.targets.emplace_back();
     }
@@ -228,9 +222,7 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
       member.was_starved = estimate.is_starved[partition];
     }
     if (std::ranges::count(move.workers, member.info.name()) == 0) {
-      member.fault_count += kStragglerFaultCount;
-      member.fault_time = state.now;
-      member.has_slow_network = estimate.causes[partition] == StragglerCause::kNetwork;
+      move.stragglers.insert(member.info.name());
       mark_membership_changed(state);
     }
   }

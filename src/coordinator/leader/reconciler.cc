@@ -7,19 +7,23 @@
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
 
 namespace halograph {
 namespace {
 
 constexpr Duration kUploadExpiry = std::chrono::hours(1);
+constexpr Duration kUploadCheckInterval = std::chrono::minutes(1);
 
 void reconcile_job(ClusterState& state, Job& job) {
   if (job.record.state() == proto::JobRecord::UPLOADING) {
     return;
   }
   // Whatever marked the job may have changed its files.
-  if (state.repair_job_ids.insert(job.record.job_id()).second) {
+  if (!is_job_unfinished(job)) {
+    state.repair_backlog.insert(job.record.job_id());
+  } else if (state.repair_job_ids.insert(job.record.job_id()).second) {
     job.repair.start_time = state.now;
   }
   advance_checkpoints(state, job);
@@ -39,6 +43,10 @@ void reconcile_marked_jobs(ClusterState& state) {
 }
 
 void delete_expired_uploads(ClusterState& state) {
+  if (state.now < state.next_upload_check_time) {
+    return;
+  }
+  state.next_upload_check_time = state.now + kUploadCheckInterval;
   std::vector<std::string> upload_ids;
   for (const auto& [job_id, job] : state.jobs) {
     if (job.record.state() == proto::JobRecord::UPLOADING && state.now - job.queue_time > kUploadExpiry) {
@@ -79,14 +87,13 @@ void run_periodic_checks(ClusterState& state) {
   if (state.guard.is_active) {
     return;
   }
+  update_exclusions(state);
   state.pending.is_schedule_outdated = true;
   reconcile_cluster(state);
   for (const std::string& job_id : std::set(state.unfinished_job_ids)) {
     consider_rebalance(state, state.jobs.at(job_id));
   }
-  for (const std::string& job_id : std::set(state.repair_job_ids)) {
-    repair_replicas(state, state.jobs.at(job_id));
-  }
+  repair_replicas(state);
   forget_expired_workers(state);
   update_machine_list(state);
   delete_expired_uploads(state);

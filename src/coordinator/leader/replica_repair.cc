@@ -15,7 +15,26 @@ constexpr size_t kManifestMachineCount = 3;
 // and inventories small in a large job.
 constexpr size_t kHistoryMachineCount = 5;
 
-enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kSlowNetwork, kLeaving };
+// One call of repair_replicas examines finished jobs with about this many pieces, which takes milliseconds,
+// and stops once this many of them have copies under way.
+constexpr int kBacklogPieceCount = 2000;
+constexpr ptrdiff_t kMaxFinishedRepairCount = 32;
+
+enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kSlowNetwork, kExcluded, kLeaving, kStorageError };
+
+StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Worker& worker) {
+  if (!worker.storage_error.empty()) {
+    return kStorageError;
+  }
+  if (!is_worker_usable(state, worker)) {
+    return is_worker_in_service(state, worker) ? kExcluded : kLeaving;
+  }
+  if (const std::optional<Move>& move = job.generation.move;
+      move && move->has_slow_link && move->stragglers.contains(worker.info.name())) {
+    return kSlowNetwork;
+  }
+  return worker.job_id.empty() || worker.job_id == job.record.job_id() ? kOwnOrIdle : kOtherJob;
+}
 
 Holders select_staying_holders(const ClusterState& state, Holders holders) {
   std::erase_if(holders, [&](const auto& holder) { return is_machine_draining(state, holder.second); });
@@ -137,18 +156,47 @@ void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
   }
 }
 
+void repair_job_replicas(ClusterState& state, Job& job) {
+  std::map<std::string, std::vector<proto::Piece>> copies;
+  bool is_complete = true;
+  if (job.manifest) {
+    update_replica_lists(state, job);
+    plan_manifest_copies(state, job);
+    is_complete = plan_piece_copies(state, job, job.manifest->pieces(), copies) &&
+                  job.repair.manifest_targets.empty() &&
+                  std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+                    return has_unconfirmed_replica(state, piece);
+                  });
+    if (job.record.is_generation_running()) {
+      is_complete &= plan_history_copies(state, job, copies);
+    }
+  }
+  if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
+    is_complete = false;
+    // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
+    if (state.now - job.generation.receipts_complete_time > get_failure_timeout(state) / 10) {
+      plan_piece_copies(state, job, checkpoint->pieces(), copies);
+    }
+  }
+  mark_copy_targets_outdated(state, job);
+  job.repair.piece_copies = std::move(copies);
+  mark_copy_targets_outdated(state, job);
+  const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty();
+  state.repair_job_ids.erase(job.record.job_id());
+  state.repair_backlog.erase(job.record.job_id());
+  if (!is_complete) {
+    (has_orders || is_job_unfinished(job) ? state.repair_job_ids : state.repair_backlog)
+        .insert(job.record.job_id());
+  }
+}
+
 }  // namespace
 
 std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state, const Job& job) {
   std::vector<StorageCandidate> candidates;
   for (const auto& [name, worker] : state.workers) {
     if (worker.status == WorkerStatus::kLive) {
-      const bool is_own_or_idle = worker.job_id.empty() || worker.job_id == job.record.job_id();
-      const StorageRank rank = !is_worker_usable(state, worker) ? kLeaving
-                               : worker.has_slow_network        ? kSlowNetwork
-                               : is_own_or_idle                 ? kOwnOrIdle
-                                                                : kOtherJob;
-      candidates.push_back({name, worker.info.machine(), rank});
+      candidates.push_back({name, worker.info.machine(), get_storage_rank(state, job, worker)});
     }
   }
   return candidates;
@@ -164,7 +212,7 @@ void update_replica_targets(ClusterState& state, Job& job) {
   sources.reserve(partitions.size());
   for (size_t index = 0; index < partitions.size(); ++index) {
     sources.push_back({job.record.members(static_cast<int>(index)).member().machine(),
-                       partitions[index].replica_target, partitions[index].failed_replica_target});
+                       partitions[index].replica_target, partitions[index].failed_replica_targets});
   }
   // Members come first, which decides ties: their disks already hold the model piece.
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
@@ -195,33 +243,26 @@ void plan_manifest_copies(ClusterState& state, Job& job) {
   }
 }
 
-void repair_replicas(ClusterState& state, Job& job) {
-  std::map<std::string, std::vector<proto::Piece>> copies;
-  bool is_complete = true;
-  if (job.manifest) {
-    update_replica_lists(state, job);
-    plan_manifest_copies(state, job);
-    is_complete = plan_piece_copies(state, job, job.manifest->pieces(), copies) &&
-                  job.repair.manifest_targets.empty() &&
-                  std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
-                    return has_unconfirmed_replica(state, piece);
-                  });
-    if (job.record.is_generation_running()) {
-      is_complete &= plan_history_copies(state, job, copies);
-    }
+void repair_replicas(ClusterState& state) {
+  for (const std::string& job_id : std::set(state.repair_job_ids)) {
+    repair_job_replicas(state, state.jobs.at(job_id));
   }
-  if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
-    is_complete = false;
-    // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
-    if (state.now - job.generation.receipts_complete_time > get_failure_timeout(state) / 10) {
-      plan_piece_copies(state, job, checkpoint->pieces(), copies);
+  ptrdiff_t repair_count = std::ranges::count_if(state.repair_job_ids, [&](const std::string& job_id) {
+    return !state.unfinished_job_ids.contains(job_id);
+  });
+  std::string& cursor = state.repair_backlog_cursor;
+  for (int piece_count = 0; piece_count < kBacklogPieceCount && repair_count < kMaxFinishedRepairCount;) {
+    const auto next_job_id = state.repair_backlog.upper_bound(cursor);
+    if (next_job_id == state.repair_backlog.end()) {
+      cursor.clear();
+      break;
     }
-  }
-  mark_copy_targets_outdated(state, job);
-  job.repair.piece_copies = std::move(copies);
-  mark_copy_targets_outdated(state, job);
-  if (is_complete) {
-    state.repair_job_ids.erase(job.record.job_id());
+    cursor = *next_job_id;
+    Job& job = state.jobs.at(cursor);
+    job.repair.start_time = state.now;
+    repair_job_replicas(state, job);
+    piece_count += 1 + (job.manifest ? job.manifest->pieces_size() : 0);
+    repair_count += state.repair_job_ids.contains(cursor) ? 1 : 0;
   }
 }
 

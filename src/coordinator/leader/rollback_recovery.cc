@@ -90,6 +90,9 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   if (!record.layout().has_partition_map()) {
     *record.mutable_layout()->mutable_partition_map() = manifest.partition_map();
   }
+  // Later submissions then follow this job in the list of jobs.
+  state.record.set_sequence_number(
+      std::max(state.record.sequence_number(), record.submission_sequence_number()));
   job.record = std::move(record);
   // The last reports describe members that the stored record does not list.
   job.generation = {};
@@ -126,22 +129,26 @@ void compare_term_with_store(ClusterState& state, const Worker& worker) {
   }
 }
 
-void compare_inventory_with_store(ClusterState& state, Worker& worker) {
-  worker.has_unknown_manifests = false;
-  for (const auto& [job_id, stored] : state.replicas.get_inventory(worker.info.name())) {
-    if (is_manifest_unknown(
-            state, job_id,
-            {stored.manifest_step(), stored.manifest_generation(), stored.manifest_revision()})) {
-      worker.has_unknown_manifests = true;
-      report_rollback(state, describe_worker(worker),
-                      fmt::format("step={} of job {}", stored.manifest_step(), job_id));
-    }
-    const auto entry = state.jobs.find(job_id);
-    if (entry != state.jobs.end() && stored.highest_generation() > entry->second.record.generation()) {
-      report_rollback(state, describe_worker(worker),
-                      fmt::format("generation={} of job {}", stored.highest_generation(), job_id));
-      restart_job(state, entry->second, stored.highest_generation());
-    }
+void compare_stored_job_with_store(ClusterState& state, Worker& worker, const std::string& job_id) {
+  worker.unknown_manifest_job_ids.erase(job_id);
+  const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(worker.info.name());
+  const auto inventory_entry = inventory.find(job_id);
+  if (inventory_entry == inventory.end()) {
+    return;
+  }
+  const proto::StoredJob& stored = inventory_entry->second;
+  if (is_manifest_unknown(
+          state, job_id,
+          {stored.manifest_step(), stored.manifest_generation(), stored.manifest_revision()})) {
+    worker.unknown_manifest_job_ids.insert(job_id);
+    report_rollback(state, describe_worker(worker),
+                    fmt::format("step={} of job {}", stored.manifest_step(), job_id));
+  }
+  const auto entry = state.jobs.find(job_id);
+  if (entry != state.jobs.end() && stored.highest_generation() > entry->second.record.generation()) {
+    report_rollback(state, describe_worker(worker),
+                    fmt::format("generation={} of job {}", stored.highest_generation(), job_id));
+    restart_job(state, entry->second, stored.highest_generation());
   }
 }
 
@@ -160,7 +167,8 @@ void compare_own_machine_list_with_store(ClusterState& state, const proto::Machi
 }
 
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker) {
-  return worker.has_unknown_manifests || worker.machine_list_version > get_known_machine_list_version(state);
+  return !worker.unknown_manifest_job_ids.empty() ||
+         worker.machine_list_version > get_known_machine_list_version(state);
 }
 
 void update_machine_list(ClusterState& state) {
@@ -194,13 +202,13 @@ void adopt_stored_manifests(ClusterState& state, Worker& worker,
                       fmt::format("step={} of job {}", manifest.step(), manifest.job_id()));
       adopt_manifest(state, manifest);
     }
+    // Other workers may know a later generation of the job.
+    for (const auto& [name, machine] : state.replicas.get_job_holders(manifest.job_id())) {
+      compare_stored_job_with_store(state, state.workers.at(name), manifest.job_id());
+      state.pending.outdated_workers.insert(name);
+    }
+    worker.unknown_manifest_job_ids.erase(manifest.job_id());
   }
-  // Other workers may know later generations of the adopted jobs.
-  for (auto& [name, other] : state.workers) {
-    compare_inventory_with_store(state, other);
-    state.pending.outdated_workers.insert(name);
-  }
-  worker.has_unknown_manifests = false;
 }
 
 std::set<std::string> list_missing_machines(const ClusterState& state) {
@@ -212,7 +220,7 @@ std::set<std::string> list_missing_machines(const ClusterState& state) {
                              worker.highest_leader_term == state.record.leader_term();
     // An earlier leader re-created the replicas of a worker that it had lost, if the store is right.
     const bool is_excused = state.guard.trust == StoreTrust::kContinuous &&
-                            worker.status == WorkerStatus::kLost && worker.fault_count == 0;
+                            worker.status == WorkerStatus::kLost && !worker.was_lost_in_term;
     if (!has_replied && !is_excused) {
       machines.insert(worker.info.machine());
     }

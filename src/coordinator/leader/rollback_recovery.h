@@ -10,7 +10,7 @@ namespace halograph {
 
 // Each starts the rollback guard again if the worker knows more than the store does.
 void compare_term_with_store(ClusterState& state, const Worker& worker);
-void compare_inventory_with_store(ClusterState& state, Worker& worker);
+void compare_stored_job_with_store(ClusterState& state, Worker& worker, const std::string& job_id);
 void compare_machine_list_with_store(ClusterState& state, Worker& worker, const proto::MachineList& list);
 // The same for the list in this coordinator's directory.
 void compare_own_machine_list_with_store(ClusterState& state, const proto::MachineList& list);

@@ -49,14 +49,30 @@ void record_cache_rebuild(ClusterState& state, Job& job) {
 void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& status,
                            const proto::RunReport& report) {
   update_condition_time(status.checkpoint_error_time, !report.checkpoint_error().empty(), state.now);
-  const std::string& failed_target = report.failed_replica_target();
-  if (!failed_target.empty() && failed_target == status.replica_target &&
-      failed_target != status.failed_replica_target) {
-    status.failed_replica_target = failed_target;
+  const Worker* target = find_worker(state, status.replica_target);
+  update_condition_time(status.unexplained_error_time,
+                        !report.checkpoint_error().empty() && target != nullptr && !is_worker_faulty(*target),
+                        state.now);
+  std::vector<std::string>& failed_targets = status.failed_replica_targets;
+  if (target != nullptr && report.failed_replica_target() == status.replica_target &&
+      (failed_targets.empty() || failed_targets.back() != status.replica_target)) {
+    std::erase(failed_targets, status.replica_target);
+    failed_targets.push_back(status.replica_target);
     job.generation.replica_plan_version = 0;
   }
   if (!job.record.archive_error().empty() && shows_archived_step(report, get_committed_step(job))) {
     set_archive_error(state, job, "");
+  }
+}
+
+// The final checkpoint, or that of a move, replaces a pending one, whose files would otherwise take its
+// space.
+void release_abandoned_checkpoints(ClusterState& state, Job& job, const proto::RunReport& report) {
+  const Step receipt_step = report.receipt().step();
+  const Step step = receipt_step > get_committed_step(job) ? receipt_step : report.begun_checkpoint_step();
+  if (step > job.generation.min_pending_step) {
+    job.generation.min_pending_step = step;
+    mark_retention_changed(state, job.record.job_id());
   }
 }
 
@@ -83,6 +99,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
     finish_job(state, job, proto::JobRecord::FAILED, error.what());
     return;
   }
+  release_abandoned_checkpoints(state, job, report);
   report.clear_receipt();
   if (report.has_summary()) {
     record_summary(state, job, report);

@@ -6,6 +6,7 @@
 
 #include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
 
@@ -24,15 +25,24 @@ RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
                       state.now < job.restart_time + get_grace_period(state));
 }
 
+std::string describe_first_exclusion(const ClusterState& state) {
+  for (const auto& [name, worker] : state.workers) {
+    if (is_worker_in_service(state, worker) && is_worker_faulty(worker)) {
+      return "; " + get_exclusion_reason(worker);
+    }
+  }
+  return "";
+}
+
 // Why the job could not start even if no other job ran, or empty.
 std::string find_start_obstacle(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
-  if (state.now < job.crash_loop.backoff_deadline) {
-    return job.crash_loop.reason;
+  if (state.now < job.failures.backoff_deadline) {
+    return job.failures.reason;
   }
   const size_t partition_count = get_planned_partition_count(job);
   if (capacity.get_worker_count() < partition_count) {
-    return fmt::format("the job needs {} workers, but the cluster has {} usable ones", partition_count,
-                       capacity.get_worker_count());
+    return fmt::format("the job needs {} workers, but the cluster has {} usable ones{}", partition_count,
+                       capacity.get_worker_count(), describe_first_exclusion(state));
   }
   const uint64_t memory_bytes = job.record.layout().worker_memory_bytes();
   if (const size_t count = capacity.count_fitting_workers(memory_bytes); count < partition_count) {
@@ -42,10 +52,17 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
   return plan_queued_restore(state, job).obstacle;
 }
 
-// A job that has run continues on fewer workers, as it would have if it had never returned to the queue.
-void consider_shrinking(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
+// A job that has run continues on fewer workers, as it would have if it had never returned to the queue. Any
+// other job takes excluded workers.
+void handle_worker_shortage(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
   const size_t worker_count = capacity.get_worker_count();
   const bool may_shrink = job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
+  const size_t fitting_count = capacity.count_fitting_workers(job.record.layout().worker_memory_bytes());
+  // A job that may shrink has tried that in vain if it still waits for its next move.
+  if (fitting_count < get_planned_partition_count(job) && state.now >= job.failures.backoff_deadline &&
+      (!may_shrink || worker_count == 0 || state.now < job.next_move_time)) {
+    readmit_workers(state, job, get_planned_partition_count(job) - fitting_count);
+  }
   if (!may_shrink || job.generation.move || worker_count == 0 ||
       worker_count >= get_planned_partition_count(job) || state.now < job.next_move_time) {
     return;
@@ -78,18 +95,10 @@ bool try_start_job(ClusterState& state, Job& job) {
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_recovery_count(totals.recovery_count() + (is_recovery ? 1 : 0));
   job.record.set_start_sequence_number(take_sequence_number(state));
+  state.last_start_numbers[job.record.owner()] = job.record.start_sequence_number();
   start_generation(state, job, workers, job.record.layout(), plan_queued_restore(state, job).restores_caches,
                    is_recovery ? "recovery" : "scheduled");
   return true;
-}
-
-std::map<std::string, uint64_t> find_last_starts(const ClusterState& state) {
-  std::map<std::string, uint64_t> last_starts;
-  for (const auto& [job_id, job] : state.jobs) {
-    uint64_t& last_start = last_starts[job.record.owner()];
-    last_start = std::max(last_start, job.record.start_sequence_number());
-  }
-  return last_starts;
 }
 
 }  // namespace
@@ -103,7 +112,7 @@ void schedule_queued_jobs(ClusterState& state) {
       continue;
     }
     set_stall_reason(state, job, find_start_obstacle(state, job, capacity));
-    consider_shrinking(state, job, capacity);
+    handle_worker_shortage(state, job, capacity);
     if (job.stall_reason.empty()) {
       entries.push_back(
           {job_id, job.record.owner(), job.record.submission_sequence_number(), job.overtake_count});
@@ -114,7 +123,7 @@ void schedule_queued_jobs(ClusterState& state) {
   }
   size_t idle_count = count_idle_workers(state);
   const std::vector<QueueEntry> waiting =
-      start_queued_jobs(std::move(entries), find_last_starts(state), [&](const std::string& job_id) {
+      start_queued_jobs(std::move(entries), state.last_start_numbers, [&](const std::string& job_id) {
         Job& job = state.jobs.at(job_id);
         const bool is_started = get_planned_partition_count(job) <= idle_count && try_start_job(state, job);
         idle_count -= is_started ? get_planned_partition_count(job) : 0;

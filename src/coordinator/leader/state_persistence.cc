@@ -194,7 +194,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     if (is_job_unfinished(job)) {
       state.unfinished_job_ids.insert(job_id);
     }
-    state.pending.outdated_job_ids.insert(job_id);
+    uint64_t& last_start_number = state.last_start_numbers[job.record.owner()];
+    last_start_number = std::max(last_start_number, job.record.start_sequence_number());
   }
 }
 
@@ -237,11 +238,10 @@ void delete_job(ClusterState& state, const std::string& job_id) {
     state.tombstones.erase(oldest);
   }
   state.pending.transactions.push_back(std::move(writes));
-  for (const auto& [worker, machine] : state.replicas.get_job_holders(job_id)) {
-    state.pending.outdated_workers.insert(worker);
-  }
+  mark_retention_changed(state, job_id);
   state.pending.changed_job_ids.erase(job_id);
   state.repair_job_ids.erase(job_id);
+  state.repair_backlog.erase(job_id);
   state.jobs.erase(job_id);
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/placement.h"
 
 namespace halograph {
@@ -29,9 +30,10 @@ std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, c
   return free_bytes;
 }
 
-PlacementCandidate make_candidate(const Worker& worker) {
+PlacementCandidate make_candidate(const ClusterState& state, const Worker& worker) {
   const proto::WorkerInfo& info = worker.info;
-  return {info.name(), info.machine(), info.host_id(), info.instruction_set(), worker.fault_count};
+  return {info.name(), info.machine(), info.host_id(), info.instruction_set(),
+          worker.faults.fault_count + (has_recent_fault(state, worker) ? 1 : 0)};
 }
 
 }  // namespace
@@ -41,7 +43,7 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
   std::vector<PlacementCandidate> candidates;
   for (const auto& [name, worker] : state.workers) {
     if (worker.job_id.empty() && is_worker_usable(state, worker)) {
-      candidates.push_back(make_candidate(worker));
+      candidates.push_back(make_candidate(state, worker));
     }
   }
   if (candidates.empty() || worker_count == 0) {
@@ -65,7 +67,7 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
   std::vector<PlacementCandidate> candidates;
   candidates.reserve(workers.size());
   for (const std::string& name : workers) {
-    candidates.push_back(make_candidate(state.workers.at(name)));
+    candidates.push_back(make_candidate(state, state.workers.at(name)));
   }
   return select_workers({workers.size(), layout.worker_memory_bytes()}, candidates,
                         compute_free_memory(state, job))
@@ -74,7 +76,7 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
 
 ClusterCapacity::ClusterCapacity(const ClusterState& state) {
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status != WorkerStatus::kLost && !worker.is_shutting_down &&
+    if (worker.status != WorkerStatus::kLost && !worker.is_shutting_down && !is_worker_faulty(worker) &&
         !is_machine_draining(state, worker.info.machine())) {
       Host& host = hosts_[worker.info.host_id()];
       host.memory_bytes = worker.info.memory_bytes();

@@ -26,6 +26,9 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
     state.pending.changed_workers.insert(info.name());
     spdlog::info("worker {} on machine {} is live at {}", info.name(), info.machine(), info.address());
   }
+  if (worker.was_lost_in_term) {
+    worker.faults.last_fault_time = state.now;
+  }
   worker.info = info;
   worker.status = WorkerStatus::kLive;
   worker.status_time = state.now;
@@ -39,10 +42,27 @@ void apply_inventory(ClusterState& state, Worker& worker, proto::Heartbeat& hear
     const std::string job_id = stored_job.job_id();
     inventory[job_id] = std::move(stored_job);
   }
-  mark_files_changed(state, state.replicas.update_inventory(worker.info.name(), worker.info.machine(),
-                                                            std::move(inventory)));
-  compare_inventory_with_store(state, worker);
-  state.pending.outdated_workers.insert(worker.info.name());
+  const std::string& name = worker.info.name();
+  const std::vector<std::string> job_ids =
+      heartbeat.has_inventory()
+          ? state.replicas.update_inventory(name, worker.info.machine(), std::move(inventory))
+          : state.replicas.apply_changes(
+                name, worker.info.machine(), std::move(inventory),
+                {heartbeat.removed_job_ids().begin(), heartbeat.removed_job_ids().end()});
+  mark_files_changed(state, job_ids);
+  for (const std::string& job_id : job_ids) {
+    compare_stored_job_with_store(state, worker, job_id);
+  }
+  worker.cleanup_job_ids.insert(job_ids.begin(), job_ids.end());
+  state.pending.outdated_workers.insert(name);
+}
+
+void apply_storage_status(ClusterState& state, Worker& worker, const proto::Heartbeat& heartbeat) {
+  if (worker.storage_error.empty() != heartbeat.storage_error().empty()) {
+    mark_membership_changed(state);
+  }
+  worker.storage_error = abbreviate_text(heartbeat.storage_error(), kMaxReasonBytes);
+  worker.has_storage_failed = heartbeat.has_storage_failed();
 }
 
 }  // namespace
@@ -80,7 +100,8 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
   if (std::exchange(worker.prepared_run, prepared_run) != prepared_run) {
     state.pending.outdated_job_ids.insert(worker.job_id);
   }
-  if (heartbeat.has_inventory()) {
+  apply_storage_status(state, worker, heartbeat);
+  if (heartbeat.has_inventory() || !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty()) {
     apply_inventory(state, worker, heartbeat);
   }
   if (!heartbeat.stored_manifests().empty()) {
@@ -98,7 +119,8 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
   worker.status = WorkerStatus::kLost;
   worker.status_time = state.now;
   worker.is_shutting_down = false;
-  ++worker.fault_count;
+  worker.was_lost_in_term = true;
+  worker.unknown_manifest_job_ids.clear();
   mark_files_changed(state, state.replicas.remove_worker(name));
   state.pending.changed_workers.insert(name);
   mark_membership_changed(state);

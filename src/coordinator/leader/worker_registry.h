@@ -10,7 +10,7 @@ namespace halograph {
 // Throws kInvalidArgument unless the worker's name, machine and address are usable.
 void validate_worker_info(const proto::WorkerInfo& info);
 
-// Takes constant time unless the heartbeat has an inventory, which the first one of a connection must.
+// Takes time in proportion to the jobs in `heartbeat`. The first one of a connection must have the inventory.
 void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat);
 
 void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& cause);

@@ -11,6 +11,8 @@ namespace halograph {
 namespace {
 
 constexpr size_t kMaxReplacedIncarnationCount = 16;
+// Longer than the heartbeat interval of the largest job.
+constexpr Duration kMemberSilenceDelay = std::chrono::milliseconds(450);
 
 void close_and_reset(std::shared_ptr<Connection>& connection) {
   if (connection) {
@@ -42,6 +44,14 @@ WorkerSessions::~WorkerSessions() {
 void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connection,
                                       proto::Heartbeat heartbeat) {
   const auto entry = connection_workers_.find(connection.get());
+  if (entry == connection_workers_.end() && !heartbeat.has_inventory()) {
+    if (inventory_request_times_.emplace(connection, state_.now).second) {
+      proto::Directive request;
+      request.set_request_inventory(true);
+      connection->send_message(request.SerializeAsString());
+    }
+    return;
+  }
   const bool is_accepted = entry == connection_workers_.end() ? accept_connection(connection, heartbeat)
                                                               : entry->second == heartbeat.worker().name();
   if (!is_accepted) {
@@ -49,15 +59,13 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
     return;
   }
   failure_detector_.record_heartbeat(heartbeat.worker().name(), state_.now);
+  sessions_.at(heartbeat.worker().name()).heartbeat_time = state_.now;
   apply_heartbeat(state_, std::move(heartbeat));
 }
 
 bool WorkerSessions::accept_connection(const std::shared_ptr<Connection>& connection,
                                        const proto::Heartbeat& heartbeat) {
   const proto::WorkerInfo& info = heartbeat.worker();
-  if (!heartbeat.has_inventory()) {
-    return false;
-  }
   Session& session = sessions_[info.name()];
   if (const Worker* worker = find_worker(state_, info.name());
       worker != nullptr && worker->info.incarnation() != info.incarnation()) {
@@ -118,6 +126,8 @@ void WorkerSessions::check_failures() {
   for (const std::string& name : verdict.silent_workers) {
     evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
   }
+  std::erase_if(inventory_request_times_,
+                [&](const auto& item) { return state_.now - item.second > get_failure_timeout(state_); });
   std::erase_if(sessions_, [&](const auto& item) { return !state_.workers.contains(item.first); });
   for (auto& [name, session] : sessions_) {
     const Worker& worker = state_.workers.at(name);
@@ -149,14 +159,28 @@ void WorkerSessions::send_changed_directives() {
 
 void WorkerSessions::send_periodic_directives() {
   for (auto& [name, session] : sessions_) {
-    if (session.connection && state_.now - session.directive_time >= get_failure_timeout(state_) / 12) {
-      send_directive(state_.workers.at(name), session, /*needs_keep_alive=*/true);
+    Worker* worker = session.connection ? find_worker(state_, name) : nullptr;
+    if (worker == nullptr) {
+      continue;
+    }
+    // A machine that has rebooted resets the connection as soon as it receives anything.
+    const bool is_silent_member =
+        worker->partition && state_.now - session.heartbeat_time > kMemberSilenceDelay;
+    if (is_silent_member || state_.now - session.directive_time >= get_failure_timeout(state_) / 12) {
+      send_directive(*worker, session, /*needs_keep_alive=*/true);
     }
   }
 }
 
-void WorkerSessions::send_directive(const Worker& worker, Session& session, bool needs_keep_alive) {
-  Bytes message = build_directive(state_, worker).SerializeAsString();
+void WorkerSessions::send_directive(Worker& worker, Session& session, bool needs_keep_alive) {
+  const proto::Directive directive = build_directive(state_, worker);
+  if (!directive.keep_previous()) {
+    worker.cleanup_job_ids.clear();
+    for (const proto::Retention& retention : directive.retentions()) {
+      worker.cleanup_job_ids.insert(retention.job_id());
+    }
+  }
+  Bytes message = directive.SerializeAsString();
   const uint64_t hash = compute_hash(message);
   if (std::exchange(session.directive_hash, hash) == hash) {
     if (!needs_keep_alive) {

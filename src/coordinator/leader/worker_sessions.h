@@ -46,6 +46,7 @@ class WorkerSessions {
     std::shared_ptr<Connection> probe;
     uint64_t directive_hash = 0;
     Instant directive_time;
+    Instant heartbeat_time;
     // Earlier processes with this name. One that wakes up must not displace its live successor.
     std::set<uint64_t> replaced_incarnations;
   };
@@ -53,13 +54,15 @@ class WorkerSessions {
   bool accept_connection(const std::shared_ptr<Connection>& connection, const proto::Heartbeat& heartbeat);
   void detach_connection(Session& session);
   void evict_worker(const std::string& name, const std::string& cause);
-  void send_directive(const Worker& worker, Session& session, bool needs_keep_alive);
+  void send_directive(Worker& worker, Session& session, bool needs_keep_alive);
 
   ClusterState& state_;
   OpenProbe open_probe_;
   FailureDetector failure_detector_;
   std::map<std::string, Session> sessions_;
   std::map<const Connection*, std::string> connection_workers_;  // never iterated
+  // When each connection that has no session yet was asked for its inventory. The order never matters.
+  std::map<std::weak_ptr<Connection>, Instant, std::owner_less<>> inventory_request_times_;
 };
 
 }  // namespace halograph

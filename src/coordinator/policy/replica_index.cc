@@ -19,31 +19,40 @@ bool spans_two_machines(const Holders& holders) {
 
 std::vector<std::string> ReplicaIndex::update_inventory(const std::string& worker, const std::string& machine,
                                                         Inventory inventory) {
-  std::vector<std::string> changed_job_ids;
-  Inventory& previous = inventories_[worker];
-  for (const auto& [job_id, stored_job] : previous) {
+  std::vector<std::string> removed_job_ids;
+  for (const auto& [job_id, stored_job] : get_inventory(worker)) {
     if (!inventory.contains(job_id)) {
-      remove_holder(worker, stored_job);
-      changed_job_ids.push_back(job_id);
+      removed_job_ids.push_back(job_id);
     }
   }
-  for (const auto& [job_id, stored_job] : inventory) {
-    if (contains_equal_entry(previous, stored_job)) {
-      continue;
+  return apply_changes(worker, machine, std::move(inventory), std::move(removed_job_ids));
+}
+
+std::vector<std::string> ReplicaIndex::apply_changes(const std::string& worker, const std::string& machine,
+                                                     Inventory changed_jobs,
+                                                     std::vector<std::string> removed_job_ids) {
+  Inventory& inventory = inventories_[worker];
+  const auto remove_job = [&](const std::string& job_id) {
+    if (const auto entry = inventory.extract(job_id)) {
+      remove_holder(worker, entry.mapped());
     }
-    if (previous.contains(job_id)) {
-      remove_holder(worker, previous[job_id]);
+  };
+  std::ranges::for_each(removed_job_ids, remove_job);
+  std::vector<std::string> job_ids = std::move(removed_job_ids);
+  for (const auto& [job_id, stored_job] : changed_jobs) {
+    if (!contains_equal_entry(inventory, stored_job)) {
+      remove_job(job_id);
+      for (FileKey& key : list_file_keys(stored_job)) {
+        holders_[std::move(key)][worker] = machine;
+      }
+      job_ids.push_back(job_id);
     }
-    for (const FileKey& key : list_file_keys(stored_job)) {
-      holders_[key][worker] = machine;
-    }
-    changed_job_ids.push_back(job_id);
   }
-  previous = std::move(inventory);
-  if (previous.empty()) {
+  inventory.merge(changed_jobs);
+  if (inventory.empty()) {
     inventories_.erase(worker);
   }
-  return changed_job_ids;
+  return job_ids;
 }
 
 const ReplicaIndex::Inventory& ReplicaIndex::get_inventory(const std::string& worker) const {

@@ -16,14 +16,16 @@ using Holders = std::map<std::string, std::string>;
 
 bool spans_two_machines(const Holders& holders);
 
-// An update costs time in proportion to the worker's inventory, whatever the number of workers.
+// An update costs time in proportion to its size, whatever the number of workers and jobs.
 class ReplicaIndex {
  public:
   using Inventory = std::map<std::string, proto::StoredJob>;  // by job ID
 
-  // Both return the IDs of the jobs whose files changed.
+  // These return the IDs of the jobs whose files changed.
   std::vector<std::string> update_inventory(const std::string& worker, const std::string& machine,
                                             Inventory inventory);
+  std::vector<std::string> apply_changes(const std::string& worker, const std::string& machine,
+                                         Inventory changed_jobs, std::vector<std::string> removed_job_ids);
   std::vector<std::string> remove_worker(const std::string& worker) {
     return update_inventory(worker, "", {});
   }

@@ -23,12 +23,15 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
   std::vector<std::string> targets;
   for (const ReplicaSource& source : sources) {
     --source_counts[source.target];
-    std::optional<std::tuple<bool, int, bool, size_t, size_t>> best;
+    std::optional<std::tuple<ptrdiff_t, int, bool, size_t, size_t>> best;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const StorageCandidate& candidate = candidates[index];
       if (candidate.machine != source.machine) {
-        const std::tuple cost(candidate.worker == source.failed_target, candidate.rank,
-                              candidate.worker != source.target, *loads[index], index);
+        const auto failure = std::ranges::find(source.failed_targets, candidate.worker);
+        const ptrdiff_t failure_number =
+            failure == source.failed_targets.end() ? 0 : failure - source.failed_targets.begin() + 1;
+        const std::tuple cost(failure_number, candidate.rank, candidate.worker != source.target,
+                              *loads[index], index);
         best = std::min(best.value_or(cost), cost);
       }
     }

@@ -23,8 +23,9 @@ struct ReplicaSource {
   std::string machine;
   // The present target, or empty.
   std::string target;
-  // A target that failed for this source. It is chosen only if no other is possible.
-  std::string failed_target;
+  // The targets that failed for this source, the latest last. They are tried again, in this order, after all
+  // others.
+  std::vector<std::string> failed_targets;
 };
 
 // Returns for each source a worker on another machine, or an empty name if there is none. A source keeps its

@@ -1,0 +1,102 @@
+#include "coordinator/leader/job_failures.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/backoff.h"
+#include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/worker_exclusion.h"
+
+namespace halograph {
+namespace {
+
+// From this many failures on, the job waits in the queue, for half a failure timeout at first.
+constexpr uint32_t kBackoffFailureCount = 4;
+// About a day with the default failure timeout.
+constexpr int kMaxCrashBackoffTimeouts = 8192;
+constexpr uint32_t kMaxFailedRunCount = 120;
+constexpr size_t kCommonCauseMachineCount = 3;
+
+bool is_common_cause(const ClusterState& state, const std::set<std::string>& machines) {
+  return machines.size() >= kCommonCauseMachineCount ||
+         std::ranges::all_of(state.workers,
+                             [&](const auto& item) { return machines.contains(item.second.info.machine()); });
+}
+
+// A job that kills its workers looks the same as a series of machine faults, so it does not fail. Its backoff
+// keeps doubling, which bounds the workers that it can kill.
+void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
+  FailureSeries& failures = job.failures;
+  const bool is_crash = fault.kind == Fault::Kind::kCrash;
+  const Duration timeout = get_failure_timeout(state);
+  const Duration backoff =
+      compute_backoff(timeout / 2, is_crash ? kMaxCrashBackoffTimeouts * timeout : get_grace_period(state),
+                      failures.failure_count - kBackoffFailureCount);
+  failures.backoff_deadline = state.now + backoff;
+  failures.reason = fmt::format(
+      "{}; workers {} {} times without progress beyond step {}, so the next attempt waits {:g} s{}",
+      fault.cause, is_crash ? "crashed" : "failed", failures.failure_count, failures.highest_step,
+      convert_to_seconds(backoff),
+      is_crash ? ". If the job runs out of memory, cancel it and resume it on more workers" : "");
+  requeue_job(state, job);
+}
+
+}  // namespace
+
+void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
+  FailureSeries& failures = job.failures;
+  if (const Step step = compute_leading_step(job); step > failures.highest_step) {
+    failures = {.highest_step = step};
+  }
+  const bool is_crash = fault.kind == Fault::Kind::kCrash;
+  if (Worker* worker = find_worker(state, get_member_name(job, fault.partition))) {
+    record_worker_fault(
+        state, *worker,
+        is_crash ? fmt::format("worker {} was lost repeatedly", worker->info.name()) : fault.cause);
+    // An idle worker does not read the dataset, so its time without a fault shows nothing.
+    if (!is_crash && worker->faults.is_excluded &&
+        job.generation.partitions[fault.partition].report->is_dataset_damaged()) {
+      extend_exclusion(*worker);
+    }
+  }
+  attribute_failed_runs(state, job);
+  if (!is_job_unfinished(job)) {
+    return;
+  }
+  if (++failures.failure_count >= kMaxFailedRunCount && !is_crash) {
+    finish_job(state, job, proto::JobRecord::FAILED, fault.cause);
+  } else if (failures.failure_count >= kBackoffFailureCount) {
+    begin_backoff(state, job, fault);
+  }
+}
+
+void attribute_failed_runs(ClusterState& state, Job& job) {
+  FailureSeries& failures = job.failures;
+  std::string dataset_error;
+  for (const PartitionStatus& status : job.generation.partitions) {
+    if (!status.report || status.report->phase() != proto::RunReport::FAILED) {
+      continue;
+    }
+    const proto::Member& member = job.record.members(static_cast<int>(status.report->partition())).member();
+    failures.failed_workers.insert(member.worker());
+    failures.failed_machines.insert(member.machine());
+    if (status.report->is_dataset_damaged()) {
+      failures.damaged_dataset_machines.insert(member.machine());
+      dataset_error = fmt::format("worker {}: {}", member.worker(), status.report->error());
+    }
+  }
+  if (!is_common_cause(state, failures.failed_machines)) {
+    return;
+  }
+  for (const std::string& name : std::exchange(failures.failed_workers, {})) {
+    if (Worker* worker = find_worker(state, name)) {
+      clear_worker_faults(state, *worker);
+    }
+  }
+  if (!dataset_error.empty() && is_common_cause(state, failures.damaged_dataset_machines)) {
+    finish_job(state, job, proto::JobRecord::FAILED, dataset_error);
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,16 @@
+// Attributes crashes and failed runs to a worker or to the job itself, and delays a job that keeps failing.
+#pragma once
+
+#include "coordinator/leader/fault_diagnosis.h"
+
+namespace halograph {
+
+// Counts the crash or failed run that begins an outage. A job that has had several without progress returns
+// to the queue for a backoff, and fails after about an hour of failed runs.
+void record_job_failure(ClusterState& state, Job& job, const Fault& fault);
+
+// Notes which members report a failed run. Once runs have failed on three machines, or on all, the cause is
+// common to them: it counts against no worker, and a damaged dataset fails the job.
+void attribute_failed_runs(ClusterState& state, Job& job);
+
+}  // namespace halograph

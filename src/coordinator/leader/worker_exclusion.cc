@@ -1,0 +1,102 @@
+#include "coordinator/leader/worker_exclusion.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/backoff.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kExcludingFaultCount = 3;
+constexpr uint32_t kExtensionFaultCount = 3;
+constexpr int kMaxBackoffTimeouts = 256;
+// Faults are forgotten this long after the end of their backoff.
+constexpr int kFaultExpiryTimeouts = 60;
+
+Instant get_backoff_deadline(const ClusterState& state, const WorkerFaults& faults) {
+  const Duration timeout = get_failure_timeout(state);
+  return faults.last_fault_time + compute_backoff(timeout, kMaxBackoffTimeouts * timeout,
+                                                  int64_t{faults.fault_count} - kExcludingFaultCount);
+}
+
+void set_excluded(ClusterState& state, Worker& worker, bool is_excluded) {
+  if (std::exchange(worker.faults.is_excluded, is_excluded) != is_excluded) {
+    spdlog::warn("worker {} is {}", worker.info.name(),
+                 is_excluded ? "excluded: " + worker.faults.cause : "no longer excluded");
+    mark_membership_changed(state);
+  }
+}
+
+std::string describe_storage_error(const Worker& worker) {
+  return fmt::format("worker {} cannot store checkpoints: {}", worker.info.name(), worker.storage_error);
+}
+
+}  // namespace
+
+void exclude_worker(ClusterState& state, Worker& worker, const std::string& cause) {
+  worker.faults.fault_count = std::max(worker.faults.fault_count, kExcludingFaultCount - 1);
+  record_worker_fault(state, worker, cause);
+}
+
+void record_worker_fault(ClusterState& state, Worker& worker, const std::string& cause) {
+  WorkerFaults& faults = worker.faults;
+  faults.last_fault_time = state.now;
+  if (!faults.is_excluded) {
+    faults.cause = abbreviate_text(cause, kMaxReasonBytes);
+    set_excluded(state, worker, ++faults.fault_count >= kExcludingFaultCount);
+  }
+}
+
+void extend_exclusion(Worker& worker) { worker.faults.fault_count += kExtensionFaultCount; }
+
+void clear_worker_faults(ClusterState& state, Worker& worker) {
+  set_excluded(state, worker, false);
+  worker.faults = {};
+}
+
+bool has_recent_fault(const ClusterState& state, const Worker& worker) {
+  return state.now < worker.faults.last_fault_time + get_failure_timeout(state);
+}
+
+void readmit_workers(ClusterState& state, const Job& job, size_t worker_count) {
+  std::vector<Worker*> candidates;
+  for (auto& [name, worker] : state.workers) {
+    if (worker.faults.is_excluded && worker.storage_error.empty() && is_worker_in_service(state, worker) &&
+        !has_recent_fault(state, worker) && (worker.job_id.empty() || worker.job_id == job.record.job_id())) {
+      candidates.push_back(&worker);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [](const Worker* worker) {
+    return std::pair(worker->job_id.empty(), worker->faults.fault_count);
+  });
+  for (size_t index = 0; index < worker_count && worker_count <= candidates.size(); ++index) {
+    set_excluded(state, *candidates[index], false);
+  }
+}
+
+void update_exclusions(ClusterState& state) {
+  for (auto& [name, worker] : state.workers) {
+    if (worker.status != WorkerStatus::kLive) {
+      continue;
+    }
+    const Instant deadline = get_backoff_deadline(state, worker.faults);
+    if (worker.has_storage_failed) {
+      exclude_worker(state, worker, describe_storage_error(worker));
+    } else if (state.now >= deadline + kFaultExpiryTimeouts * get_failure_timeout(state)) {
+      clear_worker_faults(state, worker);
+    } else if (state.now >= deadline) {
+      set_excluded(state, worker, false);
+    }
+  }
+}
+
+std::string get_exclusion_reason(const Worker& worker) {
+  if (!worker.storage_error.empty()) {
+    return describe_storage_error(worker);
+  }
+  return worker.faults.is_excluded ? worker.faults.cause : "";
+}
+
+}  // namespace halograph

@@ -1,0 +1,90 @@
+#include "worker/storage_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace halograph {
+namespace {
+
+constexpr std::string_view kProbeFileName = "storage-probe.tmp";
+constexpr uint64_t kMaxProbeBytes = uint64_t{256} << 20;
+constexpr uint64_t kProbeBlockBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+StorageMonitor::StorageMonitor(FileSystem& base, Runtime& runtime, std::filesystem::path directory,
+                               Duration failure_timeout, std::function<void()> notify_change)
+    : runtime_(runtime),
+      directory_(std::move(directory)),
+      failure_timeout_(failure_timeout),
+      notify_change_(std::move(notify_change)),
+      file_system_(base, runtime, failure_timeout, std::bind_front(&StorageMonitor::record_failure, this)),
+      loop_(runtime, "storage-probe") {
+  loop_.start_loop([this] { return probe_storage(); });
+}
+
+void StorageMonitor::fill_heartbeat(proto::Heartbeat& heartbeat) const {
+  const std::lock_guard lock(mutex_);
+  if (failure_) {
+    heartbeat.set_storage_error(failure_->message);
+    heartbeat.set_has_storage_failed(failure_->has_lasted_timeout);
+  }
+}
+
+void StorageMonitor::record_failure(const Error& error, uint64_t byte_count) {
+  std::unique_lock lock(mutex_);
+  const Instant now = runtime_.get_time();
+  if (!failure_) {
+    spdlog::warn("the worker's directory fails: {}", error.what());
+    failure_ = {error.what(), now};
+    loop_.wake_loop();
+  }
+  failure_->byte_count = std::max(failure_->byte_count, byte_count);
+  failure_->has_lasted_timeout |=
+      error.get_code() == ErrorCode::kTimeout || now - failure_->start_time >= failure_timeout_;
+  lock.unlock();
+  notify_change_();
+}
+
+Instant StorageMonitor::probe_storage() {
+  std::unique_lock lock(mutex_);
+  if (!failure_) {
+    return kNoDeadline;
+  }
+  const uint64_t byte_count = std::clamp<uint64_t>(failure_->byte_count, 1, kMaxProbeBytes);
+  lock.unlock();
+  const std::filesystem::path path = directory_ / kProbeFileName;
+  const auto try_operation = [](const std::function<void()>& operation) {
+    try {
+      operation();
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  const bool is_written = try_operation([&] { write_probe_file(path, byte_count); });
+  if (!try_operation([&] { file_system_.remove_path(path); }) || !is_written) {
+    return runtime_.get_time() + failure_timeout_ / 10;
+  }
+  spdlog::info("the worker's directory accepts writes again");
+  lock.lock();
+  failure_.reset();
+  lock.unlock();
+  notify_change_();
+  return kNoDeadline;
+}
+
+void StorageMonitor::write_probe_file(const std::filesystem::path& path, uint64_t byte_count) {
+  create_durable_directory(file_system_, directory_);
+  const std::unique_ptr<WritableFile> file = file_system_.create_file(path);
+  const Bytes block(std::min(byte_count, kProbeBlockBytes), 'x');
+  for (uint64_t offset = 0; offset < byte_count; offset += block.size()) {
+    loop_.throw_if_stopping();
+    file->append_bytes(ByteView(block).substr(0, byte_count - offset));
+  }
+  file->sync_to_disk();
+  file_system_.read_range(path, 0, 1);
+}
+
+}  // namespace halograph

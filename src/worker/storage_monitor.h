@@ -1,0 +1,45 @@
+// Tracks whether a worker's directory accepts writes, so that the leader need not find out with a job.
+#pragma once
+
+#include "checkpoint/deadline_file_system.h"
+#include "common/background_loop.h"
+#include "control.pb.h"
+
+namespace halograph {
+
+// Thread-safe. After a failed or blocked operation, the monitor reports an error until it can write, sync and
+// read a probe file as large as the one that failed. The references must outlive it.
+class StorageMonitor {
+ public:
+  StorageMonitor(FileSystem& base, Runtime& runtime, std::filesystem::path directory,
+                 Duration failure_timeout, std::function<void()> notify_change);
+
+  // All access to the directory goes through it.
+  FileSystem& get_file_system() { return file_system_; }
+
+  // Sets storage_error and has_storage_failed. Never blocks.
+  void fill_heartbeat(proto::Heartbeat& heartbeat) const;
+
+ private:
+  struct Failure {
+    std::string message;
+    Instant start_time;
+    uint64_t byte_count = 0;
+    bool has_lasted_timeout = false;
+  };
+
+  void record_failure(const Error& error, uint64_t byte_count);
+  Instant probe_storage();
+  void write_probe_file(const std::filesystem::path& path, uint64_t byte_count);
+
+  Runtime& runtime_;
+  const std::filesystem::path directory_;
+  const Duration failure_timeout_;
+  const std::function<void()> notify_change_;
+  mutable std::mutex mutex_;
+  std::optional<Failure> failure_;
+  DeadlineFileSystem file_system_;
+  BackgroundLoop loop_;
+};
+
+}  // namespace halograph
