@@ -4,6 +4,8 @@
 
 #include <span>
 
+#include "common/page_pool.h"
+
 namespace halograph {
 namespace {
 
@@ -56,6 +58,8 @@ LargeVector<std::byte> allocate_zero_bytes(size_t byte_count) {
   LargeVector<std::byte> bytes(byte_count);
   if (byte_count < kMinMappedBytes) {
     std::ranges::fill(bytes, std::byte{0});
+  } else {
+    clear_mapped_block(bytes);
   }
   return bytes;
 }

@@ -36,6 +36,9 @@ class ByteSource {
 
   // Callers merge adjacent ranges up to about this length.
   virtual uint64_t get_preferred_range_bytes() const = 0;
+
+  // Callers keep at least this many ranges in flight, however few cores they have, to hide the latency.
+  virtual int get_min_concurrency() const { return 1; }
 };
 
 bool is_http_url(std::string_view location);

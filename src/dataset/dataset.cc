@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/blocking_tasks.h"
 #include "common/checksum.h"
 #include "dataset/byte_source.h"
 #include "dataset/format.h"
@@ -186,8 +187,8 @@ class ShardedDataset final : public Dataset {
   void read_blocks(const BlockFile& file, std::span<const ShardId> shards, ThreadPool& pool,
                    const DecodeBlock& decode_block) const {
     const std::vector<size_t> bounds = find_runs(file, shards);
-    std::vector<LargeVector<char>> buffers(pool.get_thread_count());
-    pool.run_tasks(bounds.size() - 1, [&](size_t run, int thread_index) {
+    std::vector<LargeVector<char>> buffers(std::max(pool.get_thread_count(), source_->get_min_concurrency()));
+    const auto read_run = [&](size_t run, int thread_index) {
       const ShardId first_shard = shards[bounds[run]];
       const ShardId end_shard = shards[bounds[run + 1] - 1] + 1;
       const uint64_t offset = file.offsets[first_shard];
@@ -209,7 +210,12 @@ class ShardedDataset final : public Dataset {
                       file.name, shards[index]);
         }
       }
-    });
+    };
+    if (std::ssize(buffers) > pool.get_thread_count()) {
+      run_blocking_tasks(bounds.size() - 1, source_->get_min_concurrency(), read_run);
+    } else {
+      pool.run_tasks(bounds.size() - 1, read_run);
+    }
   }
 
   bool decode_edges(ByteReader& block, const ShardEntry& entry, ShardPosition position,

@@ -1,14 +1,10 @@
 #include "dataset/http_source.h"
 
 #include <algorithm>
-#include <atomic>
 #include <condition_variable>
 #include <cstdlib>
-#include <future>
 #include <optional>
-#include <vector>
 
-#include "common/arithmetic.h"
 #include "common/backoff.h"
 #include "common/http_client.h"
 #include "dataset/range_cache.h"
@@ -20,7 +16,7 @@ using namespace std::chrono_literals;
 
 // A failed request loses at most one part.
 constexpr uint64_t kPartBytes = uint64_t{2} << 20;
-constexpr uint64_t kConnectionsPerRange = 4;
+constexpr int kMinConnectionCount = 4;
 constexpr int kMaxConnectionCount = 8;
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kFirstRetryDelay = 50ms;
@@ -103,7 +99,9 @@ class HttpSource final : public ByteSource {
     }
   }
 
-  uint64_t get_preferred_range_bytes() const override { return kPartBytes * kConnectionsPerRange; }
+  uint64_t get_preferred_range_bytes() const override { return kPartBytes; }
+
+  int get_min_concurrency() const override { return kMinConnectionCount; }
 
  private:
   HttpRequest make_request(const std::string& file_name, uint64_t byte_count) const {
@@ -171,29 +169,9 @@ class HttpSource final : public ByteSource {
   }
 
   void download_range(const RangeRequest& request) const {
-    const uint64_t part_count = divide_rounding_up(request.output.size(), kPartBytes);
-    std::atomic<uint64_t> next_part = 0;
-    const auto download_parts = [&] {
-      try {
-        for (uint64_t part = next_part++; part < part_count; part = next_part++) {
-          const std::span<char> rest = request.output.subspan(part * kPartBytes);
-          download_part(request.file_name, request.offset + part * kPartBytes,
-                        rest.first(std::min(rest.size(), kPartBytes)));
-        }
-      } catch (...) {
-        next_part = part_count;
-        throw;
-      }
-    };
-    // These threads wait for the network, so their number does not follow the caller's core count.
-    // The destructor of each future joins its thread.
-    std::vector<std::future<void>> downloads;
-    while (downloads.size() + 1 < std::min(part_count, kConnectionsPerRange)) {
-      downloads.push_back(std::async(std::launch::async, download_parts));
-    }
-    download_parts();
-    for (std::future<void>& download : downloads) {
-      download.get();
+    for (uint64_t offset = 0; offset < request.output.size(); offset += kPartBytes) {
+      download_part(request.file_name, request.offset + offset,
+                    request.output.subspan(offset, std::min(request.output.size() - offset, kPartBytes)));
     }
   }
 

@@ -20,16 +20,34 @@ constexpr uint32_t kCachedTileCount = 8;
 constexpr uint32_t kMaxListedPrefetchRate = 5;
 constexpr size_t kPrefetchDistance = 384;
 
+// The table of recently read columns has this many entries at most. A collision only costs a prefetch.
+constexpr uint32_t kMaxTrackedColumnCount = 1 << 20;
+// Each thread of a transposition reads all entries, so more threads would only add memory traffic.
+constexpr int kMaxTransposingThreadCount = 16;
+
+// Returns ascending keys, each a degree followed by 8 bits of the row's index in `rows`.
+std::array<uint64_t, kMaxTileRowCount> sort_by_degree(const CsrMatrix& matrix, RowRange rows) {
+  // A counting sort, whose last bucket takes all higher degrees.
+  constexpr EdgeIndex kLastBucket = 63;
+  std::array<uint32_t, kLastBucket + 2> positions{};
+  for (uint32_t row = rows.begin; row < rows.end; ++row) {
+    ++positions[std::min(matrix.get_degree(row), kLastBucket) + 1];
+  }
+  std::partial_sum(positions.begin(), positions.end(), positions.begin());
+  std::array<uint64_t, kMaxTileRowCount> keys;
+  for (uint32_t row = rows.begin; row < rows.end; ++row) {
+    const EdgeIndex degree = matrix.get_degree(row);
+    keys[positions[std::min(degree, kLastBucket)]++] = degree << 8 | (row - rows.begin);
+  }
+  std::sort(keys.begin() + positions[kLastBucket - 1], keys.begin() + positions[kLastBucket]);
+  return keys;
+}
+
 // Calls add_slice(slice) for slices that cover each of `rows` once.
 template <typename AddSlice>
 void plan_slices(const CsrMatrix& matrix, RowRange rows, const AddSlice& add_slice) {
-  // Each key is a degree followed by 8 bits of the row.
-  std::array<uint64_t, kMaxTileRowCount> keys;
+  const std::array keys = sort_by_degree(matrix, rows);
   const uint32_t row_count = rows.get_row_count();
-  for (uint32_t row = 0; row < row_count; ++row) {
-    keys[row] = matrix.get_degree(rows.begin + row) << 8 | row;
-  }
-  std::sort(keys.begin(), keys.begin() + row_count);
   for (uint32_t begin = 0; begin < row_count; begin += kSlotCount) {
     const auto group = std::span(keys).subspan(begin, std::min(kSlotCount, row_count - begin));
     const EdgeIndex max_degree = group.back() >> 8;
@@ -54,38 +72,73 @@ void plan_slices(const CsrMatrix& matrix, RowRange rows, const AddSlice& add_sli
 template <typename Value>
 void fill_slice(const CsrMatrix& matrix, const LargeVector<Value>& values, uint32_t first_row,
                 const Slice& slice, Value padding, Value* output) {
-  std::fill_n(output, size_t{slice.length} * kSlotCount, padding);
-  const size_t step = slice.is_single_row ? 1 : kSlotCount;
-  for (uint32_t slot = 0; slot < step; ++slot) {
+  if (slice.is_single_row) {
+    const uint32_t row = first_row + slice.rows[0];
+    std::fill(std::copy_n(values.data() + matrix.offsets[row], matrix.get_degree(row), output),
+              output + size_t{slice.length} * kSlotCount, padding);
+    return;
+  }
+  // The first slot is the shortest, so the loop over its entries needs no padding and has one exit per slice.
+  const EdgeIndex min_degree = matrix.get_degree(first_row + slice.rows[0]);
+  std::array<std::span<const Value>, kSlotCount> inputs;
+  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
     const uint32_t row = first_row + slice.rows[slot];
-    const Value* input = values.data() + matrix.offsets[row];
-    for (EdgeIndex entry = 0, degree = matrix.get_degree(row); entry < degree; ++entry) {
-      output[entry * step + slot] = input[entry];
+    inputs[slot] = {values.data() + matrix.offsets[row], matrix.get_degree(row)};
+  }
+  for (EdgeIndex entry = 0; entry < min_degree; ++entry) {
+#pragma GCC unroll 8
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+      *output++ = inputs[slot][entry];
+    }
+  }
+  for (EdgeIndex entry = min_degree, length = slice.length; entry < length; ++entry) {
+    for (const std::span<const Value> input : inputs) {
+      *output++ = *(entry < input.size() ? &input[entry] : &padding);
     }
   }
 }
 
+// Calls visit(row, entry, column) for every entry. One thread visits all entries of a column, in their order.
+template <typename Visitor>
+void visit_entries_by_column(const CsrMatrix& matrix, uint32_t column_count, ThreadPool& pool,
+                             const Visitor& visit) {
+  const size_t task_count = std::min(pool.get_thread_count(), kMaxTransposingThreadCount);
+  pool.run_tasks(task_count, [&](size_t task_index, int /*thread_index*/) {
+    const uint32_t first_column = column_count * task_index / task_count;
+    const uint32_t task_column_count = column_count * (task_index + 1) / task_count - first_column;
+    const uint32_t* columns = matrix.columns.data();
+    const EdgeIndex* row_ends = matrix.offsets.data() + 1;
+    uint32_t row = 0;
+    for (EdgeIndex entry = 0, end = matrix.columns.size(); entry < end; ++entry) {
+      if (columns[entry] - first_column < task_column_count) {
+        while (row_ends[row] <= entry) {
+          ++row;
+        }
+        visit(row, entry, columns[entry]);
+      }
+    }
+  });
+}
+
 }  // namespace
 
-CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count) {
+CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count, ThreadPool& pool) {
   CsrMatrix result;
   // Until the entries are placed, offsets[column + 1] is the position of the next entry of `column`.
   result.offsets.assign(size_t{column_count} + 2, 0);
-  for (const uint32_t column : matrix.columns) {
-    ++result.offsets[size_t{column} + 2];
-  }
+  visit_entries_by_column(
+      matrix, column_count, pool,
+      [&](uint32_t /*row*/, EdgeIndex /*entry*/, size_t column) { ++result.offsets[column + 2]; });
   std::partial_sum(result.offsets.begin(), result.offsets.end(), result.offsets.begin());
   result.columns.resize(matrix.columns.size());
   result.weights.resize(matrix.weights.size());
-  for (uint32_t row = 0; row < matrix.get_row_count(); ++row) {
-    for (EdgeIndex entry = matrix.offsets[row], end = matrix.offsets[row + 1]; entry < end; ++entry) {
-      const EdgeIndex position = result.offsets[size_t{matrix.columns[entry]} + 1]++;
-      result.columns[position] = row;
-      if (!matrix.weights.empty()) {
-        result.weights[position] = matrix.weights[entry];
-      }
+  visit_entries_by_column(matrix, column_count, pool, [&](uint32_t row, EdgeIndex entry, size_t column) {
+    const EdgeIndex position = result.offsets[column + 1]++;
+    result.columns[position] = row;
+    if (!matrix.weights.empty()) {
+      result.weights[position] = matrix.weights[entry];
     }
-  }
+  });
   result.offsets.pop_back();
   return result;
 }
@@ -130,30 +183,45 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
   columns_.resize(tile_offsets_.back().entry);
   weights_.resize(matrix.weights.empty() ? 0 : columns_.size());
   pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) { fill_tile(matrix, tile_index); });
-  find_uncached_columns(matrix);
+  // One run of consecutive tiles per thread.
+  std::vector<std::vector<uint32_t>> lists(std::min<size_t>(pool.get_thread_count(), tile_count));
+  pool.run_tasks(lists.size(), [&](size_t index, int /*thread_index*/) {
+    lists[index] = find_uncached_columns(matrix, tile_count * index / lists.size(),
+                                         tile_count * (index + 1) / lists.size());
+  });
+  for (size_t tile_index = 0; tile_index < tile_count; ++tile_index) {
+    tile_offsets_[tile_index + 1].uncached_column += tile_offsets_[tile_index].uncached_column;
+  }
+  uncached_columns_.reserve(tile_offsets_.back().uncached_column);
+  for (const std::vector<uint32_t>& columns : lists) {
+    uncached_columns_.insert(uncached_columns_.end(), columns.begin(), columns.end());
+  }
 }
 
-void SparseMatrix::find_uncached_columns(const CsrMatrix& matrix) {
+std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matrix, size_t first_tile,
+                                                          size_t end_tile) {
   // The last tile that read each column, plus kCachedTileCount. A wrapped value only costs a prefetch.
-  LargeVector<uint16_t> expiry_tiles(column_count_, 0);
+  LargeVector<uint16_t> expiry_tiles(std::min(column_count_, kMaxTrackedColumnCount), 0);
+  std::vector<uint32_t> uncached_columns;
   std::vector<uint32_t> columns;
-  for (size_t tile_index = 0; tile_index + 1 < tile_offsets_.size(); ++tile_index) {
+  for (size_t tile_index = first_tile; tile_index < end_tile; ++tile_index) {
     const RowRange rows = get_tile_rows(rows_, tile_row_count_, tile_index);
     const EdgeIndex end = matrix.offsets[rows.end];
     const EdgeIndex entry_count = end - matrix.offsets[rows.begin];
     columns.resize(std::max(columns.size(), entry_count));
     size_t count = 0;
     for (EdgeIndex entry = matrix.offsets[rows.begin]; entry < end; ++entry) {
-      const uint32_t column = matrix.columns[entry];
-      columns[count] = column;
-      count += static_cast<uint16_t>(expiry_tiles[column] - tile_index - 1) >= kCachedTileCount ? 1 : 0;
-      expiry_tiles[column] = tile_index + kCachedTileCount;
+      columns[count] = matrix.columns[entry];
+      uint16_t& expiry_tile = expiry_tiles[columns[count] % kMaxTrackedColumnCount];
+      count += static_cast<uint16_t>(expiry_tile - tile_index - 1) >= kCachedTileCount ? 1 : 0;
+      expiry_tile = tile_index + kCachedTileCount;
     }
     if (count * kSlotCount <= entry_count * kMaxListedPrefetchRate) {
-      uncached_columns_.insert(uncached_columns_.end(), columns.data(), columns.data() + count);
+      uncached_columns.insert(uncached_columns.end(), columns.data(), columns.data() + count);
+      tile_offsets_[tile_index + 1].uncached_column = count;
     }
-    tile_offsets_[tile_index + 1].uncached_column = uncached_columns_.size();
   }
+  return uncached_columns;
 }
 
 void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {

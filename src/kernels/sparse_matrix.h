@@ -24,7 +24,7 @@ struct CsrMatrix {
 };
 
 // The entries of each row of the result are in ascending order.
-CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count);
+CsrMatrix transpose_matrix(const CsrMatrix& matrix, uint32_t column_count, ThreadPool& pool);
 
 CsrMatrix select_rows(const CsrMatrix& matrix, std::span<const uint32_t> rows);
 
@@ -72,7 +72,8 @@ class SparseMatrix {
   };
 
   TileEntries get_tile_entries(size_t tile_index) const;
-  void find_uncached_columns(const CsrMatrix& matrix);
+  // Stores the count of each tile in the next entry of tile_offsets_.
+  std::vector<uint32_t> find_uncached_columns(const CsrMatrix& matrix, size_t first_tile, size_t end_tile);
   void fill_tile(const CsrMatrix& matrix, size_t tile_index);
 
   RowRange rows_;

@@ -29,7 +29,7 @@ Aggregation::Aggregation(const ModelContext& context, CsrMatrix edges, LargeVect
   if (!needs_transpose) {
     return;
   }
-  edges = transpose_matrix(edges, source_count);
+  edges = transpose_matrix(edges, source_count, pool);
   owned_transpose_ = SparseMatrix(edges, {0, context.owned_count}, gradient_row_count_, tile_row_count, pool);
   halo_transpose_ =
       SparseMatrix(edges, {context.owned_count, source_count}, gradient_row_count_, tile_row_count, pool);

@@ -282,10 +282,12 @@ class AttentionFactory final : public LayerFactory {
       return;
     }
     if (context.spec.config.layers > 1) {
-      owned_edges_.destinations = transpose_matrix(owned_edges_.sources, source_count);
+      owned_edges_.destinations =
+          transpose_matrix(owned_edges_.sources, source_count, context.scheduler.get_pool());
     }
     training_edges_.sources = select_rows(owned_edges_.sources, context.training_rows);
-    training_edges_.destinations = transpose_matrix(training_edges_.sources, source_count);
+    training_edges_.destinations =
+        transpose_matrix(training_edges_.sources, source_count, context.scheduler.get_pool());
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {

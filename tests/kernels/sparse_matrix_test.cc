@@ -70,10 +70,13 @@ TEST(SparseMatrixTest, MultipliesRowsOfAnyDegree) {
 }
 
 TEST(SparseMatrixTest, TransposesDuplicatesAndWeights) {
-  const CsrMatrix transposed = transpose_matrix({{0, 3, 3, 4}, {2, 0, 2, 0}, {1, 2, 3, 4}}, 4);
-  EXPECT_THAT(transposed.offsets, ElementsAre(0, 2, 2, 4, 4));
-  EXPECT_THAT(transposed.columns, ElementsAre(0, 2, 0, 0));
-  EXPECT_THAT(transposed.weights, ElementsAre(2, 4, 1, 3));
+  for (const int thread_count : {1, 3, 20}) {
+    ThreadPool pool(thread_count);
+    const CsrMatrix transposed = transpose_matrix({{0, 3, 3, 4}, {2, 0, 2, 0}, {1, 2, 3, 4}}, 4, pool);
+    EXPECT_THAT(transposed.offsets, ElementsAre(0, 2, 2, 4, 4));
+    EXPECT_THAT(transposed.columns, ElementsAre(0, 2, 0, 0));
+    EXPECT_THAT(transposed.weights, ElementsAre(2, 4, 1, 3));
+  }
 }
 
 TEST(SparseMatrixTest, SelectsRows) {
