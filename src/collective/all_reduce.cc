@@ -56,6 +56,9 @@ class Reduction {
     send_to_members(owners, [&](size_t index) {
       return make_message(get_slice(index), index == 0 ? ByteView(attachment) : ByteView());
     });
+    if (owners.front() != self_) {
+      attachment.clear();
+    }
     if (const size_t own_index = find_own_index(owners); own_index < owners.size()) {
       const std::span<T> slice = get_slice(own_index);
       sum_from_members(group, slice, attachment);

@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <vector>
 
 namespace halograph {
 
@@ -36,6 +37,14 @@ class PhaseSet {
   bool is_empty() const { return bits_ == 0; }
   uint32_t get_phase_count() const { return std::popcount(bits_); }
   uint64_t get_bits() const { return bits_; }
+
+  std::vector<uint32_t> list_phases() const {
+    std::vector<uint32_t> phases;
+    for (const uint32_t phase : *this) {
+      phases.push_back(phase);
+    }
+    return phases;
+  }
 
   Iterator begin() const { return {bits_}; }
   Iterator end() const { return {0}; }

@@ -15,15 +15,11 @@ void RowTrace::trace_frame(std::string_view event, const PassPlan& plan, std::sp
   for (const Channel* channel : channels) {
     names.push_back(fmt::format(R"("{}")", channel->name));
   }
-  std::vector<uint32_t> phases;
-  for (const uint32_t phase : plan.phases) {
-    phases.push_back(phase);
-  }
   write_line_(fmt::format(R"({{"event":"{}","generation":{},"partition":{},"peer":{},"version":{},)"
                           R"("channels":[{}],"phases":[{}],"byte_count":{},"checksum":"{:016x}"}})",
                           event, generation_, partition_, neighbors_[neighbor],
                           ByteReader(frame, "frame").read_varint(), fmt::join(names, ","),
-                          fmt::join(phases, ","), frame.size(), compute_hash(frame)));
+                          fmt::join(plan.phases.list_phases(), ","), frame.size(), compute_hash(frame)));
 }
 
 void RowTrace::trace_use(Step step, const Channel& channel) const {

@@ -6,6 +6,7 @@
 #include <climits>
 #include <cmath>
 
+#include "common/checksum.h"
 #include "model/optimizer_defaults.h"
 #include "training/trainer.h"
 
@@ -102,6 +103,16 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   const int64_t limit = spec.config.early_stopping_evaluations;
   state.set_stopped_early(limit > 0 && state.evaluations_since_best() >= limit &&
                           state.step() < spec.config.steps);
+}
+
+void record_partition_map(const PartitionMap& map, proto::ModelState& state) {
+  if (const uint64_t hash = compute_hash(view_bytes(map.shard_partitions));
+      hash != state.partition_map_hash()) {
+    state.set_partition_map_hash(hash);
+    proto::StepRecord& record = *state.mutable_history()->rbegin();
+    record.set_partition_count(map.partition_count);
+    record.mutable_shard_partitions()->Add(map.shard_partitions.begin(), map.shard_partitions.end());
+  }
 }
 
 Bytes serialize_message(const google::protobuf::MessageLite& message) {

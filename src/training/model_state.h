@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "dataset/dataset.h"
 #include "model/metrics.h"
 #include "model/model_spec.h"
 #include "model/optimizer.h"
@@ -29,5 +30,8 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
 
 // Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
 Bytes serialize_message(const google::protobuf::MessageLite& message);
+
+// Adds `map` to the last record unless it has state.partition_map_hash.
+void record_partition_map(const PartitionMap& map, proto::ModelState& state);
 
 }  // namespace halograph

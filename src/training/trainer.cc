@@ -10,6 +10,7 @@
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "training/exchange_settings.h"
+#include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
 #include "training/spike_damper.h"
@@ -52,7 +53,14 @@ class PartitionTrainer final : public Trainer {
         input_node_ids_(partition.graph.input_node_ids.begin(),
                         partition.graph.input_node_ids.begin() + layout_.owned_count),
         uses_stale_rows_(has_stale_schedule(spec_.config) && spec_.config.layers > 1 &&
-                         transport.get_partition_count() > 1) {
+                         transport.get_partition_count() > 1),
+        partition_map_(options.partition_map),
+        quorum_options_{.share = get_quorum_share(spec_.config, transport.get_partition_count()),
+                        .shape = {transport.get_partition_count(), get_phase_count(spec_.config)},
+                        .node_count = layout_.owned_count,
+                        .training_node_count = static_cast<uint64_t>(
+                            std::ranges::count(partition.graph.targets.splits, Split::kTrain)),
+                        .participation_source = options.participation_source} {
     TransportStaticExchange static_exchange(layout_, transport);
     model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
   }
@@ -64,6 +72,7 @@ class PartitionTrainer final : public Trainer {
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
+    is_checkpoint_deferred_ = false;
     load_model_state(model_state);
     if (write_trace_line_) {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
@@ -71,7 +80,19 @@ class PartitionTrainer final : public Trainer {
     all_to_all_ = std::make_unique<AllToAll>(transport, layout_.neighbors, estimate_round_bytes());
     purpose_ = get_training_purpose();
     exchange_ = make_exchange(purpose_);
-    return restore_caches(cache_state);
+    std::vector<float> previous_values;
+    const bool has_restored_caches = restore_caches(cache_state, previous_values);
+    if (!has_restored_caches) {
+      state_.clear_partition_map_hash();
+    }
+    JobQuorumOptions quorum_options = quorum_options_;
+    quorum_options.segments = reduction_->get_segments();
+    // A quorum's rows travel directly, which costs more messages than it saves time where rows are relayed.
+    if (all_to_all_->is_relayed() && spec_.config.quorum == "auto") {
+      quorum_options.share = 1;
+    }
+    quorum_.emplace(transport, std::move(quorum_options), state_, std::move(previous_values));
+    return has_restored_caches;
   }
 
   StepRequests run_step(StepRequests requests) override {
@@ -89,10 +110,13 @@ class PartitionTrainer final : public Trainer {
       guard_decision += consult_guard(step, totals);
       state_.mutable_history()->rbegin()->set_guard_decision(guard_decision);
     }
-    return totals.requests;
+    is_checkpoint_deferred_ =
+        totals.requests.checkpoint && !totals.requests.checkpoint_pending && !quorum_->is_update_complete();
+    return {totals.requests.checkpoint && quorum_->is_update_complete(), totals.requests.checkpoint_pending};
   }
 
   Snapshot take_snapshot(Bytes spare_buffer) override {
+    check_invariant(quorum_->is_update_complete(), "no pass is in flight at a snapshot");
     spare_buffer.clear();
     Snapshot snapshot = {.step = state_.step(),
                          .model_state = serialize_model_state(),
@@ -100,6 +124,9 @@ class PartitionTrainer final : public Trainer {
     ByteWriter writer(snapshot.cache_state);
     writer.write_value(get_cache_header());
     exchange_->save_state(snapshot.cache_state);
+    if (!quorum_->get_previous_values().empty()) {
+      writer.write_sized(quorum_->get_previous_values());
+    }
     return snapshot;
   }
 
@@ -147,7 +174,7 @@ class PartitionTrainer final : public Trainer {
     parameters_ = load_parameters(spec_, state_);
     is_pretrained_ = state_.step() == 0 && parameters_.weights != make_initial_weights(spec_);
     weights_digest_ = compute_weights_digest(parameters_.weights);
-    reduction_.emplace(parameters_.weights.size(), spec_.config);
+    reduction_.emplace(parameters_.weights.size(), spec_.config, partition_map_.partition_count);
     if (uses_stale_rows_ && spec_.config.guard) {
       guard_.emplace(spec_, state_.guard_state());
     }
@@ -171,7 +198,7 @@ class PartitionTrainer final : public Trainer {
                                       layout_, *all_to_all_, pool_);
   }
 
-  bool restore_caches(ByteView cache_state) {
+  bool restore_caches(ByteView cache_state, std::vector<float>& previous_values) {
     if (state_.step() == 0 || !exchange_->has_state()) {
       return true;
     }
@@ -183,21 +210,23 @@ class PartitionTrainer final : public Trainer {
       return false;
     }
     exchange_->restore_state(state_.step(), reader);
+    if (reader.get_remaining_size() > 0) {
+      previous_values = reader.read_sized_vector<float>();
+    }
     reader.expect_end();
     exchange_->restore_references();
     return true;
   }
 
-  // Runs the pass that `exchange` has started, and leaves the whole graph's gradient in reduction_.
-  StepTotals compute_gradient(BoundaryExchange& exchange, const Parameters& parameters,
-                              StepRequests requests) {
+  // Runs the pass that `exchange` has started, and returns this partition's share of the step's sums.
+  std::span<const float> compute_share(BoundaryExchange& exchange, const Parameters& parameters,
+                                       StepRequests requests) {
     const Step step = parameters.optimizer.step_count;
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     const double loss = model_->compute_gradient(parameters.weights, step, exchange,
                                                  reduction_->get_gradient(), reduction_->get_statistics());
-    return reduction_->reduce_step(*transport_,
-                                   {loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
-                                   weights_digest_);
+    return reduction_->encode_share({loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
+                                    weights_digest_);
   }
 
   // Applies the gradient that compute_gradient has left.
@@ -207,10 +236,24 @@ class PartitionTrainer final : public Trainer {
                              parameters.weights);
   }
 
+  // Whether a snapshot may follow the next update.
+  bool is_barrier_due(StepRequests requests) const {
+    const JobConfig& config = spec_.config;
+    const Step next_step = state_.step() + 1;
+    const bool may_stop_early = (config.early_stopping_evaluations > 0 || config.target_metric != 0) &&
+                                next_step % config.evaluation_interval == 0;
+    return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ ||
+           (requests.checkpoint && !requests.checkpoint_pending);
+  }
+
   StepTotals update_weights(StepRequests requests) {
-    exchange_->start_pass(state_.step(), trace_ ? &*trace_ : nullptr);
-    StepTotals totals = compute_gradient(*exchange_, parameters_, requests);
-    max_staleness_ = exchange_->get_max_staleness();
+    const bool allows_late_passes = get_training_purpose() == ExchangePurpose::kStaleTraining;
+    if (quorum_->start_pass(state_.step(), allows_late_passes, is_barrier_due(requests), *exchange_,
+                            trace_ ? &*trace_ : nullptr)) {
+      quorum_->submit_pass(compute_share(*exchange_, parameters_, requests), *exchange_);
+      max_staleness_ = exchange_->get_max_staleness();
+    }
+    StepTotals totals = reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
     if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
@@ -229,7 +272,9 @@ class PartitionTrainer final : public Trainer {
     const std::unique_ptr<BoundaryExchange> exchange = make_exchange(ExchangePurpose::kStaleTraining);
     std::string decision = guard_->run_trial(state_.step(), [&](Step step) {
       exchange->start_pass(step, nullptr);
-      StepTotals totals = compute_gradient(*exchange, parameters, {});
+      const std::unique_ptr<Quorum> quorum = make_lockstep_quorum(*transport_, quorum_options_.shape);
+      quorum->submit_pass(compute_share(*exchange, parameters, {}), {});
+      StepTotals totals = reduction_->decode_totals(quorum->wait_for_update(), weights_digest_);
       update_parameters(totals.loss, parameters, spike_damper);
       return StepObservation{totals.loss, std::move(totals.effects.curvatures)};
     });
@@ -249,7 +294,7 @@ class PartitionTrainer final : public Trainer {
 
   // A new mode starts with empty caches, which its first pass fills.
   void apply_exchange_mode() {
-    if (get_training_purpose() != purpose_) {
+    if (get_training_purpose() != purpose_ && quorum_->is_update_complete()) {
       purpose_ = get_training_purpose();
       exchange_->apply_pending_frames();
       exchange_.reset();
@@ -273,6 +318,8 @@ class PartitionTrainer final : public Trainer {
     record.set_cache_error_before_correction(
         get_relative_error(errors.errors_before_correction, errors.rows));
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
+    quorum_->record_update(state_);
+    record_partition_map(partition_map_, state_);
   }
 
   // The last step's evaluation is the exact one of compute_results.
@@ -283,7 +330,8 @@ class PartitionTrainer final : public Trainer {
     if (!evaluation_exchange_) {
       evaluation_exchange_ = make_exchange<EvaluationExchange>(ExchangePurpose::kEvaluation);
     }
-    evaluation_exchange_->start_evaluation_pass(step, exchange_.get());
+    evaluation_exchange_->start_evaluation_pass(step,
+                                                quorum_->is_update_complete() ? exchange_.get() : nullptr);
     return evaluate_weights(step, *evaluation_exchange_, nullptr);
   }
 
@@ -311,6 +359,8 @@ class PartitionTrainer final : public Trainer {
   const HaloLayout layout_;
   const std::vector<InputNodeId> input_node_ids_;
   const bool uses_stale_rows_;
+  const PartitionMap partition_map_;
+  const JobQuorumOptions quorum_options_;
   std::unique_ptr<Model> model_;
 
   Transport* transport_ = nullptr;
@@ -327,7 +377,9 @@ class PartitionTrainer final : public Trainer {
   bool is_pretrained_ = false;  // whether this generation starts at step 0 from the user's weights
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;
-  std::optional<Guard> guard_;  // present if it may change the exchange mode
+  std::optional<JobQuorum> quorum_;
+  bool is_checkpoint_deferred_ = false;  // by the last update, which was not complete
+  std::optional<Guard> guard_;           // present if it may change the exchange mode
   int64_t max_staleness_ = 0;
 };
 

@@ -1,5 +1,5 @@
 // One partition's part of a training job. It does no I/O except through its Transport and reads no clock,
-// so its results depend only on the dataset, the settings and the partition map.
+// so its results depend only on the dataset, the settings, the partition map and the participation record.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +15,7 @@
 #include "model/model_spec.h"
 #include "net/transport.h"
 #include "training.pb.h"
+#include "training/quorum/participation.h"
 #include "training/step_history.h"
 
 namespace halograph {
@@ -41,6 +42,8 @@ struct TrainerOptions {
   PartitionMap partition_map;
   // With config.trace_rows, receives one JSON line for each frame sent and for each channel's rows in use.
   std::function<void(std::string_view line)> write_trace_line;
+  // If set, it decides which passes enter each update, instead of the timing.
+  ParticipationSource participation_source;
 };
 
 // Every method that is not const is a collective call: all partitions make the same calls in the same order.
@@ -61,11 +64,12 @@ class Trainer {
 
   // Applies exactly one update and appends it to the history. Evaluations and guard trials that are due run
   // inside the call, except the last step's evaluation, which compute_results adds. Returns the union of all
-  // partitions' requests.
+  // partitions' requests; under a quorum, a checkpoint request may have to be repeated before it is returned.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
-  // Waits for the frames in flight and copies the state. It does not change any later step. cache_state
-  // reuses the memory of `spare_buffer`.
+  // Under a quorum, it must follow the last step or one that returned a checkpoint request. Waits for the
+  // frames in flight and copies the state. It does not change any later step. cache_state reuses the memory
+  // of `spare_buffer`.
   virtual Snapshot take_snapshot(Bytes spare_buffer = {}) = 0;
 
   // Snapshot::model_state alone.

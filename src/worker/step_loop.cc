@@ -1,5 +1,7 @@
 #include "worker/step_loop.h"
 
+#include "training/quorum/participation.h"
+
 namespace halograph {
 namespace {
 
@@ -47,6 +49,7 @@ void StepLoop::run_to_completion() {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::TRAINING);
     if (report.partition() == 0) {
+      report.mutable_summary()->set_depends_on_timing(context_.trainer.get_model_state().depends_on_timing());
       if (const auto& sealed = context_.trainer.get_model_state().sealed_history(); sealed.step_count() > 0) {
         update_summary(*report.mutable_summary(), sealed.latest_results());
       }
@@ -64,6 +67,10 @@ void StepLoop::run_to_completion() {
 
 void StepLoop::wait_while_paused() {
   const Step step = get_step();
+  if (is_stop_step(step)) {
+    context_.checkpoint_writer.expedite_checkpoint();
+    context_.run.wait_for_controls(kNoDeadline, [](const RunControls& /*controls*/) { return false; });
+  }
   if (snapshot_step_ != step) {
     return;
   }
@@ -96,6 +103,8 @@ void StepLoop::run_step() {
   StepMeasurement measurement{
       .step = state.step(),
       .is_fresh = get_last_record(state).is_fresh(),
+      .is_late = is_partition_late(get_last_record(state).participation(), state.step() - 1,
+                                   context_.mesh.get_partition()),
       .step_time = runtime.get_time() - step_start_time,
       .wait_time = mesh_after.wait_time - mesh_before.wait_time,
       .thread_times = context_.get_thread_times() - thread_times,
@@ -127,7 +136,7 @@ bool StepLoop::is_checkpoint_due(const RunControls& controls) const {
   const Step requested_step = controls.requested_checkpoint_step;
   const bool is_requested = controls.saved_step < requested_step &&
                             snapshot_step_.value_or(0) < requested_step && next_step >= requested_step;
-  return is_periodic_due || is_requested || controls.is_shutting_down;
+  return is_periodic_due || is_requested || is_stop_step(next_step) || controls.is_shutting_down;
 }
 
 bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
@@ -136,7 +145,8 @@ bool StepLoop::is_checkpoint_pending(const RunControls& controls) const {
   // A move would otherwise wait for two checkpoints, perhaps over a slow link.
   const bool is_replaced =
       is_move_checkpoint(controls, get_step() + 1) && snapshot_step_ < controls.requested_checkpoint_step;
-  return snapshot_step_ && *snapshot_step_ > controls.saved_step && !is_abandoned && !is_replaced;
+  return snapshot_step_ && *snapshot_step_ > controls.saved_step && !is_abandoned && !is_replaced &&
+         !is_stop_step(get_step() + 1);
 }
 
 void StepLoop::wait_for_commit() {
@@ -213,6 +223,7 @@ void StepLoop::report_step(const StepMeasurement& measurement) {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_max_staleness(context_.trainer.get_max_staleness());
     if (report.partition() == 0) {
+      report.mutable_summary()->set_depends_on_timing(context_.trainer.get_model_state().depends_on_timing());
       update_summary(*report.mutable_summary(), get_last_record(context_.trainer.get_model_state()));
     }
     statistics.add_step(measurement);

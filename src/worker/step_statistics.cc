@@ -35,6 +35,7 @@ proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
 
 void StepStatistics::add_step(const StepMeasurement& measurement) {
   const bool is_first_step = !totals_.phase_seconds().contains("steps");
+  recent_late_steps_[step_count_++ % recent_late_steps_.size()] = measurement.is_late;
   add_phase_time("snapshot", measurement.snapshot_time);
   if (measurement.kind != StepMeasurement::Kind::kPlain) {
     // The update inside such a step is assumed to take the median time.
@@ -75,6 +76,8 @@ void StepStatistics::add_phase_time(const std::string& phase, Duration duration)
 void StepStatistics::fill_report(proto::RunReport& report) const {
   report.set_busy_seconds(get_median_seconds(
       recent_steps_, [](const StepMeasurement& step) { return step.step_time - step.wait_time; }));
+  report.set_late_pass_share(static_cast<float>(recent_late_steps_.count()) /
+                             std::clamp<uint64_t>(step_count_, 1, recent_late_steps_.size()));
   report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
   for (const StepMeasurement& measurement : recent_steps_) {
     *report.add_recent_steps() = make_step_timing(measurement);

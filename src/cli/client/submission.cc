@@ -47,6 +47,9 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
   } else if (!submission.initial_model_state.empty()) {
     body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);
   }
+  if (submission.replay) {
+    body["partition_maps"] = submission.replay->partition_maps;
+  }
   const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
   return client.send_json("POST", "/v1/jobs", body, headers).at("job_id");
 }

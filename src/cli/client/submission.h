@@ -6,6 +6,7 @@
 
 #include "checkpoint/checkpoint_directory.h"
 #include "cli/client/api_client.h"
+#include "cli/client/replay.h"
 #include "common/job_config.h"
 
 namespace halograph {
@@ -19,6 +20,8 @@ struct Submission {
   // At most one of these is present: a serialized proto::ModelState, or a checkpoint to continue.
   Bytes initial_model_state;
   std::optional<StoredCheckpoint> checkpoint;
+  // Its record is part of initial_model_state.
+  std::optional<Replay> replay;
 };
 
 // Returns the job ID. Retries create no second job.

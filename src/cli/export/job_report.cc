@@ -4,6 +4,7 @@
 
 #include "checkpoint/manifest.h"
 #include "cli/client/piece_transfer.h"
+#include "cli/client/replay.h"
 #include "cli/exit_status.h"
 #include "cli/export/text_writer.h"
 #include "common/build_info.h"
@@ -36,6 +37,7 @@ nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
     line["learning_rate_factor"] = 1 - record.rate_reduction();
   }
   line.update(format_metrics(record.metrics()));
+  add_participation(record, line);
   return line;
 }
 
@@ -54,6 +56,7 @@ nlohmann::json make_summary(const SavedJob& job) {
   for (const proto::StepRecord& record : state.history()) {
     add_sealed_record(record, history);
   }
+  const auto pass_count = static_cast<double>(std::max<int64_t>(state.scheduled_pass_count(), 1));
   nlohmann::json summary = {{"build_commit", get_build_commit()}};
   summary.update(job.description.at("summary"));
   summary.update({
@@ -68,6 +71,9 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"fresh_step_count", history.fresh_step_count()},
       {"damped_step_count", history.damped_step_count()},
       {"max_staleness", history.max_staleness()},
+      {"computed_pass_share", 1 - static_cast<double>(state.skipped_pass_count()) / pass_count},
+      {"late_pass_share", static_cast<double>(state.late_pass_count()) / pass_count},
+      {"digest_comparable", summary.value("digest_comparable", true) && !state.depends_on_timing()},
       {"exported_model", "final"},
       {"weights_digest", encode_hex(compute_weights_digest(decode_weights(job.spec, state.weights())))},
       {"validation_accuracy", nullptr},

@@ -8,6 +8,7 @@
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/api/replay_segments.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/layout_planner.h"
@@ -32,6 +33,7 @@ struct Submission {
   std::string name;
   JobConfig config;
   std::string upload_id;
+  json partition_maps;
   std::string request_checksum;
 
   // From the state.
@@ -42,10 +44,12 @@ struct Submission {
   std::string dataset_checksum;
   std::string dataset_info_json;
   proto::Layout layout;
+  std::vector<proto::ReplaySegment> later_segments;
 };
 
 Submission parse_submission(const ApiCall& call) {
-  const json body = call.parse_json_body({"dataset", "workers", "name", "config", "initial_state_upload"});
+  const json body = call.parse_json_body(
+      {"dataset", "workers", "name", "config", "initial_state_upload", "partition_maps"});
   const std::optional<std::string> dataset = get_json_string(body, "dataset", kMaxLocationBytes);
   const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
   const json config = body.value("config", json::object());
@@ -62,6 +66,7 @@ Submission parse_submission(const ApiCall& call) {
           .name = get_json_string(body, "name", kMaxNameBytes).value_or(""),
           .config = parse_job_config(config),
           .upload_id = get_json_string(body, "initial_state_upload", kMaxNameBytes).value_or(""),
+          .partition_maps = body.value("partition_maps", json::array()),
           .request_checksum = compute_checksum(body.dump())};
 }
 
@@ -129,6 +134,13 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
     throw_error(ErrorCode::kInvalidArgument, "the dataset's label names have more than {} bytes; number them",
                 kMaxDatasetInfoBytes);
   }
+  if (const auto segments =
+          plan_replay_segments(submission.partition_maps, dataset, submission.predicted_config);
+      !segments.empty()) {
+    submission.layout = segments.front().layout();
+    submission.later_segments.assign(segments.begin() + 1, segments.end());
+    return;
+  }
   const bool keeps_map =
       manifest.partition_map().partition_count() == submission.worker_count &&
       std::cmp_equal(manifest.partition_map().shard_partitions_size() + 1, info.shard_offsets.size());
@@ -164,6 +176,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_dataset_info_json(submission.dataset_info_json);
   record.set_requested_worker_count(submission.worker_count);
   *record.mutable_layout() = submission.layout;
+  record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());
   set_job_config(job, submission.config);
   enqueue_job(state, job, request_time);
   add_job_event(state, job, fmt::format("submitted by {} for {} workers", owner, submission.worker_count));

@@ -7,6 +7,7 @@
 #include "checkpoint/retention.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/rollback_recovery.h"
 
 namespace halograph {
@@ -22,6 +23,7 @@ proto::Assignment make_assignment(const Job& job, Generation generation, Partiti
   assignment.set_job_id(job.record.job_id());
   assignment.set_generation(generation);
   assignment.set_partition(partition);
+  assignment.set_stop_step(get_replay_stop_step(job));
   assignment.set_config_json(job.record.config_json());
   assignment.set_dataset_location(job.record.dataset_location());
   assignment.set_dataset_checksum(job.record.dataset_checksum());

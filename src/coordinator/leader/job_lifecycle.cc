@@ -120,8 +120,10 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
   if (!job.manifest) {
     return {};
   }
-  RestorePlan plan{.restores_caches =
-                       is_same_partition_map(layout.partition_map(), job.manifest->partition_map())};
+  RestorePlan plan{
+      .restores_caches =
+          is_same_partition_map(layout.partition_map(), job.manifest->partition_map()) &&
+          (job.manifest->step() == 0 || job.manifest->step() != job.record.cache_rebuild_step())};
   bool is_cache_lost = false;
   for (const proto::Piece& piece : job.manifest->pieces()) {
     const bool is_model = piece.name() == kModelPieceName;

@@ -8,6 +8,7 @@
 #include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -198,6 +199,9 @@ void supervise_job(ClusterState& state, Job& job) {
     return;
   }
   exclude_overdue_members(state, job);
+  if (advance_replay(state, job)) {
+    return;
+  }
   const std::optional<Fault> fault = diagnose_fault(state, job);
   if (!fault) {
     continue_job(state, job);

@@ -1,0 +1,92 @@
+#include "cli/client/replay.h"
+
+#include <boost/algorithm/hex.hpp>
+#include <fstream>
+
+#include "cli/json_files.h"
+#include "training/quorum/replay_record.h"
+
+namespace halograph {
+namespace {
+
+using nlohmann::json;
+
+Bytes encode_participation(const json& entries, Step step) {
+  Bytes record;
+  for (const json& item : entries) {
+    PartitionEntry entry = {item.at("partition")};
+    for (const json& pass : item.at("passes")) {
+      entry.passes.push_back({entry.partition, pass.at("version")});
+      for (const uint32_t phase : pass.at("phases")) {
+        if (phase >= 64) {
+          throw_error(ErrorCode::kInvalidArgument, "phase={} is not below 64", phase);
+        }
+        entry.passes.back().phases.insert_phase(phase);
+      }
+    }
+    append_partition_entry(entry, step, record);
+  }
+  return record;
+}
+
+// `line` describes update `step`.
+void add_history_line(const json& line, Step step, QuorumShape& shape, Replay& replay) {
+  if (line.at("step") != step + 1) {
+    throw_error(ErrorCode::kInvalidArgument, "it has step={}; export the job without --recent-history", line.at("step").dump());
+  }
+  if (line.contains("partition_map")) {
+    replay.partition_maps.emplace_back(line.at("partition_map"))["first_step"] = step;
+    shape.partition_count = line.at("partition_map").at("partition_count");
+  }
+  replay.worker_count = std::max<int>(replay.worker_count, shape.partition_count);
+  const Bytes record = encode_participation(line.value("participation", json::array()), step);
+  append_replay_step(parse_participation(record, step, shape).record,
+                     boost::algorithm::unhex(line.at("weights_digest").get<std::string>()), replay.record);
+}
+
+}  // namespace
+
+void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& line) {
+  if (record.partition_count() > 0) {
+    line["partition_map"] = {{"partition_count", record.partition_count()}, {"shard_partitions", record.shard_partitions()}};
+  }
+  if (record.late_share() > 0) {
+    line["is_loss_estimated"] = true;
+  }
+  for (const PartitionEntry& entry : parse_partition_entries(record.participation(), record.step() - 1)) {
+    nlohmann::ordered_json passes = nlohmann::ordered_json::array();
+    for (const JoinedPass& pass : entry.passes) {
+      passes.push_back({{"version", pass.step}, {"phases", pass.phases.list_phases()}});
+    }
+    line["participation"].push_back({{"partition", entry.partition}, {"passes", std::move(passes)}});
+  }
+}
+
+Replay read_replay(const std::filesystem::path& run_directory) {
+  const json summary = read_json_file(run_directory / "summary.json");
+  Replay replay;
+  Step step = 0;
+  try {
+    replay.settings = summary.at("config");
+    replay.dataset_checksum = summary.at("dataset_checksum");
+    replay.worker_count = summary.at("workers");
+    QuorumShape shape = {summary.at("workers"), get_phase_count(parse_job_config(replay.settings))};
+    std::ifstream history(run_directory / "history.jsonl");
+    for (std::string line; std::getline(history >> std::ws, line); ++step) {
+      add_history_line(json::parse(line), step, shape, replay);
+    }
+    if (step != summary.at("steps")) {
+      throw_error(ErrorCode::kInvalidArgument, "summary.json has steps={}", summary.at("steps").dump());
+    }
+    if (summary.at("is_finished") == false) {
+      replay.settings["steps"] = step;
+    }
+  } catch (const std::exception& error) {
+    throw_error(ErrorCode::kInvalidArgument, "cannot replay {}, at line {} of history.jsonl: {}", run_directory.native(), step + 1, error.what());
+  }
+  // The record alone decides where work moves.
+  replay.settings.update({{"rebalance", false}, {"archive_directory", ""}});
+  return replay;
+}
+
+}  // namespace halograph

@@ -1,0 +1,27 @@
+// The participation record in history.jsonl, and the submission that replays it.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "common/bytes.h"
+#include "training.pb.h"
+
+namespace halograph {
+
+// Adds to a line of history.jsonl what timing decided in that step.
+void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& line);
+
+struct Replay {
+  nlohmann::json settings;
+  std::string dataset_checksum;
+  int worker_count = 0;  // the largest that the job had
+  Bytes record;          // see training/quorum/replay_record.h
+  // The value of a submission's partition_maps.
+  nlohmann::json partition_maps = nlohmann::json::array();
+};
+
+// Reads summary.json and history.jsonl. Throws kInvalidArgument unless they describe every step.
+Replay read_replay(const std::filesystem::path& run_directory);
+
+}  // namespace halograph

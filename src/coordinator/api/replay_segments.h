@@ -1,0 +1,16 @@
+// The key partition_maps of a submission.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "common/job_config.h"
+#include "dataset/dataset.h"
+#include "metadata.pb.h"
+
+namespace halograph {
+
+// `config` is resolved. The first segment, if there is one, starts at step 0. Throws kInvalidArgument.
+std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps, const Dataset& dataset, const JobConfig& config);
+
+}  // namespace halograph

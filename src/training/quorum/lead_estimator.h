@@ -1,0 +1,40 @@
+// Chooses how many steps before their expiry a partition sends its rows.
+#pragma once
+
+#include <cmath>
+#include <utility>
+
+#include "training/quorum/participation.h"
+
+namespace halograph {
+
+class LeadEstimator {
+ public:
+  LeadEstimator(PartitionId partition, QuorumShape shape, Step first_step)
+      : partition_(partition), max_lead_(shape.get_max_lead()), last_joined_step_(first_step - 1) {}
+
+  int64_t get_lead() const { return static_cast<int64_t>(std::ceil(lead_)); }
+
+  // The rows of one pass must last until the next pass joins. An update that waited would have needed a step
+  // more.
+  void observe_update(const Participation& participation) {
+    lead_ = std::max(lead_ - 1.0 / kStepsPerDecrement, 0.0);
+    const int64_t delay = std::ranges::count(participation.delaying_partitions, partition_);
+    for (const JoinedPass& pass : participation.find_passes(partition_)) {
+      const int64_t needed_lead =
+          participation.step - 1 - std::exchange(last_joined_step_, pass.step) + delay;
+      lead_ = std::max(lead_, static_cast<double>(std::min(needed_lead, max_lead_)));
+    }
+  }
+
+ private:
+  // A machine that was slow is likely to be slow again, and a small lead costs few rows (journal/quorum.md).
+  static constexpr double kStepsPerDecrement = 32;
+
+  PartitionId partition_;
+  int64_t max_lead_;
+  Step last_joined_step_;
+  double lead_ = 0;
+};
+
+}  // namespace halograph

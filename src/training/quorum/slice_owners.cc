@@ -1,0 +1,66 @@
+#include "training/quorum/slice_owners.h"
+
+#include <numeric>
+
+#include "collective/all_reduce.h"
+
+namespace halograph {
+namespace {
+
+// Each further slice puts one more machine and one more message on an update's critical path.
+constexpr size_t kMinSliceBytes = size_t{64} << 10;
+// A member that was slow within this many steps is no better than the owner that it would replace.
+constexpr Step kMinStepsWithoutSlowness = 4;
+
+}  // namespace
+
+SliceOwners::SliceOwners(uint32_t partition_count, size_t value_count)
+    : partitions_(partition_count), last_slow_steps_(partition_count, -kMinStepsWithoutSlowness) {
+  std::iota(partitions_.begin(), partitions_.end(), 0);
+  const size_t group_count = choose_group_count(partition_count);
+  owners_.resize(
+      std::clamp<size_t>(value_count * sizeof(float) / kMinSliceBytes, 1, partition_count / group_count),
+      std::vector<PartitionId>(group_count));
+  for (size_t slice_index = 0; slice_index < owners_.size(); ++slice_index) {
+    for (size_t group_index = 0; group_index < group_count; ++group_index) {
+      owners_[slice_index][group_index] = get_group(group_index)[slice_index];
+    }
+  }
+}
+
+size_t SliceOwners::find_group_index(PartitionId partition) const {
+  size_t group_index = 0;
+  while (get_group(group_index).back() < partition) {
+    ++group_index;
+  }
+  return group_index;
+}
+
+std::span<const PartitionId> SliceOwners::get_group(size_t group_index) const {
+  return get_part(std::span(partitions_), group_index, owners_.front().size());
+}
+
+void SliceOwners::replace_slow_owners(const Participation& participation) {
+  for (const auto* partitions : {&participation.late_partitions, &participation.delaying_partitions}) {
+    for (const PartitionId partition : *partitions) {
+      last_slow_steps_[partition] = participation.step;
+    }
+  }
+  for (size_t group_index = 0; group_index < owners_.front().size(); ++group_index) {
+    const auto get_rank = [&](PartitionId member) {
+      const bool is_owner =
+          std::ranges::any_of(owners_, [&](const auto& owners) { return owners[group_index] == member; });
+      return is_owner ? participation.step : last_slow_steps_[member];
+    };
+    for (std::vector<PartitionId>& owners : owners_) {
+      if (last_slow_steps_[owners[group_index]] == participation.step) {
+        const PartitionId candidate = std::ranges::min(get_group(group_index), {}, get_rank);
+        if (get_rank(candidate) + kMinStepsWithoutSlowness <= participation.step) {
+          owners[group_index] = candidate;
+        }
+      }
+    }
+  }
+}
+
+}  // namespace halograph
