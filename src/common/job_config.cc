@@ -23,6 +23,17 @@ bool is_automatic(const JobConfigField& field, const Value& value) {
 }
 
 void read_field(const JobConfigField& field, const nlohmann::json& value, std::string& output) {
+  // A string with limits is "auto" or a number.
+  if (field.maximum > 0 && value != "auto") {
+    const auto number =
+        value.is_string() ? nlohmann::json::parse(value.get<std::string>(), nullptr, false) : value;
+    if (!number.is_number() || number < field.minimum || number > field.maximum) {
+      throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected auto or a number from {} to {}",
+                  field.name, value.dump(), field.minimum, field.maximum);
+    }
+    output = fmt::to_string(number.get<double>());
+    return;
+  }
   if (!value.is_string()) {
     throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected a string", field.name, value.dump());
   }
@@ -135,6 +146,10 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
+      {"quorum", &Config::quorum,
+       "Share of the nodes that an update waits for; 1 is lockstep, and so is auto with fewer than 16 "
+       "workers or rebalance off",
+       0.5, 1},
       {"precision",
        &Config::precision,
        "Precision of activations; auto is fp32 when staleness is 0, otherwise the faster one",

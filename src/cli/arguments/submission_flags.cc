@@ -4,9 +4,25 @@
 #include "cli/exit_status.h"
 #include "common/files.h"
 #include "model/export.h"
+#include "training/model_state.h"
 #include "training/trainer.h"
 
 namespace halograph {
+namespace {
+
+void attach_replay_record(Submission& submission) {
+  const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
+  if (dataset.checksum != submission.replay->dataset_checksum) {
+    throw_error(ErrorCode::kInvalidArgument, "the dataset has checksum {}, but the replayed job's had {}",
+                dataset.checksum, submission.replay->dataset_checksum);
+  }
+  proto::ModelState state =
+      parse_model_state(make_model_spec(submission.config, dataset), submission.initial_model_state);
+  state.set_replay_record(submission.replay->record);
+  submission.initial_model_state = serialize_message(state);
+}
+
+}  // namespace
 
 void SubmissionFlags::add_to_command(CLI::App& command) {
   add_workers_flag(command, worker_count_);
@@ -22,6 +38,12 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
                   "settings and --workers default to the checkpoint's")
       ->type_name("DIR")
       ->excludes(initial_weights);
+  command
+      .add_option(
+          "--replay", replay_directory_,
+          "Repeat the job of a run directory bit for bit, with its settings, workers and recorded timing")
+      ->type_name("RUN_DIR")
+      ->excludes("--resume-from");
   job_flags_.add_to_command(command);
 }
 
@@ -34,6 +56,15 @@ Submission SubmissionFlags::read_submission() const {
     settings = nlohmann::json::parse(manifest.config_json());
     if (worker_count_ == 0) {
       submission.worker_count = static_cast<int>(manifest.partition_map().partition_count());
+    }
+  }
+  if (!replay_directory_.empty()) {
+    submission.replay = read_replay(replay_directory_);
+    settings = submission.replay->settings;
+    submission.worker_count = submission.replay->worker_count;
+    if (worker_count_ != 0 && worker_count_ != submission.worker_count) {
+      throw CommandExit(kExitUsage, fmt::format("--workers is {}, but the replayed job had {}", worker_count_,
+                                                submission.worker_count));
     }
   }
   if (submission.worker_count == 0) {
@@ -51,6 +82,9 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
     validate_model_spec(spec);
     submission.initial_model_state =
         make_initial_model_state(spec, read_weights_file(spec, initial_weights_path_));
+  }
+  if (submission.replay) {
+    attach_replay_record(submission);
   }
 }
 

@@ -27,6 +27,7 @@ class SubmissionFlags {
   std::string name_;
   std::string initial_weights_path_;
   std::string resume_directory_;
+  std::string replay_directory_;
 };
 
 // Reads a safetensors file. Throws kInvalidArgument, naming it, unless it has exactly the tensors of `spec`.
