@@ -6,7 +6,6 @@
 #include <new>
 
 #include "common/arithmetic.h"
-#include "common/page_pool.h"
 
 namespace halograph {
 namespace {
@@ -45,13 +44,12 @@ void* allocate_large_block(size_t byte_count) {
     throw std::bad_alloc();
   }
   const size_t prefix_bytes = -reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
-  std::byte* block = static_cast<std::byte*>(mapping) + prefix_bytes;
+  char* block = static_cast<char*>(mapping) + prefix_bytes;
   if (prefix_bytes > 0) {
     ::munmap(mapping, prefix_bytes);
   }
   ::munmap(block + block_bytes, kHugePageBytes - prefix_bytes);
   ::madvise(block, block_bytes, MADV_HUGEPAGE);
-  map_from_page_pool({block, block_bytes});
   return block;
 }
 
@@ -59,7 +57,7 @@ void free_large_block(void* block, size_t byte_count) noexcept {
   if (byte_count < kMinMappedBytes) {
     free_aligned_block(block);
   } else {
-    unmap_into_page_pool({static_cast<std::byte*>(block), round_up_to_page(byte_count)});
+    ::munmap(block, round_up_to_page(byte_count));
   }
 }
 

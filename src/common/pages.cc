@@ -4,8 +4,6 @@
 
 #include <span>
 
-#include "common/page_pool.h"
-
 namespace halograph {
 namespace {
 
@@ -58,8 +56,6 @@ LargeVector<std::byte> allocate_zero_bytes(size_t byte_count) {
   LargeVector<std::byte> bytes(byte_count);
   if (byte_count < kMinMappedBytes) {
     std::ranges::fill(bytes, std::byte{0});
-  } else {
-    clear_mapped_block(bytes);
   }
   return bytes;
 }

@@ -15,7 +15,6 @@
 #include "common/build_info.h"
 #include "common/checksum.h"
 #include "common/files.h"
-#include "common/page_pool.h"
 #include "common/parallel.h"
 #include "kernels/instruction_set.h"
 #include "model/model_spec.h"
@@ -72,9 +71,6 @@ uint64_t get_process_peak_memory_bytes() {
 }
 
 void release_process_memory() {
-  // The heap cannot use pooled pages, so this is the most that they add to a job's peak.
-  constexpr size_t kPagePoolBytes = size_t{256} << 20;
-  reset_page_pool(kPagePoolBytes);
   ::malloc_trim(0);
   try {
     // proc(5): the value 5 resets the peak resident set size.
