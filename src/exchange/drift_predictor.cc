@@ -63,7 +63,7 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
     return;
   }
   sampled_rows_ = Matrix(ElementType::kBfloat16, sample_rows.size(), width);
-  regression_.emplace(groups_.phase_count + 1, sample_rows.size(), width);
+  regression_.emplace(groups_.phase_count + 1, sample_rows.size(), width, pool);
   version_samples_.resize(groups_.phase_count);
   for (uint32_t phase = 0; phase < groups_.phase_count; ++phase) {
     maps_.push_back({PackedWeights(cached_rows.type, width, width), std::vector<float>(width)});

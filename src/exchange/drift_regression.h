@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/large_vector.h"
+#include "common/parallel.h"
 #include "kernels/gemm.h"
 #include "kernels/matrix.h"
 
@@ -12,11 +13,10 @@ namespace halograph {
 
 // Holds the values of the same rows at several steps. A sample is the regression's target in its own step
 // and its input in the following ones, so the normal equations are solved once per step, not once per age.
-// Only the constructor allocates.
 class DriftRegression {
  public:
-  // `width` is padded.
-  DriftRegression(size_t sample_count, uint32_t row_count, uint32_t width);
+  // `width` is padded. `pool` must outlive the regression, whose results do not depend on its thread count.
+  DriftRegression(size_t sample_count, uint32_t row_count, uint32_t width, ThreadPool& pool);
 
   // Replaces a sample with the bf16 `rows`, and makes it the target.
   void set_sample(size_t sample_index, const MatrixView& rows);
@@ -54,17 +54,22 @@ class DriftRegression {
 
   void invert_regularized_gram();
   void invert_matrix(const MatrixView& matrix);
+  void invert_block(const MatrixView& matrix);
 
+  ThreadPool& pool_;
   std::vector<Sample> samples_;
   size_t target_index_ = 0;
   Operand centered_target_;
   std::vector<float> gains_;  // one per column, all equal
+  std::vector<float> minus_ones_;
 
   // Scratch space.
   Matrix gram_;
   PackedWeights inverse_gram_;
   std::vector<float> pivot_row_;
   std::vector<float> row_factors_;
+  Matrix pivot_block_;
+  Matrix block_factors_;
 };
 
 }  // namespace halograph

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/error.h"
+#include "common/numa.h"
 
 namespace halograph {
 namespace {
@@ -182,7 +183,8 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
   slices_.resize(tile_offsets_.back().slice);
   columns_.resize(tile_offsets_.back().entry);
   weights_.resize(matrix.weights.empty() ? 0 : columns_.size());
-  pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) { fill_tile(matrix, tile_index); });
+  run_tasks_by_numa_node(pool, tile_count,
+                         [&](size_t tile_index, int /*thread_index*/) { fill_tile(matrix, tile_index); });
   // One run of consecutive tiles per thread.
   std::vector<std::vector<uint32_t>> lists(std::min<size_t>(pool.get_thread_count(), tile_count));
   pool.run_tasks(lists.size(), [&](size_t index, int /*thread_index*/) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/large_vector.h"
-#include "common/parallel.h"
+#include "common/numa.h"
 #include "model/model_spec.h"
 #include "model/tile.h"
 
@@ -28,7 +28,7 @@ class TileScheduler {
   void run_tiles(RowRange rows, const Body& body) {
     const size_t tile_count = divide_rounding_up(rows.get_row_count(), tile_row_count_);
     const size_t chunk_count = std::min<size_t>(chunk_count_, tile_count);
-    pool_.run_tasks(chunk_count, [&](size_t chunk_index, int thread_index) {
+    run_tasks_by_numa_node(pool_, chunk_count, [&](size_t chunk_index, int thread_index) {
       const size_t end = (chunk_index + 1) * tile_count / chunk_count;
       for (size_t tile_index = chunk_index * tile_count / chunk_count; tile_index < end; ++tile_index) {
         get_prefetch_queue().clear_rows();

@@ -41,7 +41,8 @@ bool TcpConnection::is_closed() const {
   return is_closed_;
 }
 
-asio::awaitable<void> TcpConnection::transfer_messages(ConnectionHandler& handler) {
+asio::awaitable<void> TcpConnection::transfer_messages(ConnectionHandler& handler,
+                                                       std::mutex& handler_mutex) {
   sent_byte_count_ = stream_.get_sent_byte_count();
   {
     const std::lock_guard lock(mutex_);
@@ -70,7 +71,11 @@ asio::awaitable<void> TcpConnection::transfer_messages(ConnectionHandler& handle
     if (buffered_size < message_size) {
       co_await stream_.read_bytes(std::span(message).subspan(buffered_size), message_size - buffered_size);
     }
-    handler.handle_message(self, std::move(message));
+    const std::lock_guard handler_lock(handler_mutex);
+    // The handler of another connection may have closed this one in the meantime.
+    if (!is_closed()) {
+      handler.handle_message(self, std::move(message));
+    }
   }
 }
 

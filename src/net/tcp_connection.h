@@ -22,12 +22,13 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void close_connection() override;
   uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
 
+  asio::io_context& get_context() const { return *context_; }
   SecureStream& get_stream() { return stream_; }
   bool is_closed() const;
 
-  // After authentication: starts writing queued messages, and passes received ones to `handler`.
-  // Ends by throwing when the stream breaks or closes.
-  asio::awaitable<void> transfer_messages(ConnectionHandler& handler);
+  // After authentication: starts writing queued messages, and passes received ones to `handler`, with
+  // `handler_mutex` held. Ends by throwing when the stream breaks or closes.
+  asio::awaitable<void> transfer_messages(ConnectionHandler& handler, std::mutex& handler_mutex);
 
  private:
   void start_writer_if_needed();  // Requires mutex_.

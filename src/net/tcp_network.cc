@@ -8,8 +8,10 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <condition_variable>
 #include <map>
 #include <set>
 
@@ -43,17 +45,19 @@ void select_congestion_control(int descriptor) {
 class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(const TcpNetworkOptions& options)
-      : credentials_(options.credentials_directory), acceptor_(*context_) {
+      : credentials_(options.credentials_directory),
+        threads_(options.thread_count),
+        acceptor_(*threads_.at(0).context) {
     const HostPort listen_address = parse_address(options.listen_address);
-    if (!is_loopback_host(listen_address.host)) {
-      credentials_.get_tls_context();  // Reports invalid files at start-up.
+    if (!is_loopback_host(listen_address.host) || options.thread_count > 1) {
+      credentials_.get_tls_context();  // Reports invalid files at start-up, and precedes the threads.
     }
     try {
       const tcp::endpoint endpoint =
-          *tcp::resolver(*context_)
+          *tcp::resolver(acceptor_.get_executor())
                .resolve(listen_address.host, std::to_string(listen_address.port), {})
                .begin();
-      acceptor_ = tcp::acceptor(*context_, endpoint);
+      acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoint);
     } catch (const boost::system::system_error& error) {
       throw_error(ErrorCode::kIo, "cannot listen on {}: {}", options.listen_address, error.code().message());
     }
@@ -62,18 +66,26 @@ class TcpNetwork final : public Network {
     address_ =
         format_address({options.advertised_host.empty() ? listen_address.host : options.advertised_host,
                         acceptor_.local_endpoint().port()});
-    asio::co_spawn(*context_, accept_connections(), asio::detached);
-    thread_ = get_system_runtime().start_thread("network", [this] { context_->run(); });
+    asio::co_spawn(acceptor_.get_executor(), accept_connections(), asio::detached);
+    for (NetworkThread& thread : threads_) {
+      thread.thread = get_system_runtime().start_thread("network", [&thread] { thread.context->run(); });
+    }
   }
 
   ~TcpNetwork() override {
-    asio::post(*context_, [this] {
-      acceptor_.close();
-      for (const auto& connection : connections_) {
-        connection->close_connection();
-      }
-    });
-    thread_.reset();
+    std::unique_lock lock(mutex_);
+    is_stopping_ = true;
+    asio::post(acceptor_.get_executor(), [this] { acceptor_.close(); });
+    for (const auto& connection : connections_) {
+      connection->close_connection();
+    }
+    // Until then, the acceptor or a handler may give any thread a new connection.
+    idle_condition_.wait(lock, [this] { return !is_accepting_ && connections_.empty(); });
+    lock.unlock();
+    for (NetworkThread& thread : threads_) {
+      thread.work_guard.reset();
+      thread.thread.reset();
+    }
   }
 
   std::string get_address() const override { return address_; }
@@ -85,11 +97,9 @@ class TcpNetwork final : public Network {
 
   std::shared_ptr<Connection> open_connection(const std::string& address, Service service,
                                               std::shared_ptr<ConnectionHandler> handler) override {
-    auto connection = std::make_shared<TcpConnection>(context_, tcp::socket(*context_));
-    asio::post(*context_, [=, this] {
-      asio::co_spawn(*context_, run_connection(connection, Target{address, service}, handler),
-                     asio::detached);
-    });
+    const std::shared_ptr<asio::io_context>& context = select_context();
+    auto connection = std::make_shared<TcpConnection>(context, tcp::socket(*context));
+    start_connection(connection, Target{address, service}, handler);
     return connection;
   }
 
@@ -99,6 +109,28 @@ class TcpNetwork final : public Network {
     Service service;
   };
 
+  struct NetworkThread {
+    std::shared_ptr<asio::io_context> context = std::make_shared<asio::io_context>(1);
+    asio::executor_work_guard<asio::io_context::executor_type> work_guard{context->get_executor()};
+    std::unique_ptr<Thread> thread;
+  };
+
+  const std::shared_ptr<asio::io_context>& select_context() {
+    return threads_[next_thread_index_++ % threads_.size()].context;
+  }
+
+  void start_connection(const std::shared_ptr<TcpConnection>& connection, const std::optional<Target>& target,
+                        const std::shared_ptr<ConnectionHandler>& handler) {
+    const std::lock_guard lock(mutex_);
+    connections_.insert(connection);
+    if (is_stopping_) {
+      connection->close_connection();
+    }
+    asio::post(connection->get_context(), [=, this] {
+      asio::co_spawn(connection->get_context(), run_connection(connection, target, handler), asio::detached);
+    });
+  }
+
   std::shared_ptr<ConnectionHandler> get_service_handler(Service service) {
     const std::lock_guard lock(mutex_);
     return service_handlers_[service];
@@ -107,18 +139,21 @@ class TcpNetwork final : public Network {
   asio::awaitable<void> accept_connections() {
     while (acceptor_.is_open()) {
       boost::system::error_code error;
-      tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      const std::shared_ptr<asio::io_context>& context = select_context();
+      tcp::socket socket(*context);
+      co_await acceptor_.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
       if (!error) {
         set_close_on_exec(socket.native_handle());
-        auto connection = std::make_shared<TcpConnection>(context_, std::move(socket));
-        asio::co_spawn(*context_, run_connection(std::move(connection), std::nullopt, nullptr),
-                       asio::detached);
+        start_connection(std::make_shared<TcpConnection>(context, std::move(socket)), std::nullopt, nullptr);
       } else if (acceptor_.is_open()) {
         spdlog::warn("accept on {} failed: {}", address_, error.message());
-        asio::steady_timer timer(*context_, kAcceptRetryDelay);
+        asio::steady_timer timer(acceptor_.get_executor(), kAcceptRetryDelay);
         co_await timer.async_wait(asio::use_awaitable);
       }
     }
+    const std::lock_guard lock(mutex_);
+    is_accepting_ = false;
+    idle_condition_.notify_all();
   }
 
   // Tries each address of the host. Numeric hosts skip the resolver, which would start a thread.
@@ -126,7 +161,7 @@ class TcpNetwork final : public Network {
     boost::system::error_code error;
     std::vector<tcp::endpoint> endpoints(1, {asio::ip::make_address(address.host, error), address.port});
     if (error) {
-      tcp::resolver resolver(*context_);
+      tcp::resolver resolver(connection.get_context());
       const std::string port = std::to_string(address.port);
       const auto results = co_await resolver.async_resolve(address.host, port, asio::use_awaitable);
       endpoints.assign(results.begin(), results.end());
@@ -136,7 +171,7 @@ class TcpNetwork final : public Network {
         throw boost::system::system_error(asio::error::operation_aborted);
       }
       tcp::socket& socket = connection.get_stream().get_socket();
-      socket = tcp::socket(*context_, endpoint.protocol());
+      socket = tcp::socket(connection.get_context(), endpoint.protocol());
       set_close_on_exec(socket.native_handle());
       select_congestion_control(socket.native_handle());
       // Lets a restarted node listen on a port that an outgoing connection has taken in the meantime.
@@ -153,16 +188,23 @@ class TcpNetwork final : public Network {
     throw boost::system::system_error(error);
   }
 
-  // Returns the handler of the service that the peer of an accepted connection asks for, or null.
-  asio::awaitable<std::shared_ptr<ConnectionHandler>> authenticate_peer(
-      std::shared_ptr<TcpConnection> connection) {
-    const uint64_t handshake_index = next_handshake_index_++;
-    const std::shared_ptr<void> erase_on_exit(
-        nullptr, [=, this](void*) { pending_handshakes_.erase(handshake_index); });
-    pending_handshakes_.emplace(handshake_index, connection);
+  uint64_t add_pending_handshake(const std::shared_ptr<TcpConnection>& connection) {
+    const std::lock_guard lock(mutex_);
+    pending_handshakes_.emplace(next_handshake_index_, connection);
     if (pending_handshakes_.size() > kMaxPendingHandshakes) {
       pending_handshakes_.extract(pending_handshakes_.begin()).mapped()->close_connection();
     }
+    return next_handshake_index_++;
+  }
+
+  // Returns the handler of the service that the peer of an accepted connection asks for, or null.
+  asio::awaitable<std::shared_ptr<ConnectionHandler>> authenticate_peer(
+      std::shared_ptr<TcpConnection> connection) {
+    const uint64_t handshake_index = add_pending_handshake(connection);
+    const std::shared_ptr<void> erase_on_exit(nullptr, [=, this](void*) {
+      const std::lock_guard lock(mutex_);
+      pending_handshakes_.erase(handshake_index);
+    });
     const Service service = co_await connection->get_stream().authenticate_as_server(credentials_);
     co_return get_service_handler(service);
   }
@@ -171,11 +213,7 @@ class TcpNetwork final : public Network {
   asio::awaitable<void> run_connection(std::shared_ptr<TcpConnection> connection,
                                        std::optional<Target> target,
                                        std::shared_ptr<ConnectionHandler> handler) {
-    connections_.insert(connection);
-    if (!acceptor_.is_open()) {
-      connection->close_connection();
-    }
-    asio::steady_timer handshake_timer(*context_, kHandshakeTimeout);
+    asio::steady_timer handshake_timer(connection->get_context(), kHandshakeTimeout);
     handshake_timer.async_wait([connection](boost::system::error_code error) {
       if (!error) {
         connection->close_connection();
@@ -191,7 +229,7 @@ class TcpNetwork final : public Network {
       }
       handshake_timer.cancel();
       if (handler) {
-        co_await connection->transfer_messages(*handler);
+        co_await connection->transfer_messages(*handler, handler_mutex_);
       }
     } catch (const boost::system::system_error& error) {
       if (error.code() == asio::error::connection_refused) {
@@ -211,26 +249,30 @@ class TcpNetwork final : public Network {
       }
     }
     connection->close_connection();
-    connections_.erase(connection);
     if (handler) {
+      const std::lock_guard handler_lock(handler_mutex_);
       handler->handle_close(connection, reason);
     }
+    const std::lock_guard lock(mutex_);
+    connections_.erase(connection);
+    idle_condition_.notify_all();
   }
 
-  std::shared_ptr<asio::io_context> context_ = std::make_shared<asio::io_context>(1);
+  StreamCredentials credentials_;
+  std::vector<NetworkThread> threads_;
+  std::atomic<size_t> next_thread_index_ = 0;
+  tcp::acceptor acceptor_;  // used on the first thread only
   std::string address_;
+  std::mutex handler_mutex_;  // held during every call of a handler
 
   std::mutex mutex_;
+  std::condition_variable idle_condition_;
+  bool is_accepting_ = true;
+  bool is_stopping_ = false;
   std::map<Service, std::shared_ptr<ConnectionHandler>> service_handlers_;
-
-  // Used on the network's thread only.
-  StreamCredentials credentials_;
-  tcp::acceptor acceptor_;
   std::set<std::shared_ptr<TcpConnection>> connections_;
   std::map<uint64_t, std::shared_ptr<TcpConnection>> pending_handshakes_;
   uint64_t next_handshake_index_ = 0;
-
-  std::unique_ptr<Thread> thread_;
 };
 
 }  // namespace

@@ -15,6 +15,8 @@ struct TcpNetworkOptions {
   std::string listen_address = "127.0.0.1:0";
   // The host in get_address(). Empty means the host of listen_address.
   std::string advertised_host;
+  // The connections are divided among this many threads. Handlers still run one at a time.
+  int thread_count = 1;
 };
 
 // Loopback connections prove knowledge of the cluster secret; all others use mutual TLS 1.3.

@@ -13,7 +13,9 @@ class NetworkFixture : public testing::Test {
  protected:
   NetworkFixture() { create_credentials(credentials_.get_path()); }
 
-  std::unique_ptr<Network> make_network() const { return make_tcp_network({credentials_.get_path()}); }
+  std::unique_ptr<Network> make_network() const {
+    return make_tcp_network({.credentials_directory = credentials_.get_path(), .thread_count = 3});
+  }
 
   TemporaryDirectory credentials_;
 };

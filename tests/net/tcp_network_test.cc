@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <future>
+#include <set>
+#include <thread>
 
 #include "net/address.h"
 #include "net/mailbox.h"
@@ -68,6 +70,34 @@ TEST_F(TcpNetworkTest, DeliversMessagesOfEverySizeInOrder) {
     EXPECT_TRUE(recorder_->pop_message() == message);
   }
   EXPECT_GT(connection->get_sent_byte_count(), kMaxMessageBytes);
+}
+
+TEST_F(TcpNetworkTest, DividesConnectionsAmongThreadsAndRunsOneHandlerAtATime) {
+  struct ObservingHandler final : ConnectionHandler {
+    void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
+      EXPECT_FALSE(is_running.exchange(true));
+      thread_ids.insert(std::this_thread::get_id());
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      is_running = false;
+      connection->send_message(std::move(message));
+    }
+    void handle_close(const std::shared_ptr<Connection>& /*connection*/, CloseReason /*reason*/) override {}
+
+    std::atomic<bool> is_running = false;
+    std::set<std::thread::id> thread_ids;
+  };
+  constexpr int kConnectionCount = 12;
+  const auto observer = std::make_shared<ObservingHandler>();
+  server_->set_service_handler(Service::kReplica, observer);
+  std::vector<std::shared_ptr<RecordingHandler>> recorders(kConnectionCount);
+  for (auto& recorder : recorders) {
+    recorder = std::make_shared<RecordingHandler>();
+    client_->open_connection(server_->get_address(), Service::kReplica, recorder)->send_message("request");
+  }
+  for (const auto& recorder : recorders) {
+    EXPECT_EQ(recorder->pop_message(), "request");
+  }
+  EXPECT_EQ(observer->thread_ids.size(), 3);
 }
 
 TEST_F(TcpNetworkTest, UsesLossBasedCongestionControlOnEverySocket) {

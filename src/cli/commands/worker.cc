@@ -9,6 +9,7 @@
 #include "cli/interruption.h"
 #include "common/cluster_config.h"
 #include "common/directory_lock.h"
+#include "common/parallel.h"
 #include "net/address.h"
 #include "net/tcp_network.h"
 #include "worker/operating_system.h"
@@ -44,6 +45,15 @@ TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const C
   return options;
 }
 
+// Loopback connections are not encrypted, and a host may run a thousand such workers.
+int choose_network_thread_count(const std::string& listen_address) {
+  constexpr int kCoresPerThread = 4;
+  constexpr int kMaxThreadCount = 8;
+  return is_loopback_host(parse_address(listen_address).host)
+             ? 1
+             : std::clamp(get_core_count() / kCoresPerThread, 1, kMaxThreadCount);
+}
+
 WorkerOptions make_worker_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
   WorkerOptions options{describe_host(), std::filesystem::absolute(arguments.directory)};
   options.info.set_name(arguments.name.empty() ? get_host_name() : arguments.name);
@@ -68,7 +78,9 @@ void run_worker(const WorkerArguments& arguments) {
                 arguments.cluster_file.native());
   }
   const DirectoryLock directory_lock(arguments.directory);
-  const std::unique_ptr<Network> network = make_tcp_network(make_network_options(arguments, cluster));
+  TcpNetworkOptions network_options = make_network_options(arguments, cluster);
+  network_options.thread_count = choose_network_thread_count(network_options.listen_address);
+  const std::unique_ptr<Network> network = make_tcp_network(network_options);
   WorkerEnvironment environment =
       make_worker_environment(get_system_runtime(), *network, get_system_file_system());
   environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
