@@ -101,6 +101,11 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        {"auto", "on", "off"}},
       {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
+      {"standardize", &Config::standardize,
+       "Standardize badly scaled features and targets: on, off, or the JSON of a model's standardization; "
+       "auto is on, or that of --initial-weights"},
+      {"model_outputs", &Config::model_outputs,
+       "With 0 steps: ignore the dataset's labels and compute these outputs, such as multiclass:7"},
       {"optimizer",
        &Config::optimizer,
        "Update rule; it determines the settings that are auto",

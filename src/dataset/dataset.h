@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "common/ids.h"
 #include "common/large_vector.h"
 #include "common/parallel.h"
+#include "common/standardization.h"
 #include "common/task.h"
 #include "dataset/feature_names.h"
 
@@ -37,6 +39,10 @@ struct DatasetInfo {
   std::vector<std::string> label_names;
   // Not covered by `checksum`, because the names change no number.
   FeatureNameHashes feature_name_hashes;
+  // What a job applies by default. The dataset stores features and targets in the user's units.
+  Standardization standardization;
+  // Present if prepare drew the split from the node IDs. Not covered by `checksum`, which covers the split.
+  std::optional<uint64_t> split_seed;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };

@@ -1,32 +1,38 @@
 #include "dataset/feature_names.h"
 
-#include <nlohmann/json.hpp>
+#include <cctype>
 
 #include "common/checksum.h"
 #include "common/random.h"
 
 namespace halograph {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureNameHashes, unordered, ordered)
+bool FeatureNameHashes::are_generated() const {
+  return ordered == hash_feature_names(list_generated_feature_names()).ordered;
+}
 
 FeatureNameHashes hash_feature_names(std::span<const std::string> names) {
   FeatureNameHashes hashes;
   for (size_t column = 0; column < names.size(); ++column) {
-    const uint64_t hash = compute_hash(names[column]);
+    const uint64_t hash = compute_hash(normalize_name(names[column]));
     hashes.unordered += static_cast<uint32_t>(hash);
     hashes.ordered += static_cast<uint32_t>(hash_keys(hash, column));
   }
   return hashes;
 }
 
-void write_feature_name_hashes(const FeatureNameHashes& hashes, nlohmann::json& object) {
-  if (hashes.has_names()) {
-    object[kFeatureNameHashesKey] = hashes;
-  }
+std::vector<std::string> list_generated_feature_names() {
+  return {"generated constant", "generated log degree"};
 }
 
-FeatureNameHashes read_feature_name_hashes(const nlohmann::json& object) {
-  return object.value(kFeatureNameHashesKey, FeatureNameHashes());
+std::string normalize_name(std::string_view name) {
+  std::string result;
+  for (const unsigned char character : name) {
+    if (character >= 0x80 || std::isalnum(character) != 0) {
+      result.push_back(static_cast<char>(std::tolower(character)));
+    }
+  }
+  return result;
 }
 
 }  // namespace halograph

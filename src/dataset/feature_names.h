@@ -2,13 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
+#include <string_view>
+#include <vector>
 
 namespace halograph {
-
-constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
 
 // Both are 0 if the input had no names.
 struct FeatureNameHashes {
@@ -17,13 +16,17 @@ struct FeatureNameHashes {
   uint32_t ordered = 0;
 
   bool has_names() const { return unordered != 0 || ordered != 0; }
+  // Whether the names are those of list_generated_feature_names.
+  bool are_generated() const;
 };
 
+// Hashes the results of normalize_name.
 FeatureNameHashes hash_feature_names(std::span<const std::string> names);
 
-// Adds kFeatureNameHashesKey to `object` if there are names.
-void write_feature_name_hashes(const FeatureNameHashes& hashes, nlohmann::json& object);
+// The names of the features that a graph without any gets.
+std::vector<std::string> list_generated_feature_names();
 
-FeatureNameHashes read_feature_name_hashes(const nlohmann::json& object);
+// Lower case without spaces and ASCII punctuation, so that "Node ID" and "node_id" are equal.
+std::string normalize_name(std::string_view name);
 
 }  // namespace halograph

@@ -6,6 +6,7 @@
 
 namespace halograph {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureNameHashes, unordered, ordered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuxiliaryFile, byte_count, block_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_count, output_count,
                                    train_count, validation_count, test_count, has_edge_weights,
@@ -15,6 +16,16 @@ namespace {
 
 constexpr uint64_t kMaxEdgeCount = uint64_t{1} << 48;
 constexpr int kMaxManifestDepth = 8;
+constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
+constexpr const char* kStandardizationKey = "standardization";
+constexpr const char* kSplitSeedKey = "split_seed";
+
+std::string compute_manifest_checksum(nlohmann::json object) {
+  for (const char* key : {"checksum", kFeatureNameHashesKey, kSplitSeedKey}) {
+    object.erase(key);
+  }
+  return compute_checksum(object.dump());
+}
 
 [[noreturn]] void throw_invalid_manifest(const std::string& location, std::string_view cause) {
   throw_error(ErrorCode::kCorruption, "{}/{} is damaged: {}; copy or prepare the dataset again", location,
@@ -36,7 +47,7 @@ bool has_valid_counts(const DatasetManifest& manifest) {
          (info.label_names.empty() || info.label_names.size() == info.output_count);
 }
 
-DatasetManifest convert_manifest(nlohmann::json object, const std::string& location) {
+DatasetManifest convert_manifest(const nlohmann::json& object, const std::string& location) {
   if (const auto version = object.at("format_version").get<int64_t>(); version != kDatasetFormatVersion) {
     throw_error(ErrorCode::kInvalidArgument,
                 "dataset {} has format_version={}, and this program reads version {}; run prepare again",
@@ -45,16 +56,14 @@ DatasetManifest convert_manifest(nlohmann::json object, const std::string& locat
   DatasetManifest manifest{object.get<DatasetInfo>()};
   object.at("auxiliary_files").get_to(manifest.auxiliary_files);
   object.at("checksum").get_to(manifest.info.checksum);
-  object.erase("checksum");
-  manifest.info.feature_name_hashes = read_feature_name_hashes(object);
-  object.erase(kFeatureNameHashesKey);
-  if (compute_checksum(object.dump()) != manifest.info.checksum) {
+  if (compute_manifest_checksum(object) != manifest.info.checksum) {
     throw_invalid_manifest(location, "its checksum does not match its contents");
   }
   manifest.info.task = parse_task(object.at("task").get<std::string>());
   if (!has_valid_counts(manifest)) {
     throw_invalid_manifest(location, "a count is out of range");
   }
+  read_optional_dataset_keys(object, manifest.info);
   return manifest;
 }
 
@@ -67,8 +76,8 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   object["auxiliary_files"] = manifest.auxiliary_files;
   // Label names that are not UTF-8 get replacement characters, before the checksum covers them.
   object = nlohmann::json::parse(object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  object["checksum"] = compute_checksum(object.dump());
-  write_feature_name_hashes(manifest.info.feature_name_hashes, object);
+  write_optional_dataset_keys(manifest.info, object);
+  object["checksum"] = compute_manifest_checksum(object);
   return object.dump(1) + '\n';
 }
 
@@ -83,6 +92,29 @@ DatasetManifest parse_dataset_manifest(ByteView text, const std::string& locatio
     return convert_manifest(nlohmann::json::parse(text, check_depth), location);
   } catch (const nlohmann::json::exception& error) {
     throw_invalid_manifest(location, error.what());
+  }
+}
+
+void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object) {
+  if (info.feature_name_hashes.has_names()) {
+    object[kFeatureNameHashesKey] = info.feature_name_hashes;
+  }
+  if (!info.standardization.is_identity()) {
+    object[kStandardizationKey] = format_standardization(info.standardization);
+  }
+  if (info.split_seed) {
+    object[kSplitSeedKey] = *info.split_seed;
+  }
+}
+
+void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info) {
+  info.feature_name_hashes = object.value(kFeatureNameHashesKey, FeatureNameHashes());
+  if (object.contains(kStandardizationKey)) {
+    info.standardization =
+        parse_standardization(object.at(kStandardizationKey), info.feature_count, count_targets(info));
+  }
+  if (object.contains(kSplitSeedKey)) {
+    info.split_seed = object.at(kSplitSeedKey).get<uint64_t>();
   }
 }
 

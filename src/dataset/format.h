@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -56,8 +57,19 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest);
 // another format version.
 DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location);
 
+// Adds those of feature_name_hashes, standardization and split_seed that `info` has to `object`.
+void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object);
+
+// The inverse, for an `info` that already has its task and counts.
+void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info);
+
 // Reads and validates the shard table against `info`.
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset);
+
+// The number of regression targets.
+inline uint32_t count_targets(const DatasetInfo& info) {
+  return info.task == Task::kRegression ? info.output_count : 0;
+}
 
 // The 32-bit words of one node's target: its class, or one value per output.
 inline uint64_t get_target_word_count(const DatasetInfo& info) {

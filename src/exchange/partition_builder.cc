@@ -6,6 +6,7 @@
 
 #include "collective/all_to_all.h"
 #include "common/checksum.h"
+#include "dataset/job_view.h"
 #include "exchange/node_set.h"
 #include "exchange/row_order.h"
 #include "exchange/static_exchange.h"
@@ -291,6 +292,7 @@ Partition build_partition(const JobConfig& config, const DatasetInfo& dataset, c
   check_invariant(map.partition_count == transport.get_partition_count() &&
                       map.shard_partitions.size() + 1 == dataset.shard_offsets.size(),
                   "the partition map matches the transport and the dataset");
+  adapt_shards(config, dataset, shards, pool);
   return PartitionBuilder(dataset, map, std::move(shards), transport, pool).build_partition(config);
 }
 

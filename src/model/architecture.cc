@@ -42,7 +42,7 @@ std::unique_ptr<Layer> add_model_options(const ModelContext& context, const Laye
     layer = add_layer_norm(context, options, std::move(layer), format_norm_name(options.index));
   }
   if (has_linear_head(spec) && options.index + 1 == spec.config.layers) {
-    layer = add_dense_layer(context, options, std::move(layer), kHeadName, /*has_dropout=*/true);
+    layer = add_dense_layer(context, options, std::move(layer), kHeadName, /*is_head=*/true);
   }
   return layer;
 }

@@ -2,6 +2,7 @@
 
 #include "kernels/activation.h"
 #include "kernels/rows.h"
+#include "model/exchange_point.h"
 #include "model/layer_decorator.h"
 
 namespace halograph {
@@ -10,10 +11,10 @@ namespace {
 class DenseLayer final : public LayerDecorator {
  public:
   DenseLayer(const ModelContext& context, const LayerOptions& options, std::unique_ptr<Layer> inner,
-             std::string_view name, bool has_dropout)
+             std::string_view name, bool is_head)
       : LayerDecorator(context, options, std::move(inner)),
         layer_index_(options.index),
-        has_dropout_(has_dropout),
+        is_head_(is_head),
         weight_(context.parameters.get_linear(fmt::format("{}.weight", name), /*needs_input_gradient=*/true)),
         bias_(context.parameters.get_vector(fmt::format("{}.bias", name))),
         input_width_(weight_.layout.shape[1]),
@@ -24,6 +25,9 @@ class DenseLayer final : public LayerDecorator {
     inner_->compute_output(tile, values);
     const MatrixView activations = destinations_.get_saved_rows(tile, activations_);
     apply_relu_and_dropout(values, make_dropout(), destinations_.select_nodes(tile), activations);
+    if (is_head_ && context_.head_embeddings != nullptr) {
+      export_rows(activations, tile.get_rows().begin, input_width_, *context_.head_embeddings);
+    }
     multiply_rows(activations, weight_.get_forward(tile), output, {.bias = bias_.values.data()});
   }
 
@@ -35,7 +39,7 @@ class DenseLayer final : public LayerDecorator {
 
  private:
   Dropout make_dropout() const {
-    return has_dropout_ && context_.training_step
+    return is_head_ && context_.training_step
                ? make_hidden_dropout(context_.spec, *context_.training_step, layer_index_)
                : Dropout();
   }
@@ -52,7 +56,7 @@ class DenseLayer final : public LayerDecorator {
   }
 
   int layer_index_;
-  bool has_dropout_;
+  bool is_head_;
   LinearParameter& weight_;
   VectorParameter& bias_;
   uint32_t input_width_;
@@ -69,9 +73,8 @@ void append_dense_tensors(std::string_view name, uint32_t input_width, uint32_t 
 }
 
 std::unique_ptr<Layer> add_dense_layer(const ModelContext& context, const LayerOptions& options,
-                                       std::unique_ptr<Layer> layer, std::string_view name,
-                                       bool has_dropout) {
-  return std::make_unique<DenseLayer>(context, options, std::move(layer), name, has_dropout);
+                                       std::unique_ptr<Layer> layer, std::string_view name, bool is_head) {
+  return std::make_unique<DenseLayer>(context, options, std::move(layer), name, is_head);
 }
 
 }  // namespace halograph

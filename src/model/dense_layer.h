@@ -13,8 +13,9 @@ namespace halograph {
 void append_dense_tensors(std::string_view name, uint32_t input_width, uint32_t output_width,
                           std::vector<TensorSpec>& tensors);
 
-// The dropout is make_hidden_dropout of options.index.
+// The input of the head of a model is a hidden layer: it has the dropout of options.index, and is the
+// embedding.
 std::unique_ptr<Layer> add_dense_layer(const ModelContext& context, const LayerOptions& options,
-                                       std::unique_ptr<Layer> layer, std::string_view name, bool has_dropout);
+                                       std::unique_ptr<Layer> layer, std::string_view name, bool is_head);
 
 }  // namespace halograph

@@ -13,6 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::string_view kMetadataKey = "__metadata__";
+constexpr const char* kInputDescriptionKey = "halograph_input";
 constexpr size_t kHeaderAlignment = 8;
 constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
 // The header, a tensor, its shape and the shape's numbers.
@@ -88,9 +89,13 @@ void require_exact_coverage(std::vector<std::pair<uint64_t, uint64_t>> ranges, u
 
 }  // namespace
 
-Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights) {
+Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights,
+                         const std::string& input_description) {
   check_invariant(weights.size() == get_weight_count(spec), "weights has get_weight_count values");
   json header = {{kMetadataKey, {{"format", "pt"}}}};
+  if (!input_description.empty()) {
+    header[kMetadataKey][kInputDescriptionKey] = input_description;
+  }
   for (const TensorLayout& layout : get_tensor_layouts(spec)) {
     header[layout.key] = {
         {"dtype", "F32"},
@@ -106,6 +111,13 @@ Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights) 
   writer.write_bytes(text);
   writer.write_bytes(view_bytes(weights));
   return file;
+}
+
+std::string decode_input_description(ByteView file) {
+  json metadata = read_header(file)[kMetadataKey];
+  return metadata.is_object() && metadata[kInputDescriptionKey].is_string()
+             ? metadata[kInputDescriptionKey].get<std::string>()
+             : "";
 }
 
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
@@ -152,9 +164,12 @@ json describe_model(const ModelSpec& spec) {
   if (has_linear_head(spec)) {
     arguments["jk"] = "last";
   }
+  if (!spec.standardization.is_identity()) {
+    arguments["standardization"] = format_standardization(spec.standardization);
+  }
   // PyTorch Geometric's own class would load these weights too, and silently compute other outputs.
   const bool is_extended =
-      (config.residual && architecture.residual_weight.empty()) ||
+      !spec.standardization.is_identity() || (config.residual && architecture.residual_weight.empty()) ||
       (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
   return {{"library", "torch_geometric"},
           {"version", "2.7.0"},

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "common/bytes.h"
@@ -10,7 +11,12 @@
 
 namespace halograph {
 
-Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights);
+// Unless it is empty, `input_description` is stored in the file's metadata.
+Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights,
+                         const std::string& input_description = "");
+
+// Empty if `file` has none. Throws kInvalidArgument for an invalid header.
+std::string decode_input_description(ByteView file);
 
 // Throws kInvalidArgument, naming the key, unless `file` holds exactly the tensors of `spec`.
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file);

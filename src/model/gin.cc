@@ -35,7 +35,7 @@ std::unique_ptr<Layer> add_second_linear(const ModelContext& context, const Laye
   }
   return add_dense_layer(context, options, std::move(layer),
                          format_layer_key(options.index, kSecondLinearName),
-                         /*has_dropout=*/false);
+                         /*is_head=*/false);
 }
 
 std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "common/large_vector.h"
 #include "kernels/matrix.h"
 #include "model/model_spec.h"
 #include "model/parameters.h"
@@ -87,6 +88,8 @@ struct ModelContext {
   const std::optional<Step>& training_step;
   TileScheduler& scheduler;
   ParameterStore& parameters;
+  // Unless it is null, receives the input of the linear head in the current inference pass.
+  LargeVector<float>* head_embeddings = nullptr;
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once

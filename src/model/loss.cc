@@ -22,6 +22,7 @@ class ValueLoss final : public Loss {
       : is_regression_(spec.task == Task::kRegression),
         output_count_(spec.output_count),
         layout_(spec),
+        target_scales_(list_column_scales(spec.standardization.targets, spec.output_count)),
         targets_(std::move(targets)),
         training_rows_(training_rows.begin(), training_rows.end()) {
     check_invariant(targets_.values.size() == targets_.splits.size() * output_count_,
@@ -118,7 +119,13 @@ class ValueLoss final : public Loss {
     totals[MetricLayout::kLabelCount] += 1;
     totals[MetricLayout::kLossWeight] += 1;
     if (is_regression_) {
-      totals[MetricLayout::kAbsoluteError] += std::abs(score - target);
+      const double error = (score - target) * target_scales_[output];
+      totals[MetricLayout::kAbsoluteError] += std::abs(error);
+      totals[MetricLayout::kSquaredError] += error * error;
+      double* sums = &totals[MetricLayout::get_target_offset(output)];
+      sums[MetricLayout::kValueCount] += 1;
+      sums[MetricLayout::kValueSum] += target;
+      sums[MetricLayout::kSquareSum] += double{target} * target;
       return;
     }
     const bool is_actual = target > 0;
@@ -135,6 +142,7 @@ class ValueLoss final : public Loss {
   bool is_regression_;
   size_t output_count_;
   MetricLayout layout_;
+  std::vector<double> target_scales_;  // from standardized values to the user's units
   NodeTargets targets_;
   std::vector<LocalRowId> training_rows_;
   double scale_ = 0;                     // the inverse of the number of labeled training values

@@ -26,6 +26,8 @@ MetricLayout::MetricLayout(const ModelSpec& spec)
     : class_count_(spec.task == Task::kRegression ? 0 : spec.output_count),
       ranking_count_(count_rankings(spec)),
       bin_count_(std::clamp(kTotalBinCount / std::max(ranking_count_, 1U), kMinBinCount, kMaxBinCount)),
-      sums_per_split_(get_histogram_offset(ranking_count_, /*is_positive=*/false)) {}
+      sums_per_split_(spec.task == Task::kRegression
+                          ? get_target_offset(spec.output_count)
+                          : get_histogram_offset(ranking_count_, /*is_positive=*/false)) {}
 
 }  // namespace halograph

@@ -12,12 +12,14 @@
 namespace halograph {
 
 // Each of the three splits has its totals, then the counts of each class, then two histograms per ranked
-// output: those of its negative and of its positive nodes.
+// output: those of its negative and of its positive nodes. A regression task has the sums of each
+// standardized target after the totals.
 class MetricLayout {
  public:
-  // The loss is kLossSum / kLossWeight. For regression it is the mean squared error.
-  enum Total : uint8_t { kLabelCount, kLossSum, kLossWeight, kAbsoluteError, kTotalCount };
+  // The loss is kLossSum / kLossWeight. The errors are in the user's units.
+  enum Total : uint8_t { kLabelCount, kLossSum, kLossWeight, kAbsoluteError, kSquaredError, kTotalCount };
   enum ClassCount : uint8_t { kActual, kPredicted, kTruePositive, kCountsPerClass };
+  enum TargetSum : uint8_t { kValueCount, kValueSum, kSquareSum, kSumsPerTarget };
 
   explicit MetricLayout(const ModelSpec& spec);
 
@@ -34,6 +36,7 @@ class MetricLayout {
 
   // Offsets within a split.
   static size_t get_class_offset(size_t class_index) { return kTotalCount + class_index * kCountsPerClass; }
+  static size_t get_target_offset(size_t target_index) { return kTotalCount + target_index * kSumsPerTarget; }
   size_t get_histogram_offset(size_t ranking, bool is_positive) const {
     return get_class_offset(class_count_) + (2 * ranking + (is_positive ? 1 : 0)) * bin_count_;
   }

@@ -1,8 +1,10 @@
 #include "model/metrics.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "common/error.h"
@@ -81,13 +83,59 @@ SplitMetrics compute_classification_metrics(Task task, const Layout& layout, std
 SplitMetrics compute_split_metrics(Task task, const Layout& layout, std::span<const double> sums) {
   const std::optional<double> loss = compute_ratio(sums[Layout::kLossSum], sums[Layout::kLossWeight]);
   if (task == Task::kRegression) {
+    const std::optional<double> squared_error =
+        compute_ratio(sums[Layout::kSquaredError], sums[Layout::kLabelCount]);
     return {{"loss", loss},
             {"mae", compute_ratio(sums[Layout::kAbsoluteError], sums[Layout::kLabelCount])},
-            {"rmse", loss ? std::optional(std::sqrt(*loss)) : std::nullopt}};
+            {"rmse", squared_error ? std::optional(std::sqrt(*squared_error)) : std::nullopt}};
   }
   SplitMetrics metrics = compute_classification_metrics(task, layout, sums);
   metrics["loss"] = loss;
   return metrics;
+}
+
+// The sums of a split if each node got its most frequent class or labels, or its mean targets.
+std::vector<double> compute_constant_sums(const ModelSpec& spec, std::span<const double> model_sums) {
+  std::vector<double> sums(model_sums.begin(), model_sums.end());
+  if (spec.task == Task::kRegression) {
+    const std::vector<double> scales = list_column_scales(spec.standardization.targets, spec.output_count);
+    sums[Layout::kSquaredError] = 0;
+    for (uint32_t index = 0; index < spec.output_count; ++index) {
+      const double* values = &sums[Layout::get_target_offset(index)];
+      const double mean = compute_ratio(values[Layout::kValueSum], values[Layout::kValueCount]).value_or(0);
+      sums[Layout::kSquaredError] +=
+          scales[index] * scales[index] *
+          std::max(values[Layout::kSquareSum] - mean * values[Layout::kValueSum], 0.0);
+    }
+    return sums;
+  }
+  const auto get_counts = [&](uint32_t index) { return &sums[Layout::get_class_offset(index)]; };
+  const bool is_multiclass = spec.task == Task::kMulticlass;
+  const double node_count = sums[Layout::kLabelCount] / (is_multiclass ? 1 : spec.output_count);
+  const uint32_t largest_class =
+      std::ranges::max(std::views::iota(0U, spec.output_count), {},
+                       [&](uint32_t index) { return get_counts(index)[Layout::kActual]; });
+  for (uint32_t index = 0; index < spec.output_count; ++index) {
+    double* counts = get_counts(index);
+    const bool is_predicted =
+        is_multiclass ? index == largest_class : 2 * counts[Layout::kActual] > node_count;
+    counts[Layout::kPredicted] = is_predicted ? std::max(node_count, counts[Layout::kActual]) : 0;
+    counts[Layout::kTruePositive] = is_predicted ? counts[Layout::kActual] : 0;
+  }
+  return sums;
+}
+
+void add_constant_metric(const ModelSpec& spec, const Layout& layout, std::span<const double> sums,
+                         Metrics& metrics) {
+  const std::string key = spec.task == Task::kRegression ? "validation_rmse" : get_selection_metric(spec).key;
+  if (metrics.contains(key)) {
+    const std::string name = key.substr(key.find('_') + 1);
+    const std::vector<double> constant_sums =
+        compute_constant_sums(spec, layout.select_split(sums, Split::kValidation));
+    metrics[std::string(kConstantMetricPrefix) + key] =
+        name == "roc_auc" ? 0.5
+                          : compute_split_metrics(spec.task, layout, constant_sums).at(name).value_or(0);
+  }
 }
 
 }  // namespace
@@ -106,6 +154,7 @@ Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums) {
       }
     }
   }
+  add_constant_metric(spec, layout, sums, metrics);
   return metrics;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "model/model_spec.h"
 
@@ -13,6 +14,10 @@ namespace halograph {
 // validation and test. A metric that is undefined, as in an empty split, has no key. docs/models.md defines
 // the metrics.
 using Metrics = std::map<std::string, double>;
+
+// Before the key of the selection metric, or of validation_rmse for regression: that metric of a model that
+// gives every node the validation nodes' most frequent class or labels, or their mean targets.
+constexpr std::string_view kConstantMetricPrefix = "constant_";
 
 // `sums` is the result of Model::evaluate_nodes, added over all partitions.
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums);

@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "common/pages.h"
+#include "model/architecture.h"
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/recorded_exchange.h"
@@ -89,7 +90,7 @@ class TiledModel final : public Model {
                                      NodeOutputs* outputs) override {
     LayerStack& layers = select_layers(outputs != nullptr ? kFloat32 : training_type_);
     const bool includes_embeddings = outputs != nullptr && outputs->include_embeddings;
-    check_invariant(!includes_embeddings || spec_.config.layers > 1,
+    check_invariant(!includes_embeddings || is_hidden_layer(spec_, 0),
                     "only a model with a hidden layer has embeddings");
     if (outputs != nullptr) {
       outputs->scores.resize(size_t{rows_.owned_count} * spec_.output_count);
@@ -104,6 +105,10 @@ class TiledModel final : public Model {
       output_layer.compute_output(tile, scores);
       if (outputs != nullptr) {
         export_rows(scores, tile.get_rows().begin, spec_.output_count, outputs->scores);
+        restore_units(spec_.standardization.targets, spec_.output_count,
+                      std::span(outputs->scores)
+                          .subspan(size_t{tile.get_rows().begin} * spec_.output_count,
+                                   size_t{tile.get_row_count()} * spec_.output_count));
       }
       loss_->add_metric_sums(tile, scores, sums[tile.get_chunk_index()]);
     });

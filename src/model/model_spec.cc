@@ -27,8 +27,9 @@ void validate_model_spec(const ModelSpec& spec) {
                 "feature_count is {} and output_count is {}, expected at least 1 each", spec.feature_count,
                 spec.output_count);
   }
-  if (config.output_embeddings && config.layers == 1) {
-    throw_error(ErrorCode::kInvalidArgument, "output_embeddings needs at least 2 layers, but layers is 1");
+  if (config.output_embeddings && !is_hidden_layer(spec, 0)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "output_embeddings needs at least 2 layers or a linear head, but layers is 1");
   }
   validate_architecture(spec);
   validate_class_weights(spec);

@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "common/job_config.h"
+#include "common/standardization.h"
 #include "common/task.h"
 
 namespace halograph {
@@ -19,6 +20,8 @@ struct ModelSpec {
   Task task = Task::kMulticlass;
   // Whether the dataset has edge weights, whatever config.edge_weights says.
   bool dataset_has_edge_weights = false;
+  // Already applied to the features and targets that a model receives.
+  Standardization standardization;
   // Of the whole graph.
   uint64_t node_count = 0;
   uint64_t train_count = 0;

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "common/checksum.h"
+#include "dataset/job_view.h"
 #include "model/optimizer_defaults.h"
 #include "training/trainer.h"
 
@@ -25,12 +26,14 @@ std::vector<float> load_array(ByteView bytes, size_t weight_count, std::string_v
 
 }  // namespace
 
-ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& dataset) {
+ModelSpec make_model_spec(const JobConfig& config, const DatasetInfo& stored_dataset) {
+  const DatasetInfo dataset = view_dataset_info(config, stored_dataset);
   ModelSpec spec = {.config = config,
                     .feature_count = dataset.feature_count,
                     .output_count = dataset.output_count,
                     .task = dataset.task,
                     .dataset_has_edge_weights = dataset.has_edge_weights,
+                    .standardization = dataset.standardization,
                     .node_count = dataset.node_count,
                     .train_count = dataset.train_count,
                     .validation_count = dataset.validation_count};
@@ -86,6 +89,12 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   state.mutable_history()->rbegin()->mutable_metrics()->insert(metrics.begin(), metrics.end());
   const SelectionMetric selection = get_selection_metric(spec);
   const auto metric = metrics.find(selection.key);
+  // Whether roc_auc is defined depends on the labels alone, so no later evaluation would have it.
+  if (metric == metrics.end() && spec.config.metric == "roc_auc" && metrics.contains("validation_loss")) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "metric is roc_auc, which is undefined, because no output has both positive and negative "
+                "validation nodes; change the split or the metric");
+  }
   if (metric == metrics.end() || std::isnan(metric->second)) {
     return;
   }

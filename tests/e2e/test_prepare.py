@@ -124,11 +124,11 @@ def test_undirected_keeps_the_weights_that_both_directions_have(prepare_arrays):
 
 
 def test_a_seeded_split_covers_the_labeled_nodes(prepare_arrays):
-    labels = np.where(np.arange(200) % 2 == 0, np.arange(200) % 3, -1)
-    arrays = {"features": np.ones((200, 1)), "labels": labels, "train_index": None, "valid_index": None}
+    labels = np.where(np.arange(20_000) % 2 == 0, np.arange(20_000) % 3, -1)
+    arrays = {"features": np.ones((20_000, 1)), "labels": labels, "train_index": None, "valid_index": None}
     result, stored = prepare_arrays(**arrays)
     assert "60/20/20" in result.stderr
-    assert np.bincount(stored.splits[labels >= 0]).tolist() == [0, 60, 20, 20]
+    assert np.bincount(stored.splits[labels >= 0]) == pytest.approx([0, 6000, 2000, 2000], rel=0.06)
     assert not stored.splits[labels < 0].any()
     assert not np.array_equal(prepare_arrays("--seed", 1, **arrays)[1].splits, stored.splits)
 

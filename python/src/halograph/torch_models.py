@@ -7,9 +7,9 @@ Call a model as ``model(x, edge_index)``, or as ``model(x, edge_index, edge_weig
 import functools
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, TypeAlias
 
 import torch
 from safetensors.torch import load_file
@@ -21,18 +21,45 @@ from torch_geometric.utils import scatter
 WEIGHT_FILE_NAMES = {"final": "model.safetensors", "best": "best_model.safetensors"}
 
 
+# Each entry is [begin, end, offset, scale].
+Scalings: TypeAlias = Sequence[Sequence[Any]]
+Standardization: TypeAlias = Mapping[str, Scalings]
+NO_STANDARDIZATION: Standardization = {"features": [], "targets": []}
+
+
+def standardize_columns(values: Tensor, scalings: Scalings) -> Tensor:
+    result = values.clone() if scalings else values
+    for begin, end, offset, scale in scalings:
+        result[:, begin:end] = (values[:, begin:end].double() - offset) / scale
+    return result
+
+
+def restore_units(values: Tensor, scalings: Scalings) -> Tensor:
+    result = values.clone() if scalings else values
+    for begin, end, offset, scale in scalings:
+        result[:, begin:end] = values[:, begin:end].double() * scale + offset
+    return result
+
+
 class ExtendedGNN(BasicGNN):  # type: ignore[misc]
-    """Adds edge weights and residual connections to a PyTorch Geometric model, under the same weight keys.
+    """Adds edge weights, residual connections and standardization to a model, under the same weight keys.
 
     With ``residual``, every layer whose input and output are both hidden adds its input to its output, before
-    normalization.
+    normalization. With ``standardization``, features and regression outputs are in the user's units.
     """
 
-    def __init__(self, *arguments: Any, residual: bool = False, **options: Any) -> None:
+    def __init__(
+        self,
+        *arguments: Any,
+        residual: bool = False,
+        standardization: Standardization | None = None,
+        **options: Any,
+    ) -> None:
         super().__init__(*arguments, **options)
         if self.jk_mode not in (None, "last") or self.act_first:
             raise ValueError(f"jk={self.jk_mode!r} with act_first={self.act_first} is not supported")
         self.residual = residual
+        self.standardization = standardization or NO_STANDARDIZATION
 
     def apply_weighted_layer(self, conv: Any, x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
         """Returns the output of the graph layer ``conv`` on weighted edges."""
@@ -40,6 +67,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
         return output
 
     def forward(self, x: Tensor, edge_index: Tensor, edge_weight: Tensor | None = None) -> Tensor:
+        x = standardize_columns(x, self.standardization["features"])
         has_head = self.jk_mode is not None
         for index, (conv, norm) in enumerate(zip(self.convs, self.norms, strict=True)):
             if edge_weight is None:
@@ -51,8 +79,7 @@ class ExtendedGNN(BasicGNN):  # type: ignore[misc]
                     output = output + x
                 output = self.dropout(self.act(norm(output)))
             x = output
-        scores: Tensor = self.lin(x) if has_head else x
-        return scores
+        return restore_units(self.lin(x) if has_head else x, self.standardization["targets"])
 
 
 def sum_weighted_neighbors(x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
@@ -63,6 +90,18 @@ def sum_weighted_neighbors(x: Tensor, edge_index: Tensor, edge_weight: Tensor) -
 
 class ExtendedGCN(ExtendedGNN, models.GCN):  # type: ignore[misc]
     """GCNConv uses edge weights by itself."""
+
+
+class ExtendedGAT(models.GAT):  # type: ignore[misc]
+    """GATConv has its own residual connections and uses no edge weights."""
+
+    def __init__(self, *arguments: Any, standardization: Standardization, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.standardization = standardization
+
+    def forward(self, x: Tensor, *arguments: Any, **options: Any) -> Tensor:
+        x = standardize_columns(x, self.standardization["features"])
+        return restore_units(super().forward(x, *arguments, **options), self.standardization["targets"])
 
 
 class ExtendedGraphSAGE(ExtendedGNN, models.GraphSAGE):  # type: ignore[misc]
@@ -88,6 +127,7 @@ MODEL_CLASSES: dict[str, type[torch.nn.Module]] = {
     "torch_geometric.nn.models.GCN": models.GCN,
     "torch_geometric.nn.models.GIN": models.GIN,
     "torch_geometric.nn.models.GraphSAGE": models.GraphSAGE,
+    "halograph.torch_models.ExtendedGAT": ExtendedGAT,
     "halograph.torch_models.ExtendedGCN": ExtendedGCN,
     "halograph.torch_models.ExtendedGIN": ExtendedGIN,
     "halograph.torch_models.ExtendedGraphSAGE": ExtendedGraphSAGE,

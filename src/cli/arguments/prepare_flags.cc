@@ -37,6 +37,14 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
       ->type_name("SIZE")
       ->group(group);
+  command
+      .add_option("--missing-features", options.import_options.missing_features,
+                  "What replaces a missing feature value (default: mean in a table, refuse in an array)")
+      ->check(CLI::IsMember({"mean", "zero", "refuse"}))
+      ->group(group);
+  command
+      .add_option("--split-index", options.split_index, "Selects from masks that hold several splits, from 0")
+      ->group(group);
   add_import_flags(command, options.import_options);
 }
 

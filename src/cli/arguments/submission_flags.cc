@@ -2,7 +2,10 @@
 
 #include "cli/arguments/common_flags.h"
 #include "cli/exit_status.h"
+#include "cli/export/model_input.h"
+#include "cli/notice.h"
 #include "common/files.h"
+#include "dataset/job_view.h"
 #include "model/export.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
@@ -32,6 +35,10 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
           .add_option("--initial-weights", initial_weights_path_,
                       "Start from a safetensors file with PyTorch Geometric's keys")
           ->type_name("FILE");
+  command
+      .add_flag("--allow-mismatch", allows_mismatch_,
+                "Match the features and classes of --initial-weights by position, whatever their names")
+      ->needs(initial_weights);
   command
       .add_option("--resume-from", resume_directory_,
                   "Continue from the output of export --checkpoint or from an --archive-directory; the "
@@ -75,13 +82,46 @@ Submission SubmissionFlags::read_submission() const {
   return submission;
 }
 
+PrepareOptions SubmissionFlags::adapt_prepare_options(PrepareOptions options) const {
+  if (!initial_weights_path_.empty()) {
+    const DatasetInfo training = read_input_description(initial_weights_path_);
+    options.model_class_names = training.label_names;
+    options.min_sparse_feature_count = training.feature_count;
+    options.seed = training.split_seed.value_or(options.seed);
+  }
+  return options;
+}
+
 void SubmissionFlags::attach_dataset(Submission& submission, const std::string& dataset_location) const {
   submission.dataset_location = dataset_location;
-  if (!initial_weights_path_.empty()) {
-    const ModelSpec spec = make_model_spec(submission.config, open_dataset(dataset_location)->get_info());
-    validate_model_spec(spec);
-    submission.initial_model_state =
-        make_initial_model_state(spec, read_weights_file(spec, initial_weights_path_));
+  if (initial_weights_path_.empty()) {
+    return;
+  }
+  const DatasetInfo graph = open_dataset(dataset_location)->get_info();
+  const ModelSpec spec = make_model_spec(submission.config, graph);
+  validate_model_spec(spec);
+  submission.initial_model_state =
+      make_initial_model_state(spec, read_weights_file(spec, initial_weights_path_));
+
+  DatasetInfo training = read_input_description(initial_weights_path_);
+  if (!allows_mismatch_ && training.feature_count > 0) {
+    check_feature_names(training, graph);
+    check_label_names(training, graph);
+  }
+  if (submission.config.standardize != "auto") {
+    return;
+  }
+  // The weights fit only the units that they were trained in. Those of another task fit no target's.
+  if (training.feature_count > 0 && training.task != graph.task) {
+    training.standardization.targets = graph.standardization.targets;
+  }
+  training.task = graph.task;
+  training.output_count = graph.output_count;
+  adapt_job_settings(training, graph, submission.config);
+  if (submission.config.standardize == "off") {
+    print_notice(
+        "warning: the dataset has badly scaled columns, but --initial-weights were trained without a "
+        "standardization, so the job uses none; --standardize on applies the dataset's");
   }
   if (submission.replay) {
     attach_replay_record(submission);

@@ -5,6 +5,7 @@
 
 #include "cli/arguments/job_flags.h"
 #include "cli/client/submission.h"
+#include "dataset/prepare/prepare.h"
 #include "model/model_spec.h"
 
 namespace halograph {
@@ -18,6 +19,9 @@ class SubmissionFlags {
   // default to those of the checkpoint.
   Submission read_submission() const;
 
+  // `options` with the classes and the split seed of the graph on which --initial-weights were trained.
+  PrepareOptions adapt_prepare_options(PrepareOptions options) const;
+
   // Completes the result of read_submission.
   void attach_dataset(Submission& submission, const std::string& dataset_location) const;
 
@@ -26,6 +30,7 @@ class SubmissionFlags {
   int worker_count_ = 0;
   std::string name_;
   std::string initial_weights_path_;
+  bool allows_mismatch_ = false;
   std::string resume_directory_;
   std::string replay_directory_;
 };

@@ -5,12 +5,14 @@
 #include "cli/commands.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
+#include "cli/export/model_input.h"
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
 #include "common/checksum.h"
+#include "dataset/job_view.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -29,17 +31,7 @@ struct PredictFlags {
 
 // Throws kInvalidArgument where `graph` has the model's shape, but probably not the meaning of its input.
 void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo& graph, bool is_prepared) {
-  const FeatureNameHashes& training_names = training.feature_name_hashes;
-  const FeatureNameHashes& graph_names = graph.feature_name_hashes;
-  if (training_names.has_names() && graph_names.has_names() &&
-      graph_names.ordered != training_names.ordered) {
-    throw_error(ErrorCode::kInvalidArgument, "{}",
-                graph_names.unordered == training_names.unordered
-                    ? "the graph has the model's feature columns in another order; list them in the order of "
-                      "the training input with --feature-columns"
-                    : "the graph's feature columns have other names than the model's; rename them, or pass "
-                      "--allow-mismatch to match them by position");
-  }
+  check_feature_names(training, graph);
   // The direction of input files follows the training graph or a flag.
   if (is_prepared && training.is_symmetric && !graph.is_symmetric) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -55,6 +47,9 @@ PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo&
   options.output_count = training.output_count;
   options.min_sparse_feature_count = training.feature_count;
   options.model_class_names = training.label_names;
+  // Any other split would call some of the model's training nodes test nodes.
+  options.draws_split = training.split_seed.has_value();
+  options.seed = training.split_seed.value_or(0);
   if (!options.is_undirected.has_value() && !input.is_prepared()) {
     options.is_undirected = training.is_symmetric;
     if (training.is_symmetric) {
@@ -66,14 +61,14 @@ PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo&
 
 // Returns the settings with which the model computes on `graph` what it computed on `training`.
 JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, const DatasetInfo& graph) {
-  if (graph.feature_count != training.feature_count || graph.task != training.task ||
-      graph.output_count != training.output_count) {
+  if (graph.feature_count != training.feature_count) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the model has {} features and {} {} outputs, but the dataset has {} features and {} {} "
-                "outputs; where only the outputs differ, pass the graph's input files instead of a dataset",
-                training.feature_count, training.output_count, get_task_name(training.task),
-                graph.feature_count, graph.output_count, get_task_name(graph.task));
+                "the model has {} features, but the dataset has {} features; repeat the column flags of the "
+                "training input, such as --feature-columns and --label-columns",
+                training.feature_count, graph.feature_count);
   }
+  config.steps = 0;
+  adapt_job_settings(training, graph, config);
   config.edge_weights = config.edge_weights && training.has_edge_weights;
   if (config.edge_weights && !graph.has_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -92,6 +87,46 @@ void check_output_directory(const PredictFlags& flags) {
   }
 }
 
+// Labels and splits serve only the metrics, so an input that is refused with them is read without them.
+std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, PrepareOptions options,
+                                                 const std::filesystem::path& scratch_parent) {
+  const auto prepare_environment = [&] {
+    return std::make_unique<JobEnvironment>(flags.input, options, flags.client, flags.worker_count,
+                                            scratch_parent);
+  };
+  try {
+    return prepare_environment();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument || flags.input.is_prepared()) {
+      throw;
+    }
+    options.import_options.ignores_labels = true;
+    std::unique_ptr<JobEnvironment> environment = prepare_environment();
+    print_notice("warning: no metrics are reported, because the labels or splits cannot be used: {}",
+                 error.what());
+    return environment;
+  }
+}
+
+// In a graph without a split, every labeled node is stored as a training node.
+nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, const DatasetInfo& graph) {
+  nlohmann::json metrics = nlohmann::json::object();
+  if (!graph.label_names.empty() && graph.label_names != training.label_names) {
+    print_notice("warning: no metrics are reported, because the graph's label names are not the model's");
+  } else if (graph.split_seed && graph.split_seed != training.split_seed) {
+    print_notice(
+        "warning: no metrics are reported, because the dataset's random split is not the model's, so its "
+        "test nodes may include the model's training nodes");
+  } else {
+    const bool has_split = graph.validation_count + graph.test_count > 0;
+    const nlohmann::json saved_metrics = get_saved_metrics(job.state);
+    for (const auto& [key, value] : saved_metrics.items()) {
+      metrics[has_split ? key : "labeled" + key.substr(key.find('_'))] = value;
+    }
+  }
+  return metrics;
+}
+
 void run_predict_command(const PredictFlags& flags) {
   const nlohmann::json training_summary = read_json_file(flags.run_directory / kSummaryFileName);
   if (!training_summary.contains("config") || !training_summary.contains("dataset_info")) {
@@ -99,7 +134,8 @@ void run_predict_command(const PredictFlags& flags) {
                 flags.run_directory.native());
   }
   const JobConfig config = parse_job_config(training_summary.at("config"));
-  const DatasetInfo training = parse_dataset_info(training_summary.at("dataset_info"));
+  const DatasetInfo training =
+      view_dataset_info(config, parse_dataset_info(training_summary.at("dataset_info")));
   const std::vector<float> weights = read_weights_file(
       make_model_spec(config, training),
       flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName));
@@ -107,16 +143,16 @@ void run_predict_command(const PredictFlags& flags) {
 
   defer_interruptions();
   const StagedResults staging(flags.output_directory);
-  JobEnvironment environment(flags.input, adapt_prepare_options(flags.input, training), flags.client,
-                             flags.worker_count, staging.get_path().parent_path());
-  const std::string& location = environment.get_dataset_location();
+  const std::unique_ptr<JobEnvironment> environment =
+      make_environment(flags, adapt_prepare_options(flags.input, training), staging.get_path().parent_path());
+  const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
-  const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
   if (!flags.allows_mismatch) {
     check_graph_matches_training(training, graph, flags.input.is_prepared());
   }
+  const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
   const SavedJob job = run_inference(
-      environment.get_client(), {location, flags.worker_count, "predict", spec, weights, flags.selection},
+      environment->get_client(), {location, flags.worker_count, "predict", spec, weights, flags.selection},
       staging.get_path());
   write_named_results(job, training.label_names, staging.get_path());
 
@@ -124,11 +160,7 @@ void run_predict_command(const PredictFlags& flags) {
                             {"dataset_checksum", graph.checksum},
                             {"node_count", graph.node_count},
                             {"selection_metric", training_summary.at("selection_metric")}};
-  if (graph.label_names.empty() || graph.label_names == training.label_names) {
-    summary.update(get_saved_metrics(job.state));
-  } else {
-    print_notice("warning: no metrics are reported, because the graph's label names are not the model's");
-  }
+  summary.update(select_metrics(job, training, graph));
   write_json_file(staging.get_path() / kSummaryFileName, summary);
   staging.publish_files(kNodeFileNames);
   fmt::print("Wrote the predictions of {} nodes to {}: {}\n", graph.node_count,

@@ -66,7 +66,10 @@ class TrainingRun {
     // The settings are compared first by themselves, because preparing the input may take minutes.
     nlohmann::json settings = describe_settings(submission);
     bool continues = has_earlier_run && can_continue_run(settings);
-    flags_.submission.attach_dataset(submission, flags_.input.make_dataset(get_dataset_directory()));
+    const PrepareOptions prepare_options =
+        flags_.submission.adapt_prepare_options(flags_.input.get_prepare_options());
+    flags_.submission.attach_dataset(submission,
+                                     flags_.input.make_dataset(get_dataset_directory(), prepare_options));
     const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
     submission.config = make_model_spec(submission.config, dataset).config;
     settings = describe_settings(submission);

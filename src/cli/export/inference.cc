@@ -18,6 +18,8 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
           .residual = training.residual,
           .linear_head = training.linear_head,
           .edge_weights = training.edge_weights,
+          .standardize = training.standardize,
+          .model_outputs = training.model_outputs,
           .steps = 0,
           .metric = training.metric,
           .staleness = 0,

@@ -7,6 +7,7 @@
 #include "cli/client/replay.h"
 #include "cli/exit_status.h"
 #include "cli/export/text_writer.h"
+#include "cli/notice.h"
 #include "common/build_info.h"
 #include "common/checksum.h"
 #include "model/metrics.h"
@@ -114,12 +115,39 @@ std::string describe_metrics(const nlohmann::json& summary) {
   const std::string selection_metric = summary.at("selection_metric");
   const std::string metric = selection_metric.substr(selection_metric.find('_'));
   std::vector<std::string> parts;
-  for (const std::string& key : {"validation" + metric, "test" + metric}) {
+  for (const std::string& key : {"validation" + metric, "test" + metric, "labeled" + metric}) {
     if (summary.value(key, nlohmann::json()).is_number()) {
       parts.push_back(fmt::format("{} {:.4f}", key, summary.at(key).get<double>()));
     }
   }
   return parts.empty() ? "no validation or test metrics" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+void print_model_warnings(const nlohmann::json& summary) {
+  // A useless model may beat the constant by this share of its error, by chance.
+  constexpr double kMinErrorReduction = 0.02;
+  if (summary.at("is_finished") != true || summary.at("steps") == 0) {
+    return;
+  }
+  const std::string selection_metric = summary.at("selection_metric");
+  if (!summary.value(selection_metric, nlohmann::json()).is_number()) {
+    print_notice("warning: {} is undefined on the {} validation nodes, so it selects no best model",
+                 selection_metric, summary.at("dataset_info").value("validation_count", 0));
+  }
+  for (const auto& [constant_key, constant_value] : summary.items()) {
+    if (!constant_key.starts_with(kConstantMetricPrefix) || !constant_value.is_number()) {
+      continue;
+    }
+    const std::string key = constant_key.substr(kConstantMetricPrefix.size());
+    const auto compute_error = [&](double value) { return key.ends_with("rmse") ? value : 1 - value; };
+    if (summary.at(key).is_number() &&
+        compute_error(summary.at(key)) >= (1 - kMinErrorReduction) * compute_error(constant_value)) {
+      print_notice(
+          "warning: the model is no better than a constant prediction: its {} is {:.4g}, and a constant's is "
+          "{:.4g}; check the features, the labels and the settings",
+          key, summary.at(key).get<double>(), constant_value.get<double>());
+    }
+  }
 }
 
 }  // namespace halograph

@@ -21,4 +21,7 @@ void write_history(ApiClient& client, const SavedJob& job, const std::filesystem
 // "validation_accuracy 0.8712, test_accuracy 0.8650": the chief validation and test metric of a summary.
 std::string describe_metrics(const nlohmann::json& summary);
 
+// Warns if the model of a finished job is no better than a constant, or if its selection metric is undefined.
+void print_model_warnings(const nlohmann::json& summary);
+
 }  // namespace halograph

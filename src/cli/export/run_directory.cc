@@ -5,6 +5,7 @@
 #include "cli/client/piece_transfer.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
+#include "cli/export/model_input.h"
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
@@ -116,10 +117,12 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   if (options.has_checkpoint) {
     download_checkpoint(client, job, directory / kExportedCheckpointName);
   }
-  write_file_atomically(directory / kModelFileName, encode_safetensors(job.spec, weights));
+  const std::string input_description = format_input_description(job.dataset);
+  write_file_atomically(directory / kModelFileName, encode_safetensors(job.spec, weights, input_description));
   if (!job.state.best_weights().empty()) {
-    write_file_atomically(directory / kBestModelFileName,
-                          encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights())));
+    write_file_atomically(
+        directory / kBestModelFileName,
+        encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights()), input_description));
   }
   write_json_file(directory / "model.json", describe_model(job.spec));
   write_history(client, job, directory / "history.jsonl");
@@ -132,6 +135,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   write_json_file(directory / kSummaryFileName, summary);
 
   staging.publish_files(list_outdated_names(read_existing_summary(options.output_directory), summary));
+  print_model_warnings(summary);
   return summary;
 }
 

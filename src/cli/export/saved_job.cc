@@ -2,6 +2,8 @@
 
 #include "checkpoint/manifest.h"
 #include "cli/client/piece_transfer.h"
+#include "dataset/format.h"
+#include "dataset/job_view.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -17,8 +19,8 @@ DatasetInfo parse_dataset_info(const nlohmann::json& object) {
   object.at("has_node_ids").get_to(info.has_node_ids);
   info.is_symmetric = object.value("is_symmetric", false);
   object.at("label_names").get_to(info.label_names);
-  info.feature_name_hashes = read_feature_name_hashes(object);
   info.task = parse_task(object.at("task").get<std::string>());
+  read_optional_dataset_keys(object, info);
   return info;
 }
 
@@ -36,8 +38,9 @@ SavedJob download_saved_job(ApiClient& client, const std::string& job_id) {
   // Fetched after the manifest, so that it covers at least the manifest's steps.
   job.description = client.get_json(get_job_path(job_id));
   job.dataset_location = job.description.at("dataset");
-  job.dataset = parse_dataset_info(job.description.at("dataset_info"));
-  job.spec = make_model_spec(parse_job_config(job.description.at("config")), job.dataset);
+  const JobConfig config = parse_job_config(job.description.at("config"));
+  job.dataset = view_dataset_info(config, parse_dataset_info(job.description.at("dataset_info")));
+  job.spec = make_model_spec(config, job.dataset);
 
   job.state = parse_model_state(job.spec,
                                 download_payload(client, job_id, *find_piece(job.manifest, kModelPieceName)));

@@ -19,7 +19,7 @@ struct SavedJob {
   proto::Manifest manifest;    // the latest saved one
   proto::ModelState state;     // of that manifest
   std::string dataset_location;
-  DatasetInfo dataset;  // without counts of edges and splits, and without shards
+  DatasetInfo dataset;  // as the job sees it, without counts of edges and splits, and without shards
   ModelSpec spec;
 };
 

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
+#include "dataset/format.h"
 #include "net/transport.h"
 
 namespace halograph {
@@ -208,7 +209,7 @@ json format_dataset_info(const DatasetInfo& info) {
                  {"test_count", info.test_count},     {"has_edge_weights", info.has_edge_weights},
                  {"has_node_ids", info.has_node_ids}, {"label_names", info.label_names},
                  {"is_symmetric", info.is_symmetric}};
-  write_feature_name_hashes(info.feature_name_hashes, object);
+  write_optional_dataset_keys(info, object);
   return object;
 }
 

@@ -120,8 +120,9 @@ class DglImporter {
         return std::ranges::count(candidate.usual_names, array_name) > 0;
       });
       if (role == roles.end()) {
-        context_.notes.push_back(fmt::format("{}: {} \"{}\" is unused.", metadata_path_.native(), key, name));
-        context_.other_names.push_back(name);
+        context_.findings.notes.push_back(
+            fmt::format("{}: {} \"{}\" is unused.", metadata_path_.native(), key, name));
+        context_.findings.other_names.push_back(name);
         continue;
       }
       if (std::filesystem::exists(context_.output_directory / role->output_name)) {

@@ -72,7 +72,7 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
     }
   }
   std::erase(other_columns, edges.weight_column);
-  context.notes.push_back(fmt::format(
+  context.findings.notes.push_back(fmt::format(
       "{}: edges lead from column {} to column {}{}{}.", table.get_path().native(),
       table.describe_column(edges.endpoint_columns[0]), table.describe_column(edges.endpoint_columns[1]),
       edges.weight_column ? ", with weights in column " + table.describe_column(*edges.weight_column) : "",
@@ -133,8 +133,8 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     skipped_count += batch.skipped_count;
   });
   if (skipped_count > 0) {
-    context_.notes.push_back(fmt::format("{}: skipped {} edges with an unknown node ID.",
-                                         edges.table.get_path().native(), skipped_count));
+    context_.findings.notes.push_back(fmt::format("{}: skipped {} edges with an unknown node ID.",
+                                                  edges.table.get_path().native(), skipped_count));
   }
 }
 
@@ -193,7 +193,9 @@ void write_degree_features(uint64_t node_count, ImportContext& context) {
     }
   }
   writer.finish_file({node_count, 2});
-  context.notes.emplace_back("The input has no node features, so each node gets two: 1 and log(1 + degree).");
+  context.findings.feature_names = list_generated_feature_names();
+  context.findings.notes.emplace_back(
+      "The input has no node features, so each node gets two: 1 and log(1 + degree).");
 }
 
 }  // namespace halograph

@@ -96,8 +96,7 @@ void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportC
         row_count += rows.size();
       });
   check_invariant(row_count == nodes.dictionary.get_node_count(), "a dense feature table defines the nodes");
-  context.feature_names = list_column_names(table.table, table.feature_columns);
-  std::ranges::transform(context.feature_names, context.feature_names.begin(), normalize_name);
+  context.findings.feature_names = list_column_names(table.table, table.feature_columns);
 }
 
 }  // namespace

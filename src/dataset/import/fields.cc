@@ -133,12 +133,6 @@ std::string fold_spelling(std::string_view text) {
   return folded_text.erase(folded_text.find_last_not_of(". ") + 1);
 }
 
-std::string normalize_name(std::string_view name) {
-  std::string result = convert_to_lower_case(name);
-  std::erase_if(result, [](unsigned char character) { return character < 0x80 && !std::isalnum(character); });
-  return result;
-}
-
 bool is_valid_utf8(std::string_view text) {
   namespace utf = boost::locale::utf;
   for (const char* position = text.begin(); position != text.end();) {

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "dataset/feature_names.h"
+
 namespace halograph {
 
 // As a delimiter, it stands for any run of spaces and tabs.
@@ -57,9 +59,6 @@ std::string fold_unicode_text(std::string_view text);
 
 // Removes the differences that typing and copying cause: those of fold_unicode_text, and a final period.
 std::string fold_spelling(std::string_view text);
-
-// Lower case without spaces and ASCII punctuation, so that "Node ID" and "node_id" are equal.
-std::string normalize_name(std::string_view name);
 
 bool is_valid_utf8(std::string_view text);
 

@@ -76,7 +76,7 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   }
   switch (format) {
     case InputFormat::kNumpyLayout:
-      context.other_names = list_array_files(input);
+      context.findings.other_names = list_array_files(input);
       return input;
     case InputFormat::kNpz:
       import_npz_file(input, context);

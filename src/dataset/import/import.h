@@ -32,6 +32,8 @@ struct TableOptions {
   // These also accept ranges such as "2-9" and patterns such as "x_*".
   std::vector<std::string> feature_columns;
   std::vector<std::string> label_columns;
+  // Columns of node tables that get no role.
+  std::vector<std::string> ignored_columns;
 
   // "dense" or "sparse".
   std::string feature_format;
@@ -54,6 +56,25 @@ struct ImportOptions {
   TableOptions tables;
   // The directory below split/ of an OGB dataset that has several.
   std::string ogb_split_name;
+  // What replaces a missing feature value: "mean", "zero" or "refuse". Empty is "mean" for a text table, and
+  // "refuse" for an array, where NaN is more often the result of a faulty computation.
+  std::string missing_features;
+  // Reads neither labels nor splits. Their columns still do not become features.
+  bool ignores_labels = false;
+};
+
+// What an import finds out besides the arrays.
+struct ImportFindings {
+  // Facts that the user should read, such as the columns in use. One sentence each.
+  std::vector<std::string> notes;
+  // The names of the input's files or arrays that are not used.
+  std::vector<std::string> other_names;
+  // The names of the feature columns, if they have names.
+  std::vector<std::string> feature_names;
+  // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
+  bool has_default_feature_columns = false;
+  // ImportOptions::missing_features, or its default for this input.
+  std::string missing_feature_policy = "refuse";
 };
 
 // What every importer works with.
@@ -71,12 +92,9 @@ struct ImportContext {
   std::vector<std::string> model_class_names;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
-  // Receives facts that the user should read, such as the columns in use. One sentence each.
-  std::vector<std::string> notes;
-  // Receives the names of the input's files or arrays that may hold a split that was not recognized.
-  std::vector<std::string> other_names;
-  // Receives the normalized names of the feature columns, if they have names.
-  std::vector<std::string> feature_names;
+  // As in ImportOptions.
+  bool ignores_labels = false;
+  ImportFindings findings;
 
   void report_file_progress(const std::filesystem::path& path, double completed_share) const;
 };

@@ -201,7 +201,7 @@ NodeTable open_node_table(NodeTableRole role, const TableOptions& options, Impor
     nodes.split_column.reset();
     nodes.mask_columns.clear();
   }
-  context.notes.push_back(describe_node_table(nodes));
+  context.findings.notes.push_back(describe_node_table(nodes));
   return nodes;
 }
 

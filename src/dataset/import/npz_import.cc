@@ -30,7 +30,7 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
   for (const std::string& member : archive.list_members()) {
     const std::string output_name = get_output_name(member);
     if (output_name.empty()) {
-      context.other_names.push_back(member);
+      context.findings.other_names.push_back(member);
     } else if (const auto [entry, is_new] = members_by_output.emplace(output_name, member); !is_new) {
       throw_error(ErrorCode::kInvalidArgument, "{} has both {} and {}; keep one", path.native(),
                   entry->second, member);
@@ -43,9 +43,9 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
   for (const auto& [output_name, member] : members_by_output) {
     archive.extract_member(member, output_name, context);
   }
-  if (!context.other_names.empty()) {
-    context.notes.push_back(
-        fmt::format("{}: unused members: {}.", path.native(), fmt::join(context.other_names, ", ")));
+  if (!context.findings.other_names.empty()) {
+    context.findings.notes.push_back(
+        fmt::format("{}: unused members: {}.", path.native(), fmt::join(context.findings.other_names, ", ")));
   }
 }
 

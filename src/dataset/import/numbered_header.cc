@@ -175,9 +175,10 @@ void apply_decision(Table& table, const std::optional<HeaderDecision>& decision,
         "or --no-header {1}",
         subject, table.get_role());
   }
-  context.notes.push_back(fmt::format("{} is read as {}, because {}; --{}header {} overrides this.", subject,
-                                      decision->is_header ? "a header" : "data", decision->evidence,
-                                      decision->is_header ? "no-" : "", table.get_role()));
+  context.findings.notes.push_back(fmt::format("{} is read as {}, because {}; --{}header {} overrides this.",
+                                               subject, decision->is_header ? "a header" : "data",
+                                               decision->evidence, decision->is_header ? "no-" : "",
+                                               table.get_role()));
   if (decision->is_header) {
     table.skip_column_numbers();
   }

@@ -68,7 +68,7 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
   }
   if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat");
       std::filesystem::exists(path)) {
-    context.notes.push_back(
+    context.findings.notes.push_back(
         fmt::format("{} is unused, because the models take no edge features.", path.native()));
   }
   return nodes;

@@ -62,7 +62,7 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
     }
     const FileRole* role = find_file_role(match[1]);
     if (role == nullptr || !(user_options.*role->member).empty()) {
-      context.other_names.push_back(path.filename());
+      context.findings.other_names.push_back(path.filename());
     } else if ((options.*role->member).empty()) {
       options.*role->member = path;
     } else {
@@ -70,9 +70,9 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
                   (options.*role->member).native(), path.native(), role->flag);
     }
   }
-  if (!context.other_names.empty()) {
-    context.notes.push_back(
-        fmt::format("{}: unused files: {}.", directory.native(), fmt::join(context.other_names, ", ")));
+  if (!context.findings.other_names.empty()) {
+    context.findings.notes.push_back(fmt::format("{}: unused files: {}.", directory.native(),
+                                                 fmt::join(context.findings.other_names, ", ")));
   }
 }
 

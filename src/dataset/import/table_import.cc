@@ -83,8 +83,8 @@ NodeSet collect_nodes(const InputTables& tables, const TableOptions& options, Im
           labels.get_path().native(), new_node_count, row_count, source);
     }
     if (new_node_count > 0) {
-      context.notes.push_back(fmt::format("{} adds {} nodes that are not in {}.", labels.get_path().native(),
-                                          new_node_count, source));
+      context.findings.notes.push_back(fmt::format("{} adds {} nodes that are not in {}.",
+                                                   labels.get_path().native(), new_node_count, source));
     }
     source += " or " + labels.get_path().native();
   }

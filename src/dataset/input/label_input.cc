@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "dataset/format.h"
+#include "dataset/input/column_scaling.h"
 #include "dataset/input/text_lines.h"
 
 namespace halograph {
@@ -14,11 +15,13 @@ namespace {
 constexpr uint64_t kValuesPerRead = 1 << 16;
 // Below this many outputs, integer labels are classes even if most classes are absent.
 constexpr size_t kSmallClassCount = 64;
+// Fewer distinct labels are classes even if most occur once.
+constexpr size_t kMinNameCount = 16;
 
 // What the labels look like, NaN aside.
 struct LabelStatistics {
   bool has_fraction = false;
-  bool has_complete_row = false;
+  uint64_t complete_row_count = 0;
   bool is_one_hot = true;
   double minimum = 0;
   double maximum = 0;
@@ -37,7 +40,7 @@ struct LabelStatistics {
         has_class[static_cast<size_t>(value)] = true;
       }
     }
-    has_complete_row = has_complete_row || !std::isnan(sum);
+    complete_row_count += std::isnan(sum) ? 0 : 1;
     is_one_hot = is_one_hot && (std::isnan(sum) || sum == 1);
   }
 };
@@ -62,11 +65,14 @@ std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_flo
 
 }  // namespace
 
-LabelInput::LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
-                       uint32_t output_count)
+LabelInput::LabelInput(uint32_t node_count, std::optional<Task> task, uint32_t output_count)
     : task_(task.value_or(Task::kMulticlass)),
       output_count_(std::max(output_count, 1U)),
-      is_labeled_(node_count) {
+      is_labeled_(node_count) {}
+
+LabelInput::LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
+                       uint32_t output_count)
+    : LabelInput(node_count, task, output_count) {
   if (!std::filesystem::exists(directory / "labels.npy")) {
     return;
   }
@@ -123,14 +129,20 @@ Task LabelInput::infer_task() const {
   const bool has_one_column = labels_->get_column_count() == 1;
   std::string ambiguity;
   if (has_one_column) {
-    if (label_names_.size() <= 1) {
+    const uint64_t class_count = std::ranges::count(statistics.has_class, true);
+    if (class_count >= kMinNameCount && 2 * class_count > statistics.complete_row_count) {
+      ambiguity = fmt::format(
+          "{} labels have {} distinct values, so they may be names or amounts instead of classes; select "
+          "another column or none with --label-columns, or pass --task multiclass or --task regression",
+          statistics.complete_row_count, class_count);
+    } else if (label_names_.size() <= 1) {
       ambiguity = find_class_ambiguity(statistics, labels_->get_header().type.kind == NpyKind::kFloat);
     }
   } else if (statistics.minimum < 0 || statistics.maximum > 1) {
     ambiguity =
         "columns of whole numbers other than 0 and 1 need --task regression, or --task multilabel if a "
         "negative value means unlabeled";
-  } else if (!statistics.has_complete_row) {
+  } else if (statistics.complete_row_count == 0) {
     ambiguity = "no row has a value in every column; check the labels, or pass --task";
   } else if (statistics.is_one_hot) {
     ambiguity = "every row has exactly one 1; pass --task multiclass or --task multilabel";
@@ -213,6 +225,21 @@ std::vector<uint32_t> LabelInput::read_target_words(uint64_t first_row, uint64_t
     }
   });
   return words;
+}
+
+std::vector<ColumnScaling> LabelInput::compute_scalings(std::span<const Split> splits) const {
+  if (!labels_ || task_ != Task::kRegression) {
+    return {};
+  }
+  std::vector<float> targets;
+  return compute_column_scalings(output_count_, kMinTargetDeviation, [&](const VisitRows& visit_rows) {
+    scan_rows(0, splits.size(), [&](uint64_t row, std::span<const double> values) {
+      if (splits[row] == Split::kTrain) {
+        targets.assign(values.begin(), values.end());
+        visit_rows(targets);
+      }
+    });
+  });
 }
 
 }  // namespace halograph

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/standardization.h"
 #include "common/task.h"
 #include "dataset/npy.h"
 
@@ -21,6 +22,10 @@ class LabelInput {
   LabelInput(const std::filesystem::path& directory, uint32_t node_count, std::optional<Task> task,
              uint32_t output_count);
 
+  // Every node is unlabeled.
+  LabelInput(uint32_t node_count, std::optional<Task> task, uint32_t output_count);
+
+  uint32_t get_node_count() const { return is_labeled_.size(); }
   bool has_labels() const { return labels_.has_value(); }
   Task get_task() const { return task_; }
   uint32_t get_output_count() const { return output_count_; }
@@ -30,6 +35,9 @@ class LabelInput {
 
   // The targets of `row_count` nodes as nodes.bin stores them. Thread-safe.
   std::vector<uint32_t> read_target_words(uint64_t first_row, uint64_t row_count) const;
+
+  // For the badly scaled targets of a regression task, from the training nodes alone.
+  std::vector<ColumnScaling> compute_scalings(std::span<const Split> splits) const;
 
  private:
   // Calls visit_row(row, values) for the rows in [begin, end).

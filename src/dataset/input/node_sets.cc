@@ -5,31 +5,39 @@
 #include <charconv>
 #include <regex>
 
+#include "common/checksum.h"
+#include "common/random.h"
 #include "dataset/format.h"
 #include "dataset/input/text_lines.h"
-#include "dataset/permutation.h"
 
 namespace halograph {
 namespace {
 
 namespace fs = std::filesystem;
 
+// Calls visit_value(index, value) for each element of an integer array, in the file's order.
+template <typename VisitValue>
+void scan_elements(const NpyReader& reader, const VisitValue& visit_value) {
+  constexpr uint64_t kValuesPerRead = 1 << 16;
+  const uint64_t element_count = reader.get_row_count() * reader.get_column_count();
+  std::vector<int64_t> values;
+  for (uint64_t index = 0; index < element_count;) {
+    values.resize(std::min(kValuesPerRead, element_count - index));
+    reader.read_elements(index, std::span(values));
+    for (const int64_t value : values) {
+      visit_value(index++, value);
+    }
+  }
+}
+
 // Calls visit_value(row, value) for each element of an integer vector.
 template <typename VisitValue>
 void scan_integers(const NpyReader& reader, const VisitValue& visit_value) {
-  constexpr uint64_t kValuesPerRead = 1 << 16;
   if (reader.get_column_count() != 1) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected one column",
                 reader.get_path().native(), format_npy_shape(reader.get_header().shape));
   }
-  std::vector<int64_t> values;
-  for (uint64_t row = 0; row < reader.get_row_count();) {
-    values.resize(std::min(kValuesPerRead, reader.get_row_count() - row));
-    reader.read_rows(row, std::span(values));
-    for (const int64_t value : values) {
-      visit_value(row++, value);
-    }
-  }
+  scan_elements(reader, visit_value);
 }
 
 void check_row_count(const fs::path& path, uint64_t row_count, uint32_t node_count) {
@@ -37,6 +45,27 @@ void check_row_count(const fs::path& path, uint64_t row_count, uint32_t node_cou
     throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} nodes",
                 path.native(), row_count, node_count);
   }
+}
+
+// Calls visit_value(node, value) for a mask of shape [N], or for one mask of [N, S] or [S, N].
+template <typename VisitValue>
+void scan_mask(const NpyReader& reader, uint32_t node_count, std::optional<uint32_t> split_index,
+               const VisitValue& visit_value) {
+  const bool has_node_rows = reader.get_row_count() == node_count || reader.get_column_count() != node_count;
+  if (has_node_rows) {
+    check_row_count(reader.get_path(), reader.get_row_count(), node_count);
+  }
+  const uint64_t split_count = has_node_rows ? reader.get_column_count() : reader.get_row_count();
+  if (split_count != 1 && split_index.value_or(split_count) >= split_count) {
+    throw_error(ErrorCode::kInvalidArgument, "{} holds {} splits; select one with --split-index, from 0",
+                reader.get_path().native(), split_count);
+  }
+  const bool is_interleaved = has_node_rows != reader.get_header().is_fortran_order;
+  scan_elements(reader, [&](uint64_t index, int64_t value) {
+    if (split_count == 1 || (is_interleaved ? index % split_count : index / node_count) == split_index) {
+      visit_value(is_interleaved ? index / split_count : index % node_count, value);
+    }
+  });
 }
 
 // Empty if the split has no file.
@@ -60,15 +89,12 @@ fs::path find_split_file(const fs::path& directory, std::initializer_list<const 
 
 // `paths` is indexed by Split.
 void read_split_file(const std::array<fs::path, 4>& paths, Split split, const LabelInput& labels,
-                     LargeVector<Split>& splits) {
+                     std::optional<uint32_t> split_index, LargeVector<Split>& splits) {
   const fs::path& path = paths[static_cast<size_t>(split)];
   const NpyReader reader(path);
   const bool is_mask =
       reader.get_header().type.kind == NpyKind::kBool || path.native().ends_with("_mask.npy");
-  if (is_mask) {
-    check_row_count(path, reader.get_row_count(), splits.size());
-  }
-  scan_integers(reader, [&](uint64_t row, int64_t value) {
+  const auto add_node = [&](uint64_t row, int64_t value) {
     const uint64_t node = is_mask ? row : value;
     std::string cause;
     if (is_mask && value == 0) {
@@ -93,63 +119,40 @@ void read_split_file(const std::array<fs::path, 4>& paths, Split split, const La
       return;
     }
     throw_error(ErrorCode::kInvalidArgument, "{}: row {}: {}", path.native(), row, cause);
-  });
-}
-
-// A drawn split would train on the user's test nodes.
-void check_no_split_is_ignored(std::span<const std::string> names) {
-  const std::regex split_name("(^|[^a-z])train(?!ed)", std::regex::icase);
-  for (const std::string& name : names) {
-    if (std::regex_search(name, split_name)) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "the input has no recognized split, but {:?} may be one; name arrays train_index or "
-                  "train_mask (likewise valid and test), select text files with --train-ids or --splits, or "
-                  "rename it to get a random split",
-                  name);
-    }
-  }
-}
-
-void draw_splits(const LabelInput& labels, uint64_t seed, LargeVector<Split>& splits) {
-  uint32_t labeled_count = 0;
-  for (uint32_t node = 0; node < splits.size(); ++node) {
-    labeled_count += labels.is_labeled(node) ? 1 : 0;
-  }
-  const RandomPermutation permutation(labeled_count, seed);
-  const uint32_t test_count = labeled_count / 5;
-  const uint32_t validation_count = std::max(test_count, labeled_count > 1 ? 1U : 0U);
-  uint32_t labeled_index = 0;
-  for (uint32_t node = 0; node < splits.size(); ++node) {
-    if (labels.is_labeled(node)) {
-      const uint32_t rank = permutation.map_index(labeled_index++);
-      splits[node] = rank < test_count                      ? Split::kTest
-                     : rank < test_count + validation_count ? Split::kValidation
-                                                            : Split::kTrain;
-    }
-  }
+  };
+  is_mask ? scan_mask(reader, splits.size(), split_index, add_node) : scan_integers(reader, add_node);
 }
 
 }  // namespace
 
-LargeVector<Split> read_splits(const fs::path& directory, uint32_t node_count, const LabelInput& labels,
-                               uint64_t seed, std::span<const std::string> other_names,
-                               std::vector<std::string>& notes) {
+LargeVector<Split> draw_splits(const fs::path& directory, const LabelInput& labels,
+                               std::optional<uint64_t> seed) {
+  constexpr std::array kSplits = {Split::kTrain, Split::kTrain, Split::kTrain, Split::kValidation,
+                                  Split::kTest};
+  LargeVector<Split> splits(labels.get_node_count(), Split::kNone);
+  const auto draw_split = [&](uint64_t node, std::string_view id) {
+    if (node < splits.size() && labels.is_labeled(node)) {
+      splits[node] = kSplits[seed ? convert_to_index(hash_keys(*seed, compute_hash(id)), kSplits.size()) : 0];
+    }
+  };
+  if (fs::exists(directory / kNodeIdsFileName)) {
+    scan_text_lines(directory / kNodeIdsFileName,
+                    [&](uint64_t line_number, std::string_view id) { draw_split(line_number - 1, id); });
+  } else {
+    for (uint32_t node = 0; node < splits.size(); ++node) {
+      draw_split(node, std::to_string(node));
+    }
+  }
+  return splits;
+}
+
+LargeVector<Split> read_splits(const fs::path& directory, const LabelInput& labels,
+                               std::optional<uint32_t> split_index, std::vector<std::string>& notes) {
   const std::array<fs::path, 4> paths = {fs::path(), find_split_file(directory, {"train"}),
                                          find_split_file(directory, {"valid", "val", "validation"}),
                                          find_split_file(directory, {"test"})};
-  LargeVector<Split> splits(node_count, Split::kNone);
   if (std::ranges::all_of(paths, &fs::path::empty)) {
-    if (labels.has_labels()) {
-      check_no_split_is_ignored(other_names);
-    }
-    draw_splits(labels, seed, splits);
-    notes.push_back(
-        labels.has_labels()
-            ? fmt::format("The input has no split files, so the labeled nodes were split 60/20/20 "
-                          "into train, validation and test with seed {}.",
-                          seed)
-            : "The input has no labels, so the dataset serves `plan` and `predict`, but not training.");
-    return splits;
+    return {};
   }
   if (paths[static_cast<size_t>(Split::kTrain)].empty()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has split files, but no train_index.npy or train_mask.npy",
@@ -159,9 +162,10 @@ LargeVector<Split> read_splits(const fs::path& directory, uint32_t node_count, c
     notes.emplace_back(
         "The input has no valid_index.npy or valid_mask.npy, so there are no validation nodes.");
   }
+  LargeVector<Split> splits(labels.get_node_count(), Split::kNone);
   for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
     if (!paths[static_cast<size_t>(split)].empty()) {
-      read_split_file(paths, split, labels, splits);
+      read_split_file(paths, split, labels, split_index, splits);
     }
   }
   return splits;

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <span>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,12 +13,15 @@
 
 namespace halograph {
 
-// Reads the index lists or masks in `directory`. Without any, it draws a 60/20/20 split of the labeled
-// nodes from `seed`, or throws kInvalidArgument if one of `other_names` looks like that of a training split.
-// Appends what the user should know to `notes`.
-LargeVector<Split> read_splits(const std::filesystem::path& directory, uint32_t node_count,
-                               const LabelInput& labels, uint64_t seed,
-                               std::span<const std::string> other_names, std::vector<std::string>& notes);
+// Reads the index lists or masks in `directory`. The result is empty without any. `split_index` selects from
+// masks of shape [N, S] or [S, N]. Appends what the user should know to `notes`.
+LargeVector<Split> read_splits(const std::filesystem::path& directory, const LabelInput& labels,
+                               std::optional<uint32_t> split_index, std::vector<std::string>& notes);
+
+// Draws each labeled node's split with probabilities 60/20/20, from nothing but `seed` and the node's ID: its
+// line of node_ids.txt in `directory`, or else its row in decimal. Without a seed, all are training nodes.
+LargeVector<Split> draw_splits(const std::filesystem::path& directory, const LabelInput& labels,
+                               std::optional<uint64_t> seed);
 
 // Reads one part number per node from a .npy file, or from a text file with one number per line.
 LargeVector<uint32_t> read_assignment(const std::filesystem::path& path, uint32_t node_count);

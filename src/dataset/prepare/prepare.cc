@@ -29,21 +29,14 @@ uint64_t compute_reserved_bytes(const EdgeInput& edges) {
          kBytesPerShardGraphEdge * std::min(2 * edges.get_edge_count(), kMaxShardGraphEdgeCount);
 }
 
-NpyReader open_features(const fs::path& directory) {
+uint32_t count_nodes(const fs::path& directory) {
   for (const char* file_name : {"edge_index.npy", "features.npy"}) {
     if (!fs::exists(directory / file_name)) {
       throw_error(ErrorCode::kNotFound, "input {} has no {}, which the NumPy layout requires",
                   directory.native(), file_name);
     }
   }
-  NpyReader features(directory / "features.npy");
-  if (features.get_row_count() < 1 || features.get_row_count() > kMaxNodeCount ||
-      features.get_column_count() < 1 || features.get_column_count() > kMaxFeatureCount) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected 1 to {} rows and 1 to {} columns",
-                features.get_path().native(), format_npy_shape(features.get_header().shape), kMaxNodeCount,
-                kMaxFeatureCount);
-  }
-  return features;
+  return FeatureInput(directory, {}, "refuse").get_row_count();
 }
 
 // Writes an auxiliary file in blocks and enters it in a manifest.
@@ -100,19 +93,6 @@ void copy_node_ids(const fs::path& input_directory, const fs::path& directory, D
     throw_error(ErrorCode::kInvalidArgument, "{} has {} lines, expected one for each of the {} nodes",
                 input_path.native(), line_count, manifest.info.node_count);
   }
-}
-
-DatasetInfo describe_nodes(const NodeInput& nodes) {
-  DatasetInfo info;
-  info.node_count = nodes.features.get_row_count();
-  info.feature_count = nodes.features.get_column_count();
-  info.task = nodes.labels.get_task();
-  info.output_count = nodes.labels.get_output_count();
-  info.label_names = nodes.labels.get_label_names();
-  info.train_count = std::ranges::count(nodes.splits, Split::kTrain);
-  info.validation_count = std::ranges::count(nodes.splits, Split::kValidation);
-  info.test_count = std::ranges::count(nodes.splits, Split::kTest);
-  return info;
 }
 
 void write_partition_files(const std::vector<ShardEntry>& shard_table, const ShardGraph& shard_graph,
@@ -191,9 +171,7 @@ int get_thread_count(const PrepareOptions& options) {
 struct ConvertedInput {
   // Has the NumPy layout: the input itself, or the directory of the import.
   fs::path directory;
-  std::vector<std::string> notes;
-  std::vector<std::string> other_names;
-  FeatureNameHashes feature_name_hashes;
+  ImportFindings findings;
 };
 
 ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
@@ -206,31 +184,31 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
                         .report_progress = options.report_progress,
                         .min_sparse_feature_count = options.min_sparse_feature_count,
                         .model_class_names = options.model_class_names,
-                        .is_direction_stated = options.is_undirected.has_value()};
+                        .is_direction_stated = options.is_undirected.has_value(),
+                        .ignores_labels = options.import_options.ignores_labels};
   fs::path directory = import_input(options.input_path, options.import_options, context);
-  return {std::move(directory), std::move(context.notes), std::move(context.other_names),
-          hash_feature_names(context.feature_names)};
+  if (!options.import_options.missing_features.empty()) {
+    context.findings.missing_feature_policy = options.import_options.missing_features;
+  }
+  return {std::move(directory), std::move(context.findings)};
 }
 
 PrepareResult prepare_numpy_layout(const PrepareOptions& options, const ConvertedInput& input,
                                    StagingDirectory& staging) {
   const fs::path& input_directory = input.directory;
-  const NpyReader features = open_features(input_directory);
-  const auto node_count = static_cast<uint32_t>(features.get_row_count());
+  const uint32_t node_count = count_nodes(input_directory);
   const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
   Workspace workspace(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
                       compute_reserved_bytes(edges), options.report_progress);
 
-  PrepareResult result{.notes = input.notes};
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
-  const LabelInput labels(input_directory, node_count, options.task, options.output_count);
-  const LargeVector<Split> splits =
-      read_splits(input_directory, node_count, labels, options.seed, input.other_names, result.notes);
-  const NodeInput nodes{features, labels, splits};
-  DatasetManifest manifest{describe_nodes(nodes)};
-  manifest.info.feature_name_hashes = input.feature_name_hashes;
+  ImportFindings findings = input.findings;
+  const NodeInput nodes(input_directory, options, findings);
+  PrepareResult result{.notes = std::move(findings.notes)};
+  DatasetManifest manifest{nodes.describe_nodes(result.notes)};
   copy_node_ids(input_directory, staging.get_path(), manifest);
   write_shards(options, nodes, edges, staging.get_path(), manifest, workspace);
+  nodes.features.report_missing_values(result.notes);
 
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
   write_file_atomically(staging.get_path() / kManifestFileName, format_dataset_manifest(manifest));

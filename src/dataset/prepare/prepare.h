@@ -37,6 +37,10 @@ struct PrepareOptions {
   bool allows_negative_weights = false;
   // Seeds the partitioner and, where the input has no split files, the split.
   uint64_t seed = 0;
+  // If false, every labeled node of an input without a split is a training node.
+  bool draws_split = true;
+  // Selects from masks that hold several splits.
+  std::optional<uint32_t> split_index;
   uint64_t memory_limit_bytes = uint64_t{4} << 30;
   // 0 uses every core. Neither this nor the memory limit changes the dataset.
   int thread_count = 0;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
-#include <cmath>
 
 #include "common/arithmetic.h"
 #include "common/checksum.h"
@@ -149,21 +148,6 @@ void spool_edges(const EdgeInput& input, bool adds_reverse_edges, const Sharding
   });
 }
 
-std::vector<float> read_features(const NpyReader& reader, uint64_t first_row, uint64_t row_count) {
-  const uint64_t column_count = reader.get_column_count();
-  std::vector<float> features(row_count * column_count);
-  reader.read_rows(first_row, std::span(features));
-  const size_t index =
-      std::ranges::find_if(features, [](float value) { return !std::isfinite(value); }) - features.begin();
-  if (index < features.size()) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: row {}, column {}: the value is {}; replace it with a number",
-                reader.get_path().native(), first_row + index / column_count, index % column_count,
-                std::isnan(features[index]) ? "NaN" : "infinite as a float32");
-  }
-  return features;
-}
-
 void spool_nodes(const NodeInput& input, const DatasetInfo& info, const Sharding& sharding,
                  RecordSpool& spool, Workspace& workspace) {
   const uint64_t target_word_count = get_target_word_count(info);
@@ -173,7 +157,7 @@ void spool_nodes(const NodeInput& input, const DatasetInfo& info, const Sharding
   workspace.run_tasks(batch_count, workspace.get_thread_count(), [&](size_t batch, int thread_index) {
     const uint64_t first_row = batch * batch_size;
     const uint64_t row_count = std::min(batch_size, info.node_count - first_row);
-    const std::vector<float> features = read_features(input.features, first_row, row_count);
+    const std::vector<float> features = input.features.read_rows(first_row, row_count);
     const std::vector<uint32_t> targets = input.labels.read_target_words(first_row, row_count);
     for (uint64_t row = 0; row < row_count; ++row) {
       uint32_t* record = spool.add_record(thread_index, sharding.global_ids[first_row + row]);

@@ -6,8 +6,8 @@
 
 #include "dataset/format.h"
 #include "dataset/input/edge_input.h"
-#include "dataset/input/label_input.h"
 #include "dataset/partition/sharding.h"
+#include "dataset/prepare/node_input.h"
 
 namespace halograph {
 
@@ -24,12 +24,6 @@ struct WrittenEdges {
 WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const EdgeInput& input,
                                bool adds_reverse_edges, const Sharding& sharding,
                                std::span<ShardEntry> shard_table, Workspace& workspace);
-
-struct NodeInput {
-  const NpyReader& features;
-  const LabelInput& labels;
-  std::span<const Split> splits;
-};
 
 // Writes nodes.bin and fills the node members of `shard_table`. Throws kInvalidArgument for a feature that is
 // not finite.

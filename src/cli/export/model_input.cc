@@ -1,0 +1,75 @@
+#include "cli/export/model_input.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+#include "common/files.h"
+#include "dataset/format.h"
+#include "model/export.h"
+
+namespace halograph {
+
+std::string format_input_description(const DatasetInfo& training) {
+  nlohmann::json object = nlohmann::json::object();
+  write_optional_dataset_keys(training, object);
+  if (object.empty() && training.label_names.empty()) {
+    return "";
+  }
+  object.update({{"feature_count", training.feature_count},
+                 {"task", get_task_name(training.task)},
+                 {"output_count", training.output_count},
+                 {"label_names", training.label_names}});
+  return object.dump();
+}
+
+DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
+  const Bytes file = read_file(weights_path);
+  DatasetInfo training;
+  try {
+    if (const std::string text = decode_input_description(file); !text.empty()) {
+      const auto object = nlohmann::json::parse(text);
+      object.at("feature_count").get_to(training.feature_count);
+      training.task = parse_task(object.at("task").get<std::string>());
+      object.at("output_count").get_to(training.output_count);
+      object.at("label_names").get_to(training.label_names);
+      read_optional_dataset_keys(object, training);
+    }
+  } catch (const std::exception& error) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: {}", weights_path.native(), error.what());
+  }
+  return training;
+}
+
+void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) {
+  const FeatureNameHashes& training_names = training.feature_name_hashes;
+  const FeatureNameHashes& graph_names = graph.feature_name_hashes;
+  if (training_names.are_generated() != graph_names.are_generated()) {
+    throw_error(ErrorCode::kInvalidArgument, "{}, or pass --allow-mismatch",
+                graph_names.are_generated()
+                    ? "the graph has no node features, but the model was trained on some; supply them"
+                    : "the model was trained on generated degree features, but the graph has node features; "
+                      "leave them out with --feature-columns none");
+  }
+  if (training_names.has_names() && graph_names.has_names() &&
+      graph_names.ordered != training_names.ordered) {
+    throw_error(ErrorCode::kInvalidArgument, "{}",
+                graph_names.unordered == training_names.unordered
+                    ? "the graph has the model's feature columns in another order; list them in the order of "
+                      "the training input with --feature-columns"
+                    : "the graph's feature columns have other names than the model's; rename them, or pass "
+                      "--allow-mismatch to match them by position");
+  }
+}
+
+void check_label_names(const DatasetInfo& training, const DatasetInfo& graph) {
+  const auto [training_name, graph_name] = std::ranges::mismatch(training.label_names, graph.label_names);
+  if (training_name != training.label_names.end() && graph_name != graph.label_names.end()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "output {} is the class or label {:?} in the model, but {:?} in the graph; give the graph's "
+                "labels the model's names and order, or pass --allow-mismatch to match them by position",
+                training_name - training.label_names.begin(), *training_name, *graph_name);
+  }
+}
+
+}  // namespace halograph

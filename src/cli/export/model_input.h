@@ -1,0 +1,25 @@
+// What a trained model assumes about its input, and the checks of another graph against that.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "dataset/dataset.h"
+
+namespace halograph {
+
+// The text that a weights file carries: the names, the standardization and the split seed of `training`.
+// Empty if it has none of them.
+std::string format_input_description(const DatasetInfo& training);
+
+// The inverse of format_input_description, from a safetensors file. For weights from another program, the
+// result has no names and no standardization.
+DatasetInfo read_input_description(const std::filesystem::path& weights_path);
+
+// Throws kInvalidArgument where the features of `graph` probably do not mean what those of `training` did.
+void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph);
+
+// Throws kInvalidArgument if both name their outputs, and differently.
+void check_label_names(const DatasetInfo& training, const DatasetInfo& graph);
+
+}  // namespace halograph

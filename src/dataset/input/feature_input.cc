@@ -1,0 +1,111 @@
+#include "dataset/input/feature_input.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "dataset/format.h"
+#include "dataset/input/column_scaling.h"
+
+namespace halograph {
+
+FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
+                           std::string missing_value_policy)
+    : reader_(directory / "features.npy"),
+      names_(std::move(names)),
+      missing_value_policy_(std::move(missing_value_policy)) {
+  if (reader_.get_row_count() < 1 || reader_.get_row_count() > kMaxNodeCount ||
+      reader_.get_column_count() < 1 || reader_.get_column_count() > kMaxFeatureCount) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected 1 to {} rows and 1 to {} columns",
+                reader_.get_path().native(), format_npy_shape(reader_.get_header().shape), kMaxNodeCount,
+                kMaxFeatureCount);
+  }
+  missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
+  replacements_.resize(missing_value_policy_ == "refuse" ? 0 : get_column_count());
+  if (missing_value_policy_ == "mean") {
+    std::vector<ColumnMoments> moments(get_column_count());
+    scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) {
+      for (size_t index = 0; index < values.size(); ++index) {
+        moments[index % moments.size()].add_value(values[index]);
+      }
+    });
+    std::ranges::transform(moments, replacements_.begin(), &ColumnMoments::get_mean);
+  }
+}
+
+std::vector<float> FeatureInput::read_rows(uint64_t first_row, uint64_t row_count) const {
+  std::vector<float> values(row_count * get_column_count());
+  reader_.read_rows(first_row, std::span(values));
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (std::isfinite(values[index])) [[likely]] {
+      continue;
+    }
+    const uint32_t column = index % get_column_count();
+    if (std::isinf(values[index]) || replacements_.empty()) {
+      throw_error(ErrorCode::kInvalidArgument, "{}: row {}, column {}: the value is {}",
+                  reader_.get_path().native(), first_row + index / get_column_count(),
+                  describe_matrix_columns({&column, 1}, names_),
+                  std::isinf(values[index])
+                      ? "infinite as a float32; replace it with a number"
+                      : "NaN; replace it with a number, or pass --missing-features mean or zero");
+    }
+    values[index] = replacements_[column];
+    missing_counts_[column].fetch_add(1, std::memory_order_relaxed);
+  }
+  return values;
+}
+
+void FeatureInput::scan_sample(
+    const std::function<void(uint64_t, std::span<const float>)>& visit_rows) const {
+  constexpr uint64_t kValuesPerBatch = 1 << 18;
+  constexpr uint64_t kMaxRowsPerBatch = 128;
+  constexpr uint64_t kBatchCount = 512;
+  const uint64_t batch_size = std::clamp<uint64_t>(kValuesPerBatch / get_column_count(), 1, kMaxRowsPerBatch);
+  const uint64_t stride = std::max(batch_size, get_row_count() / kBatchCount);
+  std::vector<float> values;
+  for (uint64_t first_row = 0; first_row < get_row_count(); first_row += stride) {
+    values.resize(std::min(batch_size, get_row_count() - first_row) * get_column_count());
+    reader_.read_rows(first_row, std::span(values));
+    std::ranges::replace_if(
+        values, [](float value) { return std::isinf(value); }, std::numeric_limits<float>::quiet_NaN());
+    visit_rows(first_row, values);
+  }
+}
+
+std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
+  return compute_column_scalings(get_column_count(), kMinFeatureDeviation, [&](const VisitRows& visit_rows) {
+    scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { visit_rows(values); });
+  });
+}
+
+void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {
+  std::vector<uint32_t> columns;
+  uint64_t missing_count = 0;
+  for (uint32_t column = 0; column < get_column_count(); ++column) {
+    if (missing_counts_[column] > 0) {
+      columns.push_back(column);
+      missing_count += missing_counts_[column];
+    }
+  }
+  if (missing_count > 0) {
+    notes.push_back(
+        fmt::format("warning: {} replaces {} missing values of the features {}; see --missing-features",
+                    missing_value_policy_ == "mean" ? "the column's mean" : "0", missing_count,
+                    describe_matrix_columns(columns, names_)));
+  }
+}
+
+std::string describe_matrix_columns(std::span<const uint32_t> columns, std::span<const std::string> names) {
+  constexpr size_t kMaxListedColumns = 8;
+  std::vector<std::string> items;
+  for (const uint32_t column : columns.first(std::min(columns.size(), kMaxListedColumns))) {
+    items.push_back(names.empty() ? std::to_string(column) : fmt::format("{:?}", names[column]));
+  }
+  return fmt::format(
+      "{}{}", fmt::join(items, ", "),
+      columns.size() > items.size() ? fmt::format(" and {} more", columns.size() - items.size()) : "");
+}
+
+}  // namespace halograph

@@ -1,0 +1,50 @@
+// The node features of the NumPy layout.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/standardization.h"
+#include "dataset/npy.h"
+
+namespace halograph {
+
+class FeatureInput {
+ public:
+  // Opens features.npy. `names` is empty or has one name per column. `missing_value_policy` says what
+  // replaces NaN: "mean", "zero" or "refuse".
+  FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
+               std::string missing_value_policy);
+
+  uint32_t get_row_count() const { return reader_.get_row_count(); }
+  uint32_t get_column_count() const { return reader_.get_column_count(); }
+  const std::vector<std::string>& get_names() const { return names_; }
+
+  // Returns finite values, or throws kInvalidArgument. Thread-safe.
+  std::vector<float> read_rows(uint64_t first_row, uint64_t row_count) const;
+
+  // Calls visit_rows(first_row, values) for all rows of a small matrix, or for evenly spaced batches of a
+  // large one. A value that is not finite is NaN.
+  void scan_sample(const std::function<void(uint64_t, std::span<const float>)>& visit_rows) const;
+
+  std::vector<ColumnScaling> compute_scalings() const;
+
+  // Appends a warning if read_rows has replaced any value.
+  void report_missing_values(std::vector<std::string>& notes) const;
+
+ private:
+  NpyReader reader_;
+  std::vector<std::string> names_;
+  std::string missing_value_policy_;
+  // One per column; empty if a missing value is refused.
+  std::vector<float> replacements_;
+  mutable std::vector<std::atomic<uint32_t>> missing_counts_;
+};
+
+// A shortened list of the quoted names of `columns` or, if `names` is empty, of their indices.
+std::string describe_matrix_columns(std::span<const uint32_t> columns, std::span<const std::string> names);
+
+}  // namespace halograph

@@ -1,0 +1,94 @@
+#include "dataset/job_view.h"
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "common/arithmetic.h"
+#include "common/error.h"
+#include "dataset/format.h"
+
+namespace halograph {
+namespace {
+
+void replace_outputs(const JobConfig& config, DatasetInfo& dataset) {
+  const std::string_view setting = config.model_outputs;
+  const size_t separator = setting.find(':');
+  dataset.output_count = 0;
+  if (separator == std::string_view::npos ||
+      std::from_chars(setting.begin() + separator + 1, setting.end(), dataset.output_count).ptr !=
+          setting.end() ||
+      dataset.output_count < 1 || dataset.output_count > kMaxOutputCount || config.steps > 0) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "model_outputs is {:?} with steps={}, expected a form such as multiclass:7 with steps=0",
+                setting, config.steps);
+  }
+  dataset.task = parse_task(setting.substr(0, separator));
+  dataset.label_names.clear();
+  dataset.standardization.targets.clear();
+  dataset.train_count = dataset.validation_count = dataset.test_count = 0;
+}
+
+NodeTargets make_unlabeled_targets(const DatasetInfo& dataset, size_t node_count) {
+  const bool has_classes = dataset.task == Task::kMulticlass;
+  return {std::vector(node_count, Split::kNone), std::vector<int32_t>(has_classes ? node_count : 0, -1),
+          std::vector(has_classes ? 0 : node_count * dataset.output_count,
+                      std::numeric_limits<float>::quiet_NaN())};
+}
+
+void standardize_matrix(std::span<const ColumnScaling> scalings, size_t column_count, std::span<float> values,
+                        ThreadPool& pool) {
+  constexpr size_t kRowsPerTask = 4096;
+  const size_t task_size = kRowsPerTask * column_count;
+  const size_t task_count = scalings.empty() ? 0 : divide_rounding_up(values.size(), task_size);
+  pool.run_tasks(task_count, [&](size_t task, int /*thread_index*/) {
+    const std::span rest = values.subspan(task * task_size);
+    standardize_rows(scalings, column_count, rest.first(std::min(task_size, rest.size())));
+  });
+}
+
+}  // namespace
+
+DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
+  if (!config.model_outputs.empty()) {
+    replace_outputs(config, dataset);
+  }
+  if (config.standardize == "off") {
+    dataset.standardization = {};
+  } else if (config.standardize != "auto" && config.standardize != "on") {
+    const auto value = nlohmann::json::parse(config.standardize, /*cb=*/nullptr, /*allow_exceptions=*/false);
+    if (!value.is_object()) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "standardize is {:?}, expected auto, on, off or the standardization of a model.json",
+                  config.standardize.substr(0, 60));
+    }
+    dataset.standardization = parse_standardization(value, dataset.feature_count, count_targets(dataset));
+  }
+  return dataset;
+}
+
+void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData& shards, ThreadPool& pool) {
+  const DatasetInfo view = view_dataset_info(config, dataset);
+  if (!config.model_outputs.empty()) {
+    shards.targets = make_unlabeled_targets(view, shards.targets.splits.size());
+  }
+  standardize_matrix(view.standardization.features, view.feature_count, shards.features, pool);
+  standardize_matrix(view.standardization.targets, view.output_count, shards.targets.values, pool);
+}
+
+void adapt_job_settings(const DatasetInfo& training, const DatasetInfo& dataset, JobConfig& config) {
+  const bool has_same_outputs =
+      dataset.task == training.task && dataset.output_count == training.output_count;
+  config.model_outputs =
+      has_same_outputs ? "" : fmt::format("{}:{}", get_task_name(training.task), training.output_count);
+  if (has_same_outputs && training.standardization == dataset.standardization) {
+    config.standardize = "auto";
+  } else {
+    config.standardize = training.standardization.is_identity()
+                             ? "off"
+                             : format_standardization(training.standardization).dump();
+  }
+}
+
+}  // namespace halograph

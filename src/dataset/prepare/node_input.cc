@@ -1,0 +1,110 @@
+#include "dataset/prepare/node_input.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "dataset/input/label_copy.h"
+#include "dataset/input/node_sets.h"
+
+namespace halograph {
+namespace {
+
+// A drawn split would train on the user's test nodes.
+void check_no_split_is_ignored(std::span<const std::string> names) {
+  const std::regex split_name("(^|[^a-z])(train(?!ed)|split|mask)", std::regex::icase);
+  for (const std::string& name : names) {
+    if (std::regex_search(name, split_name)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "the input has no recognized split, but {:?} may be one; name arrays train_index or "
+                  "train_mask (likewise valid and test), select text files with --train-ids or --splits, or "
+                  "pass --split-column none to get a random split",
+                  name);
+    }
+  }
+}
+
+// Features that the user selected, and a table's only one, are used as given.
+void check_no_label_copy(const FeatureInput& features, const LabelInput& labels, ImportFindings& findings) {
+  const std::vector<uint32_t> columns = find_label_copies(features, labels);
+  if (columns.empty()) {
+    return;
+  }
+  const std::string cause = fmt::format(
+      "the feature columns {} are a copy or a code of the labels, so the metrics would be too high",
+      describe_matrix_columns(columns, features.get_names()));
+  if (findings.has_default_feature_columns && features.get_column_count() > 1) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}; leave them out with --ignore-columns, or select the features with --feature-columns",
+                cause);
+  }
+  findings.notes.push_back("warning: " + cause);
+}
+
+void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> scalings,
+                      std::span<const std::string> names, std::vector<std::string>& notes) {
+  std::vector<uint32_t> columns;
+  for (const ColumnScaling& scaling : scalings) {
+    for (uint32_t column = scaling.begin; column < scaling.end; ++column) {
+      columns.push_back(column);
+    }
+  }
+  if (!columns.empty()) {
+    notes.push_back(
+        fmt::format("The {} {} are badly scaled, so jobs standardize them unless --standardize is off.",
+                    subject, describe_matrix_columns(columns, names)));
+  }
+}
+
+}  // namespace
+
+NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
+                     ImportFindings& findings)
+    : features(directory, findings.feature_names, findings.missing_feature_policy),
+      labels(options.import_options.ignores_labels
+                 ? LabelInput(features.get_row_count(), options.task, options.output_count)
+                 : LabelInput(directory, features.get_row_count(), options.task, options.output_count)) {
+  if (!options.import_options.ignores_labels) {
+    splits = read_splits(directory, labels, options.split_index, findings.notes);
+  }
+  if (!labels.has_labels()) {
+    splits.assign(features.get_row_count(), Split::kNone);
+    findings.notes.emplace_back(
+        "The input has no labels, so the dataset serves `plan` and `predict`, but not training.");
+    return;
+  }
+  check_no_label_copy(features, labels, findings);
+  if (!splits.empty()) {
+    return;
+  }
+  if (options.import_options.tables.split_column != "none") {
+    check_no_split_is_ignored(findings.other_names);
+  }
+  if (options.draws_split) {
+    split_seed = options.seed;
+    findings.notes.push_back(
+        fmt::format("The input has no split, so the labeled nodes were split about 60/20/20 "
+                    "into train, validation and test by their IDs, with seed {}.",
+                    options.seed));
+  }
+  splits = draw_splits(directory, labels, split_seed);
+}
+
+DatasetInfo NodeInput::describe_nodes(std::vector<std::string>& notes) const {
+  DatasetInfo info;
+  info.node_count = features.get_row_count();
+  info.feature_count = features.get_column_count();
+  info.feature_name_hashes = hash_feature_names(features.get_names());
+  info.task = labels.get_task();
+  info.output_count = labels.get_output_count();
+  info.label_names = labels.get_label_names();
+  info.train_count = std::ranges::count(splits, Split::kTrain);
+  info.validation_count = std::ranges::count(splits, Split::kValidation);
+  info.test_count = std::ranges::count(splits, Split::kTest);
+  info.split_seed = split_seed;
+  info.standardization = {features.compute_scalings(), labels.compute_scalings(splits)};
+  add_scaling_note("features", info.standardization.features, features.get_names(), notes);
+  add_scaling_note("targets", info.standardization.targets, info.label_names, notes);
+  return info;
+}
+
+}  // namespace halograph
