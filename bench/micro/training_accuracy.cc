@@ -99,7 +99,7 @@ PartitionOutcome run_without_exchange(const TrainerOptions& options, const Datas
       build_partition(spec.config, dataset, options.partition_map, std::move(shards), transport, pool);
   TransportStaticExchange static_exchange(partition.layout, transport);
   const auto model = make_model(spec, std::move(partition.graph), static_exchange, pool);
-  const auto optimizer = make_adam(spec.config);
+  const auto optimizer = make_adam(spec);
   ZeroBoundary boundary(partition.layout);
   Parameters parameters = load_parameters(spec, parse_model_state(spec, {}));
   std::vector<float> gradient(parameters.weights.size());
@@ -154,6 +154,7 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"step_seconds_median", outcome.step_seconds_median},
       {"guard_decisions", nlohmann::json::array()}};
   for (const proto::StepRecord& record : outcome.state.history()) {
+    description["losses"].push_back(static_cast<float>(record.loss()));
     if (!record.guard_decision().empty()) {
       description["guard_decisions"].push_back({record.step(), record.guard_decision()});
     }

@@ -1,7 +1,7 @@
 #include "model/adam.h"
 
+#include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "common/error.h"
 #include "model/update_scales.h"
@@ -13,9 +13,20 @@ namespace {
 constexpr double kFirstDecay = 0.9;
 constexpr float kEpsilon = 1e-8F;
 
+constexpr double kInitialWeightRange = 0.32;
+
 class Adam final : public Optimizer {
  public:
-  explicit Adam(JobConfig config) : config_(std::move(config)) {}
+  explicit Adam(const ModelSpec& spec)
+      : config_(spec.config),
+        max_fan_in_(std::max<double>(spec.feature_count, static_cast<double>(config_.hidden))) {}
+
+  // The first updates move every weight by the learning rate, and so a unit's input by about the rate times
+  // its fan-in.
+  OptimizerTraits get_traits() const override {
+    return {.time_scale = kInitialWeightRange / config_.learning_rate,
+            .overshoots_initially = config_.learning_rate * max_fan_in_ > 1};
+  }
 
   void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
                     std::span<float> weights) const override {
@@ -49,10 +60,11 @@ class Adam final : public Optimizer {
 
  private:
   JobConfig config_;
+  double max_fan_in_;
 };
 
 }  // namespace
 
-std::unique_ptr<Optimizer> make_adam(const JobConfig& config) { return std::make_unique<Adam>(config); }
+std::unique_ptr<Optimizer> make_adam(const ModelSpec& spec) { return std::make_unique<Adam>(spec); }
 
 }  // namespace halograph

@@ -5,6 +5,6 @@
 
 namespace halograph {
 
-std::unique_ptr<Optimizer> make_adam(const JobConfig& config);
+std::unique_ptr<Optimizer> make_adam(const ModelSpec& spec);
 
 }  // namespace halograph

@@ -7,7 +7,7 @@ namespace halograph {
 
 std::unique_ptr<Optimizer> make_optimizer(const ModelSpec& spec, ThreadPool& /*pool*/) {
   check_invariant(spec.config.learning_rate != kAutomatic, "the optimizer's defaults are resolved");
-  return make_adam(spec.config);
+  return make_adam(spec);
 }
 
 }  // namespace halograph

@@ -25,9 +25,23 @@ struct ReducedSums {
   std::span<const float> statistics = {};  // Optimizer::get_statistic_count values
 };
 
+// What the accuracy policy needs to know about an update rule.
+struct OptimizerTraits {
+  // The model is a running average of the weights with at most this rate, also without the guard.
+  double averaging_rate = 1;
+  // The number of updates after which the weights can have left their initial range.
+  double time_scale = 8;
+  // Whether the first updates overshoot, so that repeating their gradients would deactivate units.
+  bool overshoots_initially = false;
+  // Whether the loss fluctuates from step to step without any harm, even without dropout.
+  bool has_noisy_loss = false;
+};
+
 class Optimizer {
  public:
   virtual ~Optimizer() = default;
+
+  virtual OptimizerTraits get_traits() const { return {}; }
 
   // The number of values that Model::compute_gradient adds to the reduction of the pass of `step`. They are
   // plain sums that include their own sample counts, so a sum over any subset of the partitions is valid.

@@ -14,8 +14,6 @@ enum class ExchangePurpose : uint8_t {
   kExactEvaluation,
 };
 
-// `is_pretrained` tells that the weights of step 0 are the user's. It has no effect on a later first pass.
-ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose,
-                                        bool is_pretrained);
+ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose);
 
 }  // namespace halograph

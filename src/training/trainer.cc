@@ -6,15 +6,14 @@
 
 #include "collective/all_reduce.h"
 #include "exchange/evaluation_exchange.h"
-#include "exchange/guard.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "training/exchange_settings.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
-#include "training/spike_damper.h"
 #include "training/step_reduction.h"
+#include "training/weight_update.h"
 
 namespace halograph {
 namespace {
@@ -41,19 +40,23 @@ float get_relative_error(double squared_error, double squared_norm) {
   return squared_norm > 0 ? static_cast<float>(std::sqrt(std::max(squared_error, 0.0) / squared_norm)) : 0;
 }
 
+bool uses_stale_rows(const JobConfig& config, const Transport& transport) {
+  return has_stale_schedule(config) && config.layers > 1 && transport.get_partition_count() > 1;
+}
+
 class PartitionTrainer final : public Trainer {
  public:
   PartitionTrainer(const TrainerOptions& options, ModelSpec spec, std::unique_ptr<Optimizer> optimizer,
-                   Partition partition, Transport& transport, ThreadPool& pool)
+                   AccuracyPolicy policy, Partition partition, Transport& transport, ThreadPool& pool)
       : spec_(std::move(spec)),
         optimizer_(std::move(optimizer)),
+        policy_(std::move(policy)),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         pool_(pool),
         layout_(std::move(partition.layout)),
         input_node_ids_(partition.graph.input_node_ids.begin(),
                         partition.graph.input_node_ids.begin() + layout_.owned_count),
-        uses_stale_rows_(has_stale_schedule(spec_.config) && spec_.config.layers > 1 &&
-                         transport.get_partition_count() > 1),
+        uses_stale_rows_(uses_stale_rows(spec_.config, transport)),
         partition_map_(options.partition_map),
         quorum_options_{.share = get_quorum_share(spec_.config, transport.get_partition_count()),
                         .shape = {transport.get_partition_count(), get_phase_count(spec_.config)},
@@ -98,18 +101,14 @@ class PartitionTrainer final : public Trainer {
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
     const Step step = state_.step();
-    std::string guard_decision = guard_ && guard_->is_trial_due(step) ? run_trial() : "";
-    apply_exchange_mode();
-    const StepTotals totals = update_weights(requests);
+    const StepTotals totals = compute_gradient(requests);
+    const UpdateDecision decision = update_weights(totals);
     const std::optional<Metrics> metrics = evaluate_if_due(step + 1);
-    record_step(totals);
+    record_step(totals, decision);
     if (metrics) {
       record_evaluation(spec_, *metrics, state_);
     }
-    if (guard_) {
-      guard_decision += consult_guard(step, totals);
-      state_.mutable_history()->rbegin()->set_guard_decision(guard_decision);
-    }
+    apply_exchange_mode();
     is_checkpoint_deferred_ =
         totals.requests.checkpoint && !totals.requests.checkpoint_pending && !quorum_->is_update_complete();
     return {totals.requests.checkpoint && quorum_->is_update_complete(), totals.requests.checkpoint_pending};
@@ -171,17 +170,16 @@ class PartitionTrainer final : public Trainer {
 
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
-    parameters_ = load_parameters(spec_, state_);
-    is_pretrained_ = state_.step() == 0 && parameters_.weights != make_initial_weights(spec_);
-    weights_digest_ = compute_weights_digest(parameters_.weights);
-    reduction_.emplace(parameters_.weights.size(), spec_.config, partition_map_.partition_count);
-    if (uses_stale_rows_ && spec_.config.guard) {
-      guard_.emplace(spec_, state_.guard_state());
-    }
+    updater_.emplace(spec_, *optimizer_, state_);
+    const std::vector<float>& weights = updater_->get_parameters().weights;
+    policy_.restore_state(state_,
+                          /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
+    weights_digest_ = compute_weights_digest(updater_->get_model_weights());
+    reduction_.emplace(weights.size(), spec_.config, partition_map_.partition_count);
   }
 
   ExchangePurpose get_training_purpose() const {
-    const bool is_stale = uses_stale_rows_ && !(guard_ && guard_->is_fresh());
+    const bool is_stale = policy_.get_level() != AccuracyLevel::kFresh;
     return is_stale ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
   }
 
@@ -194,8 +192,8 @@ class PartitionTrainer final : public Trainer {
 
   template <typename Exchange = BoundaryExchange>
   std::unique_ptr<Exchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose, is_pretrained_),
-                                      layout_, *all_to_all_, pool_);
+    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose), layout_, *all_to_all_,
+                                      pool_);
   }
 
   bool restore_caches(ByteView cache_state, std::vector<float>& previous_values) {
@@ -218,22 +216,14 @@ class PartitionTrainer final : public Trainer {
     return true;
   }
 
-  // Runs the pass that `exchange` has started, and returns this partition's share of the step's sums.
-  std::span<const float> compute_share(BoundaryExchange& exchange, const Parameters& parameters,
-                                       StepRequests requests) {
-    const Step step = parameters.optimizer.step_count;
+  // Runs the pass that exchange_ has started, and returns this partition's share of the step's sums.
+  std::span<const float> compute_share(StepRequests requests) {
+    const Step step = state_.step();
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
-    const double loss = model_->compute_gradient(parameters.weights, step, exchange,
+    const double loss = model_->compute_gradient(updater_->get_parameters().weights, step, *exchange_,
                                                  reduction_->get_gradient(), reduction_->get_statistics());
-    return reduction_->encode_share({loss, exchange.get_max_staleness(), requests, exchange.take_effects()},
-                                    weights_digest_);
-  }
-
-  // Applies the gradient that compute_gradient has left.
-  void update_parameters(double loss, Parameters& parameters, proto::SpikeDamperState& spike_damper) {
-    optimizer_->apply_update({reduction_->get_gradient(), reduction_->get_statistics()},
-                             update_learning_rate_factor(spec_, loss, spike_damper), parameters.optimizer,
-                             parameters.weights);
+    return reduction_->encode_share(
+        {loss, exchange_->get_max_staleness(), requests, exchange_->take_effects()}, weights_digest_);
   }
 
   // Whether a snapshot may follow the next update.
@@ -246,49 +236,32 @@ class PartitionTrainer final : public Trainer {
            (requests.checkpoint && !requests.checkpoint_pending);
   }
 
-  StepTotals update_weights(StepRequests requests) {
-    const bool allows_late_passes = get_training_purpose() == ExchangePurpose::kStaleTraining;
+  // Leaves the whole graph's gradient of the current step in reduction_.
+  StepTotals compute_gradient(StepRequests requests) {
+    const bool allows_late_passes = policy_.get_level() == AccuracyLevel::kQuorum;
     if (quorum_->start_pass(state_.step(), allows_late_passes, is_barrier_due(requests), *exchange_,
                             trace_ ? &*trace_ : nullptr)) {
-      quorum_->submit_pass(compute_share(*exchange_, parameters_, requests), *exchange_);
+      quorum_->submit_pass(compute_share(requests), *exchange_);
       max_staleness_ = exchange_->get_max_staleness();
     }
-    StepTotals totals = reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
+    return reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
+  }
+
+  // Applies the gradient that compute_gradient has left.
+  UpdateDecision update_weights(const StepTotals& totals) {
     if (!std::isfinite(totals.loss) || !are_all_finite(reduction_->get_gradient())) {
       throw_non_finite(std::isfinite(totals.loss) ? "gradient" : "loss", state_.step() + 1, totals.loss);
     }
-    update_parameters(totals.loss, parameters_, *state_.mutable_spike_damper());
-    if (!are_all_finite(parameters_.weights) || !are_all_finite(parameters_.optimizer.second_moments)) {
+    UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
+                                                    .curvatures = totals.effects.curvatures,
+                                                    .has_stale_rows = !exchange_->is_fresh_pass(),
+                                                    .late_share = quorum_->get_late_share()});
+    updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics()}, decision);
+    const Parameters& parameters = updater_->get_parameters();
+    if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {
       throw_non_finite("update", state_.step() + 1, totals.loss);
     }
-    weights_digest_ = compute_weights_digest(parameters_.weights);
-    return totals;
-  }
-
-  // The trial has its own parameters and caches, so it leaves nothing behind but the guard's conclusion.
-  std::string run_trial() {
-    Parameters parameters = parameters_;
-    proto::SpikeDamperState spike_damper = state_.spike_damper();
-    const std::unique_ptr<BoundaryExchange> exchange = make_exchange(ExchangePurpose::kStaleTraining);
-    std::string decision = guard_->run_trial(state_.step(), [&](Step step) {
-      exchange->start_pass(step, nullptr);
-      const std::unique_ptr<Quorum> quorum = make_lockstep_quorum(*transport_, quorum_options_.shape);
-      quorum->submit_pass(compute_share(*exchange, parameters, {}), {});
-      StepTotals totals = reduction_->decode_totals(quorum->wait_for_update(), weights_digest_);
-      update_parameters(totals.loss, parameters, spike_damper);
-      return StepObservation{totals.loss, std::move(totals.effects.curvatures)};
-    });
-    exchange->apply_pending_frames();
-    state_.set_discarded_step_count(state_.discarded_step_count() + parameters.optimizer.step_count -
-                                    state_.step());
-    return decision;
-  }
-
-  std::string consult_guard(Step step, const StepTotals& totals) {
-    std::string decision =
-        guard_->observe_step(step, {totals.loss, totals.effects.curvatures, !exchange_->is_fresh_pass()});
-    state_.set_guard_state(guard_->serialize_state());
-    apply_exchange_mode();
+    weights_digest_ = compute_weights_digest(updater_->get_model_weights());
     return decision;
   }
 
@@ -302,17 +275,19 @@ class PartitionTrainer final : public Trainer {
     }
   }
 
-  void record_step(const StepTotals& totals) {
+  void record_step(const StepTotals& totals, const UpdateDecision& decision) {
     state_.set_step(state_.step() + 1);
     state_.clear_final_metrics();
-    store_parameters(parameters_, state_);
+    updater_->store_state(state_);
+    policy_.store_state(state_);
     proto::StepRecord& record = history_.start_record(state_);
     record.set_step(state_.step());
     record.set_generation(generation_);
     record.set_loss(totals.loss);
     record.set_max_staleness(totals.max_staleness);
     record.set_is_fresh(exchange_->is_fresh_pass());
-    record.set_rate_reduction(static_cast<float>(state_.spike_damper().rate_reduction()));
+    record.set_rate_reduction(static_cast<float>(1 - decision.learning_rate_factor));
+    record.set_guard_decision(decision.description);
     record.set_weights_digest(weights_digest_);
     const CacheErrorSums& errors = totals.effects.cache_errors;
     record.set_cache_error_before_correction(
@@ -343,7 +318,7 @@ class PartitionTrainer final : public Trainer {
 
   // Runs the pass that `exchange` has started.
   Metrics evaluate_weights(Step step, BoundaryExchange& exchange, NodeOutputs* outputs) {
-    std::vector<double> sums = model_->evaluate_nodes(parameters_.weights, exchange, outputs);
+    std::vector<double> sums = model_->evaluate_nodes(updater_->get_model_weights(), exchange, outputs);
     all_reduce(*transport_, sums, TrafficClass::kEvaluation);
     Metrics metrics = compute_metrics(spec_, sums);
     if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {
@@ -354,6 +329,7 @@ class PartitionTrainer final : public Trainer {
 
   const ModelSpec spec_;
   const std::unique_ptr<Optimizer> optimizer_;
+  AccuracyPolicy policy_;
   const RowTrace::LineWriter write_trace_line_;
   ThreadPool& pool_;
   const HaloLayout layout_;
@@ -373,13 +349,11 @@ class PartitionTrainer final : public Trainer {
 
   proto::ModelState state_;
   StepHistory history_;
-  Parameters parameters_;
-  bool is_pretrained_ = false;  // whether this generation starts at step 0 from the user's weights
+  std::optional<WeightUpdater> updater_;
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;
   std::optional<JobQuorum> quorum_;
   bool is_checkpoint_deferred_ = false;  // by the last update, which was not complete
-  std::optional<Guard> guard_;           // present if it may change the exchange mode
   int64_t max_staleness_ = 0;
 };
 
@@ -390,8 +364,10 @@ std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const Datas
   const ModelSpec spec = make_model_spec(options.config, dataset);
   validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
+  std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
+  AccuracyPolicy policy(spec, optimizer->get_traits(), uses_stale_rows(spec.config, transport));
   return std::make_unique<PartitionTrainer>(
-      options, spec, make_optimizer(spec, pool),
+      options, spec, std::move(optimizer), std::move(policy),
       build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool),
       transport, pool);
 }

@@ -62,7 +62,7 @@ class Trainer {
   virtual bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                                 ByteView cache_state) = 0;
 
-  // Applies exactly one update and appends it to the history. Evaluations and guard trials that are due run
+  // Applies exactly one update and appends it to the history. Evaluations that are due run
   // inside the call, except the last step's evaluation, which compute_results adds. Returns the union of all
   // partitions' requests; under a quorum, a checkpoint request may have to be repeated before it is returned.
   virtual StepRequests run_step(StepRequests requests) = 0;

@@ -93,7 +93,6 @@ void StepLoop::run_step() {
   const StepRequests local_requests{.checkpoint = is_checkpoint_due(controls),
                                     .checkpoint_pending = is_checkpoint_pending(controls)};
   const proto::ModelState& state = context_.trainer.get_model_state();
-  const int64_t discarded_step_count = state.discarded_step_count();
   const MeshStatistics mesh_before = context_.mesh.get_statistics();
   const ThreadTimes thread_times = context_.get_thread_times();
 
@@ -110,9 +109,7 @@ void StepLoop::run_step() {
       .thread_times = context_.get_thread_times() - thread_times,
       .round_trip_time = mesh_after.round_trip_time,
       .boundary_byte_count = mesh_after.boundary_byte_count - mesh_before.boundary_byte_count};
-  if (state.discarded_step_count() != discarded_step_count) {
-    measurement.kind = StepMeasurement::Kind::kGuardTrial;
-  } else if (!get_last_record(state).metrics().empty()) {
+  if (!get_last_record(state).metrics().empty()) {
     measurement.kind = StepMeasurement::Kind::kEvaluation;
   }
 

@@ -23,7 +23,7 @@ struct ThreadTimes {
 };
 
 struct StepMeasurement {
-  enum class Kind : uint8_t { kPlain, kEvaluation, kGuardTrial };
+  enum class Kind : uint8_t { kPlain, kEvaluation };
 
   Kind kind = Kind::kPlain;
   Step step = 0;

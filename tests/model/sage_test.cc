@@ -131,7 +131,7 @@ class SageTrainingTest : public testing::Test {
 TEST_F(SageTrainingTest, MemorizesRandomLabels) {
   PartitionedModel model(spec_, graph_, {.first_nodes = {0, 200}});
   OptimizerState state{0, std::vector<float>(weights_.size()), std::vector<float>(weights_.size())};
-  const auto optimizer = make_adam(spec_.config);
+  const auto optimizer = make_adam(spec_);
   for (Step step = 0; step < 150; ++step) {
     optimizer->apply_update({model.compute_gradient(weights_, step).gradient}, 1, state, weights_);
   }

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "exchange/guard.h"
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
 #include "training/model_state.h"
@@ -65,7 +64,7 @@ TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
   const MemoryGraph graph = make_memory_graph(300);
   const JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2};
   const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(join_guard_decisions(expected), testing::StartsWith("switches to fresh"));
+  ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::rate_reduction), 0);
   EXPECT_TRUE(serialize_message(run_job(graph, config, 3, roll_back_one_step).state) ==
@@ -73,14 +72,12 @@ TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
 }
 
 // The job starts with a guard that has just gone fresh, and its rate is too low for staleness to matter.
-TEST(GuardSnapshotTest, RestoringDuringATrialAndTheReturnToStaleChangesNothing) {
+TEST(GuardSnapshotTest, RestoringAroundTheReturnToStaleChangesNothing) {
   const MemoryGraph graph = make_memory_graph(200);
   const JobConfig config = {.hidden = 16, .steps = 70, .learning_rate = 1e-4};
   const ModelSpec spec = make_model_spec(config, graph.get_info());
-  Guard guard(spec, {});
-  guard.observe_step(0, {.loss = 1, .curvatures = {1, 1}});
   proto::ModelState initial_state = parse_model_state(spec, {});
-  initial_state.set_guard_state(guard.serialize_state());
+  initial_state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(40);
   const auto run_from_initial_state = [&](bool rolls_back) {
     return run_job(graph, config, 2, [&](Trainer& trainer, Transport& transport) {
       if (trainer.get_model_state().step() == 0) {
@@ -95,7 +92,6 @@ TEST(GuardSnapshotTest, RestoringDuringATrialAndTheReturnToStaleChangesNothing) 
   EXPECT_EQ(expected.history(60).max_staleness(), config.staleness);
   EXPECT_EQ(expected.history_size(), config.steps);
   EXPECT_EQ(expected.optimizer_step_count(), config.steps);
-  EXPECT_EQ(expected.discarded_step_count(), 32);
   EXPECT_TRUE(serialize_message(run_from_initial_state(true).state) == serialize_message(expected));
 }
 
@@ -103,7 +99,7 @@ TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
   const MemoryGraph graph = make_memory_graph(300);
   JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2};
   const proto::ModelState expected = run_job(graph, config, 3).state;
-  ASSERT_THAT(join_guard_decisions(expected), testing::MatchesRegex("switches to fresh.*returns to stale.*"));
+  ASSERT_THAT(join_guard_decisions(expected), testing::ContainsRegex("switches to fresh.*returns to stale"));
   for (const Step step_count : {30, 60, 90, 120}) {
     config.steps = step_count;
     std::vector<Snapshot> snapshots(3);

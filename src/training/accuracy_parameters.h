@@ -1,0 +1,72 @@
+// Every constant of the accuracy policy. journal/accuracy-policy.md has the measurements behind them.
+#pragma once
+
+#include "common/ids.h"
+
+namespace halograph {
+
+// Limits on the loss and on curvatures are relative to the loss scale; see StepSignals::get_loss_scale.
+struct AccuracyParameters {
+  // Decay per step of the smoothed loss.
+  double loss_decay = 0.75;
+  // The baseline follows a falling smoothed loss at once, and a higher one with this decay per step.
+  double baseline_decay = 1 - 1.0 / 32;
+  // The floor of the loss scale of a multiclass task, per bit of its class count.
+  double min_loss_scale_per_bit = 0.23;
+  // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period.
+  double max_loss_rise = 0.03;
+  // For Gaussian noise, this multiple of the average increase per step is 3.4 standard deviations.
+  double noise_margin = 6;
+  // The relative error that the loss of a late partition is assumed to have.
+  double late_loss_error = 0.1;
+
+  // The first updates may raise the loss in any exchange mode, so the baseline starts after them. They have
+  // this limit instead, relative to the smoothed loss.
+  Step initial_step_count = 8;
+  double max_initial_loss_change = 0.15;
+  double max_window_loss_ratio = 1.5;
+  Step window_loss_ratio_step_count = 32;
+
+  double max_curvature = 0.04;
+  // Dropout noise in stale rows makes the curvature negative. Its magnitude is then the part of the loss that
+  // this noise causes and that stale gradients, which belong to other masks, cannot reduce.
+  double max_negative_curvature = 0.06;
+  // Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss, so
+  // only more than that is an overshoot.
+  double curvature_per_decrease = 2;
+  double allowance_step_count = 128;
+
+  // The gain of the delay compensation (weight_update.h) is proportional to the curvature above a threshold.
+  double min_compensated_curvature = 0.002;
+  double gain_per_curvature = 100;
+  double max_compensation_gain = 1;
+  double gain_decrease_per_step = 0.001;
+
+  double min_learning_rate_factor = 0.05;
+  // The factor falls at once and recovers over this many steps. A factor without memory lets the loss sharpen
+  // further, and the next spike is worse.
+  double damping_recovery_step_count = 24;
+
+  // The averaged weights lag by (1 - rate) / rate steps. The rate rises until the loss falls by no more than
+  // max_averaging_loss over that lag.
+  double min_averaging_rate = 0.125;
+  double max_averaging_loss = 0.002;
+
+  // The number of steps for which a level is suspended. It grows with each alarm, and shrinks by one for
+  // every backoff_recovery_step_count steps without one.
+  Step min_backoff = 32;
+  Step max_backoff = 6'400;
+  Step backoff_growth = 3;
+  Step backoff_recovery_step_count = 8;
+  // After a fresh period, the limits are multiplied by probation_limit_factor for the start-up passes and
+  // this many steps, or two staleness windows if that is more.
+  Step min_probation_step_count = 24;
+  double probation_limit_factor = 0.5;
+
+  // With more dropout than this, stale rows do harm before it can be measured. Such a job is fresh for
+  // OptimizerTraits::time_scale steps.
+  double max_dropout_without_warm_up = 0.3;
+  double max_warm_up_step_count = 128;
+};
+
+}  // namespace halograph

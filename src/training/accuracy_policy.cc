@@ -1,0 +1,163 @@
+#include "training/accuracy_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/error.h"
+#include "exchange/schedule.h"
+#include "training/guard_state_migration.h"
+
+namespace halograph {
+
+AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
+                               const AccuracyParameters& parameters)
+    : traits_(traits),
+      dropout_(spec.config.dropout),
+      parameters_(parameters),
+      has_stale_rows_(has_stale_rows),
+      is_enabled_(spec.config.guard && spec.config.staleness > 0),
+      corrects_drift_(spec.config.correction),
+      phase_count_(get_phase_count(spec.config)),
+      signals_(spec, traits, parameters) {}
+
+// A trained model needs caches of mixed ages, which only a stale period that starts after step 0 has; see
+// schedule.h.
+Step AccuracyPolicy::get_warm_up_step_count(bool is_pretrained) const {
+  Step step_count = traits_.overshoots_initially ? parameters_.initial_step_count : Step{is_pretrained};
+  if (is_enabled_ && dropout_ > parameters_.max_dropout_without_warm_up) {
+    step_count = std::max<Step>(
+        step_count, std::lround(std::clamp(traits_.time_scale, 1.0, parameters_.max_warm_up_step_count)));
+  }
+  return round_up_to_window(step_count, phase_count_);
+}
+
+void AccuracyPolicy::restore_state(const proto::ModelState& model_state, bool is_pretrained) {
+  step_ = model_state.step();
+  state_ =
+      model_state.has_accuracy_policy() ? model_state.accuracy_policy() : migrate_guard_state(model_state);
+  if (step_ == 0 && !model_state.has_accuracy_policy()) {
+    state_.mutable_stale_rows()->set_end_step(get_warm_up_step_count(is_pretrained));
+  }
+  for (const Step backoff : {state_.stale_rows().backoff(), state_.quorum().backoff()}) {
+    if (backoff < 0 || backoff > parameters_.max_backoff) {
+      throw_error(ErrorCode::kCorruption, "guard state has backoff={}, expected 0 to {}", backoff,
+                  parameters_.max_backoff);
+    }
+  }
+  signals_.restore_state(state_.signals());
+}
+
+void AccuracyPolicy::store_state(proto::ModelState& model_state) const {
+  *model_state.mutable_accuracy_policy() = state_;
+  *model_state.mutable_accuracy_policy()->mutable_signals() = signals_.get_state();
+  model_state.clear_guard_state();
+  model_state.clear_spike_damper();
+}
+
+// Zero if the job has never been fresh.
+Step AccuracyPolicy::get_probation_end_step() const {
+  const Step start_step = state_.stale_rows().end_step();
+  return start_step == 0 ? 0
+                         : start_step + phase_count_ +
+                               std::max(parameters_.min_probation_step_count, 2 * Step{phase_count_});
+}
+
+AccuracyLevel AccuracyPolicy::get_level() const {
+  if (!has_stale_rows_ || step_ < state_.stale_rows().end_step()) {
+    return AccuracyLevel::kFresh;
+  }
+  return step_ < std::max(get_probation_end_step(), state_.quorum().end_step()) ? AccuracyLevel::kLockstep
+                                                                                : AccuracyLevel::kQuorum;
+}
+
+UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
+  const AccuracyLevel level = get_level();
+  const Step step = step_++;
+  signals_.add_step(step, observation);
+  UpdateDecision decision = {
+      .averaging_rate = std::max(traits_.averaging_rate, 1 / static_cast<double>(step_)),
+      .compensation_gain = update_compensation_gain(level)};
+  if (!is_enabled_) {
+    return decision;
+  }
+  if (observation.late_share > 0) {
+    state_.set_last_late_step(step_);
+  }
+  decision.learning_rate_factor = update_learning_rate_factor();
+  decision.averaging_rate = std::min(decision.averaging_rate, compute_averaging_rate());
+  decision.description = has_stale_rows_ ? update_level(level) : "";
+  return decision;
+}
+
+// The gain follows a rising curvature at once. It decays slowly, because it suppresses its own evidence.
+double AccuracyPolicy::update_compensation_gain(AccuracyLevel level) {
+  if (!corrects_drift_ || level == AccuracyLevel::kFresh) {
+    return 0;
+  }
+  const double required_gain = std::min(
+      (signals_.get_max_curvature() - parameters_.min_compensated_curvature) * parameters_.gain_per_curvature,
+      parameters_.max_compensation_gain);
+  state_.set_compensation_gain(
+      std::max({0.0, state_.compensation_gain() - parameters_.gain_decrease_per_step, required_gain}));
+  return state_.compensation_gain();
+}
+
+// Full-batch training sharpens the loss until its own steps become unstable, and the loss then explodes
+// within a few steps, in any exchange mode (journal/loss-spikes.md).
+double AccuracyPolicy::update_learning_rate_factor() {
+  const double rise = signals_.get_loss_rise();
+  const double max_factor = rise > parameters_.max_loss_rise ? std::max(parameters_.max_loss_rise / rise,
+                                                                        parameters_.min_learning_rate_factor)
+                                                             : 1;
+  const double factor =
+      std::min(1 - state_.rate_reduction() + 1 / parameters_.damping_recovery_step_count, max_factor);
+  state_.set_rate_reduction(1 - factor);
+  return factor;
+}
+
+double AccuracyPolicy::compute_averaging_rate() const {
+  if (step_ <= parameters_.initial_step_count) {
+    return 1;
+  }
+  const double decrease = std::max(signals_.get_decrease_per_step(), 0.0);
+  return std::max(parameters_.min_averaging_rate, decrease / (decrease + parameters_.max_averaging_loss));
+}
+
+// Start-up is shortest from a multiple of the phase count.
+void AccuracyPolicy::suspend_level(proto::LevelSuspension& suspension) {
+  suspension.set_backoff(std::clamp(parameters_.backoff_growth * suspension.backoff(),
+                                    parameters_.min_backoff, parameters_.max_backoff));
+  suspension.set_end_step(round_up_to_window(step_ + suspension.backoff(), phase_count_));
+}
+
+std::string AccuracyPolicy::update_level(AccuracyLevel level) {
+  if (level == AccuracyLevel::kFresh) {
+    signals_.start_period();
+    return get_level() == level
+               ? ""
+               : fmt::format("returns to stale: on probation until step {}", get_probation_end_step());
+  }
+  const bool is_on_probation = step_ <= get_probation_end_step();
+  const std::string excess =
+      signals_.describe_excess(step_ - 1, is_on_probation ? parameters_.probation_limit_factor : 1);
+  if (excess.empty()) {
+    for (proto::LevelSuspension* suspension : {state_.mutable_stale_rows(), state_.mutable_quorum()}) {
+      if (step_ > suspension->end_step() && step_ % parameters_.backoff_recovery_step_count == 0) {
+        suspension->set_backoff(std::max<Step>(suspension->backoff() - 1, 0));
+      }
+    }
+    return step_ == state_.quorum().end_step() && get_level() == AccuracyLevel::kQuorum ? "returns to quorum"
+                                                                                        : "";
+  }
+  const bool was_recently_late =
+      state_.last_late_step() > 0 && step_ - state_.last_late_step() < 2 * Step{phase_count_};
+  if (level == AccuracyLevel::kQuorum && was_recently_late) {
+    suspend_level(*state_.mutable_quorum());
+    signals_.start_period();
+    return "switches to lockstep: " + excess;
+  }
+  suspend_level(*state_.mutable_stale_rows());
+  return "switches to fresh: " + excess;
+}
+
+}  // namespace halograph

@@ -1,0 +1,75 @@
+// Decides how much approximation each step of a job may use. Users know it as the guard.
+//
+// A job runs at the fastest level that is not suspended. When StepSignals reports an excess, the policy
+// suspends the quorum if passes were recently late, and otherwise stale rows, each with its own backoff. A
+// job that returns from fresh rows is on probation: it stays in lockstep and has tighter limits. The policy
+// also damps loss spikes and sets the rate of the weight average.
+//
+// It reads all-reduced values only, so every partition makes the same decisions. None depends on
+// config.steps, so an extended job equals one that was longer from the start.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "training/step_signals.h"
+
+namespace halograph {
+
+enum class AccuracyLevel : uint8_t {
+  kQuorum,    // stale rows, and an update may close on a quorum if the job has one
+  kLockstep,  // stale rows, and an update waits for every partition
+  kFresh,     // fresh rows, and an update waits for every partition
+};
+
+// Applies to the update that follows an observed pass.
+struct UpdateDecision {
+  double learning_rate_factor = 1;  // in (0, 1]
+  double averaging_rate = 1;        // in (0, 1]; see weight_update.h
+  double compensation_gain = 0;     // likewise, at least 0
+  // Describes a change of the next pass's level for the history, or is empty.
+  std::string description;
+};
+
+class AccuracyPolicy {
+ public:
+  // Without `has_stale_rows`, the level is always kFresh. With --guard off or --staleness 0, only the initial
+  // fresh steps, the delay compensation and the optimizer's own averaging remain.
+  AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
+                 const AccuracyParameters& parameters = {});
+
+  // Continues from `model_state`, which may be one of release 0.1.0. `is_pretrained` tells that the weights
+  // of step 0 are the user's. Throws kCorruption for a malformed state.
+  void restore_state(const proto::ModelState& model_state, bool is_pretrained = false);
+  void store_state(proto::ModelState& model_state) const;
+
+  // The level of the next pass and its update.
+  AccuracyLevel get_level() const;
+
+  // Follows the reduction of every step and precedes its update. It may change get_level().
+  UpdateDecision observe_step(const StepObservation& observation);
+
+ private:
+  Step get_warm_up_step_count(bool is_pretrained) const;
+  Step get_probation_end_step() const;
+  double update_compensation_gain(AccuracyLevel level);
+  double update_learning_rate_factor();
+  double compute_averaging_rate() const;
+  // These two follow a pass at `level`, when step_ is already that of the next pass.
+  std::string update_level(AccuracyLevel level);
+  void suspend_level(proto::LevelSuspension& suspension);
+
+  OptimizerTraits traits_;
+  double dropout_;
+  AccuracyParameters parameters_;
+  bool has_stale_rows_;
+  bool is_enabled_;
+  bool corrects_drift_;
+  uint32_t phase_count_;
+
+  Step step_ = 0;  // of the next pass
+  StepSignals signals_;
+  proto::AccuracyPolicyState state_;  // except its signals
+};
+
+}  // namespace halograph

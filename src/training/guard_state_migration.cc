@@ -1,0 +1,36 @@
+#include "training/guard_state_migration.h"
+
+#include "common/bytes.h"
+#include "common/ids.h"
+
+namespace halograph {
+
+proto::AccuracyPolicyState migrate_guard_state(const proto::ModelState& model_state) {
+  proto::AccuracyPolicyState state;
+  proto::StepSignalsState& signals = *state.mutable_signals();
+  const proto::SpikeDamperState& damper = model_state.spike_damper();
+  state.set_rate_reduction(damper.rate_reduction());
+  signals.set_previous_loss(damper.previous_loss());
+  signals.set_baseline_loss(damper.baseline_loss());
+  signals.set_average_step_increase(damper.average_step_increase());
+  if (model_state.guard_state().empty()) {
+    signals.set_average_loss(damper.average_loss());
+    signals.set_window_loss(damper.average_loss());
+    signals.set_lowest_loss(damper.average_loss());
+    return state;
+  }
+  ByteReader reader(model_state.guard_state(), "guard state");
+  state.mutable_stale_rows()->set_end_step(reader.read_value<Step>());
+  state.mutable_stale_rows()->set_backoff(reader.read_value<Step>());
+  signals.set_average_loss(reader.read_value<double>());
+  signals.set_window_loss(reader.read_value<double>());
+  signals.set_lowest_loss(reader.read_value<double>());
+  reader.read_value<Step>();  // the step count, which model_state has too
+  for (const double curvature : reader.read_sized_vector<double>()) {
+    signals.add_curvatures(curvature);
+  }
+  reader.expect_end();
+  return state;
+}
+
+}  // namespace halograph

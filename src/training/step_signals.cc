@@ -1,0 +1,149 @@
+#include "training/step_signals.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "common/error.h"
+#include "exchange/schedule.h"
+
+namespace halograph {
+namespace {
+
+constexpr double kMinLossScale = 1e-30;
+
+double update_average(double average, double value, double decay) {
+  return decay * average + (1 - decay) * value;
+}
+
+// Integer arithmetic replaces log(class_count), so that the result is the same with every C library.
+double get_min_loss_scale(const ModelSpec& spec, const AccuracyParameters& parameters) {
+  return spec.task == Task::kMulticlass && spec.output_count > 1
+             ? parameters.min_loss_scale_per_bit * std::bit_width(spec.output_count - 1)
+             : kMinLossScale;
+}
+
+}  // namespace
+
+StepSignals::StepSignals(const ModelSpec& spec, const OptimizerTraits& traits,
+                         const AccuracyParameters& parameters)
+    : parameters_(parameters),
+      window_step_count_(get_phase_count(has_stale_schedule(spec.config) ? spec.config : JobConfig{})),
+      dropout_(spec.config.dropout),
+      has_noisy_loss_(dropout_ > 0 || traits.has_noisy_loss),
+      min_loss_scale_(get_min_loss_scale(spec, parameters)),
+      point_count_(static_cast<int>(spec.config.layers - 1)) {
+  restore_state({});
+}
+
+void StepSignals::restore_state(const proto::StepSignalsState& state) {
+  if (!state.curvatures().empty() && state.curvatures_size() != point_count_) {
+    throw_error(ErrorCode::kCorruption, "guard state has {} curvatures, expected {} for this job's model",
+                state.curvatures_size(), point_count_);
+  }
+  state_ = state;
+  state_.mutable_curvatures()->Resize(point_count_, 0);
+}
+
+double StepSignals::get_loss_scale() const { return std::max(state_.baseline_loss(), min_loss_scale_); }
+
+void StepSignals::add_step(Step step, const StepObservation& observation) {
+  const double loss = observation.loss;
+  const double window_decay = 1 - 1 / window_step_count_;
+  for (int point = 0; point < point_count_; ++point) {
+    state_.set_curvatures(
+        point, update_average(state_.curvatures(point), observation.curvatures.at(point), window_decay));
+  }
+  if (step == 0) {
+    state_.set_average_loss(loss);
+    state_.set_window_loss(loss);
+  }
+  const bool is_initial = step <= parameters_.initial_step_count;
+  initial_loss_change_ = 0;
+  if (observation.has_stale_rows && step < parameters_.initial_step_count) {
+    const double change = (loss - state_.average_loss()) / std::max(state_.average_loss(), kMinLossScale);
+    initial_loss_change_ = step == 1 ? change : std::max(change, 0.0);
+  }
+  late_margin_ = parameters_.late_loss_error * observation.late_share;
+  loss_rise_ = 0;
+  if (!is_initial) {
+    const double noise = parameters_.noise_margin * state_.average_step_increase();
+    loss_rise_ = (loss - state_.baseline_loss() - noise) / get_loss_scale() - late_margin_;
+    const bool is_noisy = has_noisy_loss_ || observation.late_share > 0;
+    const double increase = is_noisy ? std::max(loss - state_.previous_loss(), 0.0) : 0;
+    state_.set_average_step_increase(
+        update_average(state_.average_step_increase(), increase, parameters_.baseline_decay));
+  }
+  const double average = update_average(state_.average_loss(), loss, parameters_.loss_decay);
+  const double baseline = update_average(state_.baseline_loss(), average, parameters_.baseline_decay);
+  state_.set_previous_loss(loss);
+  state_.set_average_loss(average);
+  state_.set_window_loss(update_average(state_.window_loss(), average, window_decay));
+  state_.set_baseline_loss(is_initial ? average : std::min(average, baseline));
+  state_.set_lowest_loss(is_initial ? average : std::min(average, state_.lowest_loss()));
+}
+
+void StepSignals::start_period() {
+  std::ranges::fill(*state_.mutable_curvatures(), 0);
+  state_.set_lowest_loss(state_.average_loss());
+}
+
+double StepSignals::get_max_curvature() const {
+  double max_curvature = 0;
+  for (const double curvature : state_.curvatures()) {
+    max_curvature = std::max(max_curvature, curvature / get_loss_scale());
+  }
+  return max_curvature;
+}
+
+// An exponential average over n steps lags by n - 1.
+double StepSignals::get_decrease_per_step() const {
+  return (state_.window_loss() - state_.average_loss()) / (window_step_count_ - 1) / get_loss_scale();
+}
+
+std::string StepSignals::describe_curvature_excess(Step step, double limit_factor) const {
+  const double decrease = std::max(state_.window_loss() - state_.average_loss(), 0.0) / get_loss_scale();
+  // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
+  const double allowance =
+      std::max(1 - 2 * dropout_, 0.0) *
+      std::max(1 - static_cast<double>(step + 1) / parameters_.allowance_step_count, 0.0) *
+      parameters_.curvature_per_decrease * decrease;
+  const double upper_limit = (1 - dropout_) * parameters_.max_curvature + allowance;
+  const double lower_limit = (1 - dropout_) * -parameters_.max_negative_curvature;
+  for (int point = 0; point < point_count_; ++point) {
+    const double curvature = state_.curvatures(point) / get_loss_scale();
+    const double limit = limit_factor * (curvature < 0 ? lower_limit : upper_limit);
+    if (!(curvature / limit <= 1)) {
+      return fmt::format(
+          "the curvature behind the stale rows of layer {} is {:.1f}% of the loss scale (limit {:.1f}%)",
+          point, 100 * curvature, 100 * limit);
+    }
+  }
+  return {};
+}
+
+// The comparisons count NaN as an excess.
+std::string StepSignals::describe_excess(Step step, double limit_factor) const {
+  if (std::abs(initial_loss_change_) > parameters_.max_initial_loss_change) {
+    return fmt::format("an initial update changed the training loss by {:+.1f}% (limit {:.1f}%)",
+                       100 * initial_loss_change_, 100 * parameters_.max_initial_loss_change);
+  }
+  if (step < parameters_.window_loss_ratio_step_count &&
+      state_.window_loss() > parameters_.max_window_loss_ratio * state_.average_loss()) {
+    return fmt::format("the training loss has fallen by {:.1f}% within a staleness window (limit {:.1f}%)",
+                       100 * (1 - state_.average_loss() / state_.window_loss()),
+                       100 * (1 - 1 / parameters_.max_window_loss_ratio));
+  }
+  if (std::string excess = describe_curvature_excess(step, limit_factor); !excess.empty()) {
+    return excess;
+  }
+  const double rise = (state_.average_loss() - state_.lowest_loss()) / get_loss_scale();
+  const double limit = limit_factor * parameters_.max_loss_rise + late_margin_;
+  if (!(rise <= limit)) {
+    return fmt::format("the training loss has risen by {:.1f}% of the loss scale (limit {:.1f}%)", 100 * rise,
+                       100 * limit);
+  }
+  return {};
+}
+
+}  // namespace halograph

@@ -1,0 +1,70 @@
+// The smoothed measurements from which the accuracy policy decides.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/optimizer.h"
+#include "training.pb.h"
+#include "training/accuracy_parameters.h"
+
+namespace halograph {
+
+// All-reduced values of one step, which are identical on every partition.
+struct StepObservation {
+  double loss = 0;
+  std::vector<double> curvatures;  // by exchange point; zeros in a fresh step
+  bool has_stale_rows = true;
+  // The share of the training nodes whose contribution to the loss and the gradient was predicted.
+  double late_share = 0;
+};
+
+class StepSignals {
+ public:
+  StepSignals(const ModelSpec& spec, const OptimizerTraits& traits, const AccuracyParameters& parameters);
+
+  const proto::StepSignalsState& get_state() const { return state_; }
+  // Throws kCorruption if `state` is that of a model with another layer count.
+  void restore_state(const proto::StepSignalsState& state);
+
+  // Follows the pass of every step.
+  void add_step(Step step, const StepObservation& observation);
+
+  // Discards the measurements of an earlier level.
+  void start_period();
+
+  // The remaining methods describe the latest add_step, and their results are relative to the loss scale.
+
+  // How far the loss is above its baseline, beyond what noise explains.
+  double get_loss_rise() const { return loss_rise_; }
+
+  // The largest one of any exchange point, and at least 0.
+  double get_max_curvature() const;
+
+  // Negative while the smoothed loss rises.
+  double get_decrease_per_step() const;
+
+  // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.
+  std::string describe_excess(Step step, double limit_factor) const;
+
+ private:
+  // Where the cross-entropy is far below that of guessing, a large relative change of it moves few
+  // predictions, so the scale is the baseline with a floor.
+  double get_loss_scale() const;
+  std::string describe_curvature_excess(Step step, double limit_factor) const;
+
+  AccuracyParameters parameters_;
+  double window_step_count_;
+  double dropout_;
+  bool has_noisy_loss_;
+  double min_loss_scale_;
+  int point_count_;
+  proto::StepSignalsState state_;
+
+  double loss_rise_ = 0;
+  double late_margin_ = 0;
+  // Zero unless the latest step followed an initial update and had stale rows.
+  double initial_loss_change_ = 0;
+};
+
+}  // namespace halograph

@@ -1,0 +1,82 @@
+#include "training/weight_update.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/error.h"
+#include "exchange/schedule.h"
+
+namespace halograph {
+namespace {
+
+// Leaves `output` unchanged if `field` is empty.
+void load_optional_array(const google::protobuf::RepeatedField<float>& field, std::string_view name,
+                         size_t weight_count, std::vector<float>& output) {
+  if (field.empty()) {
+    return;
+  }
+  if (std::cmp_not_equal(field.size(), weight_count)) {
+    throw_error(ErrorCode::kCorruption, "model state has {} values of {}, expected {} for this job's model",
+                field.size(), name, weight_count);
+  }
+  output.assign(field.begin(), field.end());
+}
+
+}  // namespace
+
+// The average step has the mean age of the cached rows, which is (S + 1) / 2.
+WeightUpdater::WeightUpdater(const ModelSpec& spec, const Optimizer& optimizer,
+                             const proto::ModelState& state)
+    : optimizer_(optimizer),
+      step_averaging_rate_(2 / static_cast<float>(get_phase_count(spec.config) + 1)),
+      parameters_(load_parameters(spec, state)),
+      model_weights_(parameters_.weights) {
+  load_optional_array(state.training_weights(), "training_weights", model_weights_.size(),
+                      parameters_.weights);
+  load_optional_array(state.average_step(), "average_step", model_weights_.size(), average_step_);
+}
+
+void WeightUpdater::store_state(proto::ModelState& state) const {
+  store_parameters(parameters_, state);
+  state.mutable_average_step()->Assign(average_step_.begin(), average_step_.end());
+  state.clear_training_weights();
+  if (state.weights() != view_bytes(model_weights_)) {
+    state.mutable_training_weights()->Assign(parameters_.weights.begin(), parameters_.weights.end());
+    state.mutable_weights()->assign(view_bytes(model_weights_));
+  }
+}
+
+void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& decision) {
+  if (decision.compensation_gain > 0) {
+    previous_weights_ = parameters_.weights;
+  }
+  optimizer_.apply_update(sums, decision.learning_rate_factor, parameters_.optimizer, parameters_.weights);
+  compensate_delay(decision.compensation_gain);
+  update_model_weights(decision.averaging_rate);
+}
+
+void WeightUpdater::compensate_delay(double gain) {
+  if (gain == 0) {
+    average_step_.clear();
+    return;
+  }
+  std::vector<float>& weights = parameters_.weights;
+  const bool is_first_step = average_step_.empty();
+  const float rate = is_first_step ? 1 : step_averaging_rate_;
+  const float scale = is_first_step ? 0 : static_cast<float>(gain);
+  average_step_.resize(weights.size());
+  for (size_t index = 0; index < weights.size(); ++index) {
+    const float difference = weights[index] - previous_weights_[index] - average_step_[index];
+    average_step_[index] += rate * difference;
+    weights[index] += scale * difference;
+  }
+}
+
+void WeightUpdater::update_model_weights(double rate) {
+  const auto decay = static_cast<float>(1 - rate);
+  std::ranges::transform(
+      parameters_.weights, model_weights_, model_weights_.begin(),
+      [decay](float weight, float average) { return weight + decay * (average - weight); });
+}
+
+}  // namespace halograph

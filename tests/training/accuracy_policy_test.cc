@@ -1,0 +1,247 @@
+#include "training/accuracy_policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+#include <map>
+
+#include "common/random.h"
+#include "tests/support/error_matchers.h"
+
+namespace halograph {
+namespace {
+
+using testing::_;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::StartsWith;
+
+// What a stale step observes. A fresh step has the same loss and no curvature, and only a step at the quorum
+// level has late passes.
+using Scenario = std::function<StepObservation(Step step)>;
+
+// The vectors are indexed by step.
+struct PolicyRun {
+  std::map<Step, std::string> decisions;
+  std::vector<AccuracyLevel> levels;
+  std::vector<double> factors;
+  std::vector<double> averaging_rates;
+  std::vector<double> gains;
+};
+
+// The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step.
+PolicyRun run_policy(Step step_count, const Scenario& observe_step, const JobConfig& config = {},
+                     const OptimizerTraits& traits = {}) {
+  PolicyRun run;
+  proto::ModelState state;
+  for (Step step = 0; step < step_count; state.set_step(++step)) {
+    AccuracyPolicy policy({.config = config, .output_count = 16}, traits, /*has_stale_rows=*/true);
+    policy.restore_state(state);
+    const AccuracyLevel level = run.levels.emplace_back(policy.get_level());
+    StepObservation observation = observe_step(step);
+    observation.late_share = level == AccuracyLevel::kQuorum ? observation.late_share : 0;
+    const UpdateDecision decision = policy.observe_step(
+        level == AccuracyLevel::kFresh ? StepObservation{observation.loss, {0, 0}, false} : observation);
+    if (!decision.description.empty()) {
+      run.decisions[step] = decision.description;
+    }
+    run.factors.push_back(decision.learning_rate_factor);
+    run.averaging_rates.push_back(decision.averaging_rate);
+    run.gains.push_back(decision.compensation_gain);
+    policy.store_state(state);
+  }
+  return run;
+}
+
+Scenario observe_curvatures(std::function<double(Step)> get_curvature) {
+  return [get_curvature = std::move(get_curvature)](Step step) {
+    return StepObservation{1, {-0.02, get_curvature(step)}};
+  };
+}
+
+Scenario observe_losses(std::function<double(Step)> get_loss, double late_share = 0) {
+  return [get_loss = std::move(get_loss), late_share](Step step) {
+    return StepObservation{get_loss(step), {0, 0}, true, late_share};
+  };
+}
+
+double draw_noise(Step step) { return convert_to_unit_interval(hash_keys(0, step)); }
+
+const auto kSwitchesToFresh = StartsWith("switches to fresh");
+const auto kReturnsToStale = StartsWith("returns to stale");
+
+TEST(AccuracyLevelTest, AJobWithinTheLimitsKeepsTheQuorum) {
+  EXPECT_THAT(run_policy(20'000, observe_curvatures([](Step) { return 0.039; })).levels,
+              Each(AccuracyLevel::kQuorum));
+}
+
+TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
+  EXPECT_THAT(
+      run_policy(9'920, observe_curvatures([](Step step) { return step >= 9'900 ? 1 : 0; })).decisions,
+      ElementsAre(Pair(9'900, HasSubstr("curvature behind the stale rows of layer 1"))));
+  EXPECT_THAT(run_policy(9'920, observe_losses([](Step step) { return step >= 9'900 ? 1.2 : 1; })).decisions,
+              ElementsAre(Pair(9'900, HasSubstr("training loss has risen by 5.0%"))));
+}
+
+TEST(AccuracyLevelTest, NegativeCurvatureHasItsOwnLimit) {
+  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.059; })).decisions, IsEmpty());
+  EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.061; })).decisions,
+              ElementsAre(Pair(_, HasSubstr("(limit -6.0%)"))));
+}
+
+// The first losses of 256 features and hidden 256 at rate 0.01 are like these, in synchronous training too.
+TEST(AccuracyLevelTest, ARiseInTheFirstUpdatesEndsAStaleStartButNotAFreshOne) {
+  const Scenario scenario = observe_losses([](Step step) { return step == 1 ? 4.2 : 2.8; });
+  EXPECT_THAT(run_policy(400, scenario, {}, {.overshoots_initially = true}).decisions,
+              ElementsAre(Pair(7, kReturnsToStale)));
+  EXPECT_THAT(run_policy(8, scenario).decisions,
+              ElementsAre(Pair(1, HasSubstr("the training loss by +50.0%"))));
+}
+
+TEST(AccuracyLevelTest, StrongDropoutStartsFreshForTheOptimizersTimeScale) {
+  const Scenario scenario = observe_losses([](Step) { return 1; });
+  EXPECT_THAT(run_policy(400, scenario, {.dropout = 0.3}).decisions, IsEmpty());
+  for (const auto& [time_scale, step_count] : {std::pair{107.0, 112}, {HUGE_VAL, 128}, {1e-6, 8}}) {
+    EXPECT_THAT(run_policy(400, scenario, {.dropout = 0.5}, {.time_scale = time_scale}).decisions,
+                ElementsAre(Pair(step_count - 1, kReturnsToStale)));
+  }
+}
+
+TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {
+  EXPECT_THAT(run_policy(1'000, observe_curvatures([](Step) { return std::nan(""); })).decisions,
+              ElementsAre(Pair(0, kSwitchesToFresh), Pair(39, kReturnsToStale), Pair(40, kSwitchesToFresh),
+                          Pair(143, kReturnsToStale), _, Pair(439, kReturnsToStale), _));
+}
+
+TEST(AccuracyLevelTest, RareAlarmsCostFewFreshStepsEach) {
+  const auto alarm_every = [](Step interval) {
+    return observe_curvatures([interval](Step step) { return step % interval == 7 ? 1 : 0; });
+  };
+  EXPECT_THAT(
+      run_policy(900, alarm_every(400)).decisions,
+      ElementsAre(Pair(7, kSwitchesToFresh), Pair(39, kReturnsToStale), Pair(407, kSwitchesToFresh),
+                  Pair(439, kReturnsToStale), Pair(807, kSwitchesToFresh), Pair(839, kReturnsToStale)));
+  EXPECT_THAT(run_policy(160, alarm_every(80)).decisions, ElementsAre(_, _, Pair(87, kSwitchesToFresh)));
+}
+
+TEST(AccuracyLevelTest, ProbationHasHalfTheLimitsAndNoQuorum) {
+  const auto run_with_curvature = [](double curvature) {
+    return run_policy(100, observe_curvatures([=](Step step) { return step == 9 ? 1 : curvature; }));
+  };
+  EXPECT_THAT(run_with_curvature(0.03).decisions, ElementsAre(_, _, Pair(_, HasSubstr("(limit 2.0%)"))));
+  const std::vector<AccuracyLevel> levels = run_with_curvature(0.01).levels;
+  EXPECT_THAT(std::span(levels).subspan(48, 32), Each(AccuracyLevel::kLockstep));
+  EXPECT_THAT(std::span(levels).subspan(80), Each(AccuracyLevel::kQuorum));
+}
+
+TEST(AccuracyLevelTest, AJobWithLatePassesTriesLockstepBeforeFreshRows) {
+  const auto run_with_excess_until = [](Step last_step) {
+    return run_policy(260,
+                      [=](Step step) {
+                        return StepObservation{1, {step >= 200 && step <= last_step ? 1.0 : 0, 0}, true, 0.2};
+                      })
+        .decisions;
+  };
+  const auto switches_to_lockstep = Pair(200, StartsWith("switches to lockstep"));
+  EXPECT_THAT(run_with_excess_until(200), ElementsAre(switches_to_lockstep, Pair(239, "returns to quorum")));
+  EXPECT_THAT(run_with_excess_until(220), ElementsAre(switches_to_lockstep, Pair(_, kSwitchesToFresh), _));
+}
+
+TEST(AccuracyLevelTest, TheNoiseOfAnEstimatedLossChangesNothing) {
+  const auto get_loss = [](Step step) { return 1 + 0.05 * static_cast<double>(step / 8 % 2); };
+  const PolicyRun run = run_policy(1'000, observe_losses(get_loss, /*late_share=*/0.25));
+  EXPECT_THAT(run.decisions, IsEmpty());
+  EXPECT_THAT(run.factors, Each(1));
+  EXPECT_FALSE(run_policy(1'000, observe_losses(get_loss)).decisions.empty());
+}
+
+std::vector<double> compute_factors(std::function<double(Step)> get_loss, const JobConfig& config = {}) {
+  return run_policy(300, observe_losses(std::move(get_loss)), config).factors;
+}
+
+double get_spiking_loss(Step step) { return step == 100 ? 1.12 : 1; }
+
+TEST(DampingTest, IgnoresAFallingLossSmallRisesAndTheFirstUpdates) {
+  EXPECT_THAT(compute_factors([](Step step) { return 1 + 2.0 / static_cast<double>(step + 1); }), Each(1));
+  EXPECT_THAT(compute_factors([](Step step) { return step % 2 == 0 ? 1.025 : 1; }), Each(1));
+  EXPECT_THAT(compute_factors([](Step step) { return step == 100 ? 0.03 : 0.01; }), Each(1));
+  EXPECT_THAT(compute_factors([](Step step) { return step == 1 ? 9 : 3; }), Each(1));
+}
+
+TEST(DampingTest, TheFactorFallsAtOnceAndRecoversGradually) {
+  const std::vector<double> factors = compute_factors(get_spiking_loss);
+  EXPECT_THAT(std::span(factors).first(100), Each(1));
+  EXPECT_NEAR(factors[100], 0.25, 1e-9);
+  EXPECT_NEAR(factors[106], 0.5, 1e-9);
+  EXPECT_THAT(std::span(factors).subspan(119), Each(1));
+}
+
+TEST(DampingTest, TheFactorHasAFloorAndAcceptsALossThatStaysHigher) {
+  const std::vector<double> factors = compute_factors([](Step step) { return step < 100 ? 1 : 9; });
+  EXPECT_EQ(std::ranges::min(factors), 0.05);
+  EXPECT_EQ(factors.back(), 1);
+}
+
+TEST(DampingTest, AJobWithDropoutIgnoresItsNoiseButNotASpike) {
+  const auto get_noisy_loss = [](Step step) { return step == 250 ? 2 : 1 + 0.2 * draw_noise(step); };
+  const std::vector<double> factors = compute_factors(get_noisy_loss, {.dropout = 0.1});
+  EXPECT_THAT(std::span(factors).subspan(100, 150), Each(1));
+  EXPECT_LT(factors[250], 0.1);
+  EXPECT_LT(compute_factors(get_noisy_loss)[200], 1);
+}
+
+TEST(AccuracyPolicyTest, TheSynchronousReferenceAndAJobWithoutGuardHaveOnlyTheOptimizersAveraging) {
+  for (const JobConfig& config : {JobConfig{.staleness = 0}, JobConfig{.guard = false}}) {
+    const Scenario scenario = observe_losses(get_spiking_loss);
+    EXPECT_THAT(run_policy(300, scenario, config).factors, Each(1));
+    EXPECT_THAT(run_policy(300, scenario, config).averaging_rates, Each(1));
+    EXPECT_THAT(run_policy(4, scenario, config, {.averaging_rate = 0.4}).averaging_rates,
+                ElementsAre(1, 0.5, 0.4, 0.4));
+  }
+}
+
+TEST(AccuracyPolicyTest, TheAverageLagsOnlyWhileTheLossFallsSlowly) {
+  const Scenario scenario =
+      observe_losses([](Step step) { return std::max(3 - 0.02 * static_cast<double>(step), 1.0); });
+  const std::vector<double> rates = run_policy(200, scenario).averaging_rates;
+  EXPECT_THAT(std::span(rates).subspan(20, 80), Each(testing::Gt(0.7)));
+  EXPECT_THAT(std::span(rates).subspan(150), Each(testing::Le(0.125)));
+}
+
+TEST(AccuracyPolicyTest, CompensationStartsWithTheCurvatureAndOutlastsIt) {
+  const Scenario scenario = observe_curvatures([](Step step) { return step / 10 == 10 ? 0.03 : -0.001; });
+  const PolicyRun run = run_policy(20'000, scenario);
+  EXPECT_THAT(run.decisions, IsEmpty());
+  EXPECT_THAT(std::span(run.gains).first(100), Each(0));
+  EXPECT_THAT(std::span(run.gains).subspan(105, 300), Each(testing::Gt(0.5)));
+  EXPECT_EQ(run.gains.back(), 0);
+  EXPECT_THAT(run_policy(200, scenario, {.correction = false}).gains, Each(0));
+}
+
+TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
+  proto::ModelState state;
+  state.set_step(95);
+  ByteWriter writer(*state.mutable_guard_state());
+  writer.write_value(std::array<Step, 2>{96, 32});
+  writer.write_value(std::array<double, 3>{1, 1, 1});
+  writer.write_value(state.step());
+  writer.write_sized(std::vector<double>(2));
+  state.mutable_spike_damper()->set_baseline_loss(1);
+  state.mutable_spike_damper()->set_rate_reduction(0.5);
+
+  AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
+  policy.restore_state(state);
+  EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
+  EXPECT_DOUBLE_EQ(policy.observe_step({1, {0, 0}, false}).learning_rate_factor, 0.5 + 1.0 / 24);
+  EXPECT_EQ(policy.get_level(), AccuracyLevel::kLockstep);
+  EXPECT_THAT([&] { AccuracyPolicy({.config = {.layers = 4}}, {}, true).restore_state(state); },
+              throws_error(ErrorCode::kCorruption, "guard state"));
+}
+
+}  // namespace
+}  // namespace halograph
