@@ -1,6 +1,8 @@
 #include "tests/simulation/observed_trainer.h"
 
 #include "tests/simulation/outcome.h"
+#include "tests/support/forwarding_mesh.h"
+#include "training/job_quorum.h"
 
 namespace halograph::simulation {
 namespace {
@@ -18,6 +20,9 @@ class ObservedTrainer final : public Trainer {
     options.config.trace_rows = true;
     options.write_trace_line = [this](std::string_view line) {
       observers_.staleness_checker.check_trace_line(job_id_, start_.config.staleness, first_step_, line);
+      if (line.starts_with(R"({"event":"use")") && !std::exchange(has_pass_, true)) {
+        observe_pass();
+      }
     };
     if (has_defect(Defect::kLooseBound)) {
       ++options.config.staleness;
@@ -30,6 +35,11 @@ class ObservedTrainer final : public Trainer {
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
     record_event("restore");
+    generation_ = generation;
+    partition_ = transport.get_partition();
+    if (partition_ == 0) {
+      observers_.update_checker.count_start(job_id_, generation);
+    }
     if (const FaultMix mix = observers_.scenario.fault_mix;
         generation > 1 && (mix == FaultMix::kBrief || mix == FaultMix::kControlPlane)) {
       report_violation("availability", "generation {} started although no worker had failed", generation);
@@ -56,7 +66,10 @@ class ObservedTrainer final : public Trainer {
   StepRequests run_step(StepRequests requests) override {
     record_event("step");
     check_step_interval();
-    spend_step_times(1);
+    has_pass_ = false;
+    if (!has_quorum()) {
+      spend_step_times(1);
+    }
     const StepRequests result = trainer_->run_step(requests);
     if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
       observers_.update_checker.record_generation(job_id_, *state.history().rbegin(), start_);
@@ -88,6 +101,18 @@ class ObservedTrainer final : public Trainer {
 
  private:
   bool has_defect(Defect defect) const { return observers_.scenario.defect == defect; }
+
+  bool has_quorum() const {
+    return get_quorum_share(start_.config, start_.partition_map.partition_count) < 1;
+  }
+
+  // Under a quorum the time passes inside the pass, so that a skipped one takes none.
+  void observe_pass() {
+    observers_.update_checker.record_pass(job_id_, generation_, partition_, get_model_state().step());
+    if (has_quorum()) {
+      spend_step_times(1);
+    }
+  }
 
   void check_step_interval() {
     // A due checkpoint waits briefly for the previous one's commit, and some messages are slow.
@@ -128,9 +153,35 @@ class ObservedTrainer final : public Trainer {
   GenerationStart start_;
   const double node_share_;
   Step first_step_ = 0;
+  Generation generation_ = 0;
+  PartitionId partition_ = 0;
+  bool has_pass_ = false;  // in the current step
   bool has_started_ = false;
   std::optional<Instant> last_step_time_;
   std::unique_ptr<Trainer> trainer_;
+};
+
+// Scales the gradient of each pass that follows a skipped one, and so started late.
+class GradientScalingMesh final : public ForwardingMesh {
+ public:
+  GradientScalingMesh(std::unique_ptr<PeerMesh> mesh, float factor)
+      : ForwardingMesh(std::move(mesh)), factor_(factor) {}
+
+  void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
+    constexpr size_t kMinWeightCount = 64;
+    if (lane == Lane::kQuorum && tag == kOwnPassTag) {
+      ReceivedPass pass = decode_pass(message);
+      if (std::exchange(last_step_, pass.header.step).value_or(pass.header.step) + 1 < pass.header.step) {
+        std::for_each_n(pass.values.begin(), kMinWeightCount, [&](float& value) { value *= factor_; });
+      }
+      message = encode_pass(pass.header, pass.values);
+    }
+    ForwardingMesh::send_message(peer, lane, tag, std::move(message), traffic);
+  }
+
+ private:
+  float factor_;
+  std::optional<Step> last_step_;
 };
 
 }  // namespace
@@ -138,10 +189,16 @@ class ObservedTrainer final : public Trainer {
 void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvironment& environment) {
   // Only the mesh, which a worker makes first, is told the job.
   const auto job_id = std::make_shared<std::string>();
-  environment.make_peer_mesh = [job_id](ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
+  environment.make_peer_mesh = [job_id, defect = observers.scenario.defect](
+                                   ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
     record_event("assignment");
     *job_id = membership.job_id;
-    return make_peer_mesh(pool, runtime, std::move(membership));
+    std::unique_ptr<PeerMesh> mesh = make_peer_mesh(pool, runtime, std::move(membership));
+    if (defect == Defect::kLostSettlement || defect == Defect::kDoubledSettlement) {
+      mesh =
+          std::make_unique<GradientScalingMesh>(std::move(mesh), defect == Defect::kLostSettlement ? 0 : 2);
+    }
+    return mesh;
   };
   environment.open_dataset = [open_dataset = environment.open_dataset](const std::string& location,
                                                                        const DatasetOptions& options) {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 300;
 constexpr uint64_t kStragglerSeedCount = 40;
+constexpr uint64_t kQuorumSeedCount = 80;
 
 // Branches of the recovery code that the seeds must reach, besides every kind of fault.
 const std::vector<std::string> kRequiredEvents = {
@@ -93,7 +94,7 @@ EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
 TEST(SimulationTest, KeepsEveryPromiseUnderFaults) {
   const std::vector<Scenario> scenarios = draw_selected_scenarios();
   const EventCounts seed_counts = expect_no_violation(scenarios);
-  if (scenarios.size() >= kDefaultSeedCount && scenarios.front().straggler == Straggler::kNone) {
+  if (scenarios.size() >= kDefaultSeedCount && scenarios.front().seed < kFirstStragglerSeed) {
     expect_events(seed_counts, kRequiredEvents);
     expect_events(seed_counts, FaultInjector::list_fault_events());
   }
@@ -103,6 +104,13 @@ TEST(SimulationTest, StragglersAreMovedUnderFaults) {
   expect_events(
       expect_no_violation(draw_scenarios(kFirstStragglerSeed, kFirstStragglerSeed + kStragglerSeedCount - 1)),
       {"shards moved", "job shrank", "job grew"});
+}
+
+TEST(SimulationTest, QuorumJobsSurviveFaults) {
+  expect_events(
+      expect_no_violation(draw_scenarios(kFirstQuorumSeed, kFirstQuorumSeed + kQuorumSeedCount - 1)),
+      {"late pass", "skipped pass", "history continues across a recovery", "digest after a move or rebuild",
+       "finished job extended"});
 }
 
 TEST(SimulationTest, ASeedReplaysExactly) {
@@ -117,10 +125,10 @@ TEST(SimulationTest, ASeedReplaysExactly) {
 }
 
 // Tries more seeds until one reaches the defect.
-void expect_detection(Defect defect, const std::string& checker) {
+void expect_detection(Defect defect, const std::string& checker, uint64_t first_seed = 1) {
   constexpr uint64_t kBatchSize = 4;
   SeedRunner runner;
-  for (uint64_t seed = 1; seed < kDefaultSeedCount; seed += kBatchSize) {
+  for (uint64_t seed = first_seed; seed + 1 < first_seed + kDefaultSeedCount; seed += kBatchSize) {
     if (std::ranges::count(runner.run_scenarios(draw_scenarios(seed, seed + kBatchSize - 1, defect)), checker,
                            &Outcome::checker) > 0) {
       return;
@@ -134,6 +142,14 @@ TEST(SimulationCheckerTest, CatchesRowsBeyondTheBound) { expect_detection(Defect
 TEST(SimulationCheckerTest, CatchesUnsyncedPieces) { expect_detection(Defect::kIgnoredSync, "durability"); }
 
 TEST(SimulationCheckerTest, CatchesARepeatedUpdate) { expect_detection(Defect::kRepeatedUpdate, "updates"); }
+
+TEST(SimulationCheckerTest, CatchesALostSettlement) {
+  expect_detection(Defect::kLostSettlement, "updates", kFirstQuorumSeed);
+}
+
+TEST(SimulationCheckerTest, CatchesADoubledSettlement) {
+  expect_detection(Defect::kDoubledSettlement, "updates", kFirstQuorumSeed);
+}
 
 TEST(SimulationCheckerTest, CatchesAFallingSavedStep) {
   expect_detection(Defect::kLostManifests, "progress");

@@ -2,6 +2,9 @@
 
 #include "net/memory_transport.h"
 #include "tests/simulation/outcome.h"
+#include "training/job_quorum.h"
+#include "training/model_state.h"
+#include "training/quorum/replay_record.h"
 
 namespace halograph::simulation {
 namespace {
@@ -11,6 +14,10 @@ struct Segment {
   GenerationStart start;
   Step last_step = 0;
 };
+
+bool is_lockstep_segment(const Segment& segment) {
+  return get_quorum_share(segment.start.config, segment.start.partition_map.partition_count) == 1;
+}
 
 Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes& model_state) {
   const PartitionMap& map = segment.start.partition_map;
@@ -66,6 +73,43 @@ void UpdateChecker::record_generation(const std::string& job_id, const proto::St
   starts_[{job_id, first_record.generation(), first_record.weights_digest()}] = std::move(start);
 }
 
+void UpdateChecker::record_pass(const std::string& job_id, Generation generation, PartitionId partition,
+                                Step step) {
+  computed_passes_[{job_id, generation, step}].insert(partition);
+}
+
+void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelState& state,
+                                 uint32_t phase_count) const {
+  std::vector<std::multiset<PartitionId>> joined_passes(state.step());
+  QuorumShape shape = {.phase_count = phase_count};
+  for (const proto::StepRecord& record : state.history()) {
+    shape.partition_count = record.partition_count() > 0 ? record.partition_count() : shape.partition_count;
+    for (const JoinedPass& pass :
+         parse_participation(record.participation(), record.step() - 1, shape).passes) {
+      joined_passes[pass.step].insert(pass.partition);
+    }
+  }
+  for (Step step = 0; step < state.step(); ++step) {
+    const Generation generation = state.history(static_cast<int>(step)).generation();
+    const std::multiset<PartitionId>& computed = computed_passes_.at({job_id, generation, step});
+    // The passes of a generation whose number recurred include discarded ones.
+    const bool is_match = start_counts_.at({job_id, generation}) > 1
+                              ? std::ranges::includes(computed, joined_passes[step])
+                              : computed == joined_passes[step];
+    if (!is_match) {
+      report_violation("updates",
+                       "partitions [{}] computed a pass of step {}, but those of [{}] joined an update",
+                       fmt::join(computed, ", "), step, fmt::join(joined_passes[step], ", "));
+    }
+  }
+  if (state.late_pass_count() > 0) {
+    record_event("late pass");
+  }
+  if (state.skipped_pass_count() > 0) {
+    record_event("skipped pass");
+  }
+}
+
 void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& dataset,
                                       const proto::ModelState& state, Step step_count,
                                       bool is_digest_comparable) const {
@@ -90,6 +134,9 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
       }
     }
     segments.back().last_step = record.step();
+    if (!record.participation().empty() && std::ranges::all_of(segments, is_lockstep_segment)) {
+      report_violation("updates", "step {} of a job in lockstep has a participation record", record.step());
+    }
   }
   check_step_counts(state, step_count);
   if (is_digest_comparable && segments.size() > 1) {
@@ -98,7 +145,17 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
   }
   record_event(segments.size() == 1 ? "digest of the undisturbed run" : "digest after a move or rebuild");
 
-  Bytes model_state;
+  if (is_digest_comparable && state.depends_on_timing()) {
+    report_violation("updates", "digest_comparable is true, but the job has a participation record");
+  }
+  check_passes(job_id, state, get_phase_count(segments[0].start.config));
+
+  proto::ModelState initial_state =
+      parse_model_state(make_model_spec(segments[0].start.config, dataset.get_info()), {});
+  for (const proto::StepRecord& record : state.history()) {
+    append_replay_step(record.participation(), {}, *initial_state.mutable_replay_record());
+  }
+  Bytes model_state = initial_state.SerializeAsString();
   for (const Segment& segment : segments) {
     model_state = train_segment(dataset, segment, model_state);
   }

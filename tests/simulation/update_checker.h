@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -24,13 +25,25 @@ class UpdateChecker {
   void record_generation(const std::string& job_id, const proto::StepRecord& first_record,
                          GenerationStart start);
 
+  void count_start(const std::string& job_id, Generation generation) {
+    ++start_counts_[{job_id, generation}];
+  }
+  void record_pass(const std::string& job_id, Generation generation, PartitionId partition, Step step);
+
   // Trains the job again without faults, a network or checkpoints, and compares every step's weights. That
-  // run changes its partition map or rebuilds its caches only where the surviving history did.
-  // `is_digest_comparable` is the job's own claim that it never did. Runs outside the simulation.
+  // run changes its partition map or rebuilds its caches only where the surviving history did, and follows
+  // its participation record. `is_digest_comparable` is the job's own claim that it never did. Runs outside
+  // the simulation.
   void check_final_state(const std::string& job_id, const Dataset& dataset, const proto::ModelState& state,
                          Step step_count, bool is_digest_comparable) const;
 
  private:
+  // Each pass that was computed for a step of the surviving history has joined exactly one update.
+  void check_passes(const std::string& job_id, const proto::ModelState& state, uint32_t phase_count) const;
+
+  std::map<std::pair<std::string, Generation>, int> start_counts_;
+  // By job, generation and step.
+  std::map<std::tuple<std::string, Generation, Step>, std::multiset<PartitionId>> computed_passes_;
   // By job, generation and digest. After a rollback of the store, a generation's number can recur.
   std::map<std::tuple<std::string, Generation, Bytes>, GenerationStart> starts_;
 };

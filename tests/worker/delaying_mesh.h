@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "net/peer_mesh.h"
+#include "tests/support/forwarding_mesh.h"
 
 namespace halograph {
 
@@ -59,13 +59,14 @@ class FrameGate {
   std::vector<std::function<void()>> held_frames_;
 };
 
-class DelayingMesh final : public PeerMesh {
+class DelayingMesh final : public ForwardingMesh {
  public:
-  DelayingMesh(std::unique_ptr<PeerMesh> mesh, FrameGate& gate) : mesh_(std::move(mesh)), gate_(gate) {}
+  DelayingMesh(std::unique_ptr<PeerMesh> mesh, FrameGate& gate)
+      : ForwardingMesh(std::move(mesh)), gate_(gate) {}
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
-    auto send_frame = [=, mesh = mesh_.get(), message = std::move(message)] {
-      mesh->send_message(peer, lane, tag, message, traffic);
+    auto send_frame = [=, this, message = std::move(message)] {
+      ForwardingMesh::send_message(peer, lane, tag, message, traffic);
     };
     if (lane == Lane::kRows && traffic == TrafficClass::kBoundary) {
       gate_.pass_frame(get_partition(), peer, tag, std::move(send_frame));
@@ -74,26 +75,7 @@ class DelayingMesh final : public PeerMesh {
     }
   }
 
-  void post_receive(QueueId queue, ReceiveHandler handler) override {
-    mesh_->post_receive(queue, std::move(handler));
-  }
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
-    mesh_->wait_for_receives(queue, is_done, deadline);
-  }
-  void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
-    mesh_->start_quorum_thread(std::move(body));
-  }
-  PartitionId get_partition() const override { return mesh_->get_partition(); }
-  uint32_t get_partition_count() const override { return mesh_->get_partition_count(); }
-  void abort_transport() override { mesh_->abort_transport(); }
-  TrafficCounts get_sent_byte_counts() const override { return mesh_->get_sent_byte_counts(); }
-  MeshStatistics get_statistics() const override { return mesh_->get_statistics(); }
-  std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
-    return mesh_->get_unreachable_peers(timeout);
-  }
-
  private:
-  std::unique_ptr<PeerMesh> mesh_;
   FrameGate& gate_;
 };
 
