@@ -42,6 +42,24 @@ void select_congestion_control(int descriptor) {
   }
 }
 
+// When all peers send at once, some lose their last packets, and the round waits for TCP's retransmission
+// timeout of at least 200 ms (journal/time-outside-steps.md). Acknowledgments must then be delayed for less
+// than the new minimum. Kernels before Linux 6.15 refuse both options and keep their defaults.
+void shorten_retransmission_timeout(int descriptor) {
+  constexpr int kMinTimeoutOption = 45;              // TCP_RTO_MIN_US
+  constexpr int kMaxAcknowledgmentDelayOption = 46;  // TCP_DELACK_MAX_US
+  for (const auto& [option, microseconds] :
+       {std::pair(kMinTimeoutOption, 20'000), std::pair(kMaxAcknowledgmentDelayOption, 10'000)}) {
+    ::setsockopt(descriptor, IPPROTO_TCP, option, &microseconds, sizeof(microseconds));
+  }
+}
+
+void configure_socket(int descriptor) {
+  set_close_on_exec(descriptor);
+  select_congestion_control(descriptor);
+  shorten_retransmission_timeout(descriptor);
+}
+
 class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(const TcpNetworkOptions& options)
@@ -61,8 +79,7 @@ class TcpNetwork final : public Network {
     } catch (const boost::system::system_error& error) {
       throw_error(ErrorCode::kIo, "cannot listen on {}: {}", options.listen_address, error.code().message());
     }
-    set_close_on_exec(acceptor_.native_handle());
-    select_congestion_control(acceptor_.native_handle());
+    configure_socket(acceptor_.native_handle());
     address_ =
         format_address({options.advertised_host.empty() ? listen_address.host : options.advertised_host,
                         acceptor_.local_endpoint().port()});
@@ -172,8 +189,7 @@ class TcpNetwork final : public Network {
       }
       tcp::socket& socket = connection.get_stream().get_socket();
       socket = tcp::socket(connection.get_context(), endpoint.protocol());
-      set_close_on_exec(socket.native_handle());
-      select_congestion_control(socket.native_handle());
+      configure_socket(socket.native_handle());
       // Lets a restarted node listen on a port that an outgoing connection has taken in the meantime.
       socket.set_option(tcp::socket::reuse_address(true));
       co_await socket.async_connect(endpoint, asio::redirect_error(asio::use_awaitable, error));
