@@ -1,4 +1,4 @@
-"""Times a job with slow workers or a slow link, with and without rebalancing. Needs root.
+"""Times a job with slow workers or a slow link, with and without a quorum and rebalancing. Needs root.
 
 Run it from the repository's root as `python -m bench.rebalance DATASET`. Every worker has its own network
 namespace and core. A slow worker is stopped and continued many times per step.
@@ -10,6 +10,7 @@ import argparse
 import json
 import math
 import os
+import random
 import signal
 import statistics
 import sys
@@ -39,12 +40,19 @@ class Scenario:
     rebalance: bool = True
     # The slowdown ends after this share of the steps.
     end_share: float = 1
+    quorum: str = "auto"
+    # Other workers become the slow ones at this interval.
+    rotation_seconds: float = math.inf
 
 
 SCENARIOS = {
     "undisturbed": Scenario(),
+    "lockstep": Scenario(quorum="1"),
     "slow": Scenario(slow_worker_count=1),
     "slow-off": Scenario(slow_worker_count=1, rebalance=False),
+    "slow-lockstep": Scenario(slow_worker_count=1, quorum="1"),
+    "rotating": Scenario(slow_worker_count=2, rotation_seconds=2),
+    "rotating-lockstep": Scenario(slow_worker_count=2, rotation_seconds=2, quorum="1"),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
@@ -73,11 +81,14 @@ class Benchmark:
     def __init__(self, arguments: argparse.Namespace, cluster: Cluster, topology: Topology) -> None:
         self.arguments, self.cluster, self.topology = arguments, cluster, topology
 
-    def impose_slowdown(self, scenario: Scenario, stack: ExitStack) -> None:
+    def impose_slowdown(self, scenario: Scenario, stack: ExitStack, rotation_index: int) -> None:
         directory = self.cluster.cluster_file.parent
+        indices = list(range(self.arguments.workers))
+        if rotation_index > 0:
+            random.Random(rotation_index).shuffle(indices)
         pids = [
             int((directory / f"worker-{index}/lock").read_text())
-            for index in range(scenario.slow_worker_count)
+            for index in indices[: scenario.slow_worker_count]
         ]
         if pids:
             stack.enter_context(stop_periodically(pids, self.arguments.slowdown))
@@ -91,6 +102,7 @@ class Benchmark:
     def follow_job(self, job_id: str, scenario: Scenario) -> dict[str, float]:
         """Returns the steps until worker-0 was named, the last quarter's step time and the final shares."""
         onset_step = None
+        rotation_index, rotation_time = 0, math.inf
         naming_steps = float("nan")
         late_step_seconds = []
         with ExitStack() as stack:
@@ -100,7 +112,12 @@ class Benchmark:
                 step = progress["step"]
                 if onset_step is None and step >= SLOWDOWN_STEP:
                     onset_step = step
-                    self.impose_slowdown(scenario, stack)
+                    rotation_time = time.monotonic()
+                if time.monotonic() >= rotation_time:
+                    stack.close()
+                    self.impose_slowdown(scenario, stack, rotation_index)
+                    rotation_index += 1
+                    rotation_time += scenario.rotation_seconds
                 if step >= scenario.end_share * self.arguments.steps:
                     stack.close()
                 partitions = progress["partitions"]
@@ -119,7 +136,7 @@ class Benchmark:
     def run_scenario(self, scenario: Scenario, output_directory: Path) -> dict[str, Any]:
         flags = ["--workers", self.arguments.workers, "--threads", 1, "--steps", self.arguments.steps]
         flags += ["--hidden", 32, "--dropout", 0.1, "--checkpoint-interval", 100]
-        flags += ["--rebalance", "on" if scenario.rebalance else "off"]
+        flags += ["--rebalance", "on" if scenario.rebalance else "off", "--quorum", scenario.quorum]
         job_id = self.cluster.run_client("submit", self.arguments.dataset.resolve(), *flags).strip()
         observations = self.follow_job(job_id, scenario)
         if self.arguments.verbose:
@@ -132,10 +149,11 @@ class Benchmark:
 def format_row(name: str, runs: list[dict[str, Any]]) -> str:
     seconds = [run["job_seconds"] for run in runs]
     return (
-        f"{name:12}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
+        f"{name:18}{statistics.median(seconds):8.1f}{f'{min(seconds):.1f}-{max(seconds):.1f}':>15}"
         f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
         f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
         f"{min(run['work_shares'] for run in runs):8.2f}"
+        f"{min(run['computed_pass_share'] for run in runs):8.3f}"
         f"{min(run['validation_accuracy'] for run in runs):10.4f}  "
     ) + " ".join(sorted({run["weights_digest"][:6] for run in runs}))
 
@@ -158,7 +176,9 @@ def main() -> None:
             for name, runs in results.items():
                 runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
                 print(format_row(name, runs[-1:]), f"(load {os.getloadavg()[0]:.0f})", file=sys.stderr)
-    print("scenario       job s          range  late step ms  named after  moves  shares  accuracy  digests")
+    print(
+        "scenario             job s          range  late step ms  named after  moves  shares  passes  accuracy  digests"
+    )
     for name, runs in results.items():
         print(format_row(name, runs))
 
