@@ -177,7 +177,8 @@ def main() -> None:
                 runs.append(benchmark.run_scenario(SCENARIOS[name], Path(scratch) / f"{name}-{repeat}"))
                 print(format_row(name, runs[-1:]), f"(load {os.getloadavg()[0]:.0f})", file=sys.stderr)
     print(
-        "scenario             job s          range  late step ms  named after  moves  shares  passes  accuracy  digests"
+        "scenario             job s          range  late step ms  named after  moves  shares"
+        "  passes  accuracy  digests"
     )
     for name, runs in results.items():
         print(format_row(name, runs))

@@ -186,7 +186,7 @@ TEST(TrainerTest, NoticesAPartitionWithOtherWeights) {
   const auto change_weights = [&](Trainer& trainer, Transport& transport) {
     const ModelSpec spec = make_model_spec(kStale, graph.get_info());
     std::vector<float> weights = make_initial_weights(spec);
-    weights[0] += transport.get_partition() == 1 ? 1e-6F : 0;
+    weights[0] += transport.get_partition() == 1 ? 2e-6F : 1e-6F;
     trainer.start_generation(transport, 2, make_initial_model_state(spec, weights), {});
   };
   EXPECT_THAT([&] { run_job(graph, kStale, 3, change_weights); },
