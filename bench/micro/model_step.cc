@@ -60,8 +60,8 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   void write_halo_gradients(int /*point*/, const RowTile& /*tile*/) override {}
   void send_gradients(int point) override { finish_pass(fmt::format("before_send_{}", point)); }
   void wait_for_gradients(int point) override { finish_pass(fmt::format("before_wait_{}", point)); }
-  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/,
-                            const MatrixView* /*activations*/) override {}
+  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, const uint8_t* /*active_mask*/) override {
+  }
 
   void fetch_halo_rows(std::span<const std::byte> /*owned_rows*/, std::span<std::byte> halo_rows,
                        size_t /*row_bytes*/) override {
@@ -81,7 +81,7 @@ class IdleBoundary final : public Boundary, public StaticExchange {
 
 struct BenchmarkOptions {
   SyntheticOptions graph;
-  JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "bf16", .threads = 1};
+  JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "int8", .threads = 1};
   bool is_fresh = false;
   std::string dataset_location;
 };
@@ -185,7 +185,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--heads", options.config.heads)->check(CLI::PositiveNumber);
   app.add_option("--dropout", options.config.dropout);
   app.add_option("--steps", options.config.steps)->check(CLI::PositiveNumber);
-  app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "bf16"}));
+  app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "bf16", "int8"}));
   app.add_option("--threads", options.config.threads);
   app.add_flag("--fresh", options.is_fresh, "Exchange transformed rows and every halo gradient in each step");
   CLI11_PARSE(app, argument_count, arguments);

@@ -85,7 +85,7 @@ class ZeroBoundary final : public Boundary {
   void write_halo_gradients(int, const RowTile&) override {}
   void send_gradients(int) override {}
   void wait_for_gradients(int) override {}
-  void add_remote_gradients(int, const RowTile&, const MatrixView*) override {}
+  void add_remote_gradients(int, const RowTile&, const uint8_t*) override {}
 
  private:
   const HaloLayout& layout_;
@@ -187,9 +187,9 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(application, argument_count, arguments);
   try {
     const auto dataset = open_dataset(location);
-    const TrainerOptions options = {
-        resolve_job_config(parse_job_config(nlohmann::json::parse(config)), is_bf16_faster(), 1),
-        compute_partition_map(*dataset, partition_count)};
+    const TrainerOptions options = {resolve_job_config(parse_job_config(nlohmann::json::parse(config)),
+                                                       is_bf16_faster(), 1, dataset->get_info().node_count),
+                                    compute_partition_map(*dataset, partition_count)};
     std::cout << describe_outcome(run_job(*dataset, options, ignores_cut_edges)) << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';

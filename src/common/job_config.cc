@@ -160,7 +160,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Precision of activations; auto is fp32 when staleness is 0, otherwise the faster one",
        0,
        0,
-       {"auto", "fp32", "bf16"}},
+       {"auto", "fp32", "bf16", "int8"}},
       {"threads", &Config::threads, "Threads per worker; 0 is the worker's share of its machine's cores", 0,
        1024},
       make_automatic({"evaluation_interval", &Config::evaluation_interval,
@@ -227,12 +227,16 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
   return config;
 }
 
-JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker) {
+JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker,
+                             uint64_t node_count) {
+  // A smaller graph takes milliseconds per step, and has fewer nodes over which rounding errors average out.
+  constexpr uint64_t kMinInt8NodeCount = 100'000;
   if (config.precision == "auto") {
-    config.precision = config.staleness > 0 && workers_support_bf16 ? "bf16" : "fp32";
+    const char* fastest = config.model == "sage" && node_count >= kMinInt8NodeCount ? "int8" : "bf16";
+    config.precision = config.staleness > 0 && workers_support_bf16 ? fastest : "fp32";
   }
   if (config.wire_bits == 0) {
-    const int64_t unquantized_bits = config.precision == "bf16" ? 16 : 32;
+    const int64_t unquantized_bits = config.precision == "fp32" ? 32 : 16;
     config.wire_bits = config.staleness > 0 ? 4 : unquantized_bits;
   }
   if (config.threads == 0) {

@@ -206,11 +206,11 @@ void BoundaryExchange::write_halo_gradients(int point, const RowTile& halo_tile)
 }
 
 void BoundaryExchange::add_remote_gradients(int point, const RowTile& owned_tile,
-                                            const MatrixView* activations) {
+                                            const uint8_t* active_mask) {
   const RowCache& cache = get_gradient_channel(point).cache;
   cache.get_rows().prefetch_next_tile(layout_.boundary_index, owned_tile.rows);
   add_slot_rows(cache.get_rows().get_view(), layout_.boundary_index.find_entries(owned_tile.rows), owned_tile,
-                activations);
+                active_mask);
 }
 
 void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channels) {

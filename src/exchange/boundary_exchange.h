@@ -94,7 +94,7 @@ class BoundaryExchange : public Boundary {
   void write_halo_gradients(int point, const RowTile& halo_tile) override;
   void send_gradients(int point) override;
   void wait_for_gradients(int point) override;
-  void add_remote_gradients(int point, const RowTile& owned_tile, const MatrixView* activations) override;
+  void add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) override;
 
  protected:
   const PassPlan& get_plan() const { return plan_; }

@@ -180,24 +180,25 @@ void encode_values(const float* values, size_t width, std::byte* wire) {
   }
 }
 
-// MaskFormat is void without a mask. The views are passed by value, so that stores to the tile cannot alias
-// them.
-template <typename Format, typename MaskFormat>
+// The views are passed by value, so that stores to the tile cannot alias them.
+template <typename Format>
 HWY_NOINLINE void add_typed_slot_rows(MatrixView stored, std::span<const SlotEntry> entries, RowTile tile,
-                                      MatrixView mask) {
-  for (const SlotEntry entry : entries) {
-    const auto* row = stored.get_row<typename Format::Element>(entry.slot);
-    float* values = get_tile_row(tile, entry.row);
-    for (size_t column = 0; column < stored.column_count; column += kLaneCount) {
-      FloatVector term = Format::load_values(row + column);
-      if constexpr (!std::is_void_v<MaskFormat>) {
-        const FloatVector mask_values = MaskFormat::load_values(
-            mask.get_row<typename MaskFormat::Element>(entry.row - tile.rows.begin) + column);
-        term = hn::IfThenZeroElse(hn::RebindMask(kFloats, get_bits(mask_values) == hn::Zero(kWords)), term);
+                                      const uint8_t* mask) {
+  visit_column_count(stored.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
+    for (const SlotEntry entry : entries) {
+      const auto* row = stored.get_row<typename Format::Element>(entry.slot);
+      const size_t offset = (entry.row - tile.rows.begin) * tile.stride;
+      float* values = tile.values + offset;
+#pragma GCC unroll 4
+      for (size_t column = 0; column < column_count; column += kLaneCount) {
+        FloatVector term = Format::load_values(row + column);
+        if (mask != nullptr) {
+          term = hn::IfThenElseZero(load_mask(mask + offset / kMaskColumnsPerByte, column), term);
+        }
+        Float32Format::store_values(term + Float32Format::load_values(values + column), values + column);
       }
-      Float32Format::store_values(term + Float32Format::load_values(values + column), values + column);
     }
-  }
+  });
 }
 
 }  // namespace
@@ -240,15 +241,9 @@ void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scale
 }
 
 void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile,
-                   const MatrixView* mask) {
-  visit_format(stored.type, [&]<typename Format>(Format) {
-    if (mask == nullptr) {
-      return add_typed_slot_rows<Format, void>(stored, entries, tile, {});
-    }
-    visit_format(mask->type, [&]<typename MaskFormat>(MaskFormat) {
-      add_typed_slot_rows<Format, MaskFormat>(stored, entries, tile, *mask);
-    });
-  });
+                   const uint8_t* mask) {
+  visit_format(stored.type,
+               [&]<typename Format>(Format) { add_typed_slot_rows<Format>(stored, entries, tile, mask); });
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -279,7 +274,7 @@ void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scale
 }
 
 void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile,
-                   const MatrixView* mask) {
+                   const uint8_t* mask) {
   HALOGRAPH_DISPATCH(add_slot_rows)(stored, entries, tile, mask);
 }
 

@@ -53,10 +53,10 @@ void encode_rows(RowFormat format, const RowTile& tile, std::span<const SlotEntr
 void decode_rows(RowFormat format, const std::byte* wire, const ScaleCode* scales, size_t row_count,
                  std::byte* stored);
 
-// Adds row entry.slot of `stored` to row entry.row of `tile`, for each entry. Skips the elements that are +0
-// in `mask`, which has the tile's shape or is null.
+// Adds row entry.slot of `stored` to row entry.row of `tile`, for each entry. Unless `mask` is null, it is a
+// bit mask of the tile that selects the elements.
 void add_slot_rows(const MatrixView& stored, std::span<const SlotEntry> entries, const RowTile& tile,
-                   const MatrixView* mask);
+                   const uint8_t* mask);
 
 // Writes one byte, then one byte per scale, or two if the scales span more than 63 octaves.
 void write_scales(std::span<const ScaleCode> scales, Bytes& output);

@@ -1,6 +1,7 @@
 // ReLU and dropout, with their derivatives.
 //
-// The output doubles as the mask of the backward pass: an inactive element is +0, and a dropped one is -0.
+// The output doubles as the mask of the backward pass: an element is zero only if it is inactive or dropped,
+// so in kUint8 any other has at least code 1.
 #pragma once
 
 #include <cstdint>
@@ -21,21 +22,20 @@ struct Dropout {
 // The scalar definition of the mask.
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column);
 
-// What the output records for an element that is both inactive and dropped.
-enum class ZeroPriority : uint8_t {
-  kInactive,  // +0, so that the output shows where the ReLU is active
-  kDropped,   // -0, for Derivative::kDropout
-};
-
-// Writes the fp32 `values` to `output` after ReLU and dropout. `nodes` has one entry per row; it may be null
-// if dropout.probability is 0.
+// Writes the fp32 `values` to `output`, of any type but kInt8, after ReLU and dropout. `nodes` has one entry
+// per row; it may be null if dropout.probability is 0. Unless it is null, the bit mask `active_mask` receives
+// where the ReLU is active, which the output does not show for a dropped element.
 void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
-                            const MatrixView& output, ZeroPriority priority = ZeroPriority::kInactive);
+                            const MatrixView& output, uint8_t* active_mask = nullptr);
 
-enum class Derivative : uint8_t { kDropout, kReluAndDropout };
+// Dropout alone, which is also its own derivative, on the fp32 `values`.
+void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes);
 
-// Multiplies the fp32 `gradient` by a derivative at `output`, which apply_relu_and_dropout wrote.
-void apply_derivative(Derivative derivative, const Dropout& dropout, const MatrixView& output,
-                      const MatrixView& gradient);
+// Converts a kUint8 `output` of apply_relu_and_dropout to the larger scale `new_scale`, and keeps its mask.
+void rescale_activations(const MatrixView& output, float new_scale);
+
+// Multiplies the fp32 `gradient` by the derivative of apply_relu_and_dropout at its `output`.
+void apply_activation_derivative(const Dropout& dropout, const MatrixView& output,
+                                 const MatrixView& gradient);
 
 }  // namespace halograph

@@ -11,14 +11,17 @@
 namespace halograph {
 namespace {
 
-constexpr std::array<std::string_view, 4> kNames = {"portable", "avx2", "avx512", "avx512_bf16"};
+constexpr std::array<std::string_view, 5> kNames = {"portable", "avx2", "avx512", "avx512_vnni",
+                                                    "avx512_bf16"};
 
-bool has_avx512_bf16() {
+// For a processor with AVX-512.
+InstructionSet detect_avx512_extensions() {
 #if HWY_ARCH_X86
-  return __builtin_cpu_supports("avx512bf16");
-#else
-  return false;
+  if (__builtin_cpu_supports("avx512vnni")) {
+    return __builtin_cpu_supports("avx512bf16") ? InstructionSet::kAvx512Bf16 : InstructionSet::kAvx512Vnni;
+  }
 #endif
+  return InstructionSet::kAvx512;
 }
 
 }  // namespace
@@ -42,7 +45,7 @@ InstructionSet internal::select_instruction_set(InstructionSet limit) {
   const int64_t targets = hwy::SupportedTargets();
   hwy::GetChosenTarget().Update(targets);
   if ((targets & HWY_AVX3) != 0) {
-    return has_avx512_bf16() ? limit : InstructionSet::kAvx512;
+    return std::min(limit, detect_avx512_extensions());
   }
   return (targets & HWY_AVX2) != 0 ? InstructionSet::kAvx2 : InstructionSet::kPortable;
 }

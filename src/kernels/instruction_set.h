@@ -7,7 +7,7 @@
 namespace halograph {
 
 // In ascending order of capability.
-enum class InstructionSet : uint8_t { kPortable, kAvx2, kAvx512, kAvx512Bf16 };
+enum class InstructionSet : uint8_t { kPortable, kAvx2, kAvx512, kAvx512Vnni, kAvx512Bf16 };
 
 namespace internal {
 
@@ -31,7 +31,7 @@ inline InstructionSet get_instruction_set() { return internal::get_selection(); 
 // running.
 void limit_instruction_set(InstructionSet limit);
 
-// "portable", "avx2", "avx512" or "avx512_bf16".
+// "portable", "avx2", "avx512", "avx512_vnni" or "avx512_bf16".
 std::string_view format_instruction_set(InstructionSet instruction_set);
 
 }  // namespace halograph

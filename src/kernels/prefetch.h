@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 
 #include "kernels/matrix.h"
 
@@ -12,6 +13,20 @@ namespace halograph {
 constexpr size_t kCacheLineBytes = 64;
 // The argument of __builtin_prefetch that leaves the level 1 cache to the current tile.
 constexpr int kLevel2Locality = 2;
+
+// Prefetches at once those of `count` values from `begin` on that exist. A tile reads too few lines of an
+// array with one value per row for the processor to see a stream.
+template <typename Value>
+void prefetch_values(std::span<Value> values, size_t begin, size_t count) {
+  const auto* bytes = reinterpret_cast<const std::byte*>(values.data());
+  const size_t end_offset = std::min(begin + count, values.size()) * sizeof(Value);
+  for (size_t offset = begin * sizeof(Value) & -kCacheLineBytes; offset < end_offset;
+       offset += kCacheLineBytes) {
+    __builtin_prefetch(bytes + offset, 0, kLevel2Locality);
+    // GCC deletes a loop whose only effect is a prefetch.
+    asm volatile("");
+  }
+}
 
 class PrefetchQueue {
  public:

@@ -1,4 +1,4 @@
-// Vector operations on fp32 and bf16 rows. Highway includes this file once per instruction set.
+// Vector operations on rows of every element type. Highway includes this file once per instruction set.
 #if defined(HALOGRAPH_KERNELS_SIMD_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef HALOGRAPH_KERNELS_SIMD_INL_H
 #undef HALOGRAPH_KERNELS_SIMD_INL_H
@@ -11,6 +11,7 @@
 #include <cstring>
 #include <type_traits>
 
+#include "common/error.h"
 #include "kernels/instruction_set.h"
 #include "kernels/matrix.h"
 
@@ -21,6 +22,14 @@
 // Arrays of vectors stay in registers only if every loop over them is unrolled.
 #define HALOGRAPH_UNROLL _Pragma("GCC unroll 16")
 
+// The x86 intrinsic for whole vectors, where Highway has no operation.
+#undef HALOGRAPH_X86
+#if HWY_TARGET == HWY_AVX3
+#define HALOGRAPH_X86(name) _mm512_##name
+#elif HWY_TARGET == HWY_AVX2
+#define HALOGRAPH_X86(name) _mm256_##name
+#endif
+
 HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 
@@ -28,8 +37,10 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<float, kColumnAlignment> kFloats;
 constexpr hn::RebindToUnsigned<decltype(kFloats)> kWords;
+constexpr hn::RebindToSigned<decltype(kFloats)> kIntegers;
 using FloatVector = hn::Vec<decltype(kFloats)>;
 using WordVector = hn::Vec<decltype(kWords)>;
+using FloatMask = hn::Mask<decltype(kFloats)>;
 constexpr uint32_t kLaneCount = hn::MaxLanes(kFloats);
 constexpr bool kHas32Registers = HWY_TARGET == HWY_AVX3;
 
@@ -60,6 +71,26 @@ HWY_INLINE FloatVector get_odd_values(WordVector pairs) {
   return get_floats(hn::And(pairs, hn::Set(kWords, 0xffff0000U)));
 }
 
+// The kLaneCount bits from `column` on of a bit mask's row.
+HWY_INLINE FloatMask load_mask(const uint8_t* row, size_t column) {
+  uint32_t bits = 0;
+  std::memcpy(&bits, row + column / kMaskColumnsPerByte, divide_rounding_up(kLaneCount, kMaskColumnsPerByte));
+  const uint64_t lane_bits = kLaneCount < kMaskColumnsPerByte ? bits >> column % kMaskColumnsPerByte : bits;
+  return hn::LoadMaskBits(kFloats, reinterpret_cast<const uint8_t*>(&lane_bits));
+}
+
+HWY_INLINE void store_mask(FloatMask mask, uint8_t* row, size_t column) {
+  uint8_t* address = row + column / kMaskColumnsPerByte;
+  if constexpr (kLaneCount >= kMaskColumnsPerByte) {
+    hn::StoreMaskBits(kFloats, mask, address);
+  } else {
+    uint8_t bits[sizeof(uint64_t)];
+    hn::StoreMaskBits(kFloats, mask, bits);
+    const size_t shift = column % kMaskColumnsPerByte;
+    *address = (*address & ~(((1U << kLaneCount) - 1) << shift)) | bits[0] << shift;
+  }
+}
+
 // kCount * kLaneCount consecutive columns.
 template <uint32_t kCount>
 struct Vectors {
@@ -78,6 +109,17 @@ HWY_INLINE void visit_column_groups(size_t column_count, const Body& body) {
     if (column < column_count) {
       body.template operator()<1>(column);
     }
+  }
+}
+
+// Calls body(column_count), with a constant for rows so narrow that a loop over their columns would cost as
+// much as its body.
+template <typename Body>
+HWY_INLINE void visit_column_count(size_t column_count, const Body& body) {
+  if (column_count == 2 * kColumnAlignment) {
+    body(2 * kColumnAlignment);
+  } else {
+    body(column_count);
   }
 }
 
@@ -115,7 +157,7 @@ struct Bfloat16Format {
   }
 
   static HWY_INLINE void store_upper_halves(WordVector words, uint16_t* address) {
-    const auto upper_halves = hn::BitCast(hn::RebindToSigned<decltype(kFloats)>(), hn::ShiftRight<16>(words));
+    const auto upper_halves = hn::BitCast(kIntegers, hn::ShiftRight<16>(words));
     hn::StoreU(hn::DemoteTo(kHalfWords, upper_halves), kHalfWords, address);
   }
 };
@@ -166,6 +208,144 @@ template <typename Format>
 constexpr bool kIsNativeBfloat16 = false;
 #endif
 
+enum class Rounding : uint8_t { kToNearest, kTowardZero };
+
+// Stores codes as bytes, clamped to [0, 255], and records their range before that.
+class CodeWriter {
+ public:
+#ifdef HALOGRAPH_X86
+  static constexpr hn::Repartition<int16_t, decltype(kFloats)> kCodes{};
+#else
+  static constexpr auto kCodes = kIntegers;
+#endif
+  using Codes = hn::Vec<decltype(kCodes)>;
+
+  HWY_INLINE CodeWriter() : minima_(hn::Set(kCodes, UINT8_MAX)), maxima_(hn::Zero(kCodes)) {}
+
+  HWY_INLINE float get_max_distance(int code) const {
+    const Codes codes = hn::Set(kCodes, code);
+    // The lower bound keeps the difference within 16 bits.
+    const Codes below = hn::Sub(codes, hn::Max(minima_, hn::Set(kCodes, INT16_MIN / 2)));
+    const WordVector pairs = hn::BitCast(kWords, hn::Max(hn::Sub(hn::Max(maxima_, codes), codes), below));
+    const WordVector distances = hn::Max(hn::ShiftRight<16>(pairs), hn::And(pairs, hn::Set(kWords, 0xffff)));
+    return static_cast<float>(hn::GetLane(hn::MaxOfLanes(kWords, distances)));
+  }
+
+#ifdef HALOGRAPH_X86
+  template <Rounding kRounding, uint32_t kCount>
+  HWY_INLINE void store_values(const Vectors<kCount>& values, uint8_t* address) {
+    const auto round_part = [&](uint32_t part) HALOGRAPH_INLINE {
+      return kRounding == Rounding::kToNearest ? HALOGRAPH_X86(cvtps_epi32)(values.parts[part].raw)
+                                               : HALOGRAPH_X86(cvttps_epi32)(values.parts[part].raw);
+    };
+    // Packing alternates between its operands in each 128 bits.
+    static constexpr uint32_t kWideOrder[kColumnAlignment] = {0, 4, 8, 12, 1, 5, 9, 13};
+    static constexpr uint32_t kNarrowOrder[kColumnAlignment] = {0, 4, 1, 5};
+    store_words<kCount>({HALOGRAPH_X86(packs_epi32)(round_part(0), round_part(kCount - 1))},
+                        kHas32Registers ? kWideOrder : kNarrowOrder, address);
+  }
+
+  // Stores 2 * kLaneCount codes.
+  HWY_INLINE void store_codes(Codes codes, uint8_t* address) {
+    static constexpr uint32_t kOrder[kColumnAlignment] = {0, 1, 4, 5, 8, 9, 12, 13};
+    store_words<2>(codes, kOrder, address);
+  }
+
+ private:
+  template <uint32_t kCount>
+  HWY_INLINE void store_words(Codes codes, const uint32_t* order, uint8_t* address) {
+    record_range(codes);
+    const WordVector words = hn::TableLookupLanes(
+        WordVector{HALOGRAPH_X86(packus_epi16)(codes.raw, codes.raw)}, hn::SetTableIndices(kWords, order));
+    std::memcpy(address, &words.raw, size_t{kCount} * kLaneCount);
+  }
+#else
+  template <Rounding kRounding, uint32_t kCount>
+  HWY_INLINE void store_values(const Vectors<kCount>& values, uint8_t* address) {
+    constexpr hn::Rebind<uint8_t, decltype(kFloats)> kBytes;
+    for (uint32_t part = 0; part < kCount; ++part) {
+      const FloatVector numbers = hn::IfThenZeroElse(hn::IsNaN(values.parts[part]), values.parts[part]);
+      const Codes codes = hn::NearestInt(kRounding == Rounding::kToNearest ? numbers : hn::Trunc(numbers));
+      record_range(codes);
+      hn::StoreU(hn::DemoteTo(kBytes, codes), kBytes, address + size_t{part} * kLaneCount);
+    }
+  }
+
+ private:
+#endif
+
+  HWY_INLINE void record_range(Codes codes) {
+    minima_ = hn::Min(minima_, codes);
+    maxima_ = hn::Max(maxima_, codes);
+  }
+
+  Codes minima_;
+  Codes maxima_;
+};
+
+// In each lane, an additive recurrence of 16-bit fractions with a random start. Every fraction is uniform,
+// and the errors of consecutive roundings cancel faster than independent ones would.
+class RoundingOffsets {
+ public:
+  static constexpr uint32_t kGoldenRatioFraction = 40503;
+
+  HWY_INLINE explicit RoundingOffsets(uint64_t key)
+      : bits_(hn::Add(hn::Mul(get_lane_indices(), hn::Set(kWords, key >> 32)), hn::Set(kWords, key))) {}
+
+  // Both halves of each word are fractions.
+  HWY_INLINE WordVector draw_fractions() {
+    return bits_ = hn::Add(bits_, hn::Set(kWords, kGoldenRatioFraction * 0x10001));
+  }
+
+  // Multiplies `values` by `factor` and adds offsets in [128, 129), so that truncation yields their kInt8
+  // codes.
+  template <uint32_t kCount>
+  HWY_INLINE Vectors<kCount> add_offsets(Vectors<kCount> values, FloatVector factor) {
+    const WordVector zero_code = get_bits(hn::Set(kFloats, get_zero_code(ElementType::kInt8)));
+    const FloatVector offsets = get_floats(hn::OrAnd(zero_code, hn::Set(kWords, 0xffff), draw_fractions()));
+    HALOGRAPH_UNROLL
+    for (FloatVector& part : values.parts) {
+      part = hn::MulAdd(part, factor, offsets);
+    }
+    return values;
+  }
+
+ private:
+  WordVector bits_;
+};
+
+// Its values are multiples of the matrix's scale, which the caller applies.
+template <ElementType kType>
+struct QuantizedFormat {
+  using Element = uint8_t;
+  static constexpr hn::Rebind<uint8_t, decltype(kFloats)> kCodes{};
+  static constexpr float kZeroCode = get_zero_code(kType);
+
+  static HWY_INLINE FloatVector load_values(const uint8_t* address) {
+    const auto codes = hn::PromoteTo(kIntegers, hn::LoadU(kCodes, address));
+    return add_offset(hn::ConvertTo(kFloats, codes), -kZeroCode);
+  }
+
+  static HWY_INLINE void store_values(FloatVector values, uint8_t* address) {
+    CodeWriter().store_values<Rounding::kToNearest, 1>({{add_offset(values, kZeroCode)}}, address);
+  }
+
+  static HWY_INLINE void store_pair(const Vectors<2>& values, uint8_t* address) {
+    CodeWriter().store_values<Rounding::kToNearest, 2>(
+        {{add_offset(values.parts[0], kZeroCode), add_offset(values.parts[1], kZeroCode)}}, address);
+  }
+
+  static HWY_INLINE FloatVector add_offset(FloatVector values, float offset) {
+    return offset == 0 ? values : hn::Add(values, hn::Set(kFloats, offset));
+  }
+};
+
+using Uint8Format = QuantizedFormat<ElementType::kUint8>;
+using Int8Format = QuantizedFormat<ElementType::kInt8>;
+
+template <typename Format>
+constexpr bool kIsQuantized = sizeof(typename Format::Element) == 1;
+
 template <typename Format, uint32_t kCount>
 HWY_INLINE Vectors<kCount> load_vectors(const typename Format::Element* address) {
   if constexpr (kCount == 1) {
@@ -179,7 +359,7 @@ HWY_INLINE Vectors<kCount> load_vectors(const typename Format::Element* address)
 
 template <typename Format, uint32_t kCount>
 HWY_INLINE void store_vectors(const Vectors<kCount>& values, typename Format::Element* address) {
-  if constexpr (kCount == 2 && kIsNativeBfloat16<Format>) {
+  if constexpr (kCount == 2 && (kIsNativeBfloat16<Format> || kIsQuantized<Format>)) {
     Format::store_pair(values, address);
   } else {
     HALOGRAPH_UNROLL
@@ -189,18 +369,31 @@ HWY_INLINE void store_vectors(const Vectors<kCount>& values, typename Format::El
   }
 }
 
-// Calls body(format) with the format of `type`.
+// Calls body(format) with the format of `type`, which is fp32 or bf16.
 template <typename EmulatedFormat = Bfloat16Format, typename Body>
 HWY_INLINE void visit_format(ElementType type, const Body& body) {
   if (type == ElementType::kFloat32) {
     return body(Float32Format());
   }
+  check_invariant(type == ElementType::kBfloat16, "a floating-point kernel receives no quantized rows");
 #if HWY_TARGET == HWY_AVX3
   if (get_instruction_set() == InstructionSet::kAvx512Bf16) {
     return body(NativeBfloat16Format());
   }
 #endif
   body(EmulatedFormat());
+}
+
+// The same for every element type.
+template <typename EmulatedFormat = Bfloat16Format, typename Body>
+HWY_INLINE void visit_any_format(ElementType type, const Body& body) {
+  if (type == ElementType::kUint8) {
+    body(Uint8Format());
+  } else if (type == ElementType::kInt8) {
+    body(Int8Format());
+  } else {
+    visit_format<EmulatedFormat>(type, body);
+  }
 }
 
 // Interleaves the lanes of `even` and `odd`. Afterwards `even` holds the first half of the sequence.

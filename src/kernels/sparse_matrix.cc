@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "common/numa.h"
+#include "kernels/prefetch.h"
 
 namespace halograph {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 using Slice = SparseMatrix::Slice;
 
 constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
-constexpr uint32_t kMaxTileRowCount = 256;
+constexpr uint32_t kMaxTileRowCount = SparseMatrix::kMaxTileRowCount;
 // The fixed cost of a slice, in units of one entry.
 constexpr EdgeIndex kSliceCost = 32;
 // A source row is assumed to stay in the cache for this many tiles.
@@ -58,7 +59,8 @@ void plan_slices(const CsrMatrix& matrix, RowRange rows, const AddSlice& add_sli
       separate_cost += (group[slot] >> 8) + kSliceCost;
       shared_slice.rows[slot] = static_cast<uint8_t>(group[slot]);
     }
-    if (group.size() == kSlotCount && max_degree * kSlotCount + kSliceCost <= separate_cost) {
+    if (group.size() == kSlotCount && max_degree <= SparseMatrix::kMaxSharedLength &&
+        max_degree * kSlotCount + kSliceCost <= separate_cost) {
       add_slice(shared_slice);
       continue;
     }
@@ -166,6 +168,11 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
                            uint32_t tile_row_count, ThreadPool& pool)
     : rows_(rows), column_count_(column_count), tile_row_count_(tile_row_count) {
   check_invariant(tile_row_count <= kMaxTileRowCount, "tile_row_count <= 256");
+  if (column_count > UINT32_MAX / kEntriesPerColumn) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "a partition has {} rows, expected at most {}; use more workers", column_count,
+                UINT32_MAX / kEntriesPerColumn);
+  }
   const size_t tile_count = divide_rounding_up(rows.get_row_count(), tile_row_count);
   tile_offsets_.resize(tile_count + 1);
   pool.run_tasks(tile_count, [&](size_t tile_index, int /*thread_index*/) {
@@ -213,8 +220,8 @@ std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matri
     columns.resize(std::max(columns.size(), entry_count));
     size_t count = 0;
     for (EdgeIndex entry = matrix.offsets[rows.begin]; entry < end; ++entry) {
-      columns[count] = matrix.columns[entry];
-      uint16_t& expiry_tile = expiry_tiles[columns[count] % kMaxTrackedColumnCount];
+      columns[count] = matrix.columns[entry] * kEntriesPerColumn;
+      uint16_t& expiry_tile = expiry_tiles[matrix.columns[entry] % kMaxTrackedColumnCount];
       count += static_cast<uint16_t>(expiry_tile - tile_index - 1) >= kCachedTileCount ? 1 : 0;
       expiry_tile = tile_index + kCachedTileCount;
     }
@@ -231,7 +238,12 @@ void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
   TileOffsets position = tile_offsets_[tile_index];
   plan_slices(matrix, rows, [&](const Slice& slice) {
     slices_[position.slice++] = slice;
-    fill_slice(matrix, matrix.columns, rows.begin, slice, column_count_, columns_.data() + position.entry);
+    const std::span entries = std::span(columns_).subspan(position.entry, size_t{slice.length} * kSlotCount);
+    fill_slice(matrix, matrix.columns, rows.begin, slice, column_count_, entries.data());
+#pragma omp simd
+    for (size_t index = 0; index < entries.size(); ++index) {
+      entries[index] *= kEntriesPerColumn;
+    }
     if (!weights_.empty()) {
       fill_slice(matrix, matrix.weights, rows.begin, slice, 0.0F, weights_.data() + position.entry);
     }
@@ -239,10 +251,29 @@ void SparseMatrix::fill_tile(const CsrMatrix& matrix, size_t tile_index) {
   });
 }
 
-SparseMatrix::TileEntries SparseMatrix::get_tile_entries(size_t tile_index) const {
+bool SparseMatrix::has_long_row(RowRange tile_rows) const {
+  const Slice& longest = slices_[tile_offsets_[get_tile_index(tile_rows) + 1].slice - 1];
+  return longest.is_single_row && longest.length > kMaxSharedLength / kSlotCount;
+}
+
+SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, const MatrixView& source,
+                                                         const MatrixView& output) const {
+  const size_t tile_index = get_tile_index(tile_rows);
+  const RowRange expected_rows = get_tile_rows(rows_, tile_row_count_, tile_index);
+  check_invariant(tile_index + 1 < tile_offsets_.size() && tile_rows.begin == expected_rows.begin &&
+                      output.row_count == expected_rows.get_row_count() &&
+                      source.row_count == column_count_ &&
+                      (output.type == ElementType::kFloat32 || output.type == source.type) &&
+                      source.column_count == output.column_count,
+                  "the operands of multiply_tile match a tile of the sparse matrix");
   const TileOffsets& begin = tile_offsets_[tile_index];
   const TileOffsets& end = tile_offsets_[tile_index + 1];
   const TileOffsets& next_end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];
+  const TileOffsets& later_end = tile_offsets_[std::min(tile_index + 3, tile_offsets_.size() - 1)];
+  prefetch_values(std::span(tile_offsets_), tile_index + 6, 1);
+  prefetch_values(std::span(slices_), end.slice, next_end.slice - end.slice);
+  prefetch_values(std::span(uncached_columns_), next_end.uncached_column,
+                  later_end.uncached_column - next_end.uncached_column);
   TileEntries tile{std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
                    columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
   if (begin.uncached_column == end.uncached_column) {

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "kernels/quantization.h"
 #include "kernels/rows.h"
 
 namespace halograph {
 namespace {
 
-const float* get_scales(const LargeVector<float>& scales, uint32_t first_destination) {
-  return scales.empty() ? nullptr : scales.data() + first_destination;
+// Also prefetches those of the following destinations.
+const float* get_scales(const LargeVector<float>& scales, RowRange destinations) {
+  prefetch_values(std::span(scales), destinations.end, destinations.get_row_count());
+  return scales.empty() ? nullptr : scales.data() + destinations.begin;
 }
 
 }  // namespace
@@ -43,7 +46,7 @@ Aggregation::Aggregation(const ModelContext& context, CsrMatrix edges, LargeVect
 }
 
 void Aggregation::aggregate_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
-  edges_.multiply_tile(tile.get_rows(), sources, get_scales(scales_, tile.get_rows().begin), output);
+  edges_.multiply_tile(tile.get_rows(), sources, get_scales(scales_, tile.get_rows()), output);
 }
 
 MatrixView Aggregation::select_own_rows(const Tile& tile, const Matrix& sources,
@@ -51,25 +54,35 @@ MatrixView Aggregation::select_own_rows(const Tile& tile, const Matrix& sources,
   if (destination_count_ == context_.owned_count) {
     return sources.get_rows(tile.get_rows());
   }
-  copy_own_rows(tile, sources, buffer);
-  return buffer;
+  return copy_own_rows(tile, sources, buffer);
 }
 
-void Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const {
+MatrixView Aggregation::copy_own_rows(const Tile& tile, const Matrix& sources, MatrixView output) const {
+  tile.prefetch_next_values(context_.training_rows);
   copy_rows(sources.get_view(), output, {.source_rows = &context_.training_rows[tile.get_rows().begin]});
+  output.scale = sources.get_view().scale;
+  return output;
 }
 
-void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient,
-                                 const Matrix& scaled_gradients) const {
-  copy_rows(gradient, scaled_gradients.get_rows(tile.get_rows()),
-            {.row_scales = get_scales(scales_, tile.get_rows().begin)});
+void Aggregation::store_gradient(const Tile& tile, const MatrixView& gradient, uint64_t rounding_key,
+                                 RowStore& scaled_gradients) const {
+  scaled_gradients.store_gradient(tile, gradient, get_scales(scales_, tile.get_rows()), rounding_key);
 }
 
 void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients,
                                      const MatrixView& output) const {
-  const bool is_owned = tile.get_rows().begin < context_.owned_count;
-  (is_owned ? owned_transpose_ : halo_transpose_)
-      .multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
+  get_transpose(tile).multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
+}
+
+float Aggregation::aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients,
+                                                uint64_t rounding_key, const MatrixView& output) const {
+  return get_transpose(tile).multiply_gradient_tile(tile.get_rows(), scaled_gradients, rounding_key, output);
+}
+
+float Aggregation::load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
+                                               uint64_t rounding_key, const MatrixView& output) const {
+  return requantize_rows(scaled_gradients.get_rows(tile.get_rows()),
+                         get_scales(inverse_scales_, tile.get_rows()), rounding_key, output);
 }
 
 void Aggregation::load_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
@@ -81,11 +94,16 @@ void Aggregation::load_own_gradient(const Tile& tile, const Matrix& scaled_gradi
     destinations = {tile_destinations_[tile_index], tile_destinations_[tile_index + 1]};
     options.destination_rows = context_.training_rows.data() + destinations.begin;
     options.first_destination_row = tile.get_rows().begin;
+    const RowRange next{destinations.end,
+                        tile_destinations_[std::min(tile_index + 2, tile_destinations_.size() - 1)]};
+    const MatrixView next_rows = scaled_gradients.get_rows(next);
+    prefetch_values(context_.training_rows, next.begin, next.get_row_count());
+    prefetch_values(next_rows.get_bytes(), 0, next_rows.get_bytes().size());
     if (!accumulate) {
       fill_with_zeros(output);
     }
   }
-  options.row_scales = get_scales(inverse_scales_, destinations.begin);
+  options.row_scales = get_scales(inverse_scales_, destinations);
   if (destinations.get_row_count() > 0) {
     copy_rows(scaled_gradients.get_rows(destinations), output, options);
   }

@@ -8,6 +8,7 @@
 
 #include "kernels/sparse_matrix.h"
 #include "model/layer.h"
+#include "model/row_store.h"
 
 namespace halograph {
 
@@ -30,11 +31,12 @@ class Aggregation {
   // For a destination tile: the destinations' own rows of `sources`. `buffer` receives them unless they are
   // consecutive.
   MatrixView select_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& buffer) const;
-  // The same for training rows, always into `output`.
-  void copy_own_rows(const Tile& tile, const Matrix& sources, const MatrixView& output) const;
+  // The same for training rows, always into `output`, which it returns with the scale of `sources`.
+  MatrixView copy_own_rows(const Tile& tile, const Matrix& sources, MatrixView output) const;
 
   // For a destination tile: stores `gradient`, multiplied by the scales, in `scaled_gradients`.
-  void store_gradient(const Tile& tile, const MatrixView& gradient, const Matrix& scaled_gradients) const;
+  void store_gradient(const Tile& tile, const MatrixView& gradient, uint64_t rounding_key,
+                      RowStore& scaled_gradients) const;
   // For a source tile: output = transpose(A) * gradients.
   void aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output) const;
   // For an owned source tile: writes or adds each row's own gradient, which is zero unless it is a
@@ -42,7 +44,21 @@ class Aggregation {
   void load_own_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output,
                          bool accumulate) const;
 
+  // Whether a source of the tile has so many destinations that its gradient may be far larger than the
+  // others.
+  bool has_hub(const Tile& tile) const { return get_transpose(tile).has_long_row(tile.get_rows()); }
+  // aggregate_gradient and load_own_gradient for a kInt8 `output`; see SparseMatrix::multiply_gradient_tile.
+  // Every owned row must be a destination.
+  float aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
+                                     const MatrixView& output) const;
+  float load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
+                                    const MatrixView& output) const;
+
  private:
+  const SparseMatrix& get_transpose(const Tile& tile) const {
+    return tile.get_rows().begin < context_.owned_count ? owned_transpose_ : halo_transpose_;
+  }
+
   const ModelContext& context_;
   bool has_training_rows_;
   uint32_t destination_count_;

@@ -64,9 +64,9 @@ class Boundary {
   virtual void write_halo_gradients(int point, const RowTile& halo_tile) = 0;
   virtual void send_gradients(int point) = 0;
   virtual void wait_for_gradients(int point) = 0;
-  // Adds nothing to an element that is +0 in `activations`, which has the tile's shape or is null. That is
-  // the ReLU's derivative, applied to the few rows that have remote readers.
-  virtual void add_remote_gradients(int point, const RowTile& owned_tile, const MatrixView* activations) = 0;
+  // Adds only to the elements in `active_mask`, a bit mask of the tile, unless that is null. That is the
+  // ReLU's derivative, applied to the few rows that have remote readers.
+  virtual void add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) = 0;
 };
 
 // Collective operations for values that never change, such as input features and degrees. Every partition

@@ -2,29 +2,50 @@
 // position in the model; journal/kernels.md has the figures.
 #include "model/convolution.h"
 
+#include <algorithm>
 #include <array>
+#include <bit>
+#include <cmath>
 #include <optional>
 
+#include "common/random.h"
+#include "kernels/quantization.h"
 #include "kernels/rows.h"
 #include "model/aggregation.h"
 #include "model/architecture.h"
+#include "model/edges.h"
+#include "model/quantized_features.h"
 #include "model/sparse_convolution.h"
 
 namespace halograph {
 namespace {
 
+// What the layers of one factory share.
+struct ConvolutionContext {
+  const ModelContext& model;
+  ConvolutionKeys keys;
+  bool is_quantized = false;
+  // If so, the factor by which an aggregate can exceed the largest of its sources.
+  float max_gain = 1;
+};
+
+// The stochastic roundings of one layer, each with its own random numbers.
+enum class RoundedRows : uint8_t { kOutputGradient, kStoredGradient, kStoredOwnGradient, kMessageGradient };
+
 class Convolution : public Layer {
  public:
-  Convolution(const ModelContext& context, const ConvolutionKeys& keys, const LayerOptions& options,
-              const Aggregation& aggregation)
-      : context_(context),
+  Convolution(const ConvolutionContext& context, const LayerOptions& options, const Aggregation& aggregation)
+      : context_(context.model),
+        layer_index_(options.index),
+        is_quantized_(context.is_quantized),
+        max_gain_(context.max_gain),
         input_(*options.input),
         aggregation_(aggregation),
-        neighbor_weight_(get_linear(keys.neighbor_weight, options)),
-        self_weight_(keys.self_weight.empty() ? nullptr : &get_linear(keys.self_weight, options)),
-        bias_(context.parameters.get_vector(format_layer_key(options.index, keys.bias))),
-        type_(context.element_type),
-        product_type_(get_product_type(type_)),
+        neighbor_weight_(get_linear(context.keys.neighbor_weight)),
+        self_weight_(context.keys.self_weight.empty() ? nullptr : &get_linear(context.keys.self_weight)),
+        bias_(context_.parameters.get_vector(format_layer_key(options.index, context.keys.bias))),
+        product_type_(get_product_type(input_.get_view().type)),
+        gradient_type_(is_quantized_ ? ElementType::kInt8 : context_.element_type),
         input_width_(neighbor_weight_.layout.shape[1]),
         output_width_(neighbor_weight_.layout.shape[0]) {}
 
@@ -38,10 +59,37 @@ class Convolution : public Layer {
     multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, {.bias = bias_.values.data()});
   }
 
-  // The derivative of transform_rows with respect to the weights. `gradient` has the product type.
+  // Writes the tile's aggregate of the input to `output`, and returns that with its scale.
+  MatrixView aggregate_input(const Tile& tile, MatrixView output) const {
+    output.scale = input_.get_view().scale * max_gain_;
+    aggregation_.aggregate_rows(tile, input_, output);
+    return output;
+  }
+
+  uint64_t make_rounding_key(const Tile& tile, RoundedRows rows) const {
+    return hash_keys(context_.spec.config.seed, context_.training_step.value_or(0), layer_index_, rows,
+                     context_.input_node_ids[0], tile.get_rows().begin);
+  }
+
+  // Converts the fp32 `gradient` into `operand`, and returns that with its scale.
+  MatrixView quantize_gradient(const Tile& tile, const MatrixView& gradient, RoundedRows rows,
+                               MatrixView operand) const {
+    operand.scale = compute_scale(find_value_range(gradient).max_magnitude, get_max_right_operand());
+    quantize_rows(gradient, nullptr, make_rounding_key(tile, rows), operand);
+    return operand;
+  }
+
+  // The fp32 `gradient` of the output as an operand of products.
+  MatrixView convert_gradient(Tile& tile, const MatrixView& gradient) const {
+    return is_quantized_ ? quantize_gradient(tile, gradient, RoundedRows::kOutputGradient,
+                                             tile.allocate_rows(gradient_type_, output_width_))
+                         : tile.convert_rows(gradient, product_type_);
+  }
+
+  // The derivative of transform_rows with respect to the weights. `gradient` comes from convert_gradient.
   void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
                             const MatrixView& own_rows) {
-    const PackedMatrix packed_gradient = tile.pack_operand(gradient);
+    const PackedMatrix packed_gradient = tile.pack_operand(gradient, OperandSide::kRight);
     neighbor_weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(aggregate));
     if (self_weight_ != nullptr) {
       self_weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
@@ -49,28 +97,40 @@ class Convolution : public Layer {
   }
 
   const ModelContext& context_;
+  int layer_index_;
+  bool is_quantized_;
+  float max_gain_;
   const Matrix& input_;
   const Aggregation& aggregation_;
   LinearParameter& neighbor_weight_;
   LinearParameter* self_weight_;
   VectorParameter& bias_;
-  ElementType type_;          // of stored rows
-  ElementType product_type_;  // of rows that only a product reads
+  ElementType product_type_;   // of input rows that only a product reads
+  ElementType gradient_type_;  // of stored gradients
   uint32_t input_width_;
   uint32_t output_width_;
 
  private:
-  LinearParameter& get_linear(std::string_view name, const LayerOptions& options) const {
-    return context_.parameters.get_linear(format_layer_key(options.index, name), options.index > 0);
+  LinearParameter& get_linear(std::string_view name) const {
+    return context_.parameters.get_linear(format_layer_key(layer_index_, name), layer_index_ > 0,
+                                          is_quantized_);
   }
 };
 
 // The first layer. The aggregate of the features never changes, so a step reads no edges.
 class InputConvolution final : public Convolution {
  public:
-  InputConvolution(const ModelContext& context, const ConvolutionKeys& keys, const LayerOptions& options,
+  InputConvolution(const ConvolutionContext& context, const LayerOptions& options,
                    const Aggregation& aggregation, const Matrix& aggregate)
-      : Convolution(context, keys, options, aggregation), aggregate_(aggregate) {}
+      : Convolution(context, options, aggregation), aggregate_(aggregate) {}
+
+  // For quantized inputs. The scales must outlive the layer.
+  void set_column_scales(std::span<const float> aggregate_scales, std::span<const float> feature_scales) {
+    neighbor_weight_.input_scales = aggregate_scales;
+    if (self_weight_ != nullptr) {
+      self_weight_->input_scales = feature_scales;
+    }
+  }
 
   bool is_input_precomputed() const override { return true; }
 
@@ -81,7 +141,7 @@ class InputConvolution final : public Convolution {
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    const MatrixView converted_gradient = tile.convert_rows(gradient, product_type_);
+    const MatrixView converted_gradient = convert_gradient(tile, gradient);
     prefetch_inputs(tile);
     const MatrixView aggregate = select_rows(tile, aggregate_);
     const MatrixView own_rows = select_rows(tile, input_);
@@ -111,22 +171,23 @@ class InputConvolution final : public Convolution {
 // The forward pass aggregates the input or, with `transforms_first`, its product with the neighbor weight.
 class SourceSideConvolution final : public Convolution {
  public:
-  SourceSideConvolution(const ModelContext& context, const ConvolutionKeys& keys, const LayerOptions& options,
+  SourceSideConvolution(const ConvolutionContext& context, const LayerOptions& options,
                         const Aggregation& aggregation, bool transforms_first)
-      : Convolution(context, keys, options, aggregation),
+      : Convolution(context, options, aggregation),
         transforms_first_(transforms_first),
-        messages_(type_, transforms_first ? input_.get_view().row_count : 0, output_width_),
-        own_storage_(type_, options.reusable_output ? 0 : aggregation.get_gradient_row_count(),
-                     output_width_),
-        gradients_(options.reusable_output ? *options.reusable_output : own_storage_) {}
+        messages_(context_.element_type, transforms_first ? input_.get_view().row_count : 0, output_width_),
+        gradients_(options.reusable_output
+                       ? options.reusable_output->share_memory(gradient_type_)
+                       : Matrix(gradient_type_, aggregation.get_gradient_row_count(), output_width_),
+                   context_.scheduler) {}
 
   uint32_t get_message_width() const override { return transforms_first_ ? output_width_ : 0; }
   MatrixView get_messages() const override { return messages_.get_view(); }
 
-  void compute_messages(Tile tile) override {
+  void compute_messages(Tile tile, const MatrixView& input_rows) override {
     if (transforms_first_) {
       const MatrixView product = tile.allocate_rows(ElementType::kFloat32, output_width_);
-      multiply_rows(input_.get_rows(tile.get_rows()), neighbor_weight_.get_forward(tile), product);
+      multiply_rows(input_rows, neighbor_weight_.get_forward(tile), product);
       copy_rows(product, messages_.get_rows(tile.get_rows()));
     }
   }
@@ -142,37 +203,38 @@ class SourceSideConvolution final : public Convolution {
       multiply_rows({&term, self_weight_ ? 1U : 0U}, output,
                     {.bias = bias_.values.data(), .accumulate = true});
     } else {
-      const MatrixView aggregate = tile.allocate_rows(product_type_, input_width_);
-      aggregation_.aggregate_rows(tile, input_, aggregate);
+      const MatrixView aggregate = aggregate_input(tile, tile.allocate_rows(product_type_, input_width_));
       transform_rows(tile, aggregate, own_rows, output);
     }
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    aggregation_.store_gradient(tile, gradient, gradients_);
+    aggregation_.store_gradient(tile, gradient, make_rounding_key(tile, RoundedRows::kStoredGradient),
+                                gradients_);
+  }
+
+  void finish_output_gradient() override {
+    gradients_.finish_pass();
+    magnitudes_.assign(context_.scheduler.get_chunk_count(), {});
   }
 
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
-    aggregation_.aggregate_gradient(tile, gradients_, gradient);
+    aggregation_.aggregate_gradient(tile, gradients_.get_matrix(), gradient);
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
-    const MatrixView message_gradient = tile.allocate_rows(product_type_, output_width_);
-    aggregation_.aggregate_gradient(tile, gradients_, message_gradient);
-    if (gradients.remote_messages) {
-      copy_rows(*gradients.remote_messages, message_gradient, {.accumulate = true});
-    }
+    const MatrixView message_gradient = compute_message_operand(tile, gradients.remote_messages);
     std::array<ProductTerm, 2> terms = {{{message_gradient, &neighbor_weight_.get_backward(tile)}}};
     const bool has_self_term = self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count;
     if (has_self_term) {
-      terms[1] = {tile.allocate_rows(product_type_, output_width_), &self_weight_->get_backward(tile)};
-      aggregation_.load_own_gradient(tile, gradients_, terms[1].rows, /*accumulate=*/false);
+      terms[1] = {compute_own_operand(tile), &self_weight_->get_backward(tile)};
     }
     const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
-    neighbor_weight_.add_gradient(tile, Tile(tile).pack_operand(message_gradient), input);
+    neighbor_weight_.add_gradient(tile, Tile(tile).pack_operand(message_gradient, OperandSide::kRight),
+                                  input);
     if (has_self_term) {
-      self_weight_->add_gradient(tile, Tile(tile).pack_operand(terms[1].rows), input);
+      self_weight_->add_gradient(tile, Tile(tile).pack_operand(terms[1].rows, OperandSide::kRight), input);
     }
     if (gradients.input) {
       multiply_rows(std::span(terms).first(has_self_term ? 2 : 1), *gradients.input);
@@ -180,62 +242,143 @@ class SourceSideConvolution final : public Convolution {
   }
 
  private:
+  // The largest magnitudes in a chunk's recent operands, in multiples of the stored gradients' scale.
+  struct alignas(kCacheLineBytes) OperandMagnitudes {
+    float message = 0;
+    float own = 0;
+  };
+
+  MatrixView compute_message_operand(Tile& tile, const std::optional<MatrixView>& remote_messages) {
+    const auto write_rows = [&](const MatrixView& rows) {
+      compute_message_gradient(tile, rows);
+      if (remote_messages) {
+        copy_rows(*remote_messages, rows, {.accumulate = true});
+      }
+    };
+    const bool has_codes = is_quantized_ && !remote_messages && !aggregation_.has_hub(tile);
+    return compute_operand(tile, RoundedRows::kMessageGradient, write_rows,
+                           has_codes ? &Aggregation::aggregate_quantized_gradient : nullptr,
+                           magnitudes_[tile.get_chunk_index()].message);
+  }
+
+  MatrixView compute_own_operand(Tile& tile) {
+    const auto write_rows = [&](const MatrixView& rows) {
+      aggregation_.load_own_gradient(tile, gradients_.get_matrix(), rows, /*accumulate=*/false);
+    };
+    const bool has_codes = is_quantized_ && !aggregation_.has_training_rows();
+    return compute_operand(tile, RoundedRows::kOutputGradient, write_rows,
+                           has_codes ? &Aggregation::load_quantized_own_gradient : nullptr,
+                           magnitudes_[tile.get_chunk_index()].own);
+  }
+
+  // Returns the gradient that write_rows(rows) computes, as an operand of products. Unless it is null,
+  // write_codes computes the same without fp32 rows in between, but needs the scale in advance. `magnitude`
+  // predicts that.
+  template <typename WriteRows>
+  MatrixView compute_operand(Tile& tile, RoundedRows rounded_rows, const WriteRows& write_rows,
+                             decltype(&Aggregation::aggregate_quantized_gradient) write_codes,
+                             float& magnitude) const {
+    constexpr float kMargin = 1.25F;
+    constexpr float kDecay = 0.98F;
+    MatrixView operand = tile.allocate_rows(get_product_type(gradient_type_), output_width_);
+    if (!is_quantized_) {
+      write_rows(operand);
+      return operand;
+    }
+    const Matrix& stored = gradients_.get_matrix();
+    const float max_code = get_max_right_operand();
+    magnitude *= kDecay;
+    const auto ratio =
+        static_cast<float>(std::bit_ceil(static_cast<uint32_t>(magnitude * kMargin / max_code) + 1));
+    operand.scale = stored.get_view().scale * ratio;
+    if (write_codes != nullptr && ratio <= SparseMatrix::kMaxScaleRatio && std::isfinite(operand.scale)) {
+      const float largest_code =
+          (aggregation_.*write_codes)(tile, stored, make_rounding_key(tile, rounded_rows), operand);
+      // One outlier does not coarsen many tiles.
+      magnitude = std::max(magnitude, std::min(largest_code, max_code) * ratio);
+      if (largest_code <= max_code) {
+        return operand;
+      }
+    }
+    const MatrixView rows = Tile(tile).allocate_rows(ElementType::kFloat32, output_width_);
+    write_rows(rows);
+    return quantize_gradient(tile, rows, rounded_rows, operand);
+  }
+
   bool transforms_first_;
   Matrix messages_;
-  Matrix own_storage_;
-  const Matrix& gradients_;
+  RowStore gradients_;
+  std::vector<OperandMagnitudes> magnitudes_;  // by chunk
 };
 
 // An output layer with few destinations. All dense products run on the destination side, so the sources
 // only aggregate finished input gradients.
 class DestinationSideConvolution final : public Convolution {
  public:
-  DestinationSideConvolution(const ModelContext& context, const ConvolutionKeys& keys,
-                             const LayerOptions& options, const Aggregation& aggregation)
-      : Convolution(context, keys, options, aggregation),
-        aggregates_(type_, aggregation.get_gradient_row_count(), input_width_),
-        own_rows_(type_, self_weight_ ? aggregation.get_gradient_row_count() : 0, input_width_) {}
+  DestinationSideConvolution(const ConvolutionContext& context, const LayerOptions& options,
+                             const Aggregation& aggregation)
+      : Convolution(context, options, aggregation),
+        aggregates_(input_.get_view().type, aggregation.get_gradient_row_count(), input_width_),
+        own_rows_(input_.get_view().type, self_weight_ ? aggregation.get_gradient_row_count() : 0,
+                  input_width_),
+        aggregate_gradients_(aggregates_.share_memory(gradient_type_), context_.scheduler),
+        own_gradients_(own_rows_.share_memory(gradient_type_), context_.scheduler) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
-    const MatrixView aggregate = aggregates_.get_rows(tile.get_rows());
-    aggregation_.aggregate_rows(tile, input_, aggregate);
+    aggregation_.aggregate_rows(tile, input_, get_aggregate(tile));
     if (self_weight_ != nullptr) {
       aggregation_.copy_own_rows(tile, input_, get_own_rows(tile));
     }
-    transform_rows(tile, aggregate, get_own_rows(tile), output);
+    transform_rows(tile, get_aggregate(tile), get_own_rows(tile), output);
   }
 
   // Replaces the stored aggregates and own rows with their gradients.
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
-    const MatrixView converted_gradient = tile.convert_rows(gradient, product_type_);
-    add_weight_gradients(tile, converted_gradient, aggregates_.get_rows(tile.get_rows()), get_own_rows(tile));
+    const MatrixView converted_gradient = convert_gradient(tile, gradient);
+    add_weight_gradients(tile, converted_gradient, get_aggregate(tile), get_own_rows(tile));
     const MatrixView product = tile.allocate_rows(ElementType::kFloat32, input_width_);
     multiply_rows(converted_gradient, neighbor_weight_.get_backward(tile), product);
-    aggregation_.store_gradient(tile, product, aggregates_);
+    aggregation_.store_gradient(tile, product, make_rounding_key(tile, RoundedRows::kStoredGradient),
+                                aggregate_gradients_);
     if (self_weight_ != nullptr) {
       multiply_rows(converted_gradient, self_weight_->get_backward(tile), product);
-      aggregation_.store_gradient(tile, product, own_rows_);
+      aggregation_.store_gradient(tile, product, make_rounding_key(tile, RoundedRows::kStoredOwnGradient),
+                                  own_gradients_);
     }
+  }
+
+  void finish_output_gradient() override {
+    aggregate_gradients_.finish_pass();
+    own_gradients_.finish_pass();
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     if (!gradients.input) {
       return;
     }
-    aggregation_.aggregate_gradient(tile, aggregates_, *gradients.input);
+    aggregation_.aggregate_gradient(tile, aggregate_gradients_.get_matrix(), *gradients.input);
     if (self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count) {
-      aggregation_.load_own_gradient(tile, own_rows_, *gradients.input, /*accumulate=*/true);
+      aggregation_.load_own_gradient(tile, own_gradients_.get_matrix(), *gradients.input,
+                                     /*accumulate=*/true);
     }
   }
 
  private:
+  MatrixView get_saved_rows(const Tile& tile, const Matrix& matrix, float gain) const {
+    MatrixView rows = matrix.get_rows(tile.get_rows());
+    rows.scale = input_.get_view().scale * gain;
+    return rows;
+  }
+  MatrixView get_aggregate(const Tile& tile) const { return get_saved_rows(tile, aggregates_, max_gain_); }
   MatrixView get_own_rows(const Tile& tile) const {
-    return self_weight_ ? own_rows_.get_rows(tile.get_rows()) : MatrixView();
+    return self_weight_ ? get_saved_rows(tile, own_rows_, 1) : MatrixView();
   }
 
   Matrix aggregates_;
   Matrix own_rows_;
+  RowStore aggregate_gradients_;
+  RowStore own_gradients_;
 };
 
 LargeVector<float> select_scales(const LargeVector<float>& scales, std::span<const LocalRowId> rows) {
@@ -256,48 +399,102 @@ std::optional<Aggregation> make_training_aggregation(const ModelContext& context
                      /*has_training_rows=*/true, /*needs_transpose=*/context.spec.config.layers > 1);
 }
 
+// The largest row sum of A, or nullopt if aggregates would not suit one unsigned scale: if a coefficient is
+// negative, or a few rows, such as hubs under sum aggregation, are much larger than the others.
+std::optional<float> find_max_gain(const CsrMatrix& edges, const LargeVector<float>& row_scales) {
+  constexpr double kMaxRelativeGain = 2;
+  if (std::ranges::any_of(edges.weights, [](float weight) { return weight < 0; })) {
+    return std::nullopt;
+  }
+  float max_gain = 0;
+  double total_gain = 0;
+  double row_count = 0;
+  for (uint32_t row = 0; row < edges.get_row_count(); ++row) {
+    const float gain = compute_weighted_degree(edges, row) * (row_scales.empty() ? 1 : row_scales[row]);
+    max_gain = std::max(max_gain, gain);
+    total_gain += gain;
+    row_count += gain > 0 ? 1 : 0;
+  }
+  if (max_gain * row_count > kMaxRelativeGain * total_gain) {
+    return std::nullopt;
+  }
+  return max_gain > 0 ? max_gain : 1;
+}
+
 class ConvolutionFactory final : public LayerFactory {
  public:
   ConvolutionFactory(const ModelContext& context, ConvolutionKeys keys, CsrMatrix edges,
-                     LargeVector<float> row_scales)
+                     LargeVector<float> row_scales, std::optional<float> max_gain)
       : context_(context),
-        keys_(keys),
+        layer_context_{context, keys},
         training_aggregation_(make_training_aggregation(context, edges, row_scales)),
         aggregation_(context, std::move(edges), std::move(row_scales), /*has_training_rows=*/false,
                      /*needs_transpose=*/context.spec.config.layers > 2 && !context.is_inference_only) {
-    if (!context.is_inference_only) {
-      feature_aggregate_ = Matrix(context.element_type, context.owned_count, context.spec.feature_count);
-      context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
-        aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
-      });
-      sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
-      if (sparse_inputs_) {
-        feature_aggregate_ = Matrix();
-      }
+    if (context.is_inference_only) {
+      return;
+    }
+    feature_aggregate_ = Matrix(context.element_type, context.owned_count, context.spec.feature_count);
+    context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
+      aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
+    });
+    sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
+    if (max_gain && !sparse_inputs_) {
+      quantize_inputs(*max_gain);
+    }
+    if (sparse_inputs_ || has_quantized_inputs()) {
+      feature_aggregate_ = Matrix();
     }
   }
 
+  bool has_quantized_inputs() const override { return layer_context_.is_quantized; }
+
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     const Aggregation& aggregation = options.computes_training_rows ? *training_aggregation_ : aggregation_;
-    if (options.index == 0 && sparse_inputs_) {
-      return make_sparse_convolution(context_, keys_, options, *sparse_inputs_);
-    }
     if (options.index == 0 && !context_.is_inference_only) {
-      return std::make_unique<InputConvolution>(context_, keys_, options, aggregation, feature_aggregate_);
+      return make_first_layer(options, aggregation);
     }
     const std::vector<int64_t>& shape =
-        context_.parameters.get_linear(format_layer_key(options.index, keys_.neighbor_weight), true)
-            .layout.shape;
+        context_.parameters.find_layout(format_layer_key(options.index, layer_context_.keys.neighbor_weight))
+            .shape;
     const bool is_narrowing = shape[0] < shape[1];
     const bool transforms_first = (is_narrowing && options.can_exchange_messages) ||
                                   is_transforming_first_cheaper(aggregation, shape[1], shape[0]);
     if (options.computes_training_rows && !transforms_first) {
-      return std::make_unique<DestinationSideConvolution>(context_, keys_, options, aggregation);
+      return std::make_unique<DestinationSideConvolution>(layer_context_, options, aggregation);
     }
-    return std::make_unique<SourceSideConvolution>(context_, keys_, options, aggregation, transforms_first);
+    return std::make_unique<SourceSideConvolution>(layer_context_, options, aggregation, transforms_first);
   }
 
  private:
+  // Outliers among the features would also be outliers among the activations, so they exclude every layer.
+  void quantize_inputs(float max_gain) {
+    const LocalRowId own_row_count = layer_context_.keys.self_weight.empty() ? 0 : context_.owned_count;
+    auto features = quantize_features(context_.features.get_rows({0, own_row_count}), context_.scheduler);
+    auto aggregate =
+        features ? quantize_features(feature_aggregate_.get_view(), context_.scheduler) : std::nullopt;
+    if (features && aggregate) {
+      quantized_features_ = std::move(*features);
+      quantized_aggregate_ = std::move(*aggregate);
+      layer_context_.is_quantized = true;
+      layer_context_.max_gain = max_gain;
+    }
+  }
+
+  std::unique_ptr<Layer> make_first_layer(LayerOptions options, const Aggregation& aggregation) {
+    const ConvolutionKeys& keys = layer_context_.keys;
+    if (sparse_inputs_) {
+      return make_sparse_convolution(context_, keys, options, *sparse_inputs_);
+    }
+    if (!has_quantized_inputs()) {
+      return std::make_unique<InputConvolution>(layer_context_, options, aggregation, feature_aggregate_);
+    }
+    options.input = &quantized_features_.rows;
+    auto layer =
+        std::make_unique<InputConvolution>(layer_context_, options, aggregation, quantized_aggregate_.rows);
+    layer->set_column_scales(quantized_aggregate_.column_scales, quantized_features_.column_scales);
+    return layer;
+  }
+
   // Transforming first shrinks the aggregated rows, but multiplies every source instead of every destination.
   bool is_transforming_first_cheaper(const Aggregation& aggregation, uint32_t input_width,
                                      uint32_t output_width) const {
@@ -313,18 +510,24 @@ class ConvolutionFactory final : public LayerFactory {
   }
 
   const ModelContext& context_;
-  ConvolutionKeys keys_;
+  ConvolutionContext layer_context_;
   std::optional<Aggregation> training_aggregation_;
   Aggregation aggregation_;
   Matrix feature_aggregate_;
   std::optional<SparseConvolutionInputs> sparse_inputs_;
+  QuantizedFeatures quantized_features_;
+  QuantizedFeatures quantized_aggregate_;
 };
 
 }  // namespace
 
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
                                                        CsrMatrix edges, LargeVector<float> row_scales) {
-  return std::make_unique<ConvolutionFactory>(context, keys, std::move(edges), std::move(row_scales));
+  const std::optional<float> max_gain = context.spec.config.precision == "int8" && !context.is_inference_only
+                                            ? find_max_gain(edges, row_scales)
+                                            : std::nullopt;
+  return std::make_unique<ConvolutionFactory>(context, keys, std::move(edges), std::move(row_scales),
+                                              max_gain);
 }
 
 }  // namespace halograph

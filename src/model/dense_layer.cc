@@ -52,7 +52,7 @@ class DenseLayer final : public LayerDecorator {
     const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
     weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(activations));
     multiply_rows(converted_gradient, weight_.get_backward(tile), input_gradient);
-    apply_derivative(Derivative::kReluAndDropout, make_dropout(), activations, input_gradient);
+    apply_activation_derivative(make_dropout(), activations, input_gradient);
   }
 
   int layer_index_;

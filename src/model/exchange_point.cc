@@ -26,14 +26,21 @@ void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, Lar
   }
 }
 
+HiddenRows::HiddenRows(const ModelContext& context, ElementType type)
+    : activations(Matrix(type, context.owned_count + context.halo_count, context.spec.config.hidden),
+                  context.scheduler),
+      active_mask(context.owned_count *
+                  (pad_column_count(context.spec.config.hidden) / kMaskColumnsPerByte)) {}
+
 ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin,
-                             Boundary& boundary, Layer& producer, Layer& consumer, const Matrix& activations)
+                             Boundary& boundary, Layer& producer, Layer& consumer, HiddenRows& hidden_rows)
     : context_(context),
       point_(point),
       boundary_(boundary),
       producer_(producer),
       consumer_(consumer),
-      activations_(activations),
+      activations_(hidden_rows.activations),
+      active_mask_(hidden_rows.active_mask),
       dropout_(context.training_step ? make_hidden_dropout(context.spec, *context.training_step, point)
                                      : Dropout()),
       hidden_width_(context.spec.config.hidden),
@@ -59,6 +66,16 @@ MatrixView ExchangePoint::allocate_exchanged_rows(Tile& tile) const {
   return tile.allocate_rows(ElementType::kFloat32, has_messages() ? message_width_ : hidden_width_);
 }
 
+bool ExchangePoint::needs_active_mask(RowRange rows) const {
+  return context_.training_step && rows.begin < boundary_rows_.end && !has_messages();
+}
+
+uint8_t* ExchangePoint::get_active_mask(const Tile& tile) const {
+  const size_t row_bytes = pad_column_count(hidden_width_) / kMaskColumnsPerByte;
+  prefetch_values(active_mask_, tile.get_rows().end * row_bytes, tile.get_row_count() * row_bytes);
+  return &active_mask_[tile.get_rows().begin * row_bytes];
+}
+
 void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
   const auto compute_tile = [&](const Tile& tile) { compute_owned_tile(tile, embeddings); };
   context_.scheduler.run_tiles(boundary_rows_, compute_tile);
@@ -66,23 +83,27 @@ void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
   context_.scheduler.run_tiles(interior_rows_, compute_tile);
   boundary_.wait_for_embeddings(point_);
   context_.scheduler.run_tiles(halo_rows_, [&](const Tile& tile) { read_halo_tile(tile); });
+  activations_.finish_pass();
 }
 
 void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const {
   const RowRange rows = tile.get_rows();
   const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
-  tile.prefetch_next_rows(activations_);
+  tile.prefetch_next_rows(activations_.get_matrix());
+  tile.prefetch_next_values(context_.input_node_ids);
   producer_.compute_output(tile, values);
   const bool has_remote_readers = rows.begin < boundary_rows_.end;
   if (has_remote_readers && !has_messages()) {
     boundary_.write_embeddings(point_, make_row_tile(rows, values));
   }
-  apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin], activations_.get_rows(rows));
+  const MatrixView activations =
+      activations_.store_activations(tile, values, dropout_, &context_.input_node_ids[rows.begin],
+                                     needs_active_mask(rows) ? get_active_mask(tile) : nullptr);
   if (embeddings != nullptr) {
-    export_rows(tile.convert_rows(activations_.get_rows(rows), ElementType::kFloat32), rows.begin,
-                hidden_width_, *embeddings);
+    export_rows(tile.convert_rows(activations, ElementType::kFloat32), rows.begin, hidden_width_,
+                *embeddings);
   }
-  consumer_.compute_messages(tile);
+  consumer_.compute_messages(tile, activations);
   if (has_remote_readers && has_messages()) {
     const MatrixView messages = allocate_exchanged_rows(tile);
     copy_rows(consumer_.get_messages().get_rows(rows), messages);
@@ -93,19 +114,23 @@ void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings
 void ExchangePoint::read_halo_tile(Tile tile) const {
   const RowRange rows = tile.get_rows();
   const MatrixView values = allocate_exchanged_rows(tile);
+  tile.prefetch_next_values(context_.input_node_ids);
+  if (!has_messages()) {
+    tile.prefetch_next_rows(activations_.get_matrix());
+  }
   boundary_.read_halo_embeddings(point_, make_row_tile(rows, values));
   if (has_messages()) {
     copy_rows(values, consumer_.get_messages().get_rows(rows));
   } else {
-    // Only the owner knows where the ReLU is active now, so a halo row records the whole dropout mask.
-    apply_relu_and_dropout(values, dropout_, &context_.input_node_ids[rows.begin],
-                           activations_.get_rows(rows), ZeroPriority::kDropped);
-    consumer_.compute_messages(tile);
+    consumer_.compute_messages(
+        tile, activations_.store_activations(tile, values, dropout_, &context_.input_node_ids[rows.begin],
+                                             nullptr));
   }
 }
 
 void ExchangePoint::run_backward_pass() const {
   TileScheduler& scheduler = context_.scheduler;
+  consumer_.finish_output_gradient();
   const std::vector<RowRange> required_rows = boundary_.get_required_gradient_rows(point_);
   std::vector<RowRange> other_tiles = {halo_rows_};
   for (const RowRange rows : required_rows) {
@@ -118,7 +143,7 @@ void ExchangePoint::run_backward_pass() const {
   if (!has_messages()) {
     // The other halo rows still contribute to the consumer's weight gradients.
     const auto add_weight_gradients = [&](const Tile& tile) {
-      tile.prefetch_next_rows(activations_);
+      tile.prefetch_next_rows(activations_.get_matrix());
       consumer_.propagate_gradient(tile, {});
     };
     for (const RowRange tiles : other_tiles) {
@@ -137,9 +162,10 @@ void ExchangePoint::write_halo_gradient(Tile tile, std::span<const RowRange> req
   if (has_messages()) {
     consumer_.compute_message_gradient(tile, gradient);
   } else {
-    tile.prefetch_next_rows(activations_);
+    tile.prefetch_next_rows(activations_.get_matrix());
     consumer_.propagate_gradient(tile, {.input = gradient});
-    apply_derivative(Derivative::kDropout, dropout_, activations_.get_rows(rows), gradient);
+    // Only the owner knows where the ReLU is active now.
+    apply_dropout(gradient, dropout_, &context_.input_node_ids[rows.begin]);
   }
   for (const RowRange required : required_rows) {
     const RowRange sent_rows{std::max(rows.begin, required.begin), std::min(rows.end, required.end)};
@@ -153,7 +179,7 @@ void ExchangePoint::write_halo_gradient(Tile tile, std::span<const RowRange> req
 void ExchangePoint::propagate_owned_tile(Tile tile) const {
   const RowRange rows = tile.get_rows();
   const bool has_remote_readers = rows.begin < boundary_rows_.end;
-  const MatrixView activations = activations_.get_rows(rows);
+  const MatrixView activations = activations_.get_matrix().get_rows(rows);
   const MatrixView gradient = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   Layer::SourceGradients gradients{.input = gradient};
   if (has_remote_readers && has_messages()) {
@@ -161,12 +187,12 @@ void ExchangePoint::propagate_owned_tile(Tile tile) const {
     fill_with_zeros(*gradients.remote_messages);
     boundary_.add_remote_gradients(point_, make_row_tile(rows, *gradients.remote_messages), nullptr);
   }
-  tile.prefetch_next_rows(activations_);
+  tile.prefetch_next_rows(activations_.get_matrix());
   consumer_.propagate_gradient(tile, gradients);
-  apply_derivative(Derivative::kReluAndDropout, dropout_, activations, gradient);
-  if (has_remote_readers && !has_messages()) {
+  apply_activation_derivative(dropout_, activations, gradient);
+  if (needs_active_mask(rows)) {
     // Remote gradients already include the dropout mask.
-    boundary_.add_remote_gradients(point_, make_row_tile(rows, gradient), &activations);
+    boundary_.add_remote_gradients(point_, make_row_tile(rows, gradient), get_active_mask(tile));
   }
   producer_.accept_output_gradient(tile, gradient);
 }

@@ -7,6 +7,7 @@
 #include "kernels/activation.h"
 #include "model/boundary.h"
 #include "model/layer.h"
+#include "model/row_store.h"
 #include "model/tile_scheduler.h"
 
 namespace halograph {
@@ -17,12 +18,21 @@ uint32_t get_exchanged_message_width(const ModelSpec& spec, const Layer& consume
 // Copies fp32 `rows` without their padding to `output`, which has `width` columns, from `first_row` on.
 void export_rows(const MatrixView& rows, LocalRowId first_row, size_t width, LargeVector<float>& output);
 
+// What a hidden layer keeps from the forward pass.
+struct HiddenRows {
+  HiddenRows(const ModelContext& context, ElementType type);
+
+  RowStore activations;  // after dropout
+  // Where the ReLU is active in the owned rows that other partitions read.
+  LargeVector<uint8_t> active_mask;
+};
+
 // The output of `producer`, which is the input of `consumer`, during one step or evaluation.
 class ExchangePoint {
  public:
   // `interior_begin` is that of the LocalGraph. Every reference must outlive the object.
   ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin, Boundary& boundary,
-                Layer& producer, Layer& consumer, const Matrix& activations);
+                Layer& producer, Layer& consumer, HiddenRows& hidden_rows);
 
   // The producer's pass 2 and the consumer's pass 1 (see Layer). Unless `embeddings` is null, it receives the
   // owned rows of the activations.
@@ -36,6 +46,9 @@ class ExchangePoint {
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
   bool has_messages() const { return message_width_ > 0; }
 
+  bool needs_active_mask(RowRange rows) const;
+  // The tile's part of HiddenRows::active_mask. It also prefetches the next tile's.
+  uint8_t* get_active_mask(const Tile& tile) const;
   MatrixView allocate_exchanged_rows(Tile& tile) const;
 
   void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
@@ -48,7 +61,8 @@ class ExchangePoint {
   Boundary& boundary_;
   Layer& producer_;
   Layer& consumer_;
-  const Matrix& activations_;
+  RowStore& activations_;
+  std::span<uint8_t> active_mask_;
   Dropout dropout_;
   uint32_t hidden_width_;
   uint32_t message_width_;

@@ -138,7 +138,7 @@ class AttentionLayer final : public Layer {
         derivatives_(context.element_type, destinations_.get_count(), width_),
         score_gradients_(kFloat32, destinations_.get_count(), heads_.count) {}
 
-  void compute_messages(Tile tile) override {
+  void compute_messages(Tile tile, const MatrixView& /*input_rows*/) override {
     const RowRange rows = tile.get_rows();
     const MatrixView messages = tile.allocate_rows(kFloat32, width_);
     tile.prefetch_next_rows(messages_);

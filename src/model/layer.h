@@ -30,13 +30,17 @@ class Layer {
  public:
   virtual ~Layer() = default;
 
-  // Called once the tile's rows of LayerOptions::input are stored, while they are in the cache.
-  virtual void compute_messages(Tile /*tile*/) {}
+  // Called once the tile's rows of LayerOptions::input are stored, while they are in the cache. Until pass 2,
+  // only `input_rows` has their scale.
+  virtual void compute_messages(Tile /*tile*/, const MatrixView& /*input_rows*/) {}
 
   virtual void compute_output(Tile tile, const MatrixView& output) = 0;
 
   // May overwrite `gradient`.
   virtual void accept_output_gradient(Tile tile, const MatrixView& gradient) = 0;
+
+  // Called by one thread between passes 3 and 4.
+  virtual void finish_output_gradient() {}
 
   struct SourceGradients {
     // To be overwritten with the gradient of the tile's input rows. If absent, only the weights' gradients
@@ -75,7 +79,7 @@ struct LayerOptions {
 // What the layers of one model share. All of it outlives them.
 struct ModelContext {
   const ModelSpec& spec;
-  // Of stored activations and of the operands of matrix products.
+  // Of stored rows and of the operands of matrix products, unless they are quantized: fp32 or bf16.
   ElementType element_type;
   // If set, no training pass will run and no layer has computes_training_rows.
   bool is_inference_only;
@@ -98,6 +102,10 @@ struct ModelContext {
 class LayerFactory {
  public:
   virtual ~LayerFactory() = default;
+
+  // Whether LayerOptions::input of the layers after the first is kUint8 instead of
+  // ModelContext::element_type.
+  virtual bool has_quantized_inputs() const { return false; }
 
   virtual std::unique_ptr<Layer> make_layer(const LayerOptions& options) = 0;
 };

@@ -14,7 +14,10 @@ class LayerDecorator : public Layer {
   LayerDecorator(const ModelContext& context, const LayerOptions& options, std::unique_ptr<Layer> inner)
       : context_(context), destinations_(context, options.computes_training_rows), inner_(std::move(inner)) {}
 
-  void compute_messages(Tile tile) override { inner_->compute_messages(tile); }
+  void compute_messages(Tile tile, const MatrixView& input_rows) override {
+    inner_->compute_messages(tile, input_rows);
+  }
+  void finish_output_gradient() override { inner_->finish_output_gradient(); }
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
     inner_->propagate_gradient(tile, gradients);
   }

@@ -28,11 +28,11 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
 }
 
 void LayerStack::make_layers() {
-  activations_.reserve(last_index_);
+  hidden_rows_.reserve(last_index_);
   LayerOptions options{.input = &context_.features};
   for (; options.index < last_index_; ++options.index) {
-    options.reusable_output = &activations_.emplace_back(
-        context_.element_type, context_.owned_count + context_.halo_count, context_.spec.config.hidden);
+    const ElementType type = factory_->has_quantized_inputs() ? ElementType::kUint8 : context_.element_type;
+    options.reusable_output = &hidden_rows_.emplace_back(context_, type).activations.get_matrix();
     hidden_layers_.push_back(factory_->make_layer(options));
     options.input = std::exchange(options.reusable_output, nullptr);
   }
@@ -57,9 +57,9 @@ uint32_t LayerStack::get_exchange_width(int point, RowForm form) const {
   return message_width > 0 ? message_width : context_.spec.config.hidden;
 }
 
-ExchangePoint LayerStack::make_exchange_point(int point, Boundary& boundary) const {
+ExchangePoint LayerStack::make_exchange_point(int point, Boundary& boundary) {
   Layer& consumer = get_layer(point + 1, boundary.get_row_form());
-  return {context_, point, interior_begin_, boundary, *hidden_layers_[point], consumer, activations_[point]};
+  return {context_, point, interior_begin_, boundary, *hidden_layers_[point], consumer, hidden_rows_[point]};
 }
 
 // A source pass of the first layer. It needs no exchange, because every partition has its halo's features.
@@ -81,8 +81,9 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
   training_step_ = training_step;
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   parameters_.load_weights(weights, training_step.has_value());
-  run_feature_pass(boundary.get_row_form(),
-                   [](Layer& layer, const Tile& tile) { layer.compute_messages(tile); });
+  run_feature_pass(boundary.get_row_form(), [&](Layer& layer, const Tile& tile) {
+    layer.compute_messages(tile, context_.features.get_rows(tile.get_rows()));
+  });
   for (int point = 0; point < last_index_; ++point) {
     make_exchange_point(point, boundary).run_forward_pass(point + 1 == last_index_ ? embeddings : nullptr);
   }
@@ -93,6 +94,7 @@ void LayerStack::run_backward_passes(Boundary& boundary, std::span<float> gradie
   for (int point = last_index_ - 1; point >= 0; --point) {
     make_exchange_point(point, boundary).run_backward_pass();
   }
+  get_layer(0, boundary.get_row_form()).finish_output_gradient();
   run_feature_pass(boundary.get_row_form(),
                    [](Layer& layer, const Tile& tile) { layer.propagate_gradient(tile, {}); });
   parameters_.collect_gradient(gradient);

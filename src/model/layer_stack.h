@@ -50,7 +50,7 @@ class LayerStack {
   void make_layers();
   // The variant for the current pass.
   Layer& get_layer(int index, RowForm form) const;
-  ExchangePoint make_exchange_point(int point, Boundary& boundary) const;
+  ExchangePoint make_exchange_point(int point, Boundary& boundary);
   template <typename Body>
   void run_feature_pass(RowForm form, const Body& body);
 
@@ -59,7 +59,7 @@ class LayerStack {
   ParameterStore parameters_;
   std::optional<Step> training_step_;
   ModelContext context_;
-  std::vector<Matrix> activations_;  // of each hidden layer, after dropout
+  std::vector<HiddenRows> hidden_rows_;
   std::unique_ptr<LayerFactory> factory_;
   std::vector<std::unique_ptr<Layer>> hidden_layers_;
   std::array<std::array<std::unique_ptr<Layer>, 2>, 2> output_layers_;  // [is_training][RowForm]

@@ -47,7 +47,9 @@ class TiledModel final : public Model {
  public:
   TiledModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
       : spec_(spec),
-        training_type_(spec.config.precision == "bf16" ? ElementType::kBfloat16 : kFloat32),
+        training_type_(spec.config.precision == "bf16" || spec.config.precision == "int8"
+                           ? ElementType::kBfloat16
+                           : kFloat32),
         scheduler_(spec, graph.owned_count, pool),
         rows_{graph.owned_count,
               graph.halo_count,

@@ -1,6 +1,7 @@
 #include "model/parameters.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/error.h"
 #include "kernels/rows.h"
@@ -39,6 +40,15 @@ void load_transposed(std::span<const float> weights, const TransposedParameter& 
                                     parameter.layout.shape[0], rows.get_row_count(),
                                     {values.get_row(rows.begin), values.stride});
                  });
+}
+
+// `values` are the weights of `linear` or their gradients.
+void apply_input_scales(const LinearParameter& linear, float* values) {
+  const size_t input_count = linear.layout.shape[1];
+  for (int64_t row = 0; row < linear.layout.shape[0] && !linear.input_scales.empty();
+       ++row, values += input_count) {
+    std::transform(values, values + input_count, linear.input_scales.begin(), values, std::multiplies());
+  }
 }
 
 }  // namespace
@@ -82,6 +92,7 @@ ParameterStore::ParameterStore(const ModelSpec& spec, ElementType element_type, 
     : layouts_(get_tensor_layouts(spec)),
       weight_count_(get_weight_count(spec)),
       element_type_(element_type),
+      position_(position),
       scheduler_(scheduler),
       rows_per_copy_(std::max(owned_count / kCopyTurnCount, scheduler.get_tile_row_count())) {
   if (get_product_type(element_type) == ElementType::kBfloat16) {
@@ -89,10 +100,10 @@ ParameterStore::ParameterStore(const ModelSpec& spec, ElementType element_type, 
   }
 }
 
-void ParameterStore::fill_copies(std::vector<PackedWeights>& copies, uint32_t input_count,
+void ParameterStore::fill_copies(std::vector<PackedWeights>& copies, ElementType type, uint32_t input_count,
                                  uint32_t output_count) const {
-  while (copies.size() < get_copy_count()) {
-    copies.emplace_back(element_type_, input_count, output_count);
+  while (copies.size() < count_partition_roundings(get_product_type(type), position_)) {
+    copies.emplace_back(type, input_count, output_count);
   }
 }
 
@@ -102,20 +113,22 @@ const TensorLayout& ParameterStore::find_layout(const std::string& key) const {
   return *layout;
 }
 
-LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_input_gradient) {
+LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_input_gradient,
+                                            bool has_quantized_operands) {
   const TensorLayout& layout = find_layout(key);
   if (!linears_.contains(key)) {
-    linears_.emplace(key,
-                     LinearParameter{layout,
-                                     {},
-                                     {},
-                                     rows_per_copy_,
-                                     GradientSums(layout, layout.shape.at(0), scheduler_.get_chunk_count())});
+    linears_.emplace(key, LinearParameter{layout,
+                                          {},
+                                          {},
+                                          rows_per_copy_,
+                                          GradientSums(layout, layout.shape.at(1),
+                                                       scheduler_.get_chunk_count(), /*is_transposed=*/true),
+                                          has_quantized_operands ? ElementType::kInt8 : element_type_});
   }
   LinearParameter& linear = linears_.at(key);
-  fill_copies(linear.forward_copies, layout.shape.at(1), layout.shape.at(0));
+  fill_copies(linear.forward_copies, linear.type, layout.shape.at(1), layout.shape.at(0));
   if (needs_input_gradient) {
-    fill_copies(linear.backward_copies, layout.shape.at(0), layout.shape.at(1));
+    fill_copies(linear.backward_copies, linear.type, layout.shape.at(0), layout.shape.at(1));
   }
   return linear;
 }
@@ -144,6 +157,33 @@ VectorParameter& ParameterStore::get_vector(const std::string& key) {
   return vectors_.at(key);
 }
 
+void ParameterStore::load_copy(std::span<const float> weights, bool is_training, size_t copy_index,
+                               LinearParameter& linear) {
+  const float* values = is_training && !roundings_.empty()
+                            ? roundings_[copy_index].round_tensor(weights, linear.layout)
+                            : &weights[linear.layout.offset];
+  linear.forward_copies[copy_index].assign_values(values, 1, linear.layout.shape[1]);
+  if (is_training && !linear.backward_copies.empty()) {
+    linear.backward_copies[copy_index].assign_values(values, linear.layout.shape[1], 1);
+  }
+}
+
+void ParameterStore::load_quantized_copies(std::span<const float> weights, bool is_backward,
+                                           LinearParameter& linear) const {
+  const uint32_t output_count = linear.layout.shape[0];
+  const uint32_t input_count = linear.layout.shape[1];
+  const std::span tensor = weights.subspan(linear.layout.offset, linear.layout.element_count);
+  std::vector<float> values(tensor.begin(), tensor.end());
+  apply_input_scales(linear, values.data());
+  PackedWeights source(ElementType::kFloat32, is_backward ? output_count : input_count,
+                       is_backward ? input_count : output_count);
+  source.assign_values(values.data(), is_backward ? input_count : 1, is_backward ? 1 : input_count);
+  std::vector<PackedWeights>& copies = is_backward ? linear.backward_copies : linear.forward_copies;
+  const auto copy_count = static_cast<uint32_t>(copies.size());
+  PackedWeights::quantize_weights(
+      source, {position_.partition * copy_count, position_.partition_count * copy_count}, copies);
+}
+
 void ParameterStore::load_weights(std::span<const float> weights, bool is_training) {
   check_invariant(weights.size() == weight_count_, "weights has get_weight_count values");
   for (auto& [key, vector] : vectors_) {
@@ -153,17 +193,21 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   for (const auto& [key, parameter] : transposed_) {
     load_transposed(weights, parameter, pool);
   }
-  pool.run_tasks(linears_.size() * get_copy_count(), [&](size_t task_index, int /*thread_index*/) {
-    LinearParameter& linear = std::next(linears_.begin(), task_index / get_copy_count())->second;
-    const size_t copy_index = task_index % get_copy_count();
-    const float* values = is_training && !roundings_.empty()
-                              ? roundings_[copy_index].round_tensor(weights, linear.layout)
-                              : &weights[linear.layout.offset];
-    linear.forward_copies[copy_index].assign_values(values, 1, linear.layout.shape[1]);
-    if (is_training && !linear.backward_copies.empty()) {
-      linear.backward_copies[copy_index].assign_values(values, linear.layout.shape[1], 1);
+  std::vector<std::function<void()>> tasks;
+  for (auto& item : linears_) {
+    LinearParameter& linear = item.second;
+    if (is_quantized(linear.type)) {
+      tasks.emplace_back([&] { load_quantized_copies(weights, /*is_backward=*/false, linear); });
+      if (is_training && !linear.backward_copies.empty()) {
+        tasks.emplace_back([&] { load_quantized_copies(weights, /*is_backward=*/true, linear); });
+      }
+    } else {
+      for (size_t index = 0; index < linear.forward_copies.size(); ++index) {
+        tasks.emplace_back([&, index] { load_copy(weights, is_training, index, linear); });
+      }
     }
-  });
+  }
+  pool.run_tasks(tasks.size(), [&](size_t task_index, int /*thread_index*/) { tasks[task_index](); });
   pool.run_tasks(is_training ? scheduler_.get_chunk_count() : 0,
                  [&](size_t chunk_index, int /*thread_index*/) {
                    for (auto& [key, linear] : linears_) {
@@ -183,6 +227,7 @@ void ParameterStore::collect_gradient(std::span<float> gradient) {
   std::ranges::fill(gradient, 0);
   for (auto& [key, linear] : linears_) {
     linear.gradient.collect_gradient(gradient, scheduler_.get_pool());
+    apply_input_scales(linear, &gradient[linear.layout.offset]);
   }
   for (auto& [key, parameter] : transposed_) {
     parameter.gradient.collect_gradient(gradient, scheduler_.get_pool());

@@ -38,9 +38,10 @@ class GradientSums {
 
 // A weight of shape [output_count, input_count], as in torch.nn.Linear.
 struct LinearParameter {
-  // Adds transpose(output_gradient) * input. Both come from Tile::pack_operand.
+  // Adds transpose(output_gradient) * input. Both come from Tile::pack_operand, the first as
+  // OperandSide::kRight.
   void add_gradient(const Tile& tile, const PackedMatrix& output_gradient, const PackedMatrix& input) {
-    add_transposed_product(output_gradient, input, gradient.get_sums(tile.get_chunk_index()));
+    add_transposed_product(input, output_gradient, gradient.get_sums(tile.get_chunk_index()));
   }
 
   const PackedWeights& get_forward(const Tile& tile) const { return forward_copies[get_copy_index(tile)]; }
@@ -51,11 +52,14 @@ struct LinearParameter {
   }
 
   TensorLayout layout;
-  // One copy per WeightRounding, or a single one. They take turns every rows_per_copy rows.
+  // One copy per rounding, or a single one. They take turns every rows_per_copy rows.
   std::vector<PackedWeights> forward_copies;
   std::vector<PackedWeights> backward_copies;
   LocalRowId rows_per_copy = 1;
   GradientSums gradient;
+  ElementType type = ElementType::kFloat32;
+  // Unless it is empty, the factor by which the products multiply each column of the input.
+  std::span<const float> input_scales = {};
 };
 
 // The weight of a product with a sparse input (kernels/sparse_features.h): fp32, with one row per input.
@@ -81,7 +85,9 @@ class ParameterStore {
   ParameterStore(const ModelSpec& spec, ElementType element_type, PartitionPosition position,
                  LocalRowId owned_count, const TileScheduler& scheduler);
 
-  LinearParameter& get_linear(const std::string& key, bool needs_input_gradient);
+  // With `has_quantized_operands`, the weights are kInt8.
+  LinearParameter& get_linear(const std::string& key, bool needs_input_gradient,
+                              bool has_quantized_operands = false);
   // Excludes get_linear for the same key.
   TransposedParameter& get_transposed(const std::string& key);
   VectorParameter& get_vector(const std::string& key);
@@ -90,14 +96,19 @@ class ParameterStore {
   void load_weights(std::span<const float> weights, bool is_training);
   void collect_gradient(std::span<float> gradient);
 
- private:
   const TensorLayout& find_layout(const std::string& key) const;
-  size_t get_copy_count() const { return std::max<size_t>(roundings_.size(), 1); }
-  void fill_copies(std::vector<PackedWeights>& copies, uint32_t input_count, uint32_t output_count) const;
+
+ private:
+  void fill_copies(std::vector<PackedWeights>& copies, ElementType type, uint32_t input_count,
+                   uint32_t output_count) const;
+  void load_copy(std::span<const float> weights, bool is_training, size_t copy_index,
+                 LinearParameter& linear);
+  void load_quantized_copies(std::span<const float> weights, bool is_backward, LinearParameter& linear) const;
 
   std::vector<TensorLayout> layouts_;
   size_t weight_count_;
   ElementType element_type_;
+  PartitionPosition position_;
   const TileScheduler& scheduler_;
   std::vector<WeightRounding> roundings_;  // empty unless the products have bf16 operands
   LocalRowId rows_per_copy_;

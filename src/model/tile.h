@@ -34,6 +34,12 @@ class Tile {
     }
   }
 
+  // The same for an array with one value per row.
+  template <typename Values>
+  void prefetch_next_values(const Values& values) const {
+    prefetch_values(std::span(values), rows_.end, get_row_count());
+  }
+
   // Uninitialized and aligned to a cache line.
   template <typename Value>
   std::span<Value> allocate_values(size_t count) {
@@ -52,9 +58,10 @@ class Tile {
   }
 
   // pack_rows into scratch memory.
-  PackedMatrix pack_operand(const MatrixView& rows) {
+  PackedMatrix pack_operand(const MatrixView& rows, OperandSide side = OperandSide::kLeft) {
     return pack_rows(
-        rows, allocate_values<uint32_t>(get_packed_word_count(rows.type, rows.row_count, rows.column_count)));
+        rows, allocate_values<uint32_t>(get_packed_word_count(rows.type, rows.row_count, rows.column_count)),
+        side);
   }
 
   // Returns `rows` if they have `type`, and otherwise a converted copy in scratch memory.

@@ -10,7 +10,6 @@ namespace {
 
 // The number of fp32 values from one bf16 value to the next.
 constexpr uint32_t kBf16Interval = 0x10000;
-constexpr uint32_t kMinRoundingCount = 4;
 
 }  // namespace
 
@@ -31,8 +30,13 @@ const float* WeightRounding::round_tensor(std::span<const float> weights, const 
   return &rounded_weights_[layout.offset];
 }
 
+uint32_t count_partition_roundings(ElementType type, PartitionPosition position) {
+  const uint32_t min_count = is_quantized(type) ? 16 : type == ElementType::kBfloat16 ? 4 : 1;
+  return divide_rounding_up(min_count, position.partition_count);
+}
+
 std::vector<WeightRounding> make_weight_roundings(size_t weight_count, PartitionPosition position) {
-  const auto count = static_cast<uint32_t>(divide_rounding_up(kMinRoundingCount, position.partition_count));
+  const uint32_t count = count_partition_roundings(ElementType::kBfloat16, position);
   std::vector<WeightRounding> roundings;
   roundings.reserve(count);
   for (uint32_t index = 0; index < count; ++index) {

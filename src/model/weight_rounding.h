@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "kernels/matrix.h"
 #include "model/local_graph.h"
 #include "model/model_spec.h"
 
@@ -29,8 +30,11 @@ class WeightRounding {
   std::vector<float> rounded_weights_;
 };
 
-// The roundings that one partition applies, each to a share of its rows. The partitions of a job together
-// have a complementary set of at least four.
+// The number of roundings to `type` that one partition applies, each to a share of its rows. The partitions
+// of a job together have a complementary set, which is larger for a coarser type.
+uint32_t count_partition_roundings(ElementType type, PartitionPosition position);
+
+// One partition's roundings to bf16.
 std::vector<WeightRounding> make_weight_roundings(size_t weight_count, PartitionPosition position);
 
 }  // namespace halograph

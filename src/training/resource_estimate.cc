@@ -44,7 +44,9 @@ struct JobShape {
         outputs(pad_column_count(spec.output_count)),
         message_width(std::min<double>(spec.config.hidden, spec.output_count)),
         points(static_cast<double>(spec.config.layers - 1)),
-        value_bytes(spec.config.precision == "bf16" ? 2 : 4),
+        value_bytes(spec.config.precision == "bf16" || spec.config.precision == "int8" ? 2 : 4),
+        computed_value_bytes(spec.config.precision == "int8" && spec.config.model == "sage" ? 1
+                                                                                            : value_bytes),
         is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1),
         phases(is_stale ? get_phase_count(spec.config) : 1),
         format{1, static_cast<uint32_t>(spec.config.wire_bits)} {}
@@ -84,7 +86,8 @@ struct JobShape {
   double outputs;
   double message_width;  // of the last point in a fresh pass, without padding
   double points;
-  double value_bytes;
+  double value_bytes;           // for memory, where an int8 job needs room to use bf16
+  double computed_value_bytes;  // for time
   bool is_stale;
   double phases;
   RowFormat format;
@@ -214,13 +217,16 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
 
 // The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.
 double get_relative_product_time(const JobShape& job) {
+  const bool is_int8 = job.computed_value_bytes == 1;
   switch (get_instruction_set()) {
     case InstructionSet::kAvx512Bf16:
-      return job.value_bytes / 2;
+      return job.computed_value_bytes / 2;
+    case InstructionSet::kAvx512Vnni:
+      return is_int8 ? 0.5 : 2;
     case InstructionSet::kAvx512:
-      return 2;
+      return is_int8 ? 1 : 2;
     case InstructionSet::kAvx2:
-      return 4;
+      return is_int8 ? 2 : 4;
     default:
       return 16;
   }
@@ -237,8 +243,8 @@ double estimate_core_seconds(const JobShape& job, bool corrects_drift) {
   const double aggregated_values =
       2 * job.edges * job.hidden * std::max(job.points - 1 + job.training_share, 0.0);
   return kSecondsPerBf16MultiplyAdd * multiply_adds * get_relative_product_time(job) +
-         kSecondsPerAggregatedByte * aggregated_values * job.value_bytes +
-         kSecondsPerActivationByte * rows * job.hidden * job.points * job.value_bytes +
+         kSecondsPerAggregatedByte * aggregated_values * job.computed_value_bytes +
+         kSecondsPerActivationByte * rows * job.hidden * job.points * job.computed_value_bytes +
          kSecondsPerCodedValue * job.halo_rows * job.get_training_columns() * (1 + 4 / job.phases);
 }
 

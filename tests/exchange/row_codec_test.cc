@@ -9,6 +9,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/rows.h"
 #include "tests/support/error_matchers.h"
+#include "tests/support/instruction_sets.h"
 
 namespace halograph {
 namespace {
@@ -135,23 +136,19 @@ TEST(ScaleTest, TakesOneByteWithin63OctavesAndTwoBeyond) {
   }
 }
 
-TEST(SlotRowsTest, AddsNothingWhereTheMaskIsPositiveZero) {
+TEST(SlotRowsTest, AddsOnlyToTheElementsInTheMask) {
   const std::vector<float> stored(32, 2);
-  std::vector<float> mask_values(32, 1);
-  mask_values[16] = 0.0F;
-  mask_values[17] = -0.0F;
+  const std::array<uint8_t, 4> mask = {0xff, 0xff, 0xfe, 0x7f};
   std::vector<float> expected(32, 1);
-  std::fill(expected.begin() + 17, expected.end(), 5);
-  for (const ElementType type : {ElementType::kFloat32, ElementType::kBfloat16}) {
-    const Matrix mask(type, 2, 16);
-    copy_rows(view_matrix(mask_values.data(), 2, 16), mask.get_view());
+  std::fill(expected.begin() + 17, expected.end() - 1, 5);
+  run_on_each_instruction_set([&] {
     std::vector<float> values(32, 1);
 
     add_slot_rows(view_matrix(stored.data(), 2, 16), std::array{SlotEntry{8, 0}, SlotEntry{8, 1}},
-                  {{7, 9}, values.data(), 16}, &mask.get_view());
+                  {{7, 9}, values.data(), 16}, mask.data());
 
     EXPECT_EQ(values, expected);
-  }
+  });
 }
 
 }  // namespace

@@ -16,37 +16,50 @@ constexpr uint32_t kWidth = 80;
 constexpr InputNodeId kFirstNode = 4'000'000'000;
 constexpr Dropout kDropout = {.key = 9, .probability = 0.5F};
 
-void expect_activation(ElementType type, Derivative derivative) {
+void expect_activation(ElementType type, uint32_t width) {
   std::vector<InputNodeId> nodes(kRowCount);
   std::iota(nodes.begin(), nodes.end(), kFirstNode);
-  const Matrix output(type, kRowCount, kWidth);
-  const Matrix gradient = make_integer_matrix(ElementType::kFloat32, kRowCount, kWidth, 2);
+  const Matrix output(type, kRowCount, width);
+  std::vector<uint8_t> active_mask(size_t{kRowCount} * width / kMaskColumnsPerByte, 0x55);
+  const Matrix gradient = make_integer_matrix(ElementType::kFloat32, kRowCount, width, 2);
+  const Matrix dropped = make_integer_matrix(ElementType::kFloat32, kRowCount, width, 1);
 
-  apply_relu_and_dropout(
-      make_integer_matrix(ElementType::kFloat32, kRowCount, kWidth, 1).get_view(), kDropout, nodes.data(),
-      output.get_view(),
-      derivative == Derivative::kDropout ? ZeroPriority::kDropped : ZeroPriority::kInactive);
-  apply_derivative(derivative, kDropout, output.get_view(), gradient.get_view());
+  apply_relu_and_dropout(dropped.get_view(), kDropout, nodes.data(), output.get_view(), active_mask.data());
+  apply_activation_derivative(kDropout, output.get_view(), gradient.get_view());
+  apply_dropout(dropped.get_view(), kDropout, nodes.data());
 
   for (uint32_t row = 0; row < kRowCount; ++row) {
-    for (uint32_t column = 0; column < kWidth; ++column) {
+    for (uint32_t column = 0; column < width; ++column) {
       const float value = draw_small_integer(1, row, column);
       const float relu_slope = value > 0 ? 1 : 0;
       const float dropout_slope = is_dropped(kDropout, nodes[row], column) ? 0 : 2;
-      const float slope = (derivative == Derivative::kDropout ? 1 : relu_slope) * dropout_slope;
       ASSERT_EQ(get_element(output.get_view(), row, column), value * relu_slope * dropout_slope);
-      ASSERT_EQ(get_element(gradient.get_view(), row, column), draw_small_integer(2, row, column) * slope);
+      ASSERT_EQ(get_element(dropped.get_view(), row, column), value * dropout_slope);
+      ASSERT_EQ(get_element(gradient.get_view(), row, column),
+                draw_small_integer(2, row, column) * relu_slope * dropout_slope);
+      ASSERT_EQ(active_mask[(row * width + column) / 8] >> column % 8 & 1, value > 0 ? 1 : 0);
     }
   }
 }
 
 TEST(ActivationTest, AppliesTheSameMaskAndItsDerivativesOnEachInstructionSet) {
   run_on_each_instruction_set([] {
-    for (const ElementType type : kElementTypes) {
-      for (const Derivative derivative : {Derivative::kDropout, Derivative::kReluAndDropout}) {
-        expect_activation(type, derivative);
-      }
+    for (const ElementType type : {ElementType::kFloat32, ElementType::kBfloat16, ElementType::kUint8}) {
+      expect_activation(type, 32);
+      expect_activation(type, kWidth);
     }
+  });
+}
+
+TEST(ActivationTest, KeepsActiveElementsNonzeroAtAnyScale) {
+  run_on_each_instruction_set([] {
+    const std::array<float, 16> values = {-1, 0, 0.001F, 3, 200};
+    std::array<uint8_t, 16> codes = {};
+    const MatrixView output{codes.data(), ElementType::kUint8, 1, 16, 16};
+    apply_relu_and_dropout(view_matrix(values.data(), 1, 16), {}, nullptr, output);
+    EXPECT_EQ(codes, (std::array<uint8_t, 16>{0, 0, 1, 3, 200}));
+    rescale_activations(output, 8);
+    EXPECT_EQ(codes, (std::array<uint8_t, 16>{0, 0, 1, 1, 25}));
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "tests/kernels/test_matrices.h"
 #include "tests/support/instruction_sets.h"
 
@@ -53,7 +55,7 @@ void expect_exact_product(const CsrMatrix& matrix, ElementType type, uint32_t wi
       float sum = 0;
       for (EdgeIndex entry = matrix.offsets[row]; entry < matrix.offsets[row + 1]; ++entry) {
         sum += (matrix.weights.empty() ? 1 : matrix.weights[entry]) *
-               draw_small_integer(4, matrix.columns[entry], column);
+               get_element(source.get_view(), matrix.columns[entry], column);
       }
       ASSERT_EQ(get_element(output.get_view(), row, column), sum * scales[row]) << row << " " << column;
     }
@@ -62,9 +64,64 @@ void expect_exact_product(const CsrMatrix& matrix, ElementType type, uint32_t wi
 
 TEST(SparseMatrixTest, MultipliesRowsOfAnyDegree) {
   run_on_each_instruction_set([] {
-    for (const ElementType type : kElementTypes) {
-      expect_exact_product(make_skewed_matrix(false), type, 80);
+    for (const ElementType type :
+         {ElementType::kFloat32, ElementType::kBfloat16, ElementType::kUint8, ElementType::kInt8}) {
+      expect_exact_product(make_skewed_matrix(false), type, 32);
+      expect_exact_product(make_skewed_matrix(false), type, 368);
       expect_exact_product(make_skewed_matrix(true), type, 47);
+    }
+  });
+}
+
+// Returns the product of one tile, with rows of `degree` entries, and a matrix of equal codes.
+template <typename Multiply>
+Matrix multiply_equal_codes(ElementType type, uint8_t code, uint32_t degree, float output_scale,
+                            const Multiply& multiply) {
+  constexpr RowRange kRows = {0, 256};
+  CsrMatrix matrix{.columns = LargeVector<uint32_t>(size_t{kRows.end} * degree, 0)};
+  for (uint32_t row = 1; row <= kRows.end; ++row) {
+    matrix.offsets.push_back(EdgeIndex{row} * degree);
+  }
+  ThreadPool pool(1);
+  const Matrix source(type, 1, 48);
+  std::ranges::fill(source.get_view().get_bytes(), std::byte{code});
+  Matrix output(type, kRows.end, 48);
+  output.set_scale(output_scale);
+  multiply(SparseMatrix(matrix, kRows, 1, kRows.end, pool), kRows, source, output.get_view());
+  return output;
+}
+
+TEST(SparseMatrixTest, AveragesTheLargestCodeWithoutOverflow) {
+  run_on_each_instruction_set([] {
+    for (const uint32_t degree : {1, 3, 128, 129, 5000}) {
+      const std::vector<float> scales(256, 1 / static_cast<float>(degree));
+      const Matrix means = multiply_equal_codes(
+          ElementType::kUint8, 255, degree, 1,
+          [&](const SparseMatrix& matrix, RowRange rows, const Matrix& source, const MatrixView& output) {
+            matrix.multiply_tile(rows, source, scales.data(), output);
+          });
+      EXPECT_EQ(std::ranges::count(means.get_view().get_bytes(), std::byte{255}), 256 * 48) << degree;
+    }
+  });
+}
+
+TEST(SparseMatrixTest, RoundsGradientSumsWithoutBiasAndReportsSaturation) {
+  run_on_each_instruction_set([] {
+    for (const uint32_t degree : {1, 5, 128, 200}) {
+      for (const float scale : {1.0F, 8.0F, 64.0F}) {
+        const float expected = -3 * static_cast<float>(degree);
+        const Matrix sums = multiply_equal_codes(
+            ElementType::kInt8, 125, degree, scale,
+            [&](const SparseMatrix& matrix, RowRange rows, const Matrix& source, const MatrixView& output) {
+              EXPECT_EQ(
+                  std::min(matrix.multiply_gradient_tile(rows, source, hash_keys(degree), output), 200.0F),
+                  std::min(std::ceil(-expected / scale), 200.0F));
+            });
+        for (uint32_t column = 0; column < 48; ++column) {
+          EXPECT_NEAR(compute_column_mean(sums.get_view(), column), std::max(expected, -128 * scale),
+                      0.03 * scale);
+        }
+      }
     }
   });
 }

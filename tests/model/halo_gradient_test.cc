@@ -26,8 +26,8 @@ class InactiveHaloBoundary final : public Boundary, public StaticExchange {
   }
   void send_gradients(int /*point*/) override {}
   void wait_for_gradients(int /*point*/) override {}
-  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/,
-                            const MatrixView* /*activations*/) override {}
+  void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, const uint8_t* /*active_mask*/) override {
+  }
   void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                        size_t /*row_bytes*/) override {
     std::ranges::copy(owned_rows, halo_rows.begin());

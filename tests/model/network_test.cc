@@ -80,12 +80,12 @@ class NetworkTest : public testing::TestWithParam<NetworkCase> {
     SCOPED_TRACE(precision);
     ModelSpec spec = spec_;
     spec.config.precision = precision;
-    const double loss_tolerance = (precision == "bf16" ? 0.02 : 1e-5) * training_.loss;
+    const double loss_tolerance = (precision == "fp32" ? 1e-5 : 0.02) * training_.loss;
     PartitionedModel model(spec, graph_, options);
 
     const GradientResult result = model.compute_gradient(weights_, kStep);
     EXPECT_NEAR(result.loss, training_.loss, loss_tolerance);
-    expect_derivatives(result.gradient, precision == "bf16" ? 0.25 : 1e-3);
+    expect_derivatives(result.gradient, precision == "fp32" ? 1e-3 : precision == "bf16" ? 0.25 : 0.5);
 
     // The final evaluation is in fp32 at either precision.
     const EvaluationResult evaluation = model.evaluate_nodes(weights_);
@@ -109,12 +109,14 @@ TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
   run_on_each_instruction_set([&] {
     expect_reference_results("fp32", {});
     expect_reference_results("bf16", {});
+    expect_reference_results("int8", {});
   });
   // Includes an empty partition and one with a single isolated node.
   const std::vector<uint32_t> first_nodes = {0, 16, 17, 17, 130, 320};
   for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
     expect_reference_results("fp32", {.first_nodes = first_nodes, .thread_count = 3, .row_form = form});
     expect_reference_results("bf16", {.first_nodes = first_nodes, .row_form = form});
+    expect_reference_results("int8", {.first_nodes = first_nodes, .row_form = form});
   }
   expect_reference_results("fp32", {.first_nodes = first_nodes, .gradient_phase_count = 3});
 }

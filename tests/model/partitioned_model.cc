@@ -151,16 +151,14 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
 
   void wait_for_gradients(int /*point*/) override { shared_.barrier.arrive_and_wait(); }
 
-  void add_remote_gradients(int point, const RowTile& tile, const MatrixView* activations) override {
+  void add_remote_gradients(int point, const RowTile& tile, const uint8_t* active_mask) override {
     for (const auto& reader : shared_.partitions) {
       add_rows(reader->gradients_[point], tile);
     }
-    if (activations != nullptr) {
-      const Matrix mask(ElementType::kFloat32, activations->row_count, activations->column_count);
-      copy_rows(*activations, mask.get_view());
-      for (size_t index = 0; index < tile.rows.get_row_count() * tile.stride; ++index) {
-        tile.values[index] =
-            std::bit_cast<uint32_t>(mask.get_view().get_row(0)[index]) == 0 ? 0 : tile.values[index];
+    for (size_t index = 0; active_mask != nullptr && index < tile.rows.get_row_count() * tile.stride;
+         ++index) {
+      if ((active_mask[index / kMaskColumnsPerByte] >> index % kMaskColumnsPerByte & 1) == 0) {
+        tile.values[index] = 0;
       }
     }
   }

@@ -38,11 +38,12 @@ class SageTest : public testing::TestWithParam<SageCase> {
   static constexpr Step kStep = 7;
   static constexpr double kFloat32Tolerance = 2e-6;
 
-  // bf16 changes the sign of a few values near 0, and ReLU turns each into a large error of the gradient.
+  // bf16 changes the sign of a few values near 0, and ReLU turns each into a large error of the gradient. The
+  // noise of int8 is larger still on so few nodes.
   void expect_reference_results(const std::string& precision, const PartitioningOptions& options) {
     const ModelSpec spec = make_spec(GetParam(), precision);
-    const double value_tolerance = precision == "bf16" ? 0.01 : kFloat32Tolerance;
-    const double gradient_tolerance = precision == "bf16" ? 0.15 : 1e-5;
+    const double value_tolerance = precision == "fp32" ? kFloat32Tolerance : 0.01;
+    const double gradient_tolerance = precision == "fp32" ? 1e-5 : precision == "bf16" ? 0.15 : 0.5;
     PartitionedModel model(spec, graph_, options);
 
     const GradientResult result = model.compute_gradient(weights_, kStep);
@@ -82,6 +83,7 @@ TEST_P(SageTest, MatchesReferenceOnEachInstructionSet) {
   run_on_each_instruction_set([&] {
     expect_reference_results("fp32", {});
     expect_reference_results("bf16", {});
+    expect_reference_results("int8", {});
   });
 }
 
@@ -95,11 +97,25 @@ TEST_P(SageTest, MatchesReferenceAcrossPartitionsInBothRowForms) {
   for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
     expect_reference_results("fp32", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form});
     expect_reference_results("bf16", {.first_nodes = get_first_nodes(), .row_form = form});
+    expect_reference_results("int8", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form});
   }
 }
 
 TEST_P(SageTest, MatchesReferenceWhenOnlySomeHaloGradientsAreRequired) {
   expect_reference_results("fp32", {.first_nodes = get_first_nodes(), .gradient_phase_count = 3});
+}
+
+TEST_P(SageTest, NoiseOfInt8AveragesOutOverSteps) {
+  constexpr Step kStepCount = 32;
+  ModelSpec spec = make_spec(GetParam(), "int8");
+  spec.config.dropout = 0;
+  PartitionedModel model(spec, graph_, {});
+  std::vector<float> mean(weights_.size());
+  for (Step step = 0; step < kStepCount; ++step) {
+    std::ranges::transform(mean, model.compute_gradient(weights_, step).gradient, mean.begin(),
+                           [](float sum, float value) { return sum + value / kStepCount; });
+  }
+  EXPECT_LT(compute_relative_error(mean, compute_sage_reference(spec, graph_, weights_, 0).gradient), 0.15);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -123,6 +139,10 @@ INSTANTIATE_TEST_SUITE_P(
 
 class SageTrainingTest : public testing::Test {
  protected:
+  GradientResult compute_gradient(const std::string& precision) const {
+    return PartitionedModel(make_spec({}, precision), graph_, {}).compute_gradient(weights_, 0);
+  }
+
   TestGraph graph_ = make_test_graph({});
   ModelSpec spec_ = make_spec({}, "bf16");
   std::vector<float> weights_ = make_initial_weights(spec_);
@@ -143,8 +163,27 @@ TEST_F(SageTrainingTest, MemorizesRandomLabels) {
 TEST_F(SageTrainingTest, PropagatesNanFromAHiddenLayerToTheLoss) {
   weights_[0] = std::numeric_limits<float>::quiet_NaN();
   run_on_each_instruction_set([&] {
-    EXPECT_TRUE(std::isnan(PartitionedModel(spec_, graph_, {}).compute_gradient(weights_, 0).loss));
+    EXPECT_TRUE(std::isnan(compute_gradient("bf16").loss));
+    EXPECT_TRUE(std::isnan(compute_gradient("int8").loss));
   });
+}
+
+TEST_F(SageTrainingTest, Int8ScalesEachFeatureColumnButUsesBf16ForOutliers) {
+  for (size_t index = 0; index < graph_.features.size(); index += graph_.feature_count) {
+    graph_.features[index] *= 1000;
+  }
+  EXPECT_NE(compute_gradient("int8").gradient, compute_gradient("bf16").gradient);
+  graph_.features[1] = 100;
+  EXPECT_EQ(compute_gradient("int8").gradient, compute_gradient("bf16").gradient);
+}
+
+TEST_F(SageTrainingTest, Int8ResultsDoNotDependOnEarlierPasses) {
+  PartitionedModel model(make_spec({}, "int8"), graph_, {});
+  std::vector<float> large_weights = weights_;
+  std::ranges::for_each(large_weights, [](float& weight) { weight *= 30; });
+  model.compute_gradient(large_weights, 5);
+  model.evaluate_nodes(large_weights, /*has_outputs=*/false);
+  EXPECT_EQ(model.compute_gradient(weights_, 0).gradient, compute_gradient("int8").gradient);
 }
 
 TEST_F(SageTrainingTest, HasZeroGradientWithoutTrainingNodes) {

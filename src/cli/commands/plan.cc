@@ -116,12 +116,13 @@ Json find_column_maximum(const Json& partitions, const char* key) {
 }
 
 Json compute_plan(const PlanOptions& options) {
-  const JobConfig config = resolve_job_config(options.job_flags.read_config(), is_bf16_faster(), 1);
+  const JobConfig requested_config = options.job_flags.read_config();
   const PlannedGraph graph =
       options.dataset_location.empty()
           ? divide_sizes(options.sizes, options.worker_count)
           : measure_dataset(options.dataset_location, options.worker_count, options.assignment_directory);
   const DatasetInfo& info = graph.info;
+  const JobConfig config = resolve_job_config(requested_config, is_bf16_faster(), 1, info.node_count);
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   Json partitions = Json::array();
   for (const PartitionSize& size : graph.partitions) {

@@ -42,6 +42,7 @@ PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& pr
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
                           std::span<const PartitionTarget> targets) {
   proto::Layout layout;
+  layout.set_node_count(dataset.get_info().node_count);
   layout.mutable_partition_map()->set_partition_count(map.partition_count);
   layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
                                                                   map.shard_partitions.end());

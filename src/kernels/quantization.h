@@ -1,0 +1,33 @@
+// Conversion of fp32 rows to 8-bit codes.
+#pragma once
+
+#include <cstdint>
+
+#include "kernels/matrix.h"
+
+namespace halograph {
+
+// Both members are at least 0, and are NaN if a value is not finite.
+struct ValueRange {
+  float max_value = 0;
+  float max_magnitude = 0;
+};
+
+// The range of the fp32 `values`, after row i is multiplied by row_scales[i] unless that is null.
+ValueRange find_value_range(const MatrixView& values, const float* row_scales = nullptr);
+
+// The scale at which `max_magnitude` is `max_multiple` times the scale. Its inverse is finite.
+float compute_scale(float max_magnitude, float max_multiple);
+
+// Writes the fp32 `values`, multiplied by the optional `row_scales`, to the kInt8 `output` at output.scale.
+// Rounding is stochastic, so its expected error is zero even for values far below the scale. `rounding_key`
+// has uniform bits.
+void quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
+                   const MatrixView& output);
+
+// The same for kInt8 `values`, which may be in the memory of `output`. Returns the largest magnitude before
+// saturation, in multiples of output.scale.
+float requantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
+                      const MatrixView& output);
+
+}  // namespace halograph

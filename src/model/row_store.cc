@@ -1,0 +1,87 @@
+#include "model/row_store.h"
+
+#include <bit>
+#include <cmath>
+
+#include "common/random.h"
+#include "kernels/quantization.h"
+#include "kernels/rows.h"
+
+namespace halograph {
+namespace {
+
+// Two values per octave, so that most tiles of most chunks already have the final scale.
+float round_scale_up(float scale) {
+  constexpr uint32_t kDroppedBits = (1U << 22) - 1;
+  return std::isnan(scale)
+             ? scale
+             : std::bit_cast<float>((std::bit_cast<uint32_t>(scale) + kDroppedBits) & ~kDroppedBits);
+}
+
+// NaN is the largest, so that it reaches the loss or the gradient.
+float get_larger_scale(float first, float second) {
+  return std::isnan(first) || first > second ? first : second;
+}
+
+}  // namespace
+
+RowStore::RowStore(Matrix matrix, TileScheduler& scheduler)
+    : matrix_(std::move(matrix)),
+      pool_(scheduler.get_pool()),
+      chunks_(is_quantized(matrix_.get_view().type) ? scheduler.get_chunk_count() : 0) {}
+
+MatrixView RowStore::add_tile(const Tile& tile, float min_scale, uint64_t rounding_key) {
+  std::vector<StoredTile>& tiles = chunks_[tile.get_chunk_index()].tiles;
+  MatrixView rows = matrix_.get_rows(tile.get_rows());
+  rows.scale = get_larger_scale(round_scale_up(min_scale), tiles.empty() ? 0 : tiles.back().scale);
+  tiles.push_back({tile.get_rows(), rows.scale, rounding_key});
+  return rows;
+}
+
+MatrixView RowStore::store_activations(const Tile& tile, const MatrixView& values, const Dropout& dropout,
+                                       const InputNodeId* nodes, uint8_t* active_mask) {
+  const MatrixView rows =
+      chunks_.empty()
+          ? matrix_.get_rows(tile.get_rows())
+          : add_tile(tile, compute_scale(find_value_range(values).max_value * dropout.get_scale(), UINT8_MAX),
+                     0);
+  apply_relu_and_dropout(values, dropout, nodes, rows, active_mask);
+  return rows;
+}
+
+void RowStore::store_gradient(const Tile& tile, const MatrixView& gradient, const float* row_scales,
+                              uint64_t rounding_key) {
+  if (chunks_.empty()) {
+    copy_rows(gradient, matrix_.get_rows(tile.get_rows()), {.row_scales = row_scales});
+    return;
+  }
+  const float min_scale = compute_scale(find_value_range(gradient, row_scales).max_magnitude, INT8_MAX);
+  quantize_rows(gradient, row_scales, rounding_key, add_tile(tile, min_scale, rounding_key));
+}
+
+void RowStore::finish_pass() {
+  float scale = 0;
+  for (const Chunk& chunk : chunks_) {
+    scale = get_larger_scale(scale, chunk.tiles.empty() ? 0 : chunk.tiles.back().scale);
+  }
+  pool_.run_tasks(chunks_.size(), [&](size_t chunk_index, int /*thread_index*/) {
+    for (const StoredTile& tile : chunks_[chunk_index].tiles) {
+      if (tile.scale == scale) {
+        break;
+      }
+      MatrixView old_rows = matrix_.get_rows(tile.rows);
+      MatrixView new_rows = old_rows;
+      old_rows.scale = tile.scale;
+      new_rows.scale = scale;
+      if (old_rows.type == ElementType::kUint8) {
+        rescale_activations(old_rows, scale);
+      } else {
+        requantize_rows(old_rows, nullptr, mix_bits(tile.rounding_key), new_rows);
+      }
+    }
+    chunks_[chunk_index].tiles.clear();
+  });
+  matrix_.set_scale(scale == 0 ? 1 : scale);
+}
+
+}  // namespace halograph

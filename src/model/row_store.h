@@ -1,0 +1,52 @@
+// A matrix that one pass writes, tile by tile, and later passes read.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "kernels/activation.h"
+#include "kernels/matrix.h"
+#include "model/tile_scheduler.h"
+
+namespace halograph {
+
+// Aggregation needs one scale for all rows of a quantized matrix, but the largest value is known only after
+// the pass. So each chunk writes at the scale of its largest value so far, and finish_pass converts the tiles
+// that have a smaller scale than the last. No value saturates, and no pass depends on an earlier one.
+class RowStore {
+ public:
+  RowStore(Matrix matrix, TileScheduler& scheduler);
+
+  // Its scale is valid from finish_pass until the next tile is stored.
+  const Matrix& get_matrix() const { return matrix_; }
+
+  // apply_relu_and_dropout into the tile's rows. Returns them, with a scale that is valid until finish_pass.
+  MatrixView store_activations(const Tile& tile, const MatrixView& values, const Dropout& dropout,
+                               const InputNodeId* nodes, uint8_t* active_mask);
+
+  // Stores the fp32 `gradient`, multiplied by the optional `row_scales`, in the tile's rows.
+  void store_gradient(const Tile& tile, const MatrixView& gradient, const float* row_scales,
+                      uint64_t rounding_key);
+
+  void finish_pass();
+
+ private:
+  struct StoredTile {
+    RowRange rows;
+    float scale = 0;
+    uint64_t rounding_key = 0;
+  };
+
+  struct alignas(kCacheLineBytes) Chunk {
+    std::vector<StoredTile> tiles;  // of this pass, with ascending scales
+  };
+
+  // Returns the tile's rows, with a scale of at least `min_scale`.
+  MatrixView add_tile(const Tile& tile, float min_scale, uint64_t rounding_key);
+
+  Matrix matrix_;
+  ThreadPool& pool_;
+  std::vector<Chunk> chunks_;  // empty unless the matrix is quantized
+};
+
+}  // namespace halograph

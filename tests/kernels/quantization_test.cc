@@ -1,0 +1,131 @@
+#include "kernels/quantization.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <limits>
+
+#include "kernels/gemm.h"
+#include "tests/kernels/test_matrices.h"
+#include "tests/support/instruction_sets.h"
+
+namespace halograph {
+namespace {
+
+// Half of the codes are at the ends of the range, where sums of 16 bits would saturate.
+Matrix make_code_matrix(ElementType type, uint32_t row_count, uint32_t width, int min_code, int max_code) {
+  Matrix matrix(type, row_count, width);
+  matrix.set_scale(0.5F);
+  uint64_t index = 0;
+  for (std::byte& code : matrix.get_view().get_bytes()) {
+    const int offset =
+        static_cast<int>(convert_to_index(hash_keys(width, index++), 2 * (max_code - min_code)));
+    code =
+        static_cast<std::byte>(std::clamp(min_code + offset - (max_code - min_code) / 2, min_code, max_code));
+  }
+  return matrix;
+}
+
+TEST(QuantizationTest, FindsTheRangeOfScaledRowsAndReportsNonFiniteValues) {
+  run_on_each_instruction_set([] {
+    std::vector<float> values(96);
+    const MatrixView rows = view_matrix(values.data(), 2, 48);
+    values[47] = 3;
+    values[50] = -2;
+    const ValueRange range = find_value_range(rows, std::array{1.0F, 4.0F}.data());
+    EXPECT_EQ(range.max_value, 3);
+    EXPECT_EQ(range.max_magnitude, 8);
+    for (const float value :
+         {std::numeric_limits<float>::infinity(), -std::numeric_limits<float>::quiet_NaN()}) {
+      values[7] = value;
+      EXPECT_TRUE(std::isnan(compute_scale(find_value_range(rows).max_value, 255)));
+    }
+  });
+}
+
+TEST(QuantizationTest, RoundsValuesBelowTheScaleWithoutBias) {
+  run_on_each_instruction_set([] {
+    constexpr uint32_t kRowCount = 2000;
+    const auto get_value = [](size_t column) { return (static_cast<float>(column) - 20) / 50; };
+    std::vector<float> values(size_t{kRowCount} * 48);
+    for (size_t index = 0; index < values.size(); ++index) {
+      values[index] = get_value(index % 48);
+    }
+    const Matrix codes(ElementType::kInt8, kRowCount, 48);
+    quantize_rows(view_matrix(values.data(), kRowCount, 48), nullptr, hash_keys(1), codes.get_view());
+    for (size_t column = 0; column < 48; ++column) {
+      EXPECT_NEAR(compute_column_mean(codes.get_view(), column), get_value(column), 0.01);
+    }
+  });
+}
+
+TEST(QuantizationTest, MultipliesTransposedCodesExactly) {
+  run_on_each_instruction_set([] {
+    const auto limit = static_cast<int>(get_max_right_operand());
+    for (const ElementType type : {ElementType::kUint8, ElementType::kInt8}) {
+      for (const uint32_t row_count : {1, 22, 128}) {
+        const Matrix left = make_code_matrix(type, row_count, 80, 0, 255);
+        const Matrix right = make_code_matrix(ElementType::kInt8, row_count, 48, 128 - limit, 128 + limit);
+        const Matrix sums = make_integer_matrix(ElementType::kFloat32, 80, 48, 3);
+        std::vector<uint32_t> left_buffer(get_packed_word_count(type, row_count, 80), ~0U);
+        std::vector<uint32_t> right_buffer(get_packed_word_count(type, row_count, 48), ~0U);
+
+        add_transposed_product(pack_rows(left.get_view(), left_buffer),
+                               pack_rows(right.get_view(), right_buffer, OperandSide::kRight),
+                               sums.get_view());
+
+        for (uint32_t index = 0; index < 80 * 48; ++index) {
+          float expected = draw_small_integer(3, index / 48, index % 48);
+          for (uint32_t inner = 0; inner < row_count; ++inner) {
+            expected += get_element(left.get_view(), inner, index / 48) *
+                        get_element(right.get_view(), inner, index % 48);
+          }
+          ASSERT_EQ(get_element(sums.get_view(), index / 48, index % 48), expected);
+        }
+      }
+    }
+  });
+}
+
+void expect_cancelling_roundings(ElementType type, uint32_t input_count, uint32_t output_count) {
+  constexpr uint32_t kRoundingCount = 64;
+  constexpr uint32_t kRowCount = 15;
+  const Matrix rows = make_code_matrix(type, kRowCount, input_count, 0, 255);
+  const Matrix values = make_integer_matrix(ElementType::kFloat32, output_count, input_count, 1);
+  const Matrix bias = make_integer_matrix(ElementType::kFloat32, 1, output_count, 2);
+  PackedWeights exact(ElementType::kFloat32, input_count, output_count);
+  exact.assign_values(values.get_view().get_row(0), 1, values.get_view().stride);
+  const Matrix expected = make_integer_matrix(ElementType::kFloat32, kRowCount, output_count, 3);
+  const Matrix actual = make_integer_matrix(ElementType::kFloat32, kRowCount, output_count, 3);
+  const ProductOptions options{.bias = bias.get_view().get_row(0), .accumulate = true};
+
+  for (uint32_t index = 0; index < kRoundingCount; index += 2) {
+    std::array copies = {PackedWeights(ElementType::kInt8, input_count, output_count),
+                         PackedWeights(ElementType::kInt8, input_count, output_count)};
+    PackedWeights::quantize_weights(exact, {index, kRoundingCount}, copies);
+    for (const PackedWeights& copy : copies) {
+      multiply_rows(rows.get_view(), copy, actual.get_view(), options);
+      multiply_rows(rows.get_view(), exact, expected.get_view(), options);
+    }
+  }
+
+  // The sum of all roundings of a weight is within half of the scale of the exact sum.
+  const double tolerance = 0.5 * 4 / get_max_right_operand() * 127.5 * input_count;
+  for (uint32_t index = 0; index < kRowCount * output_count; ++index) {
+    ASSERT_NEAR(get_element(actual.get_view(), index / output_count, index % output_count),
+                get_element(expected.get_view(), index / output_count, index % output_count), tolerance);
+  }
+}
+
+TEST(QuantizationTest, ErrorsOfComplementaryWeightRoundingsCancel) {
+  run_on_each_instruction_set([] {
+    for (const ElementType type : {ElementType::kUint8, ElementType::kInt8}) {
+      expect_cancelling_roundings(type, 32, 32);
+      expect_cancelling_roundings(type, 3, 47);
+      expect_cancelling_roundings(type, 100, 9);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace halograph
