@@ -47,7 +47,7 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"1,2,1\n2,3,-2\n", "line 2: \"-2\" in column 3 is a negative edge weight"},
            {"1,2,NaN\n2,3,1\n", "line 1: \"NaN\" in column 3 is NaN or missing"},
            {"1,2,about 1\n2,3,1\n3,1,1\n", "line 1: \"about 1\" in column 3 is not a number"},
-           {"1,2,1e39\n", "is not finite as a 32-bit float"},
+           {"1,2,1e39\n2,1,1\n", "is not finite as a 32-bit float"},
            {"1,2\n2,3\nTotal,5\n", "line 3: the last row looks like a total"},
            {"1,2\n#DIV/0!,3\n", "line 2: the node ID \"#DIV/0!\" is not a plain integer"},
            {"src;dst\n6.194;255\n6.195;1.001\n", "line 2: the node ID \"6.194\" is not a plain integer"},
@@ -62,12 +62,14 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"src,dst\nA1,ann\nann,\uff21\uff11\n", "Unicode form"},
            {"src,dst\nann lee,bob\nbob,ann\u00a0lee\n", "Unicode form"},
            {"0,1\n0,633\n633,7\n", "pass --header edges or --no-header edges"},
+           {"Roads\n0 1\n1 0\n", "line 2, \"0 1\", may be a header or data"},
+           {"0,1,kind\n1,2,road\n", "pass --header edges or --no-header edges"},
            {"0,1,2\n1,2,0.5\n", "pass --header edges or --no-header edges"},
            {"src,dst\nml,ai\n#ai,ml\n", "line 3: \"#ai,ml\" may be a comment or data"},
            {"user,friend\nann,bob\n", "may be a header or data"},
            {"src,dst\nann,b\xe9\n", "is not valid UTF-8"},
            {std::string("\xff\xfe\x31\0,\0\x32\0", 8), "binary or UTF-16"},
-           {"%%MatrixMarket matrix coordinate real general\n2 2 1\n1 2 1\n", "Matrix Market"},
+           {"%%MatrixMarket matrix array real general\n1 1\n5\n", "Matrix Market"},
            {"src,dst\n", "has no data rows"},
            {"", "has no rows"},
            {std::string(kMaxLineBytes + 1, '1') + "\n", "exceeds the limit of 8 MiB"},
@@ -99,6 +101,12 @@ TEST_F(EdgeListImportTest, OptionsResolveAFirstRowOfColumnNumbers) {
   options_ = {.roles_without_header = {"edges"}};
   import_files();
   EXPECT_EQ(read_text("node_ids.txt"), "0\n1\n7\n42\n");
+}
+
+TEST_F(EdgeListImportTest, ReadsColumnNumbersAboveTextAsAHeader) {
+  write_input("edges.csv", "0,1\nann,bob\nbob,eve\n");
+  import_files();
+  EXPECT_EQ(read_text("node_ids.txt"), "ann\nbob\neve\n");
 }
 
 TEST_F(EdgeListImportTest, UsesADistanceAsTheWeightOnlyOnRequest) {
@@ -151,6 +159,22 @@ TEST_F(EdgeListImportTest, KeepsOrderAndLineNumbersAcrossBlocks) {
 
   write_input("edges.csv", text + "5\r\n" + text + "6\r\n");
   expect_error(fmt::format("line {}: ", kEdgeCount + 1));
+}
+
+TEST_F(EdgeListImportTest, KeepsQuotedLineBreaksAcrossBlocks) {
+  constexpr int kEdgeCount = 700'000;
+  std::string text = "src,dst,note\n";
+  // Records of 19 bytes put each of their bytes at the end of some block.
+  for (int edge = 0; edge < kEdgeCount; ++edge) {
+    text += "5,6,\"\"\"\r\n7,8,9\n\"\r\n\n";
+  }
+  write_input("edges.csv", text);
+  import_files();
+  EXPECT_EQ(read_text("node_ids.txt"), "5\n6\n");
+  EXPECT_EQ(read_values("edge_index.npy").size(), 2 * kEdgeCount);
+
+  write_input("edges.csv", text + "5\n");
+  expect_error(fmt::format("line {}: ", 4 * kEdgeCount + 2));
 }
 
 TEST_F(EdgeListImportTest, RefusesIdsThatExceedTheMemoryLimit) {

@@ -112,7 +112,9 @@ TEST_F(NodeTableImportTest, MergesSparseFeaturesAndRefusesContradictions) {
 TEST_F(NodeTableImportTest, NamesTheLineAndTheCauseOfBadInput) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"id,f\n7,1\n900,1\n", "edges.csv, line 2: \"42\" in column 2 is an unknown node ID"},
-           {"id,f\n7,1\n42,nan\n900,1\n", R"(nodes.csv, line 3: "nan" in column "f" is NaN)"},
+           {"id,f\n7,1\n42,inf\n900,1\n",
+            R"(nodes.csv, line 3: "inf" in column "f" is missing or is not finite)"},
+           {"id,note,f\n7,\"a\nb\",1\n42,c,x\n900,d,1\n", R"(line 4: "x" in column "f" is not a number)"},
            {"id;f\n7;1,5\n42;2,5\n900;3,5\n", R"(line 2: "1,5" in column "f" is not a number)"},
            {"id,f\n7,1\n42,1\n900,1\n7,1\n", "line 5: duplicate row for node ID \"7\""},
            {"id\n7\n42\n900\n42\n", "line 5: duplicate row for node ID \"42\""},

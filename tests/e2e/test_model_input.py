@@ -168,6 +168,23 @@ def test_predict_draws_no_split_for_a_model_that_had_the_users(classifier_run, t
     assert summary["labeled_accuracy"] == pytest.approx((classifier_run.read_array() == LABELS).mean())
 
 
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"label": [""] * NODE_COUNT},
+        {"label": None, "split": SPLIT_NAMES},
+        {"split": ["test"] * NODE_COUNT},
+        {"label": np.array(list("abcd"))[NODE_IDS % 4]},
+        {"label": np.where(NODE_IDS == 3, "unknown", LABELS.astype(str))},
+        {"label": MPH, "target": MPH},
+    ],
+    ids=["empty", "only_split", "only_test_nodes", "new_class", "mixed", "two_columns"],
+)
+def test_no_labels_stop_predict(classifier_run, changes, tmp_path):
+    output, _ = run_predict(classifier_run, write_tables(tmp_path / "graph", **changes))
+    assert_same_scores(output, classifier_run)
+
+
 def test_predict_refuses_generated_features_for_a_model_of_real_ones(classifier_run, tmp_path):
     edges = write_tables(tmp_path / "graph") / "edges.csv"
     assert "the graph has no node features" in run_predict(classifier_run, edges, exit_status=1)[1]

@@ -210,7 +210,13 @@ def test_parquet_errors_name_the_file_and_the_row(write_parquet, tmp_path, chang
     ]
     edges = write_parquet("edges.parquet", source=["a"], destination=["d"])
     with pytest.raises(halograph.InputError, match=message):
-        halograph.prepare_parquet(tmp_path / "output/dataset", edges=edges, nodes=nodes, feature_columns="x")
+        halograph.prepare_parquet(
+            tmp_path / "output/dataset",
+            edges=edges,
+            nodes=nodes,
+            missing_features="refuse",
+            feature_columns="x",
+        )
     assert not list((tmp_path / "output").iterdir())
 
 

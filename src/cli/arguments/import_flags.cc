@@ -44,6 +44,10 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
   add_list_option(command, "--label-columns", options.label_columns, "One column, or one per label or target")
       ->type_name("COLUMNS")
       ->group(group);
+  add_list_option(command, "--ignore-columns", options.ignored_columns,
+                  "Columns of node tables that get no role")
+      ->type_name("COLUMNS")
+      ->group(group);
 }
 
 void add_syntax_flags(CLI::App& command, TableOptions& options) {
@@ -57,6 +61,10 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
                ->check(is_role),
            command.add_option("--feature-format", options.feature_format, "The format of --features")
                ->check(CLI::IsMember({"dense", "sparse"})),
+           command
+               .add_option("--array-rows", options.array_rows,
+                           "Row i of a .npy file is the node with ID i, or row i of --nodes")
+               ->check(CLI::IsMember({"id", "table"})),
            command.add_option("--missing-label", options.missing_label, "The label that means unlabeled"),
            command.add_flag("--text-ids", options.has_text_ids, "Compare node IDs as text, never as numbers"),
            command.add_flag("--text-labels", options.has_text_labels, "Make every distinct label a class"),

@@ -4,12 +4,14 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <cctype>
 #include <charconv>
+#include <cmath>
+#include <map>
 #include <numeric>
+#include <regex>
+#include <set>
 
 #include "common/error.h"
-#include "dataset/import/fields.h"
 
 namespace halograph {
 namespace {
@@ -28,8 +30,21 @@ std::vector<size_t> filter_columns_by_name(const Table& table, const Predicate& 
   return columns;
 }
 
-bool has_usual_name(const ColumnRole& role, std::string_view name) {
-  return std::ranges::find(role.usual_names, normalize_name(name)) != role.usual_names.end();
+bool matches_name(std::string_view name, std::string_view pattern) {
+  // A wide table asks for the same few patterns many times. The matcher's stack grows with the text.
+  constexpr size_t kMaxNameBytes = 256;
+  thread_local std::map<std::string, std::regex> expressions;
+  return name.size() <= kMaxNameBytes &&
+         std::regex_match(
+             normalize_name(name),
+             expressions.try_emplace(std::string(pattern), pattern.begin(), pattern.end()).first->second);
+}
+
+// Whether `text` is one number with a decimal comma, thousands separators, a currency or a percent sign.
+bool is_formatted_number(const std::string& text) {
+  static const std::regex kForm(
+      R"([-+]?(\$|€|£)? ?(\d{1,3}([.,' ]\d{3})+|\d+)([.,]\d+)?([eE][-+]?\d+)? ?(%|\$|€)?)");
+  return text.size() <= 40 && std::regex_match(fold_unicode_text(text), kForm);
 }
 
 // The columns of a position such as "3" or "-1", or of a range such as "2-9".
@@ -63,45 +78,57 @@ std::vector<size_t> match_selector(const Table& table, const std::string& select
 
 bool ColumnRole::is_named_in(std::span<const std::string> fields) const {
   return std::ranges::any_of(fields, [&](const std::string& field) {
-    return has_usual_name(*this, field) || (!selector.empty() && !parse_number(selector) &&
-                                            convert_to_lower_case(field) == convert_to_lower_case(selector));
+    return matches_name(field, default_names) ||
+           (!selector.empty() && !parse_number(selector) &&
+            convert_to_lower_case(field) == convert_to_lower_case(selector));
   });
+}
+
+bool has_column_name(const Table& table, size_t column, std::string_view pattern) {
+  return table.has_header() && matches_name(table.get_layout().column_names[column], pattern);
 }
 
 std::optional<size_t> find_column(const Table& table, const ColumnRole& role) {
   const std::vector<size_t> columns =
       role.selector.empty()
-          ? filter_columns_by_name(table, [&](const std::string& name) { return has_usual_name(role, name); })
+          ? filter_columns_by_name(
+                table, [&](const std::string& name) { return matches_name(name, role.default_names); })
           : select_columns(table, role.flag, {&role.selector, 1});
-  if (columns.size() > 1) {
-    throw_error(ErrorCode::kInvalidArgument, "{}: columns {} are ambiguous; select one with {}",
-                table.get_path().native(), describe_columns(table, columns), role.flag);
-  }
+  check_one_column(table, columns, role.flag);
   return columns.empty() ? std::nullopt : std::optional(columns[0]);
 }
 
-std::vector<size_t> select_columns(const Table& table, std::string_view flag,
-                                   std::span<const std::string> selectors) {
+void check_one_column(const Table& table, std::span<const size_t> columns, std::string_view flag) {
+  if (columns.size() > 1) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: columns {} are ambiguous; select one with {}",
+                table.get_path().native(), describe_columns(table, columns), flag);
+  }
+}
+
+std::vector<size_t> match_columns(const Table& table, std::span<const std::string> selectors) {
   std::vector<size_t> columns;
   for (const std::string& selector : selectors) {
-    if (selector == kNoColumn) {
-      continue;
+    if (selector != kNoColumn) {
+      std::ranges::copy(match_selector(table, selector), std::back_inserter(columns));
     }
-    const std::vector<size_t> matches = match_selector(table, selector);
-    if (matches.empty()) {
-      throw_missing_column(table, "matches " + quote_text(selector), flag);
-    }
-    columns.insert(columns.end(), matches.begin(), matches.end());
   }
   return columns;
 }
 
-bool is_index_column(const Table& table, size_t column) {
-  if (!table.has_header()) {
-    return false;
+std::vector<size_t> select_columns(const Table& table, std::string_view flag,
+                                   std::span<const std::string> selectors) {
+  for (const std::string& selector : selectors) {
+    if (selector != kNoColumn && match_selector(table, selector).empty()) {
+      throw_missing_column(table, "matches " + quote_text(selector), flag);
+    }
   }
-  const std::string& name = table.get_layout().column_names[column];
-  return (column == 0 && name.empty()) || normalize_name(name) == "unnamed0";
+  return match_columns(table, selectors);
+}
+
+bool is_index_column(const Table& table, size_t column) {
+  return has_column_name(table, column, column == 0 ? R"(|unnamed0\d*)" : R"(unnamed0\d*)") ||
+         (has_column_name(table, column, "index|idx|(index)?level0|row(id|names?|num(ber)?)?") &&
+          describe_values(table, column).is_key);
 }
 
 std::vector<size_t> list_other_columns(const Table& table, std::span<const size_t> used_columns) {
@@ -124,21 +151,36 @@ std::vector<std::string> list_column_names(const Table& table, std::span<const s
   return names;
 }
 
-bool is_text_column(const Table& table, size_t column) {
-  int64_t balance = 0;
+ColumnValues describe_values(const Table& table, size_t column) {
+  ColumnValues values;
+  int64_t numeric_balance = 0;
+  size_t value_count = 0;
+  std::vector<float> elements;
   for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
-    const std::string& value = row[column];
-    if (is_missing_value(value)) {
+    if (is_missing_value(row[column])) {
       continue;
     }
-    if (parse_number_or_boolean(value)) {
-      return false;
-    }
-    const bool is_word = std::isalpha(static_cast<unsigned char>(value[0])) != 0 ||
-                         value.find_first_of("0123456789") == std::string::npos;
-    balance += is_word ? 1 : -1;
+    ++value_count;
+    elements.clear();
+    const std::optional<double> number = parse_number_or_boolean(row[column]);
+    const bool is_numeric = number || is_formatted_number(row[column]) || parse_vector(row[column], elements);
+    values.numbers.insert(values.numbers.end(), number ? 1 : 0, number.value_or(0));
+    values.width = std::max({values.width, is_numeric ? elements.size() : 0, size_t{1}});
+    numeric_balance += is_numeric ? 1 : -1;
   }
-  return balance > 0;
+  if (values.numbers.size() < std::max<size_t>(value_count, 1)) {
+    return {.width = numeric_balance >= 0 ? values.width : 0};
+  }
+  values.minimum = std::ranges::min(values.numbers);
+  values.maximum = std::ranges::max(values.numbers);
+  values.has_fraction =
+      std::ranges::any_of(values.numbers, [](double value) { return value != std::trunc(value); });
+  values.is_ascending = std::ranges::is_sorted(values.numbers);
+  values.is_key = value_count >= kMinEvidenceRowCount && !values.has_fraction &&
+                  std::set(values.numbers.begin(), values.numbers.end()).size() == value_count;
+  values.is_row_number = values.is_key && values.is_ascending && values.minimum >= 0 &&
+                         values.maximum <= static_cast<double>(value_count);
+  return values;
 }
 
 std::string describe_columns(const Table& table, std::span<const size_t> columns) {

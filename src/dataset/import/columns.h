@@ -1,12 +1,14 @@
-// Selects the columns of a table, by the user's options or by their usual names.
+// Selects the columns of a table by name or position, and describes their sampled values.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "dataset/import/fields.h"
 #include "dataset/import/table.h"
 
 namespace halograph {
@@ -14,36 +16,72 @@ namespace halograph {
 // The selector of no column.
 constexpr std::string_view kNoColumn = "none";
 
+// With fewer rows, a regularity of the values may be chance.
+constexpr size_t kMinEvidenceRowCount = 8;
+
 // One meaning that a column can have.
 struct ColumnRole {
   // The command-line flag that selects the column, for messages.
   std::string_view flag;
-  // The flag's argument; empty selects by `usual_names`.
+  // The flag's argument; empty selects by `default_names`.
   std::string selector;
-  // In the form that normalize_name returns.
-  std::span<const std::string_view> usual_names;
+  // A regular expression for the results of normalize_name.
+  std::string_view default_names;
 
   // Whether one of `fields` is a name that selects this column.
   bool is_named_in(std::span<const std::string> fields) const;
 };
 
+// Whether the regular expression `pattern` matches the column's normalized name.
+bool has_column_name(const Table& table, size_t column, std::string_view pattern);
+
 // The column that `role` selects. Throws kInvalidArgument if a selector matches nothing or if several
 // columns match.
 std::optional<size_t> find_column(const Table& table, const ColumnRole& role);
 
+// Throws kInvalidArgument, asking for `flag`, if there are several `columns`.
+void check_one_column(const Table& table, std::span<const size_t> columns, std::string_view flag);
+
 // The columns that the names, patterns, positions and ranges in `selectors` match, in that order.
-// Throws kInvalidArgument if one matches nothing.
+std::vector<size_t> match_columns(const Table& table, std::span<const std::string> selectors);
+
+// As match_columns, but throws kInvalidArgument if a selector matches nothing.
 std::vector<size_t> select_columns(const Table& table, std::string_view flag,
                                    std::span<const std::string> selectors);
 
-// Whether `column` is the unnamed first column in which pandas and R write row names.
+// Whether `column` has a name, or none, under which pandas and R write their row index.
 bool is_index_column(const Table& table, size_t column);
 
-// The columns other than `used_columns` and an index column.
+// The columns other than `used_columns` and index columns.
 std::vector<size_t> list_other_columns(const Table& table, std::span<const size_t> used_columns);
 
-// Whether the sampled values of `column` are words, as opposed to numbers, even malformed ones.
-bool is_text_column(const Table& table, size_t column);
+// What the sampled values of a column look like, missing ones aside.
+struct ColumnValues {
+  // The numbers per field: 0 for text or no values, and more than 1 for a vector. A malformed number, such as
+  // 1,5 or 12%, counts as one, so that it is refused instead of dropped.
+  size_t width = 0;
+  // The values if all are numbers, and their range.
+  std::vector<double> numbers;
+  double minimum = 0;
+  double maximum = 0;
+  bool has_fraction = false;
+  bool is_ascending = false;
+  // At least kMinEvidenceRowCount whole numbers, all distinct.
+  bool is_key = false;
+  // A key that counts the rows from 0 or 1.
+  bool is_row_number = false;
+};
+
+ColumnValues describe_values(const Table& table, size_t column);
+
+// Whether the column has sampled values, and `is_valid` holds for all of them.
+template <typename Predicate>
+bool has_only_values(const Table& table, size_t column, const Predicate& is_valid) {
+  return !table.is_empty_column(column) &&
+         std::ranges::all_of(table.get_layout().sample_rows, [&](auto& row) {
+           return is_missing_value(row[column]) || is_valid(row[column]);
+         });
+}
 
 // A shortened list of `columns` for a message.
 std::string describe_columns(const Table& table, std::span<const size_t> columns);

@@ -7,6 +7,7 @@
 #include "dataset/import/edge_table.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/matrix_writer.h"
+#include "dataset/import/unused_input.h"
 
 namespace halograph {
 namespace {
@@ -22,7 +23,7 @@ struct ChunkList {
 // An array of node_data or edge_data that has a file in the NumPy layout.
 struct DataRole {
   std::string_view output_name;
-  std::vector<std::string> usual_names;
+  std::vector<std::string> default_names;
 };
 
 class DglImporter {
@@ -45,9 +46,7 @@ class DglImporter {
                  {"train_mask.npy", {"train_mask"}},
                  {"valid_mask.npy", {"val_mask", "valid_mask"}},
                  {"test_mask.npy", {"test_mask"}}});
-    if (!std::filesystem::exists(context_.output_directory / "features.npy")) {
-      write_degree_features(node_count, context_);
-    }
+    write_default_features(node_count, /*is_requested=*/false, context_);
   }
 
  private:
@@ -117,17 +116,15 @@ class DglImporter {
     }
     for (const auto& [name, entry] : metadata_[key][type].items()) {
       const auto role = std::ranges::find_if(roles, [&array_name = name](const DataRole& candidate) {
-        return std::ranges::count(candidate.usual_names, array_name) > 0;
+        return std::ranges::count(candidate.default_names, array_name) > 0;
       });
       if (role == roles.end()) {
-        context_.findings.notes.push_back(
-            fmt::format("{}: {} \"{}\" is unused.", metadata_path_.native(), key, name));
         context_.findings.other_names.push_back(name);
         continue;
       }
       if (std::filesystem::exists(context_.output_directory / role->output_name)) {
         throw_error(ErrorCode::kInvalidArgument, "{}: {} has several of [{}]; keep one",
-                    metadata_path_.native(), key, fmt::join(role->usual_names, ", "));
+                    metadata_path_.native(), key, fmt::join(role->default_names, ", "));
       }
       const ChunkList chunks = read_chunk_list(entry);
       MatrixWriter writer(role->output_name, /*allows_missing_values=*/role->output_name == "labels.npy",

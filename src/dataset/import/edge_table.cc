@@ -1,7 +1,6 @@
 #include "dataset/import/edge_table.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
@@ -10,16 +9,12 @@
 namespace halograph {
 namespace {
 
-constexpr auto kSourceNames = std::to_array<std::string_view>(
-    {"source", "src", "from", "sourceid", "srcid", "fromid", "fromnodeid", "sourcenode", "fromnode", "id1",
-     "node1", "nodeid1", "numericid1", "start", "startid", "origin", "u"});
-constexpr auto kDestinationNames = std::to_array<std::string_view>(
-    {"destination", "target", "dst",     "dest",       "tgt",      "to",         "destinationid",
-     "targetid",    "dstid",  "destid",  "toid",       "tonodeid", "targetnode", "tonode",
-     "id2",         "node2",  "nodeid2", "numericid2", "end",      "endid",      "v"});
+constexpr std::string_view kSourceNames =
+    "(source|src|from|start|origin)(node)?(id)?|(node|(node|numeric)?id)1|u";
+constexpr std::string_view kDestinationNames =
+    "(dest(ination)?|dst|target|tgt|to|end)(node)?(id)?|(node|(node|numeric)?id)2|v";
 // "distance" and "cost" are absent, because a larger weight gives a neighbor more influence.
-constexpr auto kWeightNames =
-    std::to_array<std::string_view>({"weight", "weights", "edgeweight", "w", "value"});
+constexpr std::string_view kWeightNames = "weights?|edgeweight|w|value";
 
 constexpr uint64_t kElementsPerRead = uint64_t{1} << 18;
 
@@ -47,6 +42,48 @@ std::array<size_t, 2> select_endpoint_columns(const Table& table, const ColumnRo
                        source ? destination_role.flag : source_role.flag);
 }
 
+// Throws if the values contradict the roles that the columns have by position alone.
+void check_positional_columns(const EdgeTable& edges, const TableOptions& options) {
+  const Table& table = edges.table;
+  if (table.has_header() || table.get_column_count() < 3) {
+    return;
+  }
+  const ColumnValues first = describe_values(table, 0);
+  const ColumnValues third = describe_values(table, 2);
+  // Years, dates such as 20240131, Unix times, or the counter of a log.
+  const bool has_times = third.minimum >= 1e7 || (third.minimum >= 1900 && third.maximum <= 2100) ||
+                         (third.is_ascending && !third.has_fraction && third.minimum < third.maximum &&
+                          third.numbers.size() >= kMinEvidenceRowCount);
+  if (options.weight_column.empty() && (has_times || table.get_column_count() > 3)) {
+    throw_missing_column(table, "is known to be the edge's weight rather than a time",
+                         "--weight-column (or pass none)");
+  }
+  if (options.source_column.empty() && first.is_key && !third.has_fraction && edges.weight_column != 2 &&
+      (first.is_ascending || (!has_times && third.maximum >= describe_values(table, 1).maximum / 2))) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{}: column 1 may be the edge's source or a row index; select the endpoints with --source-column "
+        "and --destination-column",
+        table.get_path().native());
+  }
+}
+
+// A first row such as "600 4000" may state the numbers of nodes and edges.
+void check_first_row_is_an_edge(const Table& table, uint64_t node_count, uint64_t row_count) {
+  if (row_count < kMinEvidenceRowCount || !table.is_header_undecided()) {
+    return;
+  }
+  const std::vector<std::string>& fields = table.get_layout().sample_rows[0];
+  const double edge_count = parse_number(fields.back()).value_or(0);
+  const double rows_per_edge = static_cast<double>(row_count - 1) / edge_count;
+  if ((rows_per_edge == 1 || rows_per_edge == 2) &&
+      parse_number(fields[0]) >= static_cast<double>(node_count) - 2) {
+    table.throw_line_error(table.get_layout().first_data_line,
+                           "the row may be an edge, or the numbers of nodes and edges; pass --header edges "
+                           "or --no-header edges");
+  }
+}
+
 }  // namespace
 
 EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
@@ -59,17 +96,22 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   };
   EdgeTable edges{Table(options.edges_file, std::move(format))};
   const Table& table = edges.table;
+  const size_t row_count = table.get_layout().sample_rows.size();
+  if (table.get_column_count() >= std::max(row_count, kMinEvidenceRowCount) && !find_column(table, source)) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{} has {} columns, so it may be an adjacency matrix or a transposed edge list of shape [2, E]; "
+        "write one edge per row, or select the endpoints with --source-column and --destination-column",
+        table.get_path().native(), table.get_column_count());
+  }
   edges.weight_column = find_column(table, weight);
   edges.endpoint_columns = select_endpoint_columns(table, source, destination, edges.weight_column);
+  check_positional_columns(edges, options);
 
   std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);
-  if (!table.has_header() && weight.selector.empty() && !other_columns.empty()) {
-    if (other_columns.size() > 1) {
-      throw_missing_column(table, "is known to be the edge's weight", "--weight-column (or pass none)");
-    }
-    if (!is_text_column(table, other_columns[0])) {
-      edges.weight_column = other_columns[0];
-    }
+  if (!table.has_header() && weight.selector.empty() && other_columns == std::vector<size_t>{2} &&
+      describe_values(table, 2).width > 0) {
+    edges.weight_column = 2;
   }
   std::erase(other_columns, edges.weight_column);
   context.findings.notes.push_back(fmt::format(
@@ -132,6 +174,7 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     }
     skipped_count += batch.skipped_count;
   });
+  check_first_row_is_an_edge(edges.table, dictionary_.get_node_count(), get_edge_count());
   if (skipped_count > 0) {
     context_.findings.notes.push_back(fmt::format("{}: skipped {} edges with an unknown node ID.",
                                                   edges.table.get_path().native(), skipped_count));
@@ -169,33 +212,6 @@ void EdgeWriter::finish_files() const {
   if (weights_) {
     weights_->finish_file({get_edge_count()});
   }
-}
-
-void write_degree_features(uint64_t node_count, ImportContext& context) {
-  const NpyReader edges(context.output_directory / "edge_index.npy");
-  const uint64_t element_count = edges.get_row_count() * edges.get_column_count();
-  std::vector<uint32_t> degrees(node_count);
-  std::vector<int64_t> endpoints;
-  for (uint64_t first = 0; first < element_count; first += kElementsPerRead) {
-    endpoints.resize(std::min(kElementsPerRead, element_count - first));
-    edges.read_elements(first, std::span(endpoints));
-    for (const int64_t node : endpoints) {
-      degrees[node] += degrees[node] < UINT32_MAX ? 1 : 0;
-    }
-  }
-  NpyWriter<float> writer(context.output_directory / "features.npy");
-  std::vector<float> features;
-  for (uint64_t node = 0; node < node_count; ++node) {
-    features.insert(features.end(), {1, static_cast<float>(std::log1p(degrees[node]))});
-    if (features.size() >= kElementsPerRead || node + 1 == node_count) {
-      writer.append_values(features);
-      features.clear();
-    }
-  }
-  writer.finish_file({node_count, 2});
-  context.findings.feature_names = list_generated_feature_names();
-  context.findings.notes.emplace_back(
-      "The input has no node features, so each node gets two: 1 and log(1 + degree).");
 }
 
 }  // namespace halograph

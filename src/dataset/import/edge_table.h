@@ -51,8 +51,4 @@ class EdgeWriter {
   std::optional<NpyWriter<float>> weights_;
 };
 
-// Writes features.npy for a graph without features, from the output of EdgeWriter: the constant 1, and
-// log(1 + in-degree + out-degree).
-void write_degree_features(uint64_t node_count, ImportContext& context);
-
 }  // namespace halograph

@@ -99,9 +99,27 @@ std::optional<double> parse_number_or_boolean(std::string_view text) {
   return parse_boolean(text);
 }
 
+bool parse_vector(std::string_view text, std::vector<float>& elements) {
+  constexpr std::string_view kSeparators = ",;| \t\r\n";
+  if (text.size() > 2 && text.find_first_of("[({") == 0 && text.find_last_of("])}") == text.size() - 1) {
+    text = text.substr(1, text.size() - 2);
+  }
+  const size_t old_size = elements.size();
+  for (size_t end = 0, begin = 0;
+       (begin = text.find_first_not_of(kSeparators, end)) != std::string_view::npos;) {
+    end = text.find_first_of(kSeparators, begin);
+    const std::optional<double> number = parse_number_or_boolean(text.substr(begin, end - begin));
+    if (!number) {
+      return false;
+    }
+    elements.push_back(static_cast<float>(*number));
+  }
+  return elements.size() > old_size;
+}
+
 bool is_missing_value(std::string_view text) {
-  constexpr std::array<std::string_view, 9> kSpellings = {"",    "na",   "n/a",  "#n/a", "<na>",
-                                                          "nan", "null", "none", "?"};
+  constexpr std::array<std::string_view, 10> kSpellings = {"",    "na",   "n/a",  "#n/a", "<na>",
+                                                           "nan", "null", "none", "?",    "\\n"};
   return text.size() <= 4 && std::ranges::find(kSpellings, convert_to_lower_case(text)) != kSpellings.end();
 }
 
@@ -133,14 +151,14 @@ std::string fold_spelling(std::string_view text) {
   return folded_text.erase(folded_text.find_last_not_of(". ") + 1);
 }
 
-bool is_valid_utf8(std::string_view text) {
+bool is_utf8_line(std::string_view text) {
   namespace utf = boost::locale::utf;
   for (const char* position = text.begin(); position != text.end();) {
     if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) {
       return false;
     }
   }
-  return true;
+  return text.find_first_of("\r\n") == std::string_view::npos;
 }
 
 std::string quote_text(std::string_view text) {

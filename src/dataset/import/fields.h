@@ -14,8 +14,7 @@ namespace halograph {
 // As a delimiter, it stands for any run of spaces and tabs.
 constexpr char kWhitespaceDelimiter = ' ';
 
-// Splits lines as RFC 4180 does, except that spaces around a field are dropped and that a quoted field cannot
-// contain a line end.
+// Splits records as RFC 4180 does, except that spaces around a field are dropped.
 class FieldSplitter {
  public:
   explicit FieldSplitter(char delimiter) : delimiter_(delimiter) {}
@@ -48,7 +47,10 @@ std::optional<bool> parse_boolean(std::string_view text);
 // Parses a number, or a boolean as 0 or 1.
 std::optional<double> parse_number_or_boolean(std::string_view text);
 
-// Whether `text` is empty or a usual spelling of a missing value, such as "NA", "nan" or "null".
+// Appends the elements of a vector such as "1, 2.5", "1;2.5" or "[1 2.5]". Returns false for other text.
+bool parse_vector(std::string_view text, std::vector<float>& elements);
+
+// Whether `text` is empty or a common spelling of a missing value, such as "NA", "nan" or "null".
 bool is_missing_value(std::string_view text);
 
 std::string convert_to_lower_case(std::string_view text);
@@ -60,7 +62,8 @@ std::string fold_unicode_text(std::string_view text);
 // Removes the differences that typing and copying cause: those of fold_unicode_text, and a final period.
 std::string fold_spelling(std::string_view text);
 
-bool is_valid_utf8(std::string_view text);
+// Whether `text` is valid UTF-8 without a line break.
+bool is_utf8_line(std::string_view text);
 
 // `text` in quotes for a message, shortened, with control characters and invalid UTF-8 escaped.
 std::string quote_text(std::string_view text);

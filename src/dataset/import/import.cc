@@ -3,6 +3,9 @@
 #include "common/error.h"
 #include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
+#include "dataset/import/npz_file.h"
+#include "dataset/import/table_discovery.h"
+#include "dataset/import/unused_input.h"
 
 namespace halograph {
 namespace {
@@ -33,19 +36,10 @@ InputFormat detect_file_format(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{} is one array; pass the directory that has edge_index.npy",
                 path.native());
   }
-  return extension == ".npz"    ? InputFormat::kNpz
-         : extension == ".json" ? InputFormat::kDgl
-                                : InputFormat::kTables;
-}
-
-std::vector<std::string> list_array_files(const std::filesystem::path& directory) {
-  std::vector<std::string> names;
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == ".npy") {
-      names.push_back(entry.path().filename());
-    }
-  }
-  return names;
+  // The file of scipy.sparse.save_npz holds only edges, so it can have tables beside it.
+  return extension == ".npz" && !NpzFile(path).has_member("format.npy") ? InputFormat::kNpz
+         : extension == ".json"                                         ? InputFormat::kDgl
+                                                                        : InputFormat::kTables;
 }
 
 }  // namespace
@@ -65,7 +59,8 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
   const InputFormat format = !options.tables.edges_file.empty() ? InputFormat::kTables
                              : is_directory                     ? detect_directory_format(input)
                                                                 : detect_file_format(input);
-  if (format != InputFormat::kTables && options.tables != TableOptions()) {
+  if (format != InputFormat::kTables && options.tables != TableOptions() &&
+      options.tables != TableOptions{.split_column = "none"}) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} is in a NumPy, OGB or DGL format, to which the flags of text tables do not apply",
                 input.native());
@@ -74,10 +69,15 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
     throw_error(ErrorCode::kInvalidArgument, "{} is not an OGB dataset, so --ogb-split does not apply",
                 input.native());
   }
+  context.refuses_missing_features = options.missing_features == "refuse";
   switch (format) {
     case InputFormat::kNumpyLayout:
-      context.findings.other_names = list_array_files(input);
-      return input;
+      for (const std::filesystem::path& path : list_part_files(input)) {
+        if (is_data_file(path) && !is_layout_name(path.filename()) && path.filename() != "generator.json") {
+          context.findings.other_names.push_back(path.filename());
+        }
+      }
+      break;
     case InputFormat::kNpz:
       import_npz_file(input, context);
       break;
@@ -91,7 +91,8 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
       import_tables(input, options.tables, context);
       break;
   }
-  return context.output_directory;
+  report_unused_names(input, context.findings);
+  return format == InputFormat::kNumpyLayout ? input : context.output_directory;
 }
 
 }  // namespace halograph

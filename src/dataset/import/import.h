@@ -37,6 +37,9 @@ struct TableOptions {
 
   // "dense" or "sparse".
   std::string feature_format;
+  // "id" or "table": whether row i of an array belongs to the node with ID i, or to row i of the table of
+  // nodes.
+  std::string array_rows;
   // "comma", "tab", "semicolon", "pipe" or "space".
   std::string delimiter;
   // Roles ("edges", "nodes", "features", "labels", "splits") whose files have, or do not have, a header.
@@ -94,8 +97,10 @@ struct ImportContext {
   bool is_direction_stated = false;
   // As in ImportOptions.
   bool ignores_labels = false;
+  bool refuses_missing_features = false;
   ImportFindings findings;
 
+  bool has_output(std::string_view name) const { return std::filesystem::exists(output_directory / name); }
   void report_file_progress(const std::filesystem::path& path, double completed_share) const;
 };
 

@@ -124,8 +124,8 @@ std::vector<std::string> find_class_names(const Table& table, size_t column, con
 void write_label_names(const Table& table, std::span<const std::string> names, const ImportContext& context) {
   std::string text;
   for (const std::string& name : names) {
-    if (!is_valid_utf8(name)) {
-      throw_error(ErrorCode::kInvalidArgument, "{}: the label {} is not valid UTF-8; save the file as UTF-8",
+    if (!is_utf8_line(name)) {
+      throw_error(ErrorCode::kInvalidArgument, "{}: the label {} has a line break or is not valid UTF-8",
                   table.get_path().native(), quote_text(name));
     }
     text.append(name).push_back('\n');

@@ -35,8 +35,8 @@ bool is_total(std::string_view text) {
 
 void NodeCollector::check_text_id(const Row& row, size_t column) const {
   const std::string_view text = row.fields[column];
-  if (!is_valid_utf8(text)) {
-    row.throw_field_error(column, "is not valid UTF-8; save the file as UTF-8");
+  if (!is_utf8_line(text)) {
+    row.throw_field_error(column, "has a line break or is not valid UTF-8");
   }
   if (!has_text_ids_ && text.find_first_of(" \t,;|") != std::string_view::npos &&
       text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos) {
@@ -46,8 +46,10 @@ void NodeCollector::check_text_id(const Row& row, size_t column) const {
   }
 }
 
-void NodeCollector::check_memory_limit(const Table& table) const {
-  const uint64_t byte_count = dictionary_.estimate_peak_memory_bytes();
+void NodeCollector::check_memory_limit(const Table& table, uint64_t integer_count,
+                                       uint64_t text_count) const {
+  const uint64_t byte_count = dictionary_.estimate_peak_memory_bytes(integer_count, text_count) +
+                              Table::estimate_buffer_bytes(context_);
   if (byte_count > context_.memory_limit_bytes) {
     throw_error(ErrorCode::kResourceExhausted,
                 "{}: the first {} node IDs need {} MiB, more than the memory limit of {} MiB; raise "
@@ -74,11 +76,16 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
         ids.integers.push_back(key.integer);
       } else {
         check_text_id(row, column);
+        if (!has_text_ids_ && columns.size() > 1 && is_missing_value(key.text)) {
+          row.throw_field_error(column,
+                                "may be a node ID or a missing value; remove the row, or pass --text-ids");
+        }
         ids.texts.emplace_back(key.text, row.line_number);
       }
     }
   };
   table.read_rows<NewIds>(context_, parse_row, [&](const NewIds& ids) {
+    check_memory_limit(table, columns.empty() ? ids.row_count : ids.integers.size(), ids.texts.size());
     for (uint64_t index = 0; columns.empty() && index < ids.row_count; ++index) {
       dictionary_.add_key({static_cast<int64_t>(row_count + index)});
     }
@@ -92,7 +99,6 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
       }
     }
     last_line_number = std::max(last_line_number, ids.last_line_number);
-    check_memory_limit(table);
   });
   if (!has_text_ids_ && total_line_number != 0 && total_line_number == last_line_number) {
     table.throw_line_error(last_line_number,

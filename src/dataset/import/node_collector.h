@@ -31,7 +31,8 @@ class NodeCollector {
   // Returns whether the ID is new.
   bool add_text_id(const Table& table, const std::string& text, uint64_t line_number);
   void check_spellings(const std::string& source) const;
-  void check_memory_limit(const Table& table) const;
+  // The counts are of the IDs that are about to be added.
+  void check_memory_limit(const Table& table, uint64_t integer_count, uint64_t text_count) const;
 
   NodeDictionary dictionary_;
   bool has_text_ids_;

@@ -57,10 +57,11 @@ std::optional<int64_t> parse_integral_float(const Row& row, size_t column) {
 
 }  // namespace
 
-NodeDictionary NodeDictionary::make_range(uint64_t node_count) {
+NodeDictionary NodeDictionary::make_range(uint64_t node_count, int64_t first_id) {
   check_node_count(node_count);
   NodeDictionary dictionary(/*has_text_ids=*/false);
   dictionary.integer_count_ = node_count;
+  dictionary.min_integer_ = first_id;
   return dictionary;
 }
 
@@ -99,12 +100,17 @@ bool NodeDictionary::add_key(const NodeKey& key) {
   return get_node_count() > old_node_count;
 }
 
-uint64_t NodeDictionary::estimate_peak_memory_bytes() const {
-  // A hash table that grows holds its old slots, which are half as many, beside the new ones.
-  const uint64_t table_bytes = inserted_integers_.bucket_count() * (sizeof(int64_t) + 1) +
-                               text_indices_.bucket_count() * (sizeof(*text_indices_.begin()) + 1);
-  return table_bytes + std::max(table_bytes / 2, integer_count_ * sizeof(int64_t)) + text_byte_count_ +
-         texts_.capacity() * sizeof(std::string_view);
+uint64_t NodeDictionary::estimate_peak_memory_bytes(uint64_t new_integer_count,
+                                                    uint64_t new_text_count) const {
+  // A hash table that doubles holds its old slots beside the new ones. Sorting takes an array afterwards.
+  const auto estimate_table_bytes = [](const auto& table, uint64_t new_count, uint64_t sorting_bytes) {
+    const uint64_t key_count = table.size() + new_count;
+    const uint64_t slot_bytes = std::max(table.bucket_count(), key_count) * (sizeof(*table.begin()) + 1);
+    return (key_count > table.max_load() ? 3 * slot_bytes : slot_bytes + key_count * sorting_bytes);
+  };
+  return estimate_table_bytes(inserted_integers_, new_integer_count, sizeof(int64_t)) +
+         estimate_table_bytes(text_indices_, new_text_count, 2 * sizeof(uint64_t)) + text_byte_count_ +
+         texts_.size() * (sizeof(std::string_view) + 1);
 }
 
 uint64_t NodeDictionary::get_bucket(int64_t integer) const {
@@ -163,7 +169,7 @@ std::string NodeDictionary::format_id(InputNodeId node) const {
 }
 
 void NodeDictionary::write_ids(const std::filesystem::path& path) const {
-  if (texts_.empty() && integers_.empty() && min_integer_ == 0) {
+  if (are_ids_rows()) {
     return;
   }
   constexpr size_t kBufferBytes = size_t{1} << 20;

@@ -4,12 +4,12 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <memory_resource>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "common/ids.h"
 #include "common/large_vector.h"
@@ -31,8 +31,8 @@ class NodeDictionary {
   // text.
   explicit NodeDictionary(bool has_text_ids) : has_text_ids_(has_text_ids) {}
 
-  // A finished dictionary of the IDs from 0 to node_count - 1.
-  static NodeDictionary make_range(uint64_t node_count);
+  // A finished dictionary of consecutive IDs.
+  static NodeDictionary make_range(uint64_t node_count, int64_t first_id = 0);
 
   // "7", "7.0" and "7e+00" are the integer 7; "007" is text. Throws kInvalidArgument for an empty ID or one
   // that a spreadsheet has rounded.
@@ -42,7 +42,8 @@ class NodeDictionary {
   bool contains_key(const NodeKey& key) const;
   // Returns whether the key is new.
   bool add_key(const NodeKey& key);
-  uint64_t estimate_peak_memory_bytes() const;
+  // The most memory from now until the end of finish_insertion, if this many keys are still added.
+  uint64_t estimate_peak_memory_bytes(uint64_t new_integer_count, uint64_t new_text_count) const;
   void finish_insertion();
 
   uint64_t get_integer_count() const { return integer_count_; }
@@ -51,6 +52,7 @@ class NodeDictionary {
   // After finish_insertion.
   std::optional<InputNodeId> find_node(const NodeKey& key) const;
   std::string format_id(InputNodeId node) const;
+  bool are_ids_rows() const { return texts_.empty() && integers_.empty() && min_integer_ == 0; }
   // Writes one ID per line, unless every ID is its own row.
   void write_ids(const std::filesystem::path& path) const;
 
@@ -73,7 +75,7 @@ class NodeDictionary {
   std::unique_ptr<std::pmr::monotonic_buffer_resource> text_arena_ =
       std::make_unique<std::pmr::monotonic_buffer_resource>();
   uint64_t text_byte_count_ = 0;
-  std::vector<std::string_view> texts_;
+  std::deque<std::string_view> texts_;
   boost::unordered_flat_map<std::string_view, InputNodeId, std::hash<std::string_view>, std::equal_to<>,
                             LargeBlockAllocator<std::pair<const std::string_view, InputNodeId>>>
       text_indices_;

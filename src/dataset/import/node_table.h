@@ -1,7 +1,6 @@
 // Text tables whose rows describe nodes.
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,8 +12,6 @@
 #include "dataset/import/table.h"
 
 namespace halograph {
-
-enum class NodeTableRole { kNodes, kFeatures, kLabels, kSplits };
 
 struct NodeTable {
   Table table;
@@ -28,17 +25,14 @@ struct NodeTable {
   // A column of split names, or boolean columns.
   std::optional<size_t> split_column;
   std::vector<std::pair<size_t, Split>> mask_columns;
+  std::vector<size_t> ignored_columns;
 
   bool has_features() const { return feature_index_column || !feature_columns.empty(); }
-  bool has_splits() const { return split_column || !mask_columns.empty(); }
+  std::span<const size_t> get_id_columns() const {
+    return {id_column ? &*id_column : nullptr, id_column ? 1U : 0U};
+  }
+  std::vector<size_t> list_split_columns() const;
 };
-
-// Opens the file of `role` in `options` and selects its columns. A table of nodes supplies the features,
-// labels and splits that no other file does.
-NodeTable open_node_table(NodeTableRole role, const TableOptions& options, ImportContext& context);
-
-// Opens a file with one node ID per line.
-NodeTable open_id_list(const std::filesystem::path& path, TableFormat format);
 
 // The nodes of a graph.
 struct NodeSet {
@@ -94,6 +88,15 @@ void read_node_rows(const NodeTable& table, const NodeSet& nodes, bool allows_du
         consume_rows(batch.rows, batch.values);
       });
   resolver.check_row_count();
+}
+
+// Calls visit_row(NodeRow) in file order. Throws kInvalidArgument for an unknown or duplicate node.
+template <typename Visit>
+void scan_node_rows(const NodeTable& table, const NodeSet& nodes, ImportContext& context,
+                    const Visit& visit_row) {
+  read_node_rows<char>(
+      table, nodes, /*allows_duplicates=*/false, context, [](const Row&, std::vector<char>&) {},
+      [&](std::span<const NodeRow> rows, std::span<const char>) { std::ranges::for_each(rows, visit_row); });
 }
 
 }  // namespace halograph

@@ -32,8 +32,12 @@ std::vector<std::string> NpzFile::list_members() const {
   return names;
 }
 
-void NpzFile::extract_member(const std::string& name, const std::string& output_name,
-                             const ImportContext& context) const {
+bool NpzFile::has_member(const std::string& name) const {
+  return zip_name_locate(archive_.get(), name.c_str(), 0) >= 0;
+}
+
+std::filesystem::path NpzFile::extract_member(const std::string& name, const std::string& output_name,
+                                              const ImportContext& context) const {
   zip_stat_t status;
   if (zip_stat(archive_.get(), name.c_str(), 0, &status) != 0) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no {}; its members are: {}", path_.native(), name,
@@ -67,6 +71,7 @@ void NpzFile::extract_member(const std::string& name, const std::string& output_
     offset += byte_count;
     context.report_file_progress(name, static_cast<double>(offset) / static_cast<double>(status.size));
   }
+  return output.get_path();
 }
 
 }  // namespace halograph

@@ -1,33 +1,71 @@
-#include <fmt/ranges.h>
-
 #include <map>
 #include <regex>
 
 #include "common/error.h"
 #include "dataset/import/formats.h"
-#include "dataset/import/npz_file.h"
+#include "dataset/import/matrix_writer.h"
+#include "dataset/import/sparse_matrices.h"
+#include "dataset/import/unused_input.h"
 
 namespace halograph {
 namespace {
 
 // The member's name in the NumPy layout, or an empty string. No other name from the archive becomes a path.
 std::string get_output_name(const std::string& member) {
-  static const std::regex kLayoutName(
-      R"((edge_index|edge_weight|features|labels|(train|val|valid|validation|test)_(index|idx|mask))\.npy)"
-      R"(|(node_ids|label_names)\.txt)");
-  constexpr size_t kMaxNameBytes = 64;
-  if (member == "x.npy" || member == "y.npy") {
-    return member == "x.npy" ? "features.npy" : "labels.npy";
+  static const std::map<std::string, std::string> kAliases = {{"edges.npy", "edge_index.npy"},
+                                                              {"edge_weights.npy", "edge_weight.npy"},
+                                                              {"x.npy", "features.npy"},
+                                                              {"feat.npy", "features.npy"},
+                                                              {"node_feat.npy", "features.npy"},
+                                                              {"node_features.npy", "features.npy"},
+                                                              {"attr_matrix.npy", "features.npy"},
+                                                              {"y.npy", "labels.npy"},
+                                                              {"label.npy", "labels.npy"},
+                                                              {"target.npy", "labels.npy"},
+                                                              {"node_label.npy", "labels.npy"},
+                                                              {"node_labels.npy", "labels.npy"},
+                                                              {"train_masks.npy", "train_mask.npy"},
+                                                              {"val_masks.npy", "val_mask.npy"},
+                                                              {"test_masks.npy", "test_mask.npy"}};
+  const auto alias = kAliases.find(member);
+  return alias != kAliases.end() ? alias->second : is_layout_name(member) ? member : "";
+}
+
+// The prefix of the members of the sparse matrix `name`, or an empty string.
+std::string find_matrix_prefix(const NpzFile& archive, const std::string& name) {
+  for (const char* separator : {"_", "_matrix."}) {
+    if (archive.has_member(name + separator + "indptr.npy")) {
+      return name + separator;
+    }
   }
-  return member.size() <= kMaxNameBytes && std::regex_match(member, kLayoutName) ? member : "";
+  return "";
 }
 
 }  // namespace
 
+bool is_layout_name(const std::string& name) {
+  static const std::regex kLayoutName(
+      R"((edge_index|edge_weight|features|labels|(train|val|valid|validation|test)_(index|idx|mask))\.npy)"
+      R"(|(node_ids|label_names)\.txt)");
+  constexpr size_t kMaxNameBytes = 64;
+  return name.size() <= kMaxNameBytes && std::regex_match(name, kLayoutName);
+}
+
 void import_npz_file(const std::filesystem::path& path, ImportContext& context) {
   const NpzFile archive(path);
   std::map<std::string, std::string> members_by_output;
-  for (const std::string& member : archive.list_members()) {
+  std::vector<std::string> members = archive.list_members();
+  const auto claim_matrix = [&](const char* name, const char* output_name) {
+    std::string prefix = find_matrix_prefix(archive, name);
+    if (!prefix.empty()) {
+      members_by_output.emplace(output_name, prefix);
+      std::erase_if(members, [&](const std::string& member) { return member.starts_with(prefix); });
+    }
+    return prefix;
+  };
+  const std::string adjacency_prefix = claim_matrix("adj", "edge_index.npy");
+  const std::string feature_prefix = claim_matrix("attr", "features.npy");
+  for (const std::string& member : members) {
     const std::string output_name = get_output_name(member);
     if (output_name.empty()) {
       context.findings.other_names.push_back(member);
@@ -37,15 +75,24 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
     }
   }
   // extract_member reports a required member that is absent.
-  for (const char* name : {"edge_index.npy", "features.npy"}) {
-    members_by_output.emplace(name, name);
+  if (adjacency_prefix.empty()) {
+    members_by_output.emplace("edge_index.npy", "edge_index.npy");
+    members_by_output.emplace("features.npy", "features.npy");
   }
+  uint64_t node_count = 0;
   for (const auto& [output_name, member] : members_by_output) {
-    archive.extract_member(member, output_name, context);
+    if (member == adjacency_prefix) {
+      node_count = import_sparse_adjacency(archive, member, context);
+    } else if (member == feature_prefix) {
+      import_sparse_features(archive, member, context);
+    } else {
+      archive.extract_member(member, output_name, context);
+    }
   }
-  if (!context.findings.other_names.empty()) {
-    context.findings.notes.push_back(
-        fmt::format("{}: unused members: {}.", path.native(), fmt::join(context.findings.other_names, ", ")));
+  if (node_count > 0) {
+    write_default_features(node_count, /*is_requested=*/false, context);
+    check_row_count(path / "features", NpyReader(context.output_directory / "features.npy").get_row_count(),
+                    node_count, adjacency_prefix + "shape");
   }
 }
 

@@ -8,8 +8,10 @@
 #include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/matrix_writer.h"
+#include "dataset/import/node_roles.h"
 #include "dataset/import/npz_file.h"
 #include "dataset/import/split_import.h"
+#include "dataset/import/unused_input.h"
 
 namespace halograph {
 namespace {
@@ -50,7 +52,9 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
     writer.append_table(path);
     writer.finish_file(node_count, node_count_path);
   };
-  import_matrix(get_table_path(raw_directory, "node-label"), "labels.npy", /*is_labels=*/true);
+  if (!context.ignores_labels) {
+    import_matrix(get_table_path(raw_directory, "node-label"), "labels.npy", /*is_labels=*/true);
+  }
 
   const std::filesystem::path edges_path = get_table_path(raw_directory, "edge");
   const std::filesystem::path edge_count_path = get_table_path(raw_directory, "num-edge-list");
@@ -63,9 +67,8 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
   if (const std::filesystem::path path = get_table_path(raw_directory, "node-feat");
       std::filesystem::exists(path)) {
     import_matrix(path, "features.npy", /*is_labels=*/false);
-  } else {
-    write_degree_features(node_count, context);
   }
+  write_default_features(node_count, /*is_requested=*/false, context);
   if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat");
       std::filesystem::exists(path)) {
     context.findings.notes.push_back(
@@ -77,7 +80,9 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
 NodeSet import_binary_arrays(const std::filesystem::path& raw_directory, ImportContext& context) {
   const std::filesystem::path data_path = raw_directory / "data.npz";
   const NpzFile data(data_path);
-  NpzFile(raw_directory / "node-label.npz").extract_member("node_label.npy", "labels.npy", context);
+  if (!context.ignores_labels) {
+    NpzFile(raw_directory / "node-label.npz").extract_member("node_label.npy", "labels.npy", context);
+  }
   data.extract_member("num_nodes_list.npy", "num_nodes_list.npy", context);
   const NpyReader node_counts(context.output_directory / "num_nodes_list.npy");
   if (node_counts.get_row_count() * node_counts.get_column_count() != 1) {
@@ -125,9 +130,9 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
   const NodeSet nodes = std::filesystem::exists(directory / "raw" / "data.npz")
                             ? import_binary_arrays(directory / "raw", context)
                             : import_text_arrays(directory / "raw", context);
-  if (!split_directory.empty()) {
+  if (!split_directory.empty() && !context.ignores_labels) {
     // The IDs are the rows of labels.npy, so prepare_dataset names an unlabeled node as the user does.
-    SplitImporter splits(nodes, std::vector<bool>(nodes.dictionary.get_node_count(), true), context);
+    SplitImporter splits(nodes, /*is_labeled=*/{}, context);
     for (const auto& [name, split] :
          {std::pair("train", Split::kTrain), std::pair("valid", Split::kValidation),
           std::pair("test", Split::kTest)}) {

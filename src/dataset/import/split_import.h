@@ -7,14 +7,18 @@
 
 namespace halograph {
 
+std::optional<Split> parse_split_name(std::string_view text);
+std::optional<bool> parse_mask_value(std::string_view text);
+
 // Throws kInvalidArgument, naming the line, for a node in two splits or without a label.
 class SplitImporter {
  public:
-  // `nodes` and `context` must outlive the importer. `is_labeled` has one entry per node.
+  // `nodes` and `context` must outlive the importer. `is_labeled` has one entry per node, or none to skip
+  // that check.
   SplitImporter(const NodeSet& nodes, std::vector<bool> is_labeled, ImportContext& context);
 
-  // Reads a table with a split column or mask columns.
-  void read_split_table(const NodeTable& table);
+  // Reads the table's split column and mask columns, if it has any.
+  void read_split_columns(const NodeTable& table);
 
   // Assigns every node of a table from open_id_list to `split`.
   void read_id_list(const NodeTable& list, Split split);

@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
+#include "dataset/import/table_discovery.h"
 #include "dataset/import/text_file.h"
 
 namespace halograph {
@@ -53,7 +54,59 @@ float Row::parse_optional_value(size_t column) const {
 }
 
 Table::Table(std::filesystem::path path, TableFormat format)
-    : path_(std::move(path)), format_(std::move(format)), layout_(detect_table_layout(path_, format_)) {}
+    : path_(std::move(path)), format_(std::move(format)) {
+  for (const std::filesystem::path& part_path : list_part_files(path_)) {
+    add_part(part_path);
+  }
+}
+
+// The first part with rows decides the layout. A later one repeats its header, or has none.
+void Table::add_part(const std::filesystem::path& path) {
+  if (layout_.sample_rows.empty() ||
+      (layout_.is_header_ambiguous && layout_.sample_rows.size() == 1 &&
+       layout_.sample_rows[0] == detect_table_layout(path, format_).column_names)) {
+    layout_ = detect_table_layout(path, format_);
+    parts_ = {{path, layout_.first_data_line}};
+    return;
+  }
+  TableFormat format = format_;
+  format.delimiter = layout_.delimiter;
+  format.has_header = layout_.header_line.empty() ? false : format.has_header;
+  const TableLayout layout = detect_table_layout(path, format);
+  if (!layout.header_line.empty() && layout.header_line != layout_.header_line) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has the header {}, but {} has {}", path.native(),
+                quote_text(layout.header_line), parts_[0].path.native(), quote_text(layout_.header_line));
+  }
+  parts_.push_back({path, layout.first_data_line});
+}
+
+bool Table::is_empty_column(size_t column) const {
+  return std::ranges::all_of(layout_.sample_rows, [&](auto& row) { return is_missing_value(row[column]); });
+}
+
+void Table::sample_empty_columns(ImportContext& context) {
+  using Cells = std::vector<std::pair<size_t, std::string>>;
+  std::map<size_t, size_t> value_counts;
+  for (size_t column = 0; column < layout_.column_count; ++column) {
+    if (is_empty_column(column)) {
+      value_counts[column] = 0;
+    }
+  }
+  const auto parse_row = [&](const Row& row, Cells& cells) {
+    for (const auto& [column, value_count] : value_counts) {
+      if (value_count < layout_.sample_rows.size() && !is_missing_value(row.fields[column])) {
+        cells.emplace_back(column, row.fields[column]);
+      }
+    }
+  };
+  if (!value_counts.empty()) {
+    read_rows<Cells>(context, parse_row, [&](const Cells& cells) {
+      for (const auto& [column, text] : cells) {
+        layout_.sample_rows[value_counts[column]++ % layout_.sample_rows.size()][column] = text;
+      }
+    });
+  }
+}
 
 std::string Table::describe_column(size_t column) const {
   return has_header() && !layout_.column_names[column].empty() ? quote_text(layout_.column_names[column])
@@ -61,9 +114,11 @@ std::string Table::describe_column(size_t column) const {
 }
 
 void Table::throw_line_error(uint64_t line_number, std::string_view cause) const {
-  const bool may_be_header = !has_header() && !format_.has_header && line_number <= 3 &&
-                             !layout_.sample_rows.empty() && !parse_number(layout_.sample_rows[0][0]);
-  throw_error(ErrorCode::kInvalidArgument, "{}, line {}: {}{}", path_.native(), line_number, cause,
+  const bool may_be_header = is_header_undecided() && line_number <= 3 && !layout_.sample_rows.empty() &&
+                             !parse_number(layout_.sample_rows[0][0]);
+  throw_error(ErrorCode::kInvalidArgument, "{}, line {}: {}{}",
+              parts_[line_number >> kPartShift].path.native(), line_number % (uint64_t{1} << kPartShift),
+              cause,
               may_be_header ? fmt::format(" (if the file has a header, pass --header {}; start a title line "
                                           "with '# ')",
                                           format_.role)
@@ -87,7 +142,8 @@ bool Table::is_comment(std::string_view line, uint64_t line_number) const {
   line = trim_spaces(line);
   FieldSplitter splitter(layout_.delimiter);
   if (line.find_first_of(" \t#%", 1) != 1 && splitter.split_line(line) &&
-      splitter.get_fields().size() == layout_.column_count && !is_numeric_column(layout_.sample_rows, 0)) {
+      splitter.get_fields().size() == layout_.column_count &&
+      (layout_.sample_rows.empty() || !parse_number(layout_.sample_rows[0][0]))) {
     throw_line_error(line_number, fmt::format("{} may be a comment or data; put a space after '{}' in a "
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
@@ -105,32 +161,36 @@ void Table::check_field_count(std::span<const std::string_view> fields, uint64_t
   }
 }
 
-void Table::parse_block(std::string_view block, uint64_t line_number, size_t slot,
+void Table::parse_block(std::string_view block, uint64_t line_offset, size_t slot,
                         const RowCallback& parse_row) const {
   FieldSplitter splitter(layout_.delimiter);
-  visit_lines(block, [&](std::string_view line) {
-    ++line_number;
-    if (line_number < layout_.first_data_line || is_comment(line, line_number) ||
-        (line_number == 1 && is_excel_directive(line))) {
+  const uint64_t part = line_offset >> kPartShift;
+  const uint64_t first_data_line = (part << kPartShift) + parts_[part].first_data_line;
+  visit_records(block, [&](std::string_view line, uint64_t line_count) {
+    const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
+    // Without a header, a line such as "#tag,other" may be data even above the first row.
+    if ((line_number < first_data_line && has_header()) || is_comment(line, line_number) ||
+        line_number < first_data_line) {
       return;
     }
     if (!splitter.split_line(line)) {
       throw_line_error(line_number,
-                       "a quoted field does not end at a delimiter on this line; double a quote inside a "
-                       "field, and remove line ends from fields");
+                       "a quoted field does not end at a delimiter; double a quote inside a field");
     }
-    if (!are_all_empty(splitter.get_fields())) {
+    // Concatenated files repeat their header.
+    if (!are_all_empty(splitter.get_fields()) && !(has_header() && line == layout_.header_line)) {
       check_field_count(splitter.get_fields(), line_number);
       parse_row({*this, line_number, splitter.get_fields()}, slot);
     }
   });
 }
 
-void Table::read_blocks(ImportContext& context, const RowCallback& parse_row,
+void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
                         const std::function<void(size_t slot)>& consume_slot) const {
-  TextFile file(path_);
-  std::vector<std::string> blocks(kBlocksPerRound);
-  std::vector<std::string> next_blocks(kBlocksPerRound);
+  const size_t block_count = count_blocks_per_round(context);
+  TextFile file(parts_[part].path);
+  std::vector<std::string> blocks(block_count);
+  std::vector<std::string> next_blocks(block_count);
   const auto read_next_blocks = [&] {
     // Long lines make long blocks, so the bytes of a round are bounded too.
     size_t byte_count = 0;
@@ -145,26 +205,26 @@ void Table::read_blocks(ImportContext& context, const RowCallback& parse_row,
   };
   read_next_blocks();
   // line_offsets[slot] is the number of lines before that block.
-  std::vector<uint64_t> line_offsets(kBlocksPerRound + 1);
+  std::vector<uint64_t> line_offsets(block_count + 1, part << kPartShift);
   while (!next_blocks[0].empty()) {
     blocks.swap(next_blocks);
     line_offsets[0] = line_offsets.back();
-    context.pool.run_tasks(kBlocksPerRound, [&](size_t slot, int /*thread_index*/) {
+    context.pool.run_tasks(block_count, [&](size_t slot, int /*thread_index*/) {
       uint64_t line_count = 0;
-      visit_lines(blocks[slot], [&](std::string_view /*line*/) { ++line_count; });
+      visit_records(blocks[slot], [&](std::string_view /*record*/, uint64_t count) { line_count += count; });
       line_offsets[slot + 1] = line_count;
     });
     std::partial_sum(line_offsets.begin(), line_offsets.end(), line_offsets.begin());
 
     // Task 0 reads and decompresses the next round while the others parse this one.
-    std::vector<std::exception_ptr> errors(kBlocksPerRound + 1);
-    context.pool.run_tasks(kBlocksPerRound + 1, [&](size_t task, int /*thread_index*/) {
+    std::vector<std::exception_ptr> errors(block_count + 1);
+    context.pool.run_tasks(block_count + 1, [&](size_t task, int /*thread_index*/) {
       errors[task] = capture_exception([&] {
         task == 0 ? read_next_blocks()
                   : parse_block(blocks[task - 1], line_offsets[task - 1], task - 1, parse_row);
       });
     });
-    for (size_t task = 0; task <= kBlocksPerRound; ++task) {
+    for (size_t task = 0; task <= block_count; ++task) {
       if (errors[task]) {
         std::rethrow_exception(errors[task]);
       }
@@ -172,7 +232,7 @@ void Table::read_blocks(ImportContext& context, const RowCallback& parse_row,
         consume_slot(task - 1);
       }
     }
-    context.report_file_progress(path_, file.get_completed_share());
+    context.report_file_progress(parts_[part].path, file.get_completed_share());
   }
 }
 

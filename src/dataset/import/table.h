@@ -1,6 +1,7 @@
 // A delimited text file, parsed in parallel and in bounded memory.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -19,6 +20,7 @@ class Table;
 // A data line with at least as many fields as the table has columns.
 struct Row {
   const Table& table;
+  // The index of the part file is in the bits from kPartShift on.
   uint64_t line_number = 0;
   std::span<const std::string_view> fields;
 
@@ -34,7 +36,7 @@ struct Row {
 
 class Table {
  public:
-  // Reads the first lines to find the layout.
+  // Reads the first lines to find the layout. `path` is a file, or a directory of part files.
   Table(std::filesystem::path path, TableFormat format);
 
   const std::filesystem::path& get_path() const { return path_; }
@@ -42,6 +44,8 @@ class Table {
   const std::string& get_role() const { return format_.role; }
   size_t get_column_count() const { return layout_.column_count; }
   bool has_header() const { return !layout_.column_names.empty(); }
+  // Whether the first row is data only because nothing marks it as a header.
+  bool is_header_undecided() const { return !has_header() && !format_.has_header; }
 
   // The column's quoted name, or its position from 1.
   std::string describe_column(size_t column) const;
@@ -52,8 +56,11 @@ class Table {
   // Throws kInvalidArgument if the first row may be a header as well as data.
   void require_unambiguous_header() const;
 
-  // Starts the data below the layout's column_numbers_line.
-  void skip_column_numbers() { layout_.first_data_line = layout_.column_numbers_line + 1; }
+  // Whether the column has only missing values in the sample.
+  bool is_empty_column(size_t column) const;
+
+  // Gives the sample of each such column its first values in the rest of the table.
+  void sample_empty_columns(ImportContext& context);
 
   // Calls parse_row(row, batch) for the rows of several blocks concurrently, each block with a new Batch,
   // then consume_batch(batch) for those blocks in file order, and so on to the end of the file. The two
@@ -64,23 +71,39 @@ class Table {
     struct alignas(128) Slot {
       Batch batch;
     };
-    std::vector<Slot> slots(kBlocksPerRound);
-    read_blocks(
-        context, [&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
-        [&](size_t slot) {
-          consume_batch(slots[slot].batch);
-          slots[slot].batch = Batch();
-        });
+    std::vector<Slot> slots(count_blocks_per_round(context));
+    for (size_t part = 0; part < parts_.size(); ++part) {
+      read_blocks(
+          part, context, [&](const Row& row, size_t slot) { parse_row(row, slots[slot].batch); },
+          [&](size_t slot) {
+            consume_batch(slots[slot].batch);
+            slots[slot].batch = Batch();
+          });
+    }
+  }
+
+  // The memory of the program and of read_rows, with its batches.
+  static uint64_t estimate_buffer_bytes(const ImportContext& context) {
+    return (count_blocks_per_round(context) * 6 + 24) << 20;
   }
 
  private:
-  static constexpr size_t kBlocksPerRound = 32;
+  static constexpr int kPartShift = 44;
+
+  struct Part {
+    std::filesystem::path path;
+    uint64_t first_data_line = 1;
+  };
 
   using RowCallback = std::function<void(const Row&, size_t slot)>;
 
-  void read_blocks(ImportContext& context, const RowCallback& parse_row,
+  static size_t count_blocks_per_round(const ImportContext& context) {
+    return std::clamp<uint64_t>(context.memory_limit_bytes >> 26, 1, 32);
+  }
+  void add_part(const std::filesystem::path& path);
+  void read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
                    const std::function<void(size_t slot)>& consume_slot) const;
-  void parse_block(std::string_view block, uint64_t line_number, size_t slot,
+  void parse_block(std::string_view block, uint64_t line_offset, size_t slot,
                    const RowCallback& parse_row) const;
   bool is_comment(std::string_view line, uint64_t line_number) const;
   void check_field_count(std::span<const std::string_view> fields, uint64_t line_number) const;
@@ -88,6 +111,7 @@ class Table {
   std::filesystem::path path_;
   TableFormat format_;
   TableLayout layout_;
+  std::vector<Part> parts_;
 };
 
 // The format that the user's options give to the file with `role`.

@@ -1,13 +1,12 @@
 #include "dataset/import/table_discovery.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
+#include <cstring>
 #include <regex>
-#include <set>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
+#include "dataset/import/unused_input.h"
 
 namespace halograph {
 namespace {
@@ -15,27 +14,30 @@ namespace {
 struct FileRole {
   std::string_view flag;
   std::filesystem::path TableOptions::* member;
-  // Matches the end of the file name without its extensions, in lower case.
+  // Matches the end of the file name with or without its extension, in lower case.
   std::string_view name_pattern;
 };
 
 // A file gets the first role that matches, so "edge_features" is no table of node features, and "train_nodes"
 // no table of nodes.
 constexpr FileRole kFileRoles[] = {
-    {"--edges", &TableOptions::edges_file, "edges?|edge[-_ ]?(list|index)|links"},
+    {"--edges", &TableOptions::edges_file, "edges?|edge[-_ ]?(list|index)|links?|adj(acency)?|mtx"},
     {"", nullptr, "edge.*"},
-    {"--train-ids", &TableOptions::train_ids_file, "train([-_ ]?(ids?|idx|index|nodes))?"},
-    {"--valid-ids", &TableOptions::validation_ids_file, "val(id|idation)?([-_ ]?(ids?|idx|index|nodes))?"},
-    {"--test-ids", &TableOptions::test_ids_file, "test([-_ ]?(ids?|idx|index|nodes))?"},
+    {"--train-ids", &TableOptions::train_ids_file, "train([-_ ]?(ids?|idx|index|nodes))?|train_mask.npy"},
+    {"--valid-ids", &TableOptions::validation_ids_file,
+     "val(id|idation)?([-_ ]?(ids?|idx|index|nodes))?|val(id)?_mask.npy"},
+    {"--test-ids", &TableOptions::test_ids_file, "test([-_ ]?(ids?|idx|index|nodes))?|test_mask.npy"},
     {"--nodes", &TableOptions::nodes_file, "nodes?|node[-_ ]?list|vertices"},
     {"--features", &TableOptions::features_file, "features?|feats?"},
     {"--labels", &TableOptions::labels_file, "labels?|targets?|classes"},
     {"--splits", &TableOptions::splits_file, "splits?"},
 };
 
-const FileRole* find_file_role(const std::string& stem) {
+const FileRole* find_file_role(const std::string& name) {
   const auto* role = std::ranges::find_if(kFileRoles, [&](const FileRole& candidate) {
-    return std::regex_search(stem, std::regex(fmt::format("(^|[-_. ])({})$", candidate.name_pattern)));
+    return std::regex_search(
+        name, std::regex(
+                  fmt::format(R"((^|[-_. ])({})(\.(csv|tsv|txt|np[yz]))?(\.gz)?$)", candidate.name_pattern)));
   });
   return role == std::end(kFileRoles) || role->member == nullptr ? nullptr : role;
 }
@@ -47,22 +49,23 @@ bool is_selected_file(const std::filesystem::path& path, const TableOptions& opt
   });
 }
 
-}  // namespace
+bool has_part_files(const std::filesystem::path& directory) {
+  const std::vector<std::filesystem::path> paths = list_part_files(directory);
+  return !paths.empty() &&
+         std::regex_search(paths[0].filename().native(), std::regex(R"(^part[-_.]?\d|\.part$)"));
+}
 
 void discover_table_files(const std::filesystem::path& directory, TableOptions& options,
-                          ImportContext& context) {
+                          std::vector<std::string>& other_names) {
   const TableOptions user_options = options;
-  const std::regex table_name(R"(([^.].*)\.(csv|tsv|txt)(\.gz)?)");
-  const std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(directory), {});
-  for (const std::filesystem::path& path : paths) {
+  for (const std::filesystem::path& path : list_part_files(directory)) {
     const std::string name = convert_to_lower_case(path.filename().native());
-    std::smatch match;
-    if (!std::regex_match(name, match, table_name) || is_selected_file(path, user_options)) {
+    if (is_selected_file(path, user_options)) {
       continue;
     }
-    const FileRole* role = find_file_role(match[1]);
+    const FileRole* role = path.has_extension() || has_part_files(path) ? find_file_role(name) : nullptr;
     if (role == nullptr || !(user_options.*role->member).empty()) {
-      context.findings.other_names.push_back(path.filename());
+      other_names.insert(other_names.end(), is_data_file(path) ? 1 : 0, path.filename());
     } else if ((options.*role->member).empty()) {
       options.*role->member = path;
     } else {
@@ -70,10 +73,34 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
                   (options.*role->member).native(), path.native(), role->flag);
     }
   }
-  if (!context.findings.other_names.empty()) {
-    context.findings.notes.push_back(fmt::format("{}: unused files: {}.", directory.native(),
-                                                 fmt::join(context.findings.other_names, ", ")));
+}
+
+}  // namespace
+
+void select_table_files(const std::filesystem::path& input, TableOptions& options, ImportContext& context) {
+  if (std::filesystem::is_directory(input) && !has_part_files(input)) {
+    discover_table_files(input, options, context.findings.other_names);
+  } else if (!std::exchange(options.edges_file, input).empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "the input {} is the edge list, so --edges is not allowed",
+                input.native());
   }
+  if (options.edges_file.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} has no graph: expected edge_index.npy (NumPy layout), raw/ (OGB), metadata.json (DGL) or "
+                "an edge list such as edges.csv; select an edge list of another name with --edges",
+                input.native());
+  }
+}
+
+std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& path) {
+  if (!std::filesystem::is_directory(path)) {
+    return {path};
+  }
+  std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(path), {});
+  std::erase_if(paths, [](auto& part) { return part.filename().native().find_first_of("._") == 0; });
+  std::ranges::sort(paths,
+                    [](auto& left, auto& right) { return ::strverscmp(left.c_str(), right.c_str()) < 0; });
+  return paths;
 }
 
 }  // namespace halograph

@@ -2,14 +2,17 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "dataset/import/import.h"
 
 namespace halograph {
 
-// Sets each empty file of `options` for which `directory` has a file with a usual name. Throws
-// kInvalidArgument if it has several.
-void discover_table_files(const std::filesystem::path& directory, TableOptions& options,
-                          ImportContext& context);
+// Sets each empty file of `options`: from the file names if `input` is a directory of tables, or else the
+// edges to `input`. Throws kInvalidArgument if a role has several files, or if there are no edges.
+void select_table_files(const std::filesystem::path& input, TableOptions& options, ImportContext& context);
+
+// `path` or, if it is a directory, its files in natural order, without markers such as _SUCCESS.
+std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& path);
 
 }  // namespace halograph

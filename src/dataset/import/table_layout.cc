@@ -1,8 +1,8 @@
 #include "dataset/import/table_layout.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
+#include <ranges>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
@@ -29,19 +29,15 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments) {
   Sample sample;
   TextFile file(path);
   std::string block;
-  uint64_t line_number = 0;
+  uint64_t next_line_number = 1;
   size_t byte_count = 0;
   const auto is_full = [&] {
     return sample.lines.size() >= kMaxSampleLines || byte_count >= kMaxSampleBytes;
   };
-  const auto add_line = [&](std::string_view line) {
-    if (++line_number == 1 && line.starts_with("%%MatrixMarket")) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{} is a Matrix Market file, whose size line would be read as data; remove the banner and "
-                  "the size line",
-                  path.native());
-    }
-    if (is_full() || (line_number == 1 && is_excel_directive(line)) ||
+  const auto add_line = [&](std::string_view line, uint64_t line_count) {
+    const uint64_t line_number = std::exchange(next_line_number, next_line_number + line_count);
+    // A first line such as "sep=;" tells Excel the delimiter.
+    if (is_full() || (line_number == 1 && line.starts_with("sep=")) ||
         line.find_first_not_of(" \t,;|\"") == std::string_view::npos) {
       return;
     }
@@ -55,7 +51,7 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments) {
   };
   do {
     file.read_block(block);
-    visit_lines(block, add_line);
+    visit_records(block, add_line);
   } while (!block.empty() && !is_full());
   return sample;
 }
@@ -129,10 +125,15 @@ size_t count_columns(std::span<const Fields> rows) {
   return largest_group.second;
 }
 
-bool starts_with_spreadsheet_error(std::string_view text) {
-  constexpr auto kErrors =
-      std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});
-  return std::ranges::any_of(kErrors, [&](std::string_view error) { return text.starts_with(error); });
+// Whether most values of `column` are numbers or booleans. Missing values are not counted.
+bool is_numeric_column(std::span<const Fields> rows, size_t column) {
+  int64_t balance = 0;
+  for (const Fields& row : rows) {
+    if (column < row.size() && !is_missing_value(row[column])) {
+      balance += parse_number_or_boolean(row[column]) ? 1 : -1;
+    }
+  }
+  return balance > 0;
 }
 
 bool is_number(const std::string& field) { return parse_number(field).has_value(); }
@@ -141,7 +142,7 @@ bool starts_with_number(const Fields& row) { return !row.empty() && is_number(ro
 
 // False for a damaged value, which would otherwise be dropped as the header of a list.
 bool is_column_name(const std::string& field) {
-  return !is_missing_value(field) && !starts_with_spreadsheet_error(field) &&
+  return !is_missing_value(field) && (field[0] != '#' || has_comment_prefix(field)) &&
          !parse_number_or_boolean(fold_unicode_text(field));
 }
 
@@ -206,75 +207,19 @@ bool is_first_row_ambiguous(std::span<const Fields> rows) {
   });
 }
 
-// The number of leading fields that equal their own index.
-size_t count_column_numbers(const Fields& row) {
-  size_t count = 0;
-  while (count < row.size() && row[count] == std::to_string(count)) {
-    ++count;
-  }
-  return count;
-}
-
 // Whether rows[0] is 0,1,2 and so on, as pandas names unnamed columns, perhaps followed by added names.
 bool starts_with_column_numbers(std::span<const Fields> rows) {
-  const size_t count = count_column_numbers(rows[0]);
-  const Fields names(rows[0].begin() + count, rows[0].begin() + std::max(count, count_used_fields(rows[0])));
-  const auto is_value = [&](const std::string& name) {
-    return is_number(name) || occurs_in_rows(rows.subspan(1), name);
-  };
-  return count >= (names.empty() ? 1 : 2) && std::ranges::none_of(names, is_value);
-}
-
-// Whether a number of rows[0] stands above a column of text.
-bool has_numbers_above_text(std::span<const Fields> rows) {
-  for (size_t column = 0; column < count_column_numbers(rows[0]); ++column) {
-    const auto is_text = [&](const Fields& row) {
-      return column < row.size() && !is_missing_value(row[column]) && !parse_number_or_boolean(row[column]);
-    };
-    if (rows.size() > 1 && std::ranges::all_of(rows.subspan(1), is_text)) {
-      return true;
+  for (size_t column = 0; column < count_used_fields(rows[0]); ++column) {
+    const std::string& field = rows[0][column];
+    if (field != std::to_string(column) &&
+        (column < 2 || is_number(field) || occurs_in_rows(rows.subspan(1), field))) {
+      return false;
     }
   }
-  return false;
-}
-
-// Column numbers say nothing about the columns, so a table with such a header is treated as one without.
-void detect_column_numbers(const Sample& sample, const TableFormat& format, TableLayout& layout) {
-  std::vector<Fields>& rows = layout.sample_rows;
-  const size_t index = sample.lines.size() - rows.size();
-  if (format.has_header == false || !starts_with_column_numbers(rows)) {
-    return;
-  }
-  if (format.has_header || has_numbers_above_text(rows)) {
-    layout.first_data_line = sample.line_numbers[index] + 1;
-    rows.erase(rows.begin());
-  } else {
-    layout.column_numbers_line = sample.line_numbers[index];
-    layout.column_numbers_text = sample.lines[index];
-  }
+  return true;
 }
 
 }  // namespace
-
-bool is_excel_directive(std::string_view line) { return line.size() == 5 && line.starts_with("sep="); }
-
-bool has_comment_prefix(std::string_view line) {
-  const auto* first = std::ranges::find_if(line, [](char byte) { return byte != ' ' && byte != '\t'; });
-  if (first == line.end() || (*first != '#' && *first != '%')) {
-    return false;
-  }
-  return !starts_with_spreadsheet_error(line.substr(first - line.begin()));
-}
-
-bool is_numeric_column(std::span<const std::vector<std::string>> rows, size_t column) {
-  int64_t balance = 0;
-  for (const Fields& row : rows) {
-    if (column < row.size() && !is_missing_value(row[column])) {
-      balance += parse_number_or_boolean(row[column]) ? 1 : -1;
-    }
-  }
-  return balance > 0;
-}
 
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format) {
   const Sample sample = read_sample(path, format.has_comments);
@@ -288,31 +233,47 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     rows.push_back(split_fields(line, layout.delimiter));
   }
   layout.column_count = count_columns(rows);
+  const auto is_known_header = [&](const Fields& row) {
+    return format.has_header != false && format.is_known_header && format.is_known_header(row);
+  };
+  // R's write.table has no field for the row index in its header.
+  if (rows[0].size() + 1 == layout.column_count && sample.lines.back().starts_with('"') &&
+      is_known_header(rows[0])) {
+    rows[0].emplace(rows[0].begin());
+  }
 
-  const std::optional<size_t> header = format.has_header == false ? std::nullopt : find_header(rows, format);
-  // SNAP and numpy.savetxt write the header as a comment.
-  const Fields comment = split_fields(trim_spaces(sample.last_comment), layout.delimiter);
+  std::optional<size_t> header = format.has_header == false ? std::nullopt : find_header(rows, format);
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
-  const bool has_unnamed_columns = rows.size() > first_row + 1 && count_column_numbers(rows[first_row]) ==
-                                                                      count_used_fields(rows[first_row]);
-  if (header && !has_unnamed_columns) {
-    layout.column_names = rows[first_row];
-    layout.column_count = count_used_fields(layout.column_names);
-    layout.column_names.resize(layout.column_count);
-    layout.first_data_line = sample.line_numbers[first_row] + 1;
-    rows.erase(rows.begin(), rows.begin() + first_row + 1);
-  } else if (!format.has_header && comment.size() == layout.column_count && format.is_known_header &&
-             format.is_known_header(comment)) {
+  rows.erase(rows.begin(), rows.begin() + first_row);
+  layout.first_data_line = sample.line_numbers[first_row];
+  // SNAP and numpy.savetxt write the header as a comment.
+  if (const Fields comment = split_fields(trim_spaces(sample.last_comment), layout.delimiter);
+      !header && comment.size() == layout.column_count && is_known_header(comment)) {
     layout.column_names = comment;
-    layout.first_data_line = sample.line_numbers[0];
-  } else {
-    if (first_row > 0) {
-      layout.first_data_line = sample.line_numbers[first_row];
-      rows.erase(rows.begin(), rows.begin() + first_row);
+  } else if (!header && !format.has_header && starts_with_column_numbers(rows)) {
+    const auto has_text = [](const Fields& row) {
+      return std::ranges::any_of(row | std::views::take(2), is_column_name);
+    };
+    if (rows.size() == 1 || !std::ranges::all_of(rows | std::views::drop(1), has_text)) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{0}: line {1}, {2}, may be a header or data, because pandas numbers unnamed columns from 0; "
+          "pass --header {3} or --no-header {3}",
+          path.native(), layout.first_data_line, quote_text(sample.lines[first_row]), format.role);
     }
-    layout.is_header_ambiguous =
-        !format.has_header && rows[0].size() >= layout.column_count && is_first_row_ambiguous(rows);
-    detect_column_numbers(sample, format, layout);
+    header = first_row;
+  } else if (!header && !format.has_header) {
+    layout.is_header_ambiguous = rows[0].size() >= layout.column_count && is_first_row_ambiguous(rows);
+  }
+  if (header) {
+    layout.header_line = sample.lines[first_row];
+    ++layout.first_data_line;
+    // Numbers say nothing about the columns, so a table with such a header is treated as one without.
+    if (!starts_with_number(rows[0]) || is_known_header(rows[0])) {
+      layout.column_names.assign(rows[0].begin(), rows[0].begin() + count_used_fields(rows[0]));
+    }
+    rows.erase(rows.begin());
+    layout.column_count = layout.column_names.empty() ? count_columns(rows) : layout.column_names.size();
   }
   for (Fields& row : rows) {
     row.resize(layout.column_count);

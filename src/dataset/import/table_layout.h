@@ -29,30 +29,18 @@ struct TableLayout {
   char delimiter = ',';
   // Trailing columns without a name or a value are not counted. 0 for a file without rows.
   size_t column_count = 0;
-  // Empty without a header.
+  // Empty without a header. A header of numbers gives no names.
+  std::string header_line;
   std::vector<std::string> column_names;
   // Lines are numbered from 1.
   uint64_t first_data_line = 1;
   // The first row is read as data, but nothing shows that it is not a header.
   bool is_header_ambiguous = false;
-  // Nonzero if the first row is 0,1,2 and so on, and no option says whether it is a header. It counts as data
-  // until numbered_header.h decides.
-  uint64_t column_numbers_line = 0;
-  std::string column_numbers_text;
   // The first data rows, each with column_count fields.
   std::vector<std::vector<std::string>> sample_rows;
 };
 
 // Throws kInvalidArgument where the delimiter is ambiguous.
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format);
-
-// Whether `line` is one such as "sep=;", which tells Excel the delimiter.
-bool is_excel_directive(std::string_view line);
-
-// Whether `line` starts with '#' or '%', after any spaces, and not with a value such as #N/A.
-bool has_comment_prefix(std::string_view line);
-
-// Whether most sampled values of `column` are numbers or booleans. Missing values are not counted.
-bool is_numeric_column(std::span<const std::vector<std::string>> rows, size_t column);
 
 }  // namespace halograph

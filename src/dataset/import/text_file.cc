@@ -1,8 +1,10 @@
 #include "dataset/import/text_file.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/error.h"
+#include "dataset/import/foreign_formats.h"
 
 namespace halograph {
 namespace {
@@ -40,13 +42,14 @@ bool TextFile::append_bytes(std::string& block) {
                 status == Z_BUF_ERROR ? "truncated" : "damaged");
   }
   block.resize(old_size + byte_count);
+  if (text_offset_ == 0) {
+    block.erase(0, block.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+    check_no_foreign_format(path_, block);
+  }
   if (const size_t position = block.find('\0', old_size); position != std::string::npos) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} has a NUL byte at offset {}, so it is binary or UTF-16; save it as UTF-8 text",
                 path_.native(), text_offset_ + position - old_size);
-  }
-  if (text_offset_ == 0 && block.starts_with(kByteOrderMark)) {
-    block.erase(0, kByteOrderMark.size());
   }
   text_offset_ += byte_count;
   return byte_count > 0;
@@ -56,23 +59,49 @@ void TextFile::read_block(std::string& block) {
   block.assign(incomplete_line_);
   incomplete_line_.clear();
   while (append_bytes(block)) {
-    if (block.size() > kMaxLineBytes && block.find_first_of("\r\n") > kMaxLineBytes) {
-      throw_error(ErrorCode::kInvalidArgument, "{}: the line at offset {} exceeds the limit of {} MiB",
-                  path_.native(), text_offset_ - block.size(), kMaxLineBytes >> 20);
+    // The last record may be incomplete, so it stays with the next block.
+    size_t last_begin = std::string_view(block).substr(0, block.size() - 1).find_last_of("\r\n") + 1;
+    if (block.find('"') != std::string::npos || block[last_begin] == '\n') {
+      visit_records(block,
+                    [&](std::string_view record, uint64_t) { last_begin = record.data() - block.data(); });
     }
-    // A final CR may be the first half of CRLF, so it stays with the next block.
-    const size_t searched_size = block.size() - (block.ends_with('\r') ? 1 : 0);
-    const size_t line_end = std::string_view(block).substr(0, searched_size).find_last_of("\r\n");
-    if (line_end != std::string::npos) {
-      incomplete_line_.assign(block, line_end + 1);
-      block.resize(line_end + 1);
+    if (last_begin > 0) {
+      incomplete_line_.assign(block, last_begin);
+      block.resize(last_begin);
       return;
+    }
+    if (block.size() > kMaxLineBytes) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{}: the line at offset {} exceeds the limit of {} MiB, or has a quote that is not closed",
+                  path_.native(), text_offset_ - block.size(), kMaxLineBytes >> 20);
     }
   }
 }
 
 double TextFile::get_completed_share() const {
   return static_cast<double>(gzoffset(file_.get())) / static_cast<double>(std::max<uint64_t>(file_bytes_, 1));
+}
+
+bool has_comment_prefix(std::string_view line) {
+  constexpr auto kErrors =
+      std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});
+  line.remove_prefix(std::ranges::find_if(line, [](char byte) { return byte != ' ' && byte != '\t'; }) -
+                     line.begin());
+  return (line.starts_with('#') || line.starts_with('%')) &&
+         std::ranges::none_of(kErrors, [&](std::string_view error) { return line.starts_with(error); });
+}
+
+size_t skip_quoted_field(std::string_view record, size_t position) {
+  const size_t previous = record.substr(0, position).find_last_not_of(' ');
+  if (previous != std::string_view::npos &&
+      (std::string_view(",;|\t").find(record[previous]) == std::string_view::npos ||
+       has_comment_prefix(record))) {
+    return position;
+  }
+  do {
+    position = std::min(record.find('"', position + 1), record.size() - 1) + 1;
+  } while (record.substr(position).starts_with('"'));
+  return position - 1;
 }
 
 }  // namespace halograph

@@ -3,11 +3,13 @@
 
 #include <zlib.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace halograph {
 
@@ -18,7 +20,7 @@ class TextFile {
   // Throws unless `path` is a regular file, because importers read a file more than once.
   explicit TextFile(std::filesystem::path path);
 
-  // Replaces `block` with the next whole lines, without a UTF-8 byte order mark. It is empty at the end of
+  // Replaces `block` with the next whole records, without a UTF-8 byte order mark. It is empty at the end of
   // the file. Throws kInvalidArgument for damaged gzip data, a NUL byte or a line over kMaxLineBytes.
   void read_block(std::string& block);
 
@@ -35,16 +37,28 @@ class TextFile {
   std::string incomplete_line_;
 };
 
-// Calls visit_line(line) for every line of `text`. A line ends with LF, CRLF or CR, which is removed.
+// Whether `line` starts with '#' or '%', after any spaces, and not with a spreadsheet error such as #N/A.
+bool has_comment_prefix(std::string_view line);
+
+// If record[position] is a quote that opens a field: the position of its closing quote, or else the last one
+// of `record`. Otherwise `position`.
+size_t skip_quoted_field(std::string_view record, size_t position);
+
+// Calls visit_record(record, line_count) for every record of `text`. A record ends with the first LF, CRLF or
+// CR outside a quoted field, which is removed.
 template <typename Visitor>
-void visit_lines(std::string_view text, const Visitor& visit_line) {
-  for (size_t begin = 0; begin < text.size();) {
-    size_t end = begin;
-    while (end < text.size() && text[end] != '\n' && text[end] != '\r') {
-      ++end;
+void visit_records(std::string_view text, const Visitor& visit_record) {
+  while (!text.empty()) {
+    size_t end = 0;
+    uint64_t line_count = 1;
+    for (; end < text.size() && text[end] != '\n' && text[end] != '\r'; ++end) {
+      if (text[end] == '"') {
+        const size_t begin = std::exchange(end, skip_quoted_field(text, end));
+        line_count += std::count(&text[begin], &text[end], '\n');
+      }
     }
-    visit_line(text.substr(begin, end - begin));
-    begin = end + (end + 1 < text.size() && text[end] == '\r' && text[end + 1] == '\n' ? 2 : 1);
+    visit_record(text.substr(0, end), line_count);
+    text.remove_prefix(std::min(end + (text.substr(end).starts_with("\r\n") ? 2 : 1), text.size()));
   }
 }
 

@@ -1,0 +1,146 @@
+#include "dataset/import/array_files.h"
+
+#include "common/error.h"
+#include "dataset/import/matrix_writer.h"
+#include "dataset/import/node_collector.h"
+#include "dataset/import/node_matrix_file.h"
+#include "dataset/import/sparse_matrices.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns the array's row count.
+uint64_t link_array(const fs::path& path, const std::string& layout_name, const ImportContext& context) {
+  fs::create_symlink(fs::absolute(path), context.output_directory / layout_name);
+  return NpyReader(path).get_row_count();
+}
+
+void reorder_array(const fs::path& path, const NodeTable& node_list, const NodeSet& nodes,
+                   ImportContext& context) {
+  constexpr uint64_t kValuesPerRead = 1 << 18;
+  const NpyReader array(fs::canonical(path));
+  check_row_count(array.get_path(), array.get_row_count(), nodes.dictionary.get_node_count(), nodes.source);
+  // This removes the link, not the user's file.
+  fs::remove(path);
+  const uint64_t column_count = array.get_column_count();
+  const uint64_t rows_per_read = kValuesPerRead / (column_count + 1) + 1;
+  const NodeMatrixFile file(path, array.get_row_count(), column_count);
+  std::vector<float> values;
+  uint64_t index = 0;
+  scan_node_rows(node_list, nodes, context, [&](const NodeRow& row) {
+    if (index % rows_per_read == 0) {
+      values.resize(std::min(rows_per_read, array.get_row_count() - index) * column_count);
+      array.read_rows(index, std::span(values));
+    }
+    file.write_values(row.node, 0,
+                      std::span(values).subspan(index++ % rows_per_read * column_count, column_count));
+  });
+}
+
+// scipy.io.mmwrite adds 1 to each index, so the tables beside its file may count from 0.
+int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, ImportContext& context) {
+  NodeCollector collector(/*has_text_ids=*/false, context);
+  for (const NodeTable& table : tables.tables) {
+    collector.add_ids(table.table, table.get_id_columns());
+  }
+  const NodeDictionary ids = std::move(collector).finish_dictionary("", /*checks_spelling=*/false);
+  if (ids.find_node({0})) {
+    return 0;
+  }
+  if (ids.get_node_count() > 0 && !ids.find_node({static_cast<int64_t>(rows.node_count)})) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the tables have neither node 0 nor node {}, so they may count the rows of {} from 0 or from 1; "
+        "list every node with --nodes",
+        rows.node_count, rows.path.native());
+  }
+  return 1;
+}
+
+}  // namespace
+
+std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext& context) {
+  std::optional<ArrayRows> rows;
+  const auto add_file = [&](fs::path& path, uint64_t row_count, std::string_view contents) {
+    if (rows) {
+      check_row_count(path, row_count, rows->node_count, rows->path);
+    }
+    context.findings.notes.push_back(fmt::format("{}: {}, one row per node.", path.native(), contents));
+    rows = {row_count, std::exchange(path, {})};
+  };
+  if (fs::path& path = options.edges_file; path.extension() == ".npz") {
+    add_file(path, import_sparse_adjacency(NpzFile(path), "", context), "edges lead from row to column");
+  } else if (is_matrix_market_file(path)) {
+    add_file(path, import_matrix_market(path, context), "edges lead from row to column");
+    rows->is_numbered_from_one = true;
+  }
+  if (fs::path& path = options.features_file; path.extension() == ".npz") {
+    add_file(path, import_sparse_features(NpzFile(path), "", context), "features");
+  } else if (path.extension() == ".npy") {
+    add_file(path, link_array(path, "features.npy", context), "features");
+  }
+  if (fs::path& path = options.labels_file; path.extension() == ".npy" && context.ignores_labels) {
+    path.clear();
+  } else if (path.extension() == ".npy") {
+    add_file(path, link_array(path, "labels.npy", context), "labels");
+  }
+  for (const auto& [path, split_name] :
+       {std::pair(&options.train_ids_file, "train"), std::pair(&options.validation_ids_file, "valid"),
+        std::pair(&options.test_ids_file, "test")}) {
+    if (path->extension() != ".npy" || context.ignores_labels) {
+      continue;
+    }
+    if (!rows) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{} refers to rows, but no array has a row per node; save it as text with one node ID per line",
+          path->native());
+    }
+    const bool is_mask = path->filename().native().find("mask") != std::string::npos;
+    link_array(std::exchange(*path, {}), fmt::format("{}_{}.npy", split_name, is_mask ? "mask" : "index"),
+               context);
+  }
+  return rows;
+}
+
+NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, ImportContext& context) {
+  const int64_t first_id = rows.is_numbered_from_one ? find_first_id(rows, tables, context) : 0;
+  return {
+      NodeDictionary::make_range(rows.node_count, first_id),
+      fmt::format("the rows {} to {} of {}", first_id, first_id + rows.node_count - 1, rows.path.native())};
+}
+
+void reorder_array_rows(const ArrayRows& rows, const NodeTable& node_list, const NodeSet& nodes,
+                        bool is_requested, ImportContext& context) {
+  check_row_count(rows.path, rows.node_count, nodes.dictionary.get_node_count(), nodes.source);
+  uint64_t row_index = 0;
+  bool is_in_order = true;
+  scan_node_rows(node_list, nodes, context,
+                 [&](const NodeRow& row) { is_in_order &= row.node == row_index++; });
+  if (is_in_order) {
+    return;
+  }
+  if (!is_requested && nodes.dictionary.are_ids_rows()) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "row i of {} may belong to the node with ID i, or to row i of {}; pass --array-rows id or table",
+        rows.path.native(), nodes.source);
+  }
+  for (const std::string name : {"train_index.npy", "valid_index.npy", "test_index.npy"}) {
+    if (context.has_output(name)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} may hold node IDs or rows of {}; save it as text with one ID per line",
+                  fs::read_symlink(context.output_directory / name).native(), nodes.source);
+    }
+  }
+  for (const char* name :
+       {"features.npy", "labels.npy", "train_mask.npy", "valid_mask.npy", "test_mask.npy"}) {
+    if (context.has_output(name)) {
+      reorder_array(context.output_directory / name, node_list, nodes, context);
+    }
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,31 @@
+// Arrays and sparse matrices that stand beside text tables, or in the place of one.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "dataset/import/node_roles.h"
+
+namespace halograph {
+
+// The nodes that such files imply: one per row.
+struct ArrayRows {
+  uint64_t node_count = 0;
+  std::filesystem::path path;
+  // Only a Matrix Market file counts its rows from 1.
+  bool is_numbered_from_one = false;
+};
+
+// Imports the .npy, SciPy .npz and Matrix Market files of `options`, and clears their paths. Returns nothing
+// if none of them has a row per node.
+std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext& context);
+
+// Gives each row its number as its ID.
+NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, ImportContext& context);
+
+// Gives row i of the arrays to the node in row i of `node_list`. Unless `is_requested`, throws
+// kInvalidArgument if it could as well belong to the node with ID i.
+void reorder_array_rows(const ArrayRows& rows, const NodeTable& node_list, const NodeSet& nodes,
+                        bool is_requested, ImportContext& context);
+
+}  // namespace halograph

@@ -1,0 +1,20 @@
+// What happens to the files and arrays of an input that have no role.
+#pragma once
+
+#include <filesystem>
+
+#include "dataset/import/import.h"
+
+namespace halograph {
+
+// Whether the name is that of data, as opposed to code, documentation or logs.
+bool is_data_file(const std::filesystem::path& path);
+
+// Lists findings.other_names in a note, or in a warning if a name suggests a role.
+void report_unused_names(const std::filesystem::path& input, ImportFindings& findings);
+
+// Unless features.npy exists, writes it from edge_index.npy: the constant 1, and log(1 + in-degree +
+// out-degree). Unless `is_requested`, throws kInvalidArgument if an unused name suggests real features.
+void write_default_features(uint64_t node_count, bool is_requested, ImportContext& context);
+
+}  // namespace halograph
