@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.accuracy.cells import list_cells
-from bench.accuracy.report import describe_variant, format_report, plot_gaps, summarize_cell
+from bench.accuracy.report import describe_variant, format_report, plot_gaps
 from bench.accuracy.runner import Runner
 
 
@@ -50,7 +50,7 @@ def main() -> int:
     cells = [cell for cell in cells if cell.graph in runner.graphs]
     while not arguments.report_only and (jobs := runner.list_pending_jobs(cells)):
         run_jobs(runner, jobs)
-    results = [result for cell in cells if (result := summarize_cell(runner, cell)) is not None]
+    results = [result for cell in cells if (result := runner.summarize_cell(cell)) is not None]
     plot_gaps(results, arguments.output / "accuracy.png")
     print(format_report(results))
     miss_count = sum(result.is_miss() for result in results)

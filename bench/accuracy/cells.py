@@ -9,8 +9,14 @@ Settings = dict[str, int | float | bool | str]
 
 STAND_IN = "road-sensor-1m"
 WIDE_STAND_IN = "road-sensor-wide"
+LAST_STEP_SEEDS = {f"road-sensor-{seed}": seed for seed in range(4101, 4111)}
 # The flags of `halograph generate road-sensor`.
-ROAD_SENSOR_FLAGS = {STAND_IN: ("--nodes", 1_000_000), WIDE_STAND_IN: ("--nodes", 100_000, "--features", 256)}
+ROAD_SENSOR_FLAGS: dict[str, tuple[object, ...]] = {
+    STAND_IN: ("--nodes", 1_000_000),
+    WIDE_STAND_IN: ("--nodes", 100_000, "--features", 256),
+    **{name: ("--nodes", 1_000_000, "--seed", seed) for name, seed in LAST_STEP_SEEDS.items()},
+}
+MAIN_JOB: Settings = {"hidden": 32, "dropout": 0.1}
 EXTERNAL_GRAPHS = (
     *("far-signal", "far-signal-half", "highcut-small", "road-small", "road-scattered", "highcut", "road"),
     *("cora", "minesweeper", "tolokers", "chameleon-regression", "amazon-computers"),
@@ -28,8 +34,8 @@ COMBINATION_VALUES: dict[str, tuple[float, ...]] = {
 }
 # The largest product of hidden width, hidden layers and steps.
 MAX_COMBINATION_WORK = 80_000
-# The settings that the synchronous twin of a job does not share.
-EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision"})
+# The settings that the synchronous runs of a job do not share.
+EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision", "quorum"})
 
 
 @dataclass(frozen=True)
@@ -39,27 +45,58 @@ class Cell:
     settings: Settings = field(default_factory=dict)
     # 0 is the partition count of the graph's own assignment.
     worker_count: int = 0
+    # After each of these steps, the job continues on that many partitions with rebuilt caches.
+    moves: tuple[tuple[int, int], ...] = ()
+    # If positive, every evaluated step from this one on counts as a possible last step.
+    first_compared_step: int = 0
 
-    def get_synchronous_settings(self) -> Settings:
+    def list_synchronous_settings(self) -> list[Settings]:
+        """Returns those of plain synchronous training, and those with the guard's damping and averaging."""
         shared = {name: value for name, value in self.settings.items() if name not in EXCHANGE_SETTINGS}
-        return {**shared, "staleness": 0, "precision": "fp32"}
+        return [{**shared, "staleness": bound, "precision": "fp32", "wire_bits": 32} for bound in (0, 1)]
 
 
 def list_axis_cells() -> list[Cell]:
     """Each cell changes the settings that it names, from the defaults with hidden 32."""
     axes: dict[str, tuple[float, ...]] = {
-        "staleness": (1, 2, 4, 20),
+        "staleness": (1, 4, 5, 6, 7, 11, 15, 20),
         "dropout": (0.2, 0.5),
         "learning_rate": (0.003, 0.03),
         "layers": (2, 4),
         "steps": (150,),
     }
     variants: list[Settings] = [{name: value} for name, values in axes.items() for value in values]
-    variants = [{}, *variants, {"steps": 150, "dropout": 0.5}]
+    variants = [{}, *variants, {"steps": 150, "dropout": 0.5}, {"staleness": 5, "dropout": 0.1}]
     cells = [Cell("axes", graph, {"hidden": 32, **variant}) for variant in variants for graph in AXIS_GRAPHS]
     cells += [Cell("axes", graph, {"hidden": 32}, count) for count in (4, 64) for graph in AXIS_GRAPHS]
     # A lone partition has no other to cancel its rounding errors, which matter most at a low rate.
     return cells + [Cell("axes", graph, {"hidden": 32, "learning_rate": 0.003}, 1) for graph in AXIS_GRAPHS]
+
+
+def list_cluster_event_cells() -> list[Cell]:
+    """Late passes under a quorum, a job that shrinks, and ten cache rebuilds."""
+    rebuilds = tuple((step, 16) for step in range(150, 370, 22))
+    return [
+        cell
+        for graph in AXIS_GRAPHS
+        for cell in (
+            Cell("axes", graph, {"hidden": 32, "quorum": 0.75}, 16),
+            Cell("axes", graph, {**MAIN_JOB, "quorum": 0.75}, 64),
+            Cell("axes", graph, {"hidden": 32, "staleness": 4}, 16, moves=((200, 10),)),
+            Cell("axes", graph, MAIN_JOB, 16, moves=rebuilds),
+        )
+    ]
+
+
+def list_last_step_cells() -> list[Cell]:
+    """A job that stops at a step has the model that a longer job evaluates there."""
+    settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 1}
+    variants: list[tuple[Settings, int]] = [({}, 16), ({}, 64), ({"quorum": 0.75}, 64), ({}, 1000)]
+    return [
+        Cell("last-steps", graph, settings | variant, worker_count, first_compared_step=100)
+        for variant, worker_count in variants
+        for graph in LAST_STEP_SEEDS
+    ]
 
 
 def list_expensive_cells() -> list[Cell]:
@@ -99,10 +136,12 @@ def list_ablation_cells() -> list[Cell]:
 def list_cells() -> list[Cell]:
     return [
         *(Cell("defaults", graph) for graph in (*GENERATORS, *EXTERNAL_GRAPHS)),
-        Cell("defaults", STAND_IN, {"hidden": 32, "dropout": 0.1}, 64),
+        Cell("defaults", STAND_IN, MAIN_JOB, 64),
         *list_axis_cells(),
+        *list_cluster_event_cells(),
         *list_ablation_cells(),
         *list_combination_cells(),
-        Cell("defaults", WIDE_STAND_IN, {"hidden": 256}, 16),
+        Cell("defaults", WIDE_STAND_IN, {"hidden": 256, "dropout": 0.1}, 16),
         *list_expensive_cells(),
+        *list_last_step_cells(),
     ]

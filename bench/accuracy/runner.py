@@ -2,8 +2,6 @@
 
 import hashlib
 import json
-import math
-import statistics
 import subprocess
 import threading
 from dataclasses import dataclass
@@ -14,42 +12,37 @@ import numpy as np
 
 from bench.accuracy.cells import ROAD_SENSOR_FLAGS, Cell
 from bench.accuracy.graphs import GENERATORS, write_graph
+from bench.accuracy.results import CellResult, Comparison
 
 Outcome = dict[str, Any]
-SMALL_GRAPH_NODES = 20_000
-MAX_GAP_POINTS = 1.0
-SEED_COUNTS = (3, 10, 30)
+MIN_SEED_COUNT = 3
+MAX_SEED_COUNT = 10
+# For a graph without its own assignment.
+SYNCHRONOUS_PARTITION_COUNT = 16
 
 
 @dataclass(frozen=True)
 class PreparedGraph:
     dataset: Path
-    node_count: int
     partition_count: int
     # Of the validation targets of a regression; None for a classification.
     target_variance: float | None
 
-    def get_score(self, outcome: Outcome) -> float:
+    def get_score(self, metrics: dict[str, float]) -> float:
         """Returns validation accuracy in percent, or 100 times R squared for a regression."""
-        metrics: dict[str, float] = outcome["metrics"]
         if self.target_variance is None:
             return 100 * metrics["validation_accuracy"]
         return 100 * (1 - metrics["validation_rmse"] ** 2 / self.target_variance)
 
-    def get_seed_counts(self) -> tuple[int, ...]:
-        return SEED_COUNTS[1:] if self.node_count < SMALL_GRAPH_NODES else SEED_COUNTS
-
-
-def compute_standard_error(values: list[float]) -> float:
-    return statistics.stdev(values) / math.sqrt(len(values))
-
-
-def needs_more_seeds(gaps: list[float]) -> bool:
-    """Whether the mean is too imprecise to compare with the limit, on either side of it."""
-    mean, standard_error = statistics.mean(gaps), compute_standard_error(gaps)
-    if len(gaps) == SEED_COUNTS[0] and abs(mean + MAX_GAP_POINTS) < 2 * standard_error:
-        return True
-    return standard_error > max(MAX_GAP_POINTS, abs(mean) / 3)
+    def list_scores(self, outcome: Outcome, first_step: int) -> list[float]:
+        """Returns the score of each evaluation from `first_step` on, or the final one if that is 0."""
+        if first_step == 0:
+            return [self.get_score(outcome["metrics"])]
+        return [
+            self.get_score(entry["metrics"])
+            for entry in outcome["evaluations"]
+            if entry["step"] >= first_step
+        ]
 
 
 def run_command(*arguments: object) -> str:
@@ -105,40 +98,59 @@ class Runner:
         if not dataset.exists():
             dataset.parent.mkdir(exist_ok=True)
             run_command(self._build_directory / "halograph", "prepare", path, "--output", dataset, *flags)
-        self.graphs[name] = PreparedGraph(dataset, len(labels), partition_count, variance)
+        self.graphs[name] = PreparedGraph(dataset, partition_count, variance)
         return True
 
-    def _format_job_pair(self, cell: Cell, seed: int) -> tuple[str, str]:
-        """Cells that differ in their partition count share a twin, on which that count has no effect."""
-        partition_count = self.graphs[cell.graph].partition_count
-        job = [cell.graph, cell.worker_count or partition_count, {**cell.settings, "seed": seed}]
-        twin_settings = {**cell.get_synchronous_settings(), "seed": seed}
-        twin = [cell.graph, partition_count or cell.worker_count, twin_settings]
-        return json.dumps(job, sort_keys=True), json.dumps(twin, sort_keys=True)
+    def _list_jobs(self, cell: Cell, seed: int) -> list[str]:
+        """Returns the cell's job, then its synchronous runs, which cells of any partition count share."""
+        partition_count = self.graphs[cell.graph].partition_count or SYNCHRONOUS_PARTITION_COUNT
+        jobs = [(cell.worker_count or partition_count, cell.settings, cell.moves)]
+        jobs += [(partition_count, settings, ()) for settings in cell.list_synchronous_settings()]
+        return [
+            json.dumps([cell.graph, worker_count, {**settings, "seed": seed}, moves], sort_keys=True)
+            for worker_count, settings, moves in jobs
+        ]
 
-    def list_job_pairs(self, cell: Cell) -> list[tuple[str, str]]:
-        """Returns the cell's job and its synchronous twin for each seed.
+    def _list_missing_jobs(self, cell: Cell, seed_count: int) -> list[str]:
+        jobs = (job for seed in range(seed_count) for job in self._list_jobs(cell, seed))
+        return [job for job in jobs if self.get_outcome(job) is None]
 
-        Once they have run, a cell that must meet the limit can get more seeds; see needs_more_seeds.
-        """
-        for seed_count in self.graphs[cell.graph].get_seed_counts():
-            pairs = [self._format_job_pair(cell, seed) for seed in range(seed_count)]
-            gaps = self.compute_gaps(cell, pairs)
-            if gaps is None or cell.section == "ablations" or not needs_more_seeds(gaps):
-                break
-        return pairs
+    def _compare_runs(self, cell: Cell, seed: int) -> Comparison:
+        outcomes = [self.run_job(job) for job in self._list_jobs(cell, seed)]
+        scores, *reference_scores = (
+            self.graphs[cell.graph].list_scores(outcome, cell.first_compared_step) for outcome in outcomes
+        )
+        return Comparison(
+            gaps=[
+                min(a - b for a, b in zip(scores, reference, strict=True)) for reference in reference_scores
+            ],
+            synchronous_scores=[reference[-1] for reference in reference_scores],
+            fresh_share=outcomes[0]["fresh_step_count"] / len(outcomes[0]["losses"]),
+        )
 
-    def compute_gaps(self, cell: Cell, pairs: list[tuple[str, str]]) -> list[float] | None:
-        """Returns each job's score minus its twin's, or None unless all of them have run."""
-        if any(self.get_outcome(job) is None for pair in pairs for job in pair):
+    def _summarize_seeds(self, cell: Cell, seed_count: int) -> CellResult | None:
+        if self._list_missing_jobs(cell, seed_count):
             return None
-        get_score = self.graphs[cell.graph].get_score
-        return [get_score(self.run_job(job)) - get_score(self.run_job(twin)) for job, twin in pairs]
+        return CellResult(cell, [self._compare_runs(cell, seed) for seed in range(seed_count)])
+
+    def _get_seed_count(self, cell: Cell) -> int:
+        """The cells of the last steps differ in their generator seed instead."""
+        if cell.section == "last-steps":
+            return 1
+        result = self._summarize_seeds(cell, MIN_SEED_COUNT)
+        return MAX_SEED_COUNT if result and result.needs_more_seeds() else MIN_SEED_COUNT
+
+    def summarize_cell(self, cell: Cell) -> CellResult | None:
+        """Returns None unless every job of the cell has run."""
+        return self._summarize_seeds(cell, self._get_seed_count(cell))
 
     def list_pending_jobs(self, cells: list[Cell]) -> list[str]:
-        """Running these jobs can add others; see list_job_pairs."""
-        jobs = dict.fromkeys(job for cell in cells for pair in self.list_job_pairs(cell) for job in pair)
-        return [job for job in jobs if self.get_outcome(job) is None]
+        """Running these jobs can add others, for further seeds."""
+        return list(
+            dict.fromkeys(
+                job for cell in cells for job in self._list_missing_jobs(cell, self._get_seed_count(cell))
+            )
+        )
 
     def get_outcome(self, job: str) -> Outcome | None:
         with self._lock:
@@ -147,8 +159,9 @@ class Runner:
     def run_job(self, job: str) -> Outcome:
         if (saved_outcome := self.get_outcome(job)) is not None:
             return saved_outcome
-        name, worker_count, settings = json.loads(job)
+        name, worker_count, settings, moves = json.loads(job)
         flags = ["--workers", worker_count, "--config", json.dumps(settings)]
+        flags += [argument for move in moves for argument in ("--move", *move)]
         output = run_command(self._build_directory / "training_accuracy", self.graphs[name].dataset, *flags)
         outcome: Outcome = {"job": job, **json.loads(output)}
         with self._lock, self._outcomes_path.open("a") as outcomes_file:

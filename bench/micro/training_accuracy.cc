@@ -1,5 +1,7 @@
 // Runs one job on the real trainer, with one thread per partition, and prints its outcome as a JSON line.
-// bench/accuracy.sh calls it for every cell of the accuracy matrix.
+// bench/accuracy.sh calls it for every cell of the accuracy matrix. A job is in lockstep unless its settings
+// have a `quorum`, whose timing is then emulated, so every outcome is reproducible. Bytes and times cover the
+// steps after the last move.
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <iostream>
@@ -8,6 +10,7 @@
 
 #include "collective/all_reduce.h"
 #include "common/median.h"
+#include "common/random.h"
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
@@ -15,6 +18,8 @@
 #include "model/metrics.h"
 #include "model/model.h"
 #include "net/memory_transport.h"
+#include "tests/support/timing_model.h"
+#include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -53,15 +58,43 @@ struct JobOutcome {
   double step_seconds_median = 0;
 };
 
-PartitionOutcome run_trainer(const TrainerOptions& options, const DatasetInfo& dataset, ShardData shards,
+// Shared machines: in each period of 40 passes, a quarter of them are up to three times slower.
+double get_shared_machine_finish_time(uint64_t seed, PartitionId partition, double start_time) {
+  const auto draw_fraction = [&](double period) {
+    return convert_to_unit_interval(hash_keys(seed, partition, static_cast<uint64_t>(start_time / period)));
+  };
+  const double load = std::max(4 * draw_fraction(40) - 3.0, 0.0);
+  return start_time + (1 + 2 * load * load) * (0.85 + 0.3 * draw_fraction(0.01));
+}
+
+// One generation of a job. It ends after options.config.steps updates or at `end_step`.
+struct GenerationPlan {
+  TrainerOptions options;
+  Bytes model_state;
+  Step end_step = 0;
+};
+
+PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset, ShardData shards,
                              Transport& transport, ThreadPool& pool) {
-  const auto trainer = make_trainer(options, dataset, std::move(shards), transport, pool);
-  trainer->start_generation(transport, 1, {}, {});
-  StepTimes times;
-  while (!trainer->is_finished()) {
-    times.measure_step([&] { trainer->run_step({}); });
+  TrainerOptions options = plan.options;
+  const uint32_t partition_count = transport.get_partition_count();
+  if (const double share = get_quorum_share(options.config, partition_count); share < 1) {
+    options.participation_source =
+        TimingModel({partition_count, get_phase_count(options.config)}, share,
+                    std::bind_front(get_shared_machine_finish_time, options.config.seed));
   }
-  trainer->compute_results();
+  const auto trainer = make_trainer(options, dataset, std::move(shards), transport, pool);
+  trainer->start_generation(transport, 1, plan.model_state, {});
+  StepTimes times;
+  while (!trainer->is_finished() && trainer->get_model_state().step() < plan.end_step) {
+    times.measure_step(
+        [&] { trainer->run_step({.checkpoint = trainer->get_model_state().step() + 1 == plan.end_step}); });
+  }
+  if (trainer->is_finished()) {
+    trainer->compute_results();
+  } else {
+    trainer->take_snapshot();  // Receives the frames in flight.
+  }
   proto::ModelState state;
   state.ParseFromString(trainer->serialize_model_state());
   return {std::move(state), std::move(times)};
@@ -92,8 +125,9 @@ class ZeroBoundary final : public Boundary {
 };
 
 // Its accuracy shows how much the task depends on cut edges, and its step time is that of the kernels alone.
-PartitionOutcome run_without_exchange(const TrainerOptions& options, const DatasetInfo& dataset,
+PartitionOutcome run_without_exchange(const GenerationPlan& plan, const DatasetInfo& dataset,
                                       ShardData shards, Transport& transport, ThreadPool& pool) {
+  const TrainerOptions& options = plan.options;
   const ModelSpec spec = make_model_spec(options.config, dataset);
   Partition partition =
       build_partition(spec.config, dataset, options.partition_map, std::move(shards), transport, pool);
@@ -118,7 +152,8 @@ PartitionOutcome run_without_exchange(const TrainerOptions& options, const Datas
   return outcome;
 }
 
-JobOutcome run_job(const Dataset& dataset, const TrainerOptions& options, bool ignores_cut_edges) {
+JobOutcome run_generation(const Dataset& dataset, const GenerationPlan& plan, bool ignores_cut_edges) {
+  const TrainerOptions& options = plan.options;
   JobOutcome outcome;
   std::mutex mutex;
   run_partitions_in_memory(options.partition_map.partition_count, [&](Transport& transport) {
@@ -126,7 +161,7 @@ JobOutcome run_job(const Dataset& dataset, const TrainerOptions& options, bool i
     ShardData shards =
         dataset.read_shards(get_partition_shards(options.partition_map, transport.get_partition()), pool);
     auto [state, times] = (ignores_cut_edges ? run_without_exchange : run_trainer)(
-        options, dataset.get_info(), std::move(shards), transport, pool);
+        plan, dataset.get_info(), std::move(shards), transport, pool);
 
     const std::scoped_lock lock(mutex);
     std::ranges::transform(outcome.sent_bytes, transport.get_sent_byte_counts(), outcome.sent_bytes.begin(),
@@ -147,7 +182,7 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"fresh_step_count", std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh)},
       {"damped_step_count",
        std::ranges::count_if(outcome.state.history(), &proto::StepRecord::rate_reduction)},
-      {"discarded_step_count", outcome.state.discarded_step_count()},
+      {"late_pass_count", outcome.state.late_pass_count()},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
       {"step_cpu_seconds", outcome.step_cpu_seconds},
@@ -178,19 +213,34 @@ int main(int argument_count, char** arguments) {
   uint32_t partition_count = 0;
   std::string config = "{}";
   bool ignores_cut_edges = false;
+  std::vector<std::array<uint32_t, 2>> moves;
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
   application.add_option("--config", config, "Job settings as a JSON object");
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
+  application
+      .add_option("--move", moves,
+                  "After STEP updates, continue on WORKERS partitions with rebuilt caches; repeatable")
+      ->type_name("STEP WORKERS");
   CLI11_PARSE(application, argument_count, arguments);
   try {
     const auto dataset = open_dataset(location);
-    const TrainerOptions options = {resolve_job_config(parse_job_config(nlohmann::json::parse(config)),
-                                                       is_bf16_faster(), 1, dataset->get_info().node_count),
-                                    compute_partition_map(*dataset, partition_count)};
-    std::cout << describe_outcome(run_job(*dataset, options, ignores_cut_edges)) << '\n';
+    nlohmann::json settings = {{"rebalance", false}};
+    settings.update(nlohmann::json::parse(config));
+    GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), is_bf16_faster(), 1,
+                                               dataset->get_info().node_count)}};
+    moves.push_back({static_cast<uint32_t>(plan.options.config.steps), 0});
+    JobOutcome outcome;
+    for (const auto& [end_step, next_partition_count] : moves) {
+      plan.options.partition_map =
+          compute_partition_map(*dataset, std::exchange(partition_count, next_partition_count));
+      plan.end_step = end_step;
+      outcome = run_generation(*dataset, plan, ignores_cut_edges);
+      plan.model_state = serialize_message(outcome.state);
+    }
+    std::cout << describe_outcome(outcome) << '\n';
   } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;

@@ -6,7 +6,8 @@ import pytest
 from e2e_support import BINARY
 
 from bench.accuracy.cells import Cell
-from bench.accuracy.report import format_report, summarize_cell
+from bench.accuracy.report import format_report
+from bench.accuracy.results import CellResult, Comparison
 from bench.accuracy.runner import Runner
 
 SHORT_JOB = {"hidden": 32, "steps": 150}
@@ -22,7 +23,7 @@ def run_cell(runner, cell):
     while jobs := runner.list_pending_jobs([cell]):
         for job in jobs:
             runner.run_job(job)
-    return summarize_cell(runner, cell)
+    return runner.summarize_cell(cell)
 
 
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
@@ -30,14 +31,27 @@ def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
     unprotected_settings = {**SHORT_JOB, "guard": False, "correction": False}
     unprotected = run_cell(runner, Cell("axes", "river-network", unprotected_settings))
 
-    assert default.get_gap() > -1
-    assert statistics.median(unprotected.gaps) < -5
+    assert default.get_worst_gap() > -1
+    assert statistics.median(unprotected.list_gaps()[0]) < -5
     assert unprotected.is_miss() and not default.is_miss()
-    assert f"**{unprotected.get_gap():+.1f}" in format_report([default, unprotected])
+    assert format_report([default, unprotected]).count("**") == 2
 
 
 def test_job_that_staleness_does_not_harm_stays_stale(runner):
     result = run_cell(runner, Cell("axes", "critical-bridges", {"hidden": 32, "learning_rate": 0.003}))
 
-    assert result.get_gap() > -1
-    assert result.fresh_share < 0.01
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.01
+
+
+def test_limit_applies_to_each_run_against_both_references_unless_they_disagree():
+    def make_result(guarded_gaps, synchronous_scores):
+        pairs = zip(guarded_gaps, synchronous_scores, strict=True)
+        return CellResult(
+            Cell("axes", "graph"), [Comparison([2, gap], [90, score], 0) for gap, score in pairs]
+        )
+
+    assert not make_result([0, 0, -0.9], [90, 90, 90.5]).is_miss()
+    assert make_result([0, 0, -1.1], [90, 90, 90.5]).is_miss()
+    assert not make_result([0, 0, -1.1], [90, 90, 92]).is_miss()
+    assert make_result([-1, -1, -1.1], [90, 90, 92]).is_miss()
