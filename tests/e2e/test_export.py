@@ -249,19 +249,28 @@ def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of
 
 
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
-    flags = ("--workers", 2, "--steps", 40, "--guard", "off", "--threads", 1)
+    flags = ("--workers", 2, "--steps", 40, "--learning-rate", 0.001, "--threads", 1)
     result = run_halograph("compare", small_dataset, *flags, "--seeds", 2, "--json", "--output", tmp_path)
 
     report = json.loads(result.stdout)
-    jobs, references = (
+    jobs, references, guarded_references = (
         [RunDirectory(tmp_path / f"{variant}-seed-{seed}").read_summary() for seed in (0, 1)]
-        for variant in ("job", "synchronous")
+        for variant in ("job", "synchronous", "guarded-synchronous")
     )
-    assert [summary["max_staleness"] for summary in jobs + references] == [8, 8, 0, 0]
-    assert [summary["config"]["seed"] for summary in references] == [0, 1]
-    gaps = [
-        b["validation_accuracy"] - a["validation_accuracy"] for a, b in zip(jobs, references, strict=True)
+    assert [summary["max_staleness"] for summary in jobs + references + guarded_references] == [
+        8,
+        8,
+        0,
+        0,
+        0,
+        0,
     ]
-    assert report["gap"] == pytest.approx(np.mean(gaps))
+    assert [summary["config"]["seed"] for summary in references] == [0, 1]
+    assert references[0]["weights_digest"] != guarded_references[0]["weights_digest"]
+    for key, summaries in (("gap", references), ("guarded_gap", guarded_references)):
+        gaps = [
+            b["validation_accuracy"] - a["validation_accuracy"] for a, b in zip(jobs, summaries, strict=True)
+        ]
+        assert (report[key], report[f"worst_{key}"]) == pytest.approx((np.mean(gaps), max(gaps)))
     assert report["boundary_bytes_reduction"] > 2
     assert "than that of synchronous training" in run_halograph("compare", small_dataset, *flags).stdout

@@ -1,4 +1,7 @@
-// compare: runs a job and its exact synchronous counterpart on the same graph and seeds.
+// compare: runs a job and its exact synchronous counterparts on the same graph and seeds.
+#include <cmath>
+#include <numeric>
+
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/job_environment.h"
 #include "cli/arguments/job_flags.h"
@@ -29,10 +32,27 @@ struct CompareFlags {
   ClientOptions client;
 };
 
-JobConfig make_synchronous_config(JobConfig config) {
-  config.staleness = 0;
-  config.precision = "fp32";
-  config.wire_bits = 32;
+constexpr std::string_view kJob = "job";
+constexpr std::string_view kSynchronous = "synchronous";
+// Synchronous training with the guard's damping and averaging, which can gain accuracy by themselves.
+constexpr std::string_view kGuardedSynchronous = "guarded-synchronous";
+
+// The last one is the synchronous variant with the job's damping and averaging.
+std::vector<std::string_view> list_variants(const JobConfig& config) {
+  if (config.guard && config.staleness > 0) {
+    return {kJob, kSynchronous, kGuardedSynchronous};
+  }
+  return {kJob, kSynchronous};
+}
+
+JobConfig make_variant_config(JobConfig config, std::string_view variant) {
+  if (variant != kJob) {
+    // With a bound of 1, every row is fresh and the guard stays enabled.
+    config.staleness = variant == kSynchronous ? 0 : 1;
+    config.quorum = "auto";
+    config.precision = "fp32";
+    config.wire_bits = 32;
+  }
   return config;
 }
 
@@ -67,36 +87,63 @@ nlohmann::json run_variant(JobEnvironment& environment, const CompareFlags& flag
           {"total_bytes", summary.at("bytes_sent").at("total")}};
 }
 
-double compute_mean(const nlohmann::json& runs, std::string_view variant, const std::string& key) {
-  double sum = 0;
-  int run_count = 0;
+// By seed.
+std::vector<double> list_values(const nlohmann::json& runs, std::string_view variant,
+                                const std::string& key) {
+  std::vector<double> values;
   for (const nlohmann::json& run : runs) {
     if (run.at("variant") == variant) {
       // An undefined metric, such as the ROC-AUC of a single class, is null.
-      sum += run.at(key).is_number() ? run.at(key).get<double>() : std::nan("");
-      ++run_count;
+      values.push_back(run.at(key).is_number() ? run.at(key).get<double>() : std::nan(""));
     }
   }
-  return sum / run_count;
+  return values;
 }
 
-nlohmann::json make_report(const nlohmann::json& runs, const SelectionMetric& metric) {
+double compute_mean(const std::vector<double>& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+}
+
+// By seed. A positive gap means that the job is worse than `variant`.
+std::vector<double> list_gaps(const nlohmann::json& runs, std::string_view variant,
+                              const SelectionMetric& metric) {
+  std::vector<double> gaps = list_values(runs, variant, metric.key);
+  std::ranges::transform(gaps, list_values(runs, kJob, metric.key), gaps.begin(),
+                         [&](double reference, double job) {
+                           return metric.is_higher_better ? reference - job : job - reference;
+                         });
+  return gaps;
+}
+
+nlohmann::json make_report(const nlohmann::json& runs, std::string_view guarded_variant,
+                           const SelectionMetric& metric) {
   const auto compute_ratio = [&](const std::string& key) {
-    return compute_mean(runs, "synchronous", key) / compute_mean(runs, "job", key);
+    return compute_mean(list_values(runs, kSynchronous, key)) / compute_mean(list_values(runs, kJob, key));
   };
-  const double job_value = compute_mean(runs, "job", metric.key);
-  const double synchronous_value = compute_mean(runs, "synchronous", metric.key);
+  const std::vector<double> gaps = list_gaps(runs, kSynchronous, metric);
+  const std::vector<double> guarded_gaps = list_gaps(runs, guarded_variant, metric);
   return {{"metric", metric.key},
-          {"job", job_value},
-          {"synchronous", synchronous_value},
-          {"gap", metric.is_higher_better ? synchronous_value - job_value : job_value - synchronous_value},
+          {"job", compute_mean(list_values(runs, kJob, metric.key))},
+          {"synchronous", compute_mean(list_values(runs, kSynchronous, metric.key))},
+          {"gap", compute_mean(gaps)},
+          {"worst_gap", std::ranges::max(gaps)},
+          {"guarded_synchronous", compute_mean(list_values(runs, guarded_variant, metric.key))},
+          {"guarded_gap", compute_mean(guarded_gaps)},
+          {"worst_guarded_gap", std::ranges::max(guarded_gaps)},
           {"speedup", compute_ratio("job_seconds")},
           {"boundary_bytes_reduction", compute_ratio("boundary_bytes")},
           {"total_bytes_reduction", compute_ratio("total_bytes")},
           {"runs", runs}};
 }
 
-void print_report(nlohmann::json report, const SelectionMetric& metric) {
+std::string describe_gap(double gap, const SelectionMetric& metric) {
+  // The metrics for which higher is better are shares from 0 to 1.
+  const std::string amount = metric.is_higher_better ? fmt::format("{:.2f} points", 100 * std::abs(gap))
+                                                     : fmt::format("{:.4g}", std::abs(gap));
+  return fmt::format("{} {}", amount, gap > 0 ? "worse" : "better");
+}
+
+void print_report(nlohmann::json report, const SelectionMetric& metric, int seed_count) {
   for (nlohmann::json& run : report.at("runs")) {
     for (const char* key : {"boundary_bytes", "total_bytes"}) {
       run[key] = format_byte_count(run.at(key));
@@ -104,26 +151,33 @@ void print_report(nlohmann::json report, const SelectionMetric& metric) {
   }
   print_table(report.at("runs"), {"variant", "seed", metric.key, "steps", "fresh_step_count", "job_seconds",
                                   "boundary_bytes", "total_bytes"});
-  const double gap = report.at("gap");
-  // The metrics for which higher is better are shares from 0 to 1.
-  const std::string amount = metric.is_higher_better ? fmt::format("{:.2f} points", 100 * std::abs(gap))
-                                                     : fmt::format("{:.4g}", std::abs(gap));
-  fmt::print("\nThe job's {} is {} {} than that of synchronous training.\n", metric.key, amount,
-             gap > 0 ? "worse" : "better");
+  const auto print_gap = [&](const std::string& key, std::string_view reference) {
+    fmt::print("The job's {} is {} than that of {}", metric.key, describe_gap(report.at(key), metric),
+               reference);
+    if (seed_count > 1) {
+      fmt::print(", and {} in the worst run", describe_gap(report.at("worst_" + key), metric));
+    }
+    fmt::print(".\n");
+  };
+  fmt::print("\n");
+  print_gap("gap", "synchronous training");
+  print_gap("guarded_gap", "synchronous training with the same damping and averaging");
   fmt::print("Synchronous training takes {:.2f}x the time and sends {:.1f}x the bytes.\n",
              report.at("speedup").get<double>(), report.at("total_bytes_reduction").get<double>());
-  if (report.at("runs").size() == 2) {
+  if (seed_count == 1) {
     fmt::print("This is one seed. On a small graph, seeds differ by points; pass --seeds to average.\n");
   }
 }
 
 void run_compare_command(const CompareFlags& flags) {
   JobConfig config = flags.job.read_config();
+  const std::vector<std::string_view> variants = list_variants(config);
   const bool keeps_runs = !flags.output_directory.empty();
   if (keeps_runs) {
     for (int index = 0; index < flags.seed_count; ++index) {
-      check_path_is_unused(get_run_directory(flags, "job", config.seed + index));
-      check_path_is_unused(get_run_directory(flags, "synchronous", config.seed + index));
+      for (const std::string_view variant : variants) {
+        check_path_is_unused(get_run_directory(flags, variant, config.seed + index));
+      }
     }
     std::filesystem::create_directories(flags.output_directory);
   }
@@ -137,18 +191,19 @@ void run_compare_command(const CompareFlags& flags) {
   }
   nlohmann::json runs = nlohmann::json::array();
   for (int index = 0; index < flags.seed_count; ++index, ++config.seed) {
-    runs.push_back(run_variant(environment, flags, "job", config));
-    runs.push_back(run_variant(environment, flags, "synchronous", make_synchronous_config(config)));
+    for (const std::string_view variant : variants) {
+      runs.push_back(run_variant(environment, flags, variant, make_variant_config(config, variant)));
+    }
   }
   const SelectionMetric metric = get_selection_metric(make_model_spec(config, dataset));
-  const nlohmann::json report = make_report(runs, metric);
+  const nlohmann::json report = make_report(runs, variants.back(), metric);
   if (keeps_runs) {
     write_json_file(flags.output_directory / "comparison.json", report);
   }
   if (flags.prints_json) {
     fmt::print("{}", format_json(report));
   } else {
-    print_report(report, metric);
+    print_report(report, metric, flags.seed_count);
   }
 }
 
