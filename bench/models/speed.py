@@ -17,7 +17,7 @@ from pathlib import Path
 from bench.models.accuracy import run_halograph
 from bench.peers import ALLOCATOR_ENVIRONMENT
 
-MODEL_FLAGS = {"sage": [], "gcn": [], "gin": [], "gat": ["--heads", "4"]}
+MODEL_FLAGS = {"sage": [], "gcn": [], "gin": ["--layer-norm=off"], "gat": ["--heads", "4"]}
 
 
 def measure_peer(options: argparse.Namespace, run_directory: Path, thread_count: int) -> float:

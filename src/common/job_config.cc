@@ -92,7 +92,8 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"heads", &Config::heads, "Attention heads of gat; must divide hidden", 1, 64},
       {"dropout", &Config::dropout,
        "Dropout probability after each hidden layer, and of the attention of gat", 0, 0.95},
-      {"layer_norm", &Config::layer_norm, "Per-node layer normalization in the hidden layers"},
+      {"layer_norm", &Config::layer_norm,
+       "Per-node layer normalization in the hidden layers; on by default for gin"},
       {"residual", &Config::residual, "Add each layer's input to its output; gat adds a linear map of it"},
       {"linear_head",
        &Config::linear_head,
@@ -197,6 +198,10 @@ JobConfig parse_job_config(const nlohmann::json& object) {
                   item.key());
     }
     std::visit([&](auto member) { read_field(*field, item.value(), config.*member); }, field->member);
+  }
+  // GIN sums its neighbors, so the rows of hubs need normalization. Stored settings have every key.
+  if (config.model == "gin" && !object.contains("layer_norm")) {
+    config.layer_norm = config.hidden > 1 && (config.layers > 1 || config.linear_head != "off");
   }
   validate_combination(config);
   return config;

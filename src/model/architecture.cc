@@ -126,6 +126,15 @@ bool has_linear_head(const ModelSpec& spec) {
   return setting == "on" || (setting == "auto" && get_architecture(spec).prefers_linear_head);
 }
 
+// A GCN output layer scales each prediction with the node's degree.
+JobConfig add_default_layers(const ModelSpec& spec) {
+  JobConfig config = spec.config;
+  if (config.model == "gcn" && spec.task == Task::kRegression && config.linear_head == "auto") {
+    config.linear_head = "on";
+  }
+  return config;
+}
+
 bool is_hidden_layer(const ModelSpec& spec, int layer_index) {
   return layer_index + 1 < spec.config.layers || has_linear_head(spec);
 }

@@ -73,6 +73,10 @@ bool uses_edge_weights(const ModelSpec& spec);
 // Whether the last graph layer is a hidden layer too, and a linear layer computes the scores from it.
 bool has_linear_head(const ModelSpec& spec);
 
+// Returns spec.config with the optional layers that its task needs and that the user left automatic. It
+// applies to a new job without initial weights, so that stored settings keep their meaning.
+JobConfig add_default_layers(const ModelSpec& spec);
+
 // Whether the layer has the hidden width, and is followed by normalization, ReLU and dropout.
 bool is_hidden_layer(const ModelSpec& spec, int layer_index);
 

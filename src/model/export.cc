@@ -120,6 +120,8 @@ std::string decode_input_description(ByteView file) {
              : "";
 }
 
+bool has_tensor(ByteView file, const std::string& key) { return read_header(file).contains(key); }
+
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
   json header = read_header(file);
   header.erase(std::string(kMetadataKey));

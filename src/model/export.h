@@ -18,6 +18,9 @@ Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights,
 // Empty if `file` has none. Throws kInvalidArgument for an invalid header.
 std::string decode_input_description(ByteView file);
 
+// Throws kInvalidArgument for an invalid header.
+bool has_tensor(ByteView file, const std::string& key);
+
 // Throws kInvalidArgument, naming the key, unless `file` holds exactly the tensors of `spec`.
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file);
 

@@ -410,6 +410,22 @@ def test_gin_learns_one_regression_target_and_refuses_it_without_the_head(datase
     assert "pass --linear-head on" in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("model_name", "flag", "key"),
+    [("gin", "--layer-norm=off", "norms.0.weight"), ("gcn", "--linear-head=off", "lin.weight")],
+)
+def test_default_layers_yield_to_a_flag_and_to_initial_weights(model_name, flag, key, datasets, run_job):
+    dataset = datasets["regression"][1]
+    flags = (*EXACT, "--model", model_name, "--steps", 0)
+    for run, has_layer in ((run_job(dataset, *flags), True), (run_job(dataset, *flags, flag), False)):
+        weights_path = run.path / "model.safetensors"
+        assert (key in safetensors.load_file(weights_path)) == has_layer
+        assert (
+            run_job(dataset, *flags, "--seed", 1, "--initial-weights", weights_path).read_digest()
+            == run.read_digest()
+        )
+
+
 def test_initial_weights_with_a_trained_gin_eps_are_refused(datasets, run_job, shared_cluster, tmp_path):
     dataset = datasets["multiclass"][1]
     flags = (*EXACT, "--model", "gin", "--steps", 0)

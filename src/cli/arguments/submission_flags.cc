@@ -25,6 +25,21 @@ void attach_replay_record(Submission& submission) {
   submission.initial_model_state = serialize_message(state);
 }
 
+// The optional layers that a model has by default follow its initial weights.
+void apply_layers_of_weights(const std::filesystem::path& path, const nlohmann::json& settings,
+                             JobConfig& config) {
+  try {
+    if (config.model == "gin" && !settings.contains("layer_norm")) {
+      config.layer_norm = has_tensor(read_file(path), "norms.0.weight");
+    }
+    if (config.model == "gcn" && config.linear_head == "auto" && has_tensor(read_file(path), "lin.weight")) {
+      config.linear_head = "on";
+    }
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "{}: {}", path.native(), error.what());
+  }
+}
+
 }  // namespace
 
 void SubmissionFlags::add_to_command(CLI::App& command) {
@@ -79,6 +94,9 @@ Submission SubmissionFlags::read_submission() const {
   }
   settings.update(job_flags_.read_settings());
   submission.config = parse_job_config(settings);
+  if (!initial_weights_path_.empty()) {
+    apply_layers_of_weights(initial_weights_path_, settings, submission.config);
+  }
   return submission;
 }
 

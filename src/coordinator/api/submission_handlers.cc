@@ -13,6 +13,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/rollback_recovery.h"
+#include "model/architecture.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -115,6 +116,9 @@ bool is_checkpoint_upload(const Submission& submission) {
 
 void plan_submission(const Dataset& dataset, Submission& submission) {
   const DatasetInfo& info = dataset.get_info();
+  if (submission.upload_id.empty()) {
+    submission.config = add_default_layers(make_model_spec(submission.config, info));
+  }
   submission.config = make_model_spec(submission.config, info).config;
   validate_job_for_dataset(submission.config, info);
   const proto::Manifest& manifest = submission.upload.upload_manifest();

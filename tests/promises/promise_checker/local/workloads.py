@@ -42,11 +42,12 @@ SHAPES = {
         config={"model": "gcn", "layers": 5, "learning_rate": 0.05, "dropout": 0.05}
         | {"guard": True, "checkpoint_interval": 3},
     ),
-    # The first updates overshoot. With --seed 41 this fails on accuracy; see journal/promise-checker.md.
+    # The first updates overshoot. With --seed 41, GIN without normalization is the hardest case.
     "unstable": Shape(
         make_low_cut_graph,
         (300,),
-        config={"learning_rate": 0.05, "dropout": 0.5, "guard": True, "checkpoint_interval": 11},
+        config={"learning_rate": 0.05, "dropout": 0.5, "layer_norm": False}
+        | {"guard": True, "checkpoint_interval": 11},
     ),
     # All-reduces along a tree, and relayed rows, which need more than 100 neighbors.
     "wide": Shape(lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3)),
