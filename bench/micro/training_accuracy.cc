@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <iostream>
+#include <limits>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -213,7 +214,7 @@ int main(int argument_count, char** arguments) {
   uint32_t partition_count = 0;
   std::string config = "{}";
   bool ignores_cut_edges = false;
-  std::vector<std::array<uint32_t, 2>> moves;
+  std::vector<int64_t> moves;  // pairs of a step and a partition count
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
@@ -223,6 +224,7 @@ int main(int argument_count, char** arguments) {
   application
       .add_option("--move", moves,
                   "After STEP updates, continue on WORKERS partitions with rebuilt caches; repeatable")
+      ->type_size(2)
       ->type_name("STEP WORKERS");
   CLI11_PARSE(application, argument_count, arguments);
   try {
@@ -231,12 +233,12 @@ int main(int argument_count, char** arguments) {
     settings.update(nlohmann::json::parse(config));
     GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), is_bf16_faster(), 1,
                                                dataset->get_info().node_count)}};
-    moves.push_back({static_cast<uint32_t>(plan.options.config.steps), 0});
+    moves.insert(moves.begin(), partition_count);
+    moves.push_back(std::numeric_limits<Step>::max());
     JobOutcome outcome;
-    for (const auto& [end_step, next_partition_count] : moves) {
-      plan.options.partition_map =
-          compute_partition_map(*dataset, std::exchange(partition_count, next_partition_count));
-      plan.end_step = end_step;
+    for (size_t index = 0; index + 1 < moves.size(); index += 2) {
+      plan.options.partition_map = compute_partition_map(*dataset, moves[index]);
+      plan.end_step = moves[index + 1];
       outcome = run_generation(*dataset, plan, ignores_cut_edges);
       plan.model_state = serialize_message(outcome.state);
     }
