@@ -76,6 +76,10 @@ void validate_combination(const JobConfig& config) {
     throw_error(ErrorCode::kInvalidArgument, "heads is {}, but model {} has no attention heads", config.heads,
                 config.model);
   }
+  if (config.optimizer == "whitened" && config.beta2 != JobConfig().beta2) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "beta2 is {}, but optimizer whitened has no average of squared gradients", config.beta2);
+  }
   if (config.hidden % config.heads != 0) {
     throw_error(ErrorCode::kInvalidArgument, "hidden is {}, expected a multiple of heads={}", config.hidden,
                 config.heads);
@@ -112,7 +116,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        "Update rule; it determines the settings that are auto",
        0,
        0,
-       {"adam", "adamw"}},
+       {"adam", "adamw", "whitened"}},
       make_automatic(
           {"steps", &Config::steps, "Number of optimizer updates; auto is 400 for adam", 0, kMaxSteps}),
       make_automatic({"learning_rate", &Config::learning_rate, "Learning rate", 0, 1e30}),
@@ -124,8 +128,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        {"constant", "cosine"}},
       make_automatic({"warmup_steps", &Config::warmup_steps,
                       "Steps over which the learning rate rises linearly; auto is 0 for adam", 0, kMaxSteps}),
-      make_automatic({"beta2", &Config::beta2,
-                      "Decay of the average of squared gradients; auto is 0.999 for adam", 0, 0.999999}),
+      {"beta2", &Config::beta2, "Decay of the average of squared gradients in adam and adamw", 0, 0.999999},
       make_automatic({"weight_decay", &Config::weight_decay,
                       "L2 penalty of adam, or decoupled decay of the other optimizers; auto is 0 for adam", 0,
                       1e3}),
@@ -143,6 +146,8 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        0,
        {"auto", "accuracy", "f1", "roc_auc", "mae", "rmse"}},
+      {"target_metric", &Config::target_metric,
+       "Stop once the validation metric is this good, such as 0.95 for an accuracy; 0 disables", 0, 1e30},
       {"seed", &Config::seed, "Seed of the initial weights and dropout masks", 0, 1e15},
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},

@@ -110,6 +110,29 @@ std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
   return tensors;
 }
 
+std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index) {
+  const Architecture& architecture = get_architecture(spec);
+  const ConvolutionKeys& keys = architecture.keys;
+  std::vector<AffineKeys> maps = {
+      {{format_layer_key(layer_index, keys.neighbor_weight)}, format_layer_key(layer_index, keys.bias)}};
+  for (const std::string_view name :
+       {keys.self_weight, spec.config.residual ? architecture.residual_weight : ""}) {
+    if (!name.empty()) {
+      maps[0].weights.push_back(format_layer_key(layer_index, name));
+    }
+  }
+  const auto append_dense_layer = [&](std::string_view name) {
+    maps.push_back({{fmt::format("{}.weight", name)}, fmt::format("{}.bias", name)});
+  };
+  if (!architecture.dense_name.empty()) {
+    append_dense_layer(format_layer_key(layer_index, architecture.dense_name));
+  }
+  if (has_linear_head(spec) && layer_index + 1 == spec.config.layers) {
+    append_dense_layer(kHeadName);
+  }
+  return maps;
+}
+
 std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, CsrMatrix in_edges,
                                                  StaticExchange& exchange) {
   return decorate_layers(context,

@@ -10,6 +10,7 @@
 #include "kernels/activation.h"
 #include "kernels/sparse_matrix.h"
 #include "model/boundary.h"
+#include "model/convolution.h"
 #include "model/layer.h"
 #include "model/model_spec.h"
 
@@ -37,6 +38,10 @@ struct Architecture {
   // A collective call. Row i of `in_edges` has the sources of owned row i.
   std::unique_ptr<LayerFactory> (*make_factory)(const ModelContext& context, CsrMatrix in_edges,
                                                 StaticExchange& exchange);
+  // The tensors that map the aggregate and the own row to pre-activations, and the name of a dense layer that
+  // follows within the graph layer, if any.
+  ConvolutionKeys keys;
+  std::string_view dense_name = {};
   EdgeWeightSupport edge_weights = EdgeWeightSupport::kExtended;
   // The name of the weight through which JobConfig::residual adds the input of every layer. If it is empty,
   // the input is added unchanged, where it has the hidden width and so has the output.
@@ -62,6 +67,14 @@ void validate_architecture(const ModelSpec& spec);
 
 // The tensors of every layer and option, sorted by key.
 std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec);
+
+struct AffineKeys {
+  std::vector<std::string> weights;
+  std::string bias;
+};
+
+// The layer's own affine map, whose first weight reads the aggregate, and then its dense layers in order.
+std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index);
 
 // Architecture::make_factory, followed in each layer by the residual connection, layer normalization and
 // linear head that the spec asks for.

@@ -16,6 +16,7 @@
 #include "model/edges.h"
 #include "model/quantized_features.h"
 #include "model/sparse_convolution.h"
+#include "model/whitening/input_sampler.h"
 
 namespace halograph {
 namespace {
@@ -523,6 +524,9 @@ class ConvolutionFactory final : public LayerFactory {
 
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
                                                        CsrMatrix edges, LargeVector<float> row_scales) {
+  if (context.input_sampler != nullptr) {
+    context.input_sampler->set_aggregation(edges, row_scales);
+  }
   const std::optional<float> max_gain = context.spec.config.precision == "int8" && !context.is_inference_only
                                             ? find_max_gain(edges, row_scales)
                                             : std::nullopt;

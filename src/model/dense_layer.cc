@@ -37,6 +37,12 @@ class DenseLayer final : public LayerDecorator {
     inner_->accept_output_gradient(tile, input_gradient);
   }
 
+  std::vector<const Matrix*> list_dense_inputs() const override {
+    std::vector<const Matrix*> inputs = inner_->list_dense_inputs();
+    inputs.push_back(&activations_);
+    return inputs;
+  }
+
  private:
   Dropout make_dropout() const {
     return is_head_ && context_.training_step

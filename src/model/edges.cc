@@ -19,6 +19,15 @@ float compute_weighted_degree(const CsrMatrix& edges, uint32_t row) {
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): taking `edges` by value frees them early.
+LargeVector<float> compute_inverse_degrees(const CsrMatrix& edges) {
+  LargeVector<float> inverse_degrees(edges.get_row_count());
+  for (LocalRowId row = 0; row < edges.get_row_count(); ++row) {
+    const float degree = compute_weighted_degree(edges, row);
+    inverse_degrees[row] = degree > 0 ? 1 / degree : 1;
+  }
+  return inverse_degrees;
+}
+
 CsrMatrix add_self_loops(CsrMatrix edges, ExistingSelfLoops existing) {
   const bool has_weights = !edges.weights.empty();
   CsrMatrix result;

@@ -10,6 +10,9 @@ namespace halograph {
 // The sum of the absolute weights of a row's entries.
 float compute_weighted_degree(const CsrMatrix& edges, uint32_t row);
 
+// The inverse of each row's weighted degree, or 1 where that is 0.
+LargeVector<float> compute_inverse_degrees(const CsrMatrix& edges);
+
 enum class ExistingSelfLoops : uint8_t {
   kKeep,
   // They are removed, and the new self-loop takes their weight. Throws kInvalidArgument if their weights

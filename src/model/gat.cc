@@ -11,6 +11,7 @@
 #include "model/architecture.h"
 #include "model/destinations.h"
 #include "model/edges.h"
+#include "model/whitening/input_sampler.h"
 
 namespace halograph {
 namespace {
@@ -281,6 +282,11 @@ class AttentionFactory final : public LayerFactory {
     if (context.is_inference_only) {
       return;
     }
+    if (context.input_sampler != nullptr) {
+      // Uniform attention approximates the aggregate.
+      context.input_sampler->set_aggregation(owned_edges_.sources,
+                                             compute_inverse_degrees(owned_edges_.sources));
+    }
     if (context.spec.config.layers > 1) {
       owned_edges_.destinations =
           transpose_matrix(owned_edges_.sources, source_count, context.scheduler.get_pool());
@@ -314,6 +320,7 @@ const Architecture kGatArchitecture = {.name = "gat",
                                        .class_name = "GAT",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
+                                       .keys = {.neighbor_weight = "lin.weight", .bias = "bias"},
                                        .edge_weights = EdgeWeightSupport::kNone,
                                        .residual_weight = "res.weight",
                                        .has_own_dropout = true};

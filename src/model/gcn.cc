@@ -55,6 +55,7 @@ const Architecture kGcnArchitecture = {.name = "gcn",
                                        .class_name = "GCN",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
+                                       .keys = kKeys,
                                        .edge_weights = EdgeWeightSupport::kNative};
 
 }  // namespace halograph

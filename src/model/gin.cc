@@ -60,6 +60,8 @@ const Architecture kGinArchitecture = {.name = "gin",
                                        .class_name = "GIN",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
+                                       .keys = kKeys,
+                                       .dense_name = kSecondLinearName,
                                        .prefers_linear_head = true,
                                        .validate_spec = validate_spec};
 

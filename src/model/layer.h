@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/large_vector.h"
 #include "kernels/matrix.h"
@@ -14,6 +15,8 @@
 #include "model/tile_scheduler.h"
 
 namespace halograph {
+
+class InputSampler;
 
 // A graph layer without its ReLU and dropout. It reads the rows of its sources (owned and halo rows) and
 // computes those of its destinations. The driver makes these passes, each complete before the next begins:
@@ -62,6 +65,9 @@ class Layer {
   virtual uint32_t get_message_width() const { return 0; }
   virtual MatrixView get_messages() const { return {}; }
   virtual void compute_message_gradient(Tile /*tile*/, const MatrixView& /*gradient*/) {}
+
+  // The inputs that the dense layers within this layer saved in pass 2, in order, with a row per destination.
+  virtual std::vector<const Matrix*> list_dense_inputs() const { return {}; }
 };
 
 struct LayerOptions {
@@ -94,6 +100,7 @@ struct ModelContext {
   ParameterStore& parameters;
   // Unless it is null, receives the input of the linear head in the current inference pass.
   LargeVector<float>* head_embeddings = nullptr;
+  InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once

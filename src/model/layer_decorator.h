@@ -27,6 +27,7 @@ class LayerDecorator : public Layer {
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
     inner_->compute_message_gradient(tile, gradient);
   }
+  std::vector<const Matrix*> list_dense_inputs() const override { return inner_->list_dense_inputs(); }
 
  protected:
   const ModelContext& context_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "model/architecture.h"
+#include "model/optimizer.h"
 
 namespace halograph {
 
@@ -22,8 +23,11 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .features = rows.features.get_matrix(),
                .training_step = training_step_,
                .scheduler = scheduler,
-               .parameters = parameters_},
-      factory_(make_layer_factory(context_, std::move(in_edges), exchange)) {
+               .parameters = parameters_} {
+  if (is_whitened(spec.config) && !is_inference_only) {
+    context_.input_sampler = &input_sampler_.emplace(context_);
+  }
+  factory_ = make_layer_factory(context_, std::move(in_edges), exchange);
   make_layers();
 }
 
@@ -88,6 +92,15 @@ Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optio
     make_exchange_point(point, boundary).run_forward_pass(point + 1 == last_index_ ? embeddings : nullptr);
   }
   return get_layer(last_index_, boundary.get_row_form());
+}
+
+void LayerStack::sample_inputs(RowForm form, std::span<float> statistics) const {
+  check_invariant(input_sampler_ && form == RowForm::kHidden, "a pass with statistics exchanges hidden rows");
+  for (int index = 0; index <= last_index_; ++index) {
+    input_sampler_->sample_layer(
+        index, get_layer(index, form),
+        index == 0 ? context_.features : hidden_rows_[index - 1].activations.get_matrix(), statistics);
+  }
 }
 
 void LayerStack::run_backward_passes(Boundary& boundary, std::span<float> gradient) {

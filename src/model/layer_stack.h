@@ -12,6 +12,7 @@
 #include "model/exchange_point.h"
 #include "model/feature_store.h"
 #include "model/layer.h"
+#include "model/whitening/input_sampler.h"
 
 namespace halograph {
 
@@ -43,6 +44,9 @@ class LayerStack {
   Layer& run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
                             Boundary& boundary, LargeVector<float>* embeddings);
 
+  // Writes the optimizer's statistics. It follows the output layer's pass 3.
+  void sample_inputs(RowForm form, std::span<float> statistics) const;
+
   // Runs everything after the output layer's pass 3.
   void run_backward_passes(Boundary& boundary, std::span<float> gradient);
 
@@ -60,6 +64,7 @@ class LayerStack {
   std::optional<Step> training_step_;
   ModelContext context_;
   std::vector<HiddenRows> hidden_rows_;
+  std::optional<InputSampler> input_sampler_;
   std::unique_ptr<LayerFactory> factory_;
   std::vector<std::unique_ptr<Layer>> hidden_layers_;
   std::array<std::array<std::unique_ptr<Layer>, 2>, 2> output_layers_;  // [is_training][RowForm]

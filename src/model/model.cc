@@ -60,6 +60,7 @@ class TiledModel final : public Model {
               load_features(training_type_, graph, exchange, scheduler_)},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
+        target_statistics_(compute_target_statistics(spec, graph.targets)),
         loss_(make_loss(spec_, std::move(graph.targets), rows_.training_rows, exchange)),
         chunk_losses_(scheduler_.get_chunk_count()),
         exchange_(exchange) {
@@ -74,7 +75,7 @@ class TiledModel final : public Model {
   }
 
   double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
-                          std::span<float> gradient, std::span<float> /*statistics*/) override {
+                          std::span<float> gradient, std::span<float> statistics) override {
     LayerStack& layers = select_layers(training_type_);
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);
@@ -84,6 +85,12 @@ class TiledModel final : public Model {
       chunk_losses_[tile.get_chunk_index()] += loss_->compute_gradient(tile, scores);
       output_layer.accept_output_gradient(tile, scores);
     });
+    if (!statistics.empty()) {
+      layers.sample_inputs(boundary.get_row_form(), statistics);
+      if (step == 0) {
+        std::ranges::copy_backward(target_statistics_, statistics.end());
+      }
+    }
     layers.run_backward_passes(boundary, gradient);
     return std::accumulate(chunk_losses_.begin(), chunk_losses_.end(), 0.0);
   }
@@ -140,6 +147,7 @@ class TiledModel final : public Model {
   TileScheduler scheduler_;
   PartitionRows rows_;
   CsrMatrix in_edges_;
+  std::vector<float> target_statistics_;
   std::unique_ptr<Loss> loss_;
   std::vector<double> chunk_losses_;
   RecordedExchange exchange_;

@@ -33,7 +33,11 @@ void validate_model_spec(const ModelSpec& spec) {
   }
   validate_architecture(spec);
   validate_class_weights(spec);
-  get_selection_metric(spec);
+  if (const SelectionMetric metric = get_selection_metric(spec);
+      metric.is_higher_better && config.target_metric > 1) {
+    throw_error(ErrorCode::kInvalidArgument, "target_metric is {}, but {} is at most 1", config.target_metric,
+                metric.key);
+  }
 }
 
 std::vector<TensorLayout> get_tensor_layouts(const ModelSpec& spec) {

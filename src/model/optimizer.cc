@@ -2,12 +2,13 @@
 
 #include "common/error.h"
 #include "model/adam.h"
+#include "model/whitening/whitened_optimizer.h"
 
 namespace halograph {
 
-std::unique_ptr<Optimizer> make_optimizer(const ModelSpec& spec, ThreadPool& /*pool*/) {
+std::unique_ptr<Optimizer> make_optimizer(const ModelSpec& spec, ThreadPool& pool) {
   check_invariant(spec.config.learning_rate != kAutomatic, "the optimizer's defaults are resolved");
-  return make_adam(spec);
+  return is_whitened(spec.config) ? make_whitened_optimizer(spec, pool) : make_adam(spec);
 }
 
 }  // namespace halograph

@@ -23,6 +23,7 @@ struct OptimizerState {
 struct ReducedSums {
   std::span<const float> gradient;
   std::span<const float> statistics = {};  // Optimizer::get_statistic_count values
+  double loss = 0;
 };
 
 // What the accuracy policy needs to know about an update rule.
@@ -52,6 +53,9 @@ class Optimizer {
   virtual void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,
                             std::span<float> weights) const = 0;
 };
+
+// Whether the optimizer needs statistics of the layers' inputs, halo rows included.
+inline bool is_whitened(const JobConfig& config) { return config.optimizer == "whitened"; }
 
 // The optimizer that spec.config.optimizer names. `pool` must outlive it.
 std::unique_ptr<Optimizer> make_optimizer(const ModelSpec& spec, ThreadPool& pool);

@@ -1,5 +1,9 @@
 #include "model/optimizer_defaults.h"
 
+#include <algorithm>
+
+#include "model/optimizer.h"
+
 namespace halograph {
 namespace {
 
@@ -8,6 +12,16 @@ JobConfig get_optimizer_defaults(const ModelSpec& spec) {
   JobConfig defaults;
   if (spec.config.optimizer == "adamw") {
     defaults.weight_decay = 0.01;  // as torch.optim.AdamW
+  }
+  if (is_whitened(spec.config)) {
+    defaults.steps = 200;
+    defaults.learning_rate = 0.14;
+    defaults.weight_decay =
+        std::min(0.2, 1500 / static_cast<double>(std::max<uint64_t>(spec.train_count, 1)));
+    defaults.evaluation_interval = 4;
+    // A job whose steps the user gave runs all of them.
+    defaults.early_stopping_evaluations =
+        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 8 : 0;
   }
   return defaults;
 }

@@ -22,17 +22,16 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
 
 std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
                                            StaticExchange& /*exchange*/) {
-  LargeVector<float> inverse_degrees(context.owned_count);
-  for (LocalRowId row = 0; row < context.owned_count; ++row) {
-    const float degree = compute_weighted_degree(in_edges, row);
-    inverse_degrees[row] = degree > 0 ? 1 / degree : 1;
-  }
+  LargeVector<float> inverse_degrees = compute_inverse_degrees(in_edges);
   return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(inverse_degrees));
 }
 
 }  // namespace
 
-const Architecture kSageArchitecture = {
-    .name = "sage", .class_name = "GraphSAGE", .list_tensors = list_tensors, .make_factory = make_factory};
+const Architecture kSageArchitecture = {.name = "sage",
+                                        .class_name = "GraphSAGE",
+                                        .list_tensors = list_tensors,
+                                        .make_factory = make_factory,
+                                        .keys = kKeys};
 
 }  // namespace halograph

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/optimizer.h"
+
 namespace halograph {
 
 ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose) {
@@ -14,6 +16,7 @@ ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& mode
       settings.corrects_drift = config.correction;
       break;
     case ExchangePurpose::kFreshTraining:
+      settings.form = is_whitened(config) ? RowForm::kHidden : settings.form;
       break;
     case ExchangePurpose::kEvaluation:
       settings.has_gradients = false;

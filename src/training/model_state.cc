@@ -85,6 +85,24 @@ void store_parameters(const Parameters& parameters, proto::ModelState& state) {
   state.set_optimizer_step_count(parameters.optimizer.step_count);
 }
 
+bool is_training_finished(const JobConfig& config, const proto::ModelState& state) {
+  return state.step() >= config.steps || state.stopped_early();
+}
+
+// This optimizer overfits within the evaluations that early stopping waits for.
+bool returns_best_model(const JobConfig& config) {
+  return is_whitened(config) && config.early_stopping_evaluations > 0;
+}
+
+bool has_best_model_as_result(const JobConfig& config, const proto::ModelState& state) {
+  return returns_best_model(config) && is_training_finished(config, state) && !state.best_weights().empty();
+}
+
+std::vector<float> load_result_weights(const ModelSpec& spec, const proto::ModelState& state) {
+  return load_array(has_best_model_as_result(spec.config, state) ? state.best_weights() : state.weights(),
+                    get_weight_count(spec), "weights");
+}
+
 void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
   state.mutable_history()->rbegin()->mutable_metrics()->insert(metrics.begin(), metrics.end());
   const SelectionMetric selection = get_selection_metric(spec);
@@ -110,7 +128,10 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
     state.set_evaluations_since_best(state.evaluations_since_best() + 1);
   }
   const int64_t limit = spec.config.early_stopping_evaluations;
-  state.set_stopped_early(limit > 0 && state.evaluations_since_best() >= limit &&
+  const double target = spec.config.target_metric;
+  const bool has_reached_target =
+      target != 0 && (selection.is_higher_better ? metric->second >= target : metric->second <= target);
+  state.set_stopped_early((has_reached_target || (limit > 0 && state.evaluations_since_best() >= limit)) &&
                           state.step() < spec.config.steps);
 }
 

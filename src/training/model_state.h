@@ -24,6 +24,18 @@ Parameters load_parameters(const ModelSpec& spec, const proto::ModelState& state
 
 void store_parameters(const Parameters& parameters, proto::ModelState& state);
 
+// True after config.steps updates, or after early stopping.
+bool is_training_finished(const JobConfig& config, const proto::ModelState& state);
+
+// Whether the result of the job is its best validated model instead of its last one.
+bool returns_best_model(const JobConfig& config);
+
+// Whether that applies and the job has finished with such a model.
+bool has_best_model_as_result(const JobConfig& config, const proto::ModelState& state);
+
+// The weights of the job's result or, until it has finished, of its current model.
+std::vector<float> load_result_weights(const ModelSpec& spec, const proto::ModelState& state);
+
 // Appends `metrics` of the current weights to the last history record, and updates the best model and the
 // early-stopping state.
 void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state);

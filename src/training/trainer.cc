@@ -145,7 +145,7 @@ class PartitionTrainer final : public Trainer {
     return encode_node_results(spec_, input_node_ids_, outputs);
   }
 
-  bool is_finished() const override { return state_.step() >= spec_.config.steps || state_.stopped_early(); }
+  bool is_finished() const override { return is_training_finished(spec_.config, state_); }
 
   const proto::ModelState& get_model_state() const override { return state_; }
 
@@ -256,7 +256,7 @@ class PartitionTrainer final : public Trainer {
                                                     .curvatures = totals.effects.curvatures,
                                                     .has_stale_rows = !exchange_->is_fresh_pass(),
                                                     .late_share = quorum_->get_late_share()});
-    updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics()}, decision);
+    updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {
       throw_non_finite("update", state_.step() + 1, totals.loss);
@@ -297,9 +297,10 @@ class PartitionTrainer final : public Trainer {
     record_partition_map(partition_map_, state_);
   }
 
-  // The last step's evaluation is the exact one of compute_results.
+  // The last step's evaluation is the exact one of compute_results, unless that may be of other weights.
   std::optional<Metrics> evaluate_if_due(Step step) {
-    if (step == spec_.config.steps || step % spec_.config.evaluation_interval != 0) {
+    const JobConfig& config = spec_.config;
+    if (step == config.steps ? !returns_best_model(config) : step % config.evaluation_interval != 0) {
       return std::nullopt;
     }
     if (!evaluation_exchange_) {
@@ -307,18 +308,19 @@ class PartitionTrainer final : public Trainer {
     }
     evaluation_exchange_->start_evaluation_pass(step,
                                                 quorum_->is_update_complete() ? exchange_.get() : nullptr);
-    return evaluate_weights(step, *evaluation_exchange_, nullptr);
+    return evaluate_weights(updater_->get_model_weights(), step, *evaluation_exchange_, nullptr);
   }
 
   Metrics evaluate_exactly(NodeOutputs& outputs) {
     const auto exchange = make_exchange<EvaluationExchange>(ExchangePurpose::kExactEvaluation);
     exchange->start_evaluation_pass(state_.step(), nullptr);
-    return evaluate_weights(state_.step(), *exchange, &outputs);
+    return evaluate_weights(load_result_weights(spec_, state_), state_.step(), *exchange, &outputs);
   }
 
   // Runs the pass that `exchange` has started.
-  Metrics evaluate_weights(Step step, BoundaryExchange& exchange, NodeOutputs* outputs) {
-    std::vector<double> sums = model_->evaluate_nodes(updater_->get_model_weights(), exchange, outputs);
+  Metrics evaluate_weights(std::span<const float> weights, Step step, BoundaryExchange& exchange,
+                           NodeOutputs* outputs) {
+    std::vector<double> sums = model_->evaluate_nodes(weights, exchange, outputs);
     all_reduce(*transport_, sums, TrafficClass::kEvaluation);
     Metrics metrics = compute_metrics(spec_, sums);
     if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {

@@ -254,22 +254,25 @@ void PartitionedModel::run_partitions(const std::function<void(Partition&, size_
   body(*shared_->partitions[0], 0);
 }
 
-GradientResult PartitionedModel::compute_gradient(std::span<const float> weights, Step step) {
-  std::vector<GradientResult> shares(shared_->partitions.size(), {0, std::vector<float>(weights.size(), 1)});
+GradientResult PartitionedModel::compute_gradient(std::span<const float> weights, Step step,
+                                                  size_t statistic_count) {
+  GradientResult total{0, std::vector<float>(weights.size()), std::vector<float>(statistic_count)};
+  std::vector<GradientResult> shares(shared_->partitions.size(), {0, std::vector<float>(weights.size(), 1),
+                                                                  std::vector<float>(statistic_count, 1)});
   // A gradient needs one round of all phases to pass each exchange point.
   const uint32_t phase_count = shared_->options.gradient_phase_count;
   const int64_t pass_count = phase_count == 1 ? 1 : phase_count * spec_.config.layers;
   for (int64_t pass = 0; pass < pass_count; ++pass) {
     shared_->gradient_phase = pass % phase_count;
     run_partitions([&](Partition& partition, size_t index) {
-      shares[index].loss =
-          partition.get_model().compute_gradient(weights, step, partition, shares[index].gradient);
+      shares[index].loss = partition.get_model().compute_gradient(
+          weights, step, partition, shares[index].gradient, shares[index].statistics);
     });
   }
-  GradientResult total{0, std::vector<float>(weights.size())};
   for (const GradientResult& share : shares) {
     total.loss += share.loss;
     std::ranges::transform(total.gradient, share.gradient, total.gradient.begin(), std::plus());
+    std::ranges::transform(total.statistics, share.statistics, total.statistics.begin(), std::plus());
   }
   return total;
 }

@@ -24,6 +24,7 @@ struct PartitioningOptions {
 struct GradientResult {
   double loss = 0;
   std::vector<float> gradient;
+  std::vector<float> statistics;
 };
 
 // In node order, or summed over the partitions.
@@ -39,7 +40,7 @@ class PartitionedModel {
   PartitionedModel(const ModelSpec& spec, const TestGraph& graph, const PartitioningOptions& options);
   ~PartitionedModel();
 
-  GradientResult compute_gradient(std::span<const float> weights, Step step);
+  GradientResult compute_gradient(std::span<const float> weights, Step step, size_t statistic_count = 0);
   // Without `has_outputs`, only the sums are computed, at the precision of the spec instead of fp32.
   EvaluationResult evaluate_nodes(std::span<const float> weights, bool has_outputs = true);
 

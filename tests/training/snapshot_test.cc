@@ -41,13 +41,14 @@ TEST_P(SnapshotTest, SnapshotsAndEvaluationsChangeNoWeight) {
 
 INSTANTIATE_TEST_SUITE_P(
     Jobs, SnapshotTest,
-    testing::Values(JobConfig{.hidden = 20, .dropout = 0.1, .steps = 70},
-                    JobConfig{
-                        .layers = 4, .hidden = 16, .steps = 20, .staleness = 5, .wire_bits = 8, .threads = 2},
-                    JobConfig{.hidden = 16, .steps = 20, .wire_bits = 16, .correction = false},
-                    JobConfig{.layers = 2, .hidden = 16, .steps = 20, .wire_bits = 32, .precision = "fp32"},
-                    JobConfig{.hidden = 16, .dropout = 0.1, .steps = 10, .staleness = 0, .wire_bits = 4},
-                    JobConfig{.hidden = 16, .steps = 10, .staleness = 0}),
+    testing::Values(
+        JobConfig{.hidden = 20, .dropout = 0.1, .steps = 70},
+        JobConfig{.layers = 4, .hidden = 16, .steps = 20, .staleness = 5, .wire_bits = 8, .threads = 2},
+        JobConfig{.hidden = 16, .steps = 20, .wire_bits = 16, .correction = false},
+        JobConfig{.layers = 2, .hidden = 16, .steps = 20, .wire_bits = 32, .precision = "fp32"},
+        JobConfig{.hidden = 16, .dropout = 0.1, .steps = 10, .staleness = 0, .wire_bits = 4},
+        JobConfig{.hidden = 16, .optimizer = "whitened", .steps = 20, .learning_rate = 0.14, .staleness = 6},
+        JobConfig{.hidden = 16, .steps = 10, .staleness = 0}),
     [](const auto& info) {
       return fmt::format("Staleness{}Bits{}", info.param.staleness, info.param.wire_bits);
     });

@@ -11,6 +11,7 @@
 #include "common/build_info.h"
 #include "common/checksum.h"
 #include "model/metrics.h"
+#include "training/model_state.h"
 #include "training/step_history.h"
 
 namespace halograph {
@@ -75,8 +76,8 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"computed_pass_share", 1 - static_cast<double>(state.skipped_pass_count()) / pass_count},
       {"late_pass_share", static_cast<double>(state.late_pass_count()) / pass_count},
       {"digest_comparable", summary.value("digest_comparable", true) && !state.depends_on_timing()},
-      {"exported_model", "final"},
-      {"weights_digest", encode_hex(compute_weights_digest(decode_weights(job.spec, state.weights())))},
+      {"exported_model", has_best_model_as_result(job.spec.config, state) ? "best" : "final"},
+      {"weights_digest", encode_hex(compute_weights_digest(load_result_weights(job.spec, state)))},
       {"validation_accuracy", nullptr},
       {"test_accuracy", nullptr},
       {"selection_metric", get_selection_metric(job.spec).key},

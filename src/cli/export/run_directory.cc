@@ -10,6 +10,7 @@
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
 #include "model/export.h"
+#include "training/model_state.h"
 
 namespace halograph {
 namespace {
@@ -46,7 +47,8 @@ std::vector<float> select_weights(const SavedJob& job, const ResultSelection& se
     throw_error(ErrorCode::kConflict, "job {} has no best model: no step up to {} was validated", job.job_id,
                 job.state.step());
   }
-  return decode_weights(job.spec, selection.model == "best" ? job.state.best_weights() : job.state.weights());
+  return selection.model == "best" ? decode_weights(job.spec, job.state.best_weights())
+                                   : load_result_weights(job.spec, job.state);
 }
 
 // Writes the files with one row per node, and returns the metrics of `weights` if it had to compute them.
@@ -57,7 +59,7 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
     return nlohmann::json::object();
   }
   nlohmann::json metrics = nlohmann::json::object();
-  if (job.manifest.is_final() && view_bytes(weights) == job.state.weights() &&
+  if (job.manifest.is_final() && weights == load_result_weights(job.spec, job.state) &&
       (job.spec.config.output_scores || !selection.has_scores) &&
       (job.spec.config.output_embeddings || !selection.has_embeddings)) {
     download_node_results(client, job, directory);
@@ -128,7 +130,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   write_history(client, job, directory / "history.jsonl");
 
   nlohmann::json summary = make_summary(job);
-  if (options.selection.model == "best") {
+  if (options.selection.model == "best" && !has_best_model_as_result(job.spec.config, job.state)) {
     describe_best_model(job, weights, summary);
   }
   summary.update(write_node_files(client, job, weights, options, directory));

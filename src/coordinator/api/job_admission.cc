@@ -24,7 +24,8 @@ constexpr size_t kMaxUnfinishedJobsPerUser = 1000;
 // The settings that do not affect the steps already taken or the meaning of the saved state.
 constexpr auto kChangeableSettings = std::to_array<std::string_view>(
     {"steps", "learning_rate", "checkpoint_interval", "keep_checkpoints", "archive_directory", "trace_rows",
-     "rebalance", "quorum", "output_scores", "output_embeddings", "threads", "early_stopping_evaluations"});
+     "rebalance", "quorum", "output_scores", "output_embeddings", "threads", "early_stopping_evaluations",
+     "target_metric"});
 
 // A server may resolve dot segments after decoding, so a URL must have none in either form.
 void validate_url(std::string_view key, const std::string& url) {
@@ -104,6 +105,10 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
     throw_error(ErrorCode::kInvalidArgument,
                 "early_stopping_evaluations is {}, but the dataset has no validation nodes",
                 config.early_stopping_evaluations);
+  }
+  if (config.target_metric > 0 && dataset.validation_count == 0) {
+    throw_error(ErrorCode::kInvalidArgument, "target_metric is {}, but the dataset has no validation nodes",
+                config.target_metric);
   }
   if (config.model == "gcn" && config.edge_weights && dataset.has_negative_edge_weights) {
     throw_error(ErrorCode::kInvalidArgument,

@@ -1,0 +1,168 @@
+#include "model/whitening/input_sampler.h"
+
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "common/random.h"
+#include "kernels/rows.h"
+#include "model/destinations.h"
+#include "model/optimizer.h"
+#include "model/whitening/linear_algebra.h"
+
+namespace halograph {
+namespace {
+
+// Expected numbers of sampled nodes in the whole graph. The features are sampled only once.
+constexpr double kFeatureSampleCount = 16384;
+constexpr double kHiddenSampleCount = 4096;
+constexpr uint32_t kBatchRowCount = 512;
+
+void append_row(uint32_t column, CsrMatrix& matrix) {
+  matrix.columns.push_back(column);
+  matrix.offsets.push_back(matrix.columns.size());
+}
+
+// `rows` of selection * input.
+DenseMatrix gather_rows(const CsrMatrix& selection, RowRange rows, const Matrix& input, ThreadPool& pool) {
+  DenseMatrix result(rows.get_row_count(), input.get_view().column_count);
+  pool.run_tasks(rows.get_row_count(), [&](uint32_t index, int /*thread_index*/) {
+    const uint32_t row = rows.begin + index;
+    for (EdgeIndex entry = selection.offsets[row]; entry < selection.offsets[row + 1]; ++entry) {
+      copy_rows(input.get_view(), result.get_view().get_rows({index, index + 1}),
+                {.source_rows = &selection.columns[entry],
+                 .row_scales = selection.weights.empty() ? nullptr : &selection.weights[entry],
+                 .accumulate = true});
+    }
+  });
+  return result;
+}
+
+// Scales a sample so that its weight in the sums falls with its norm. Otherwise a few hubs, whose rows grow
+// with their degree in a model that sums its neighbors, would decide the covariance.
+void weight_sample(std::span<float> values) {
+  constexpr float kMeanSquareOffset = 0.1F;
+  const std::span<const float> inputs = values.first(values.size() - 1);
+  const float mean_square = std::transform_reduce(inputs.begin(), inputs.end(), inputs.begin(), 0.0F) /
+                            static_cast<float>(inputs.size());
+  const float factor = 1 / std::sqrt(std::sqrt(mean_square + kMeanSquareOffset));
+  for (float& value : values) {
+    value *= factor;
+  }
+}
+
+// The block's inputs and a column of ones, weighted. `sources` has the input of each weight.
+DenseMatrix interleave_inputs(const std::vector<DenseMatrix>& sources, const InputBlock& block) {
+  const size_t source_count = sources.size();
+  const size_t first_column = block.inputs.begin / source_count;
+  const size_t column_count = block.get_size() / source_count;
+  DenseMatrix inputs(sources[0].get_row_count(), block.get_size() + 1);
+  for (uint32_t row = 0; row < inputs.get_row_count(); ++row) {
+    for (size_t source = 0; source < source_count; ++source) {
+      for (size_t column = 0; column < column_count; ++column) {
+        inputs(row, column * source_count + source) = sources[source](row, first_column + column);
+      }
+    }
+    inputs(row, block.get_size()) = 1;
+    weight_sample({&inputs(row, 0), inputs.get_column_count()});
+  }
+  return inputs;
+}
+
+}  // namespace
+
+InputSampler::InputSampler(const ModelContext& context)
+    : context_(context), layout_(context.spec), samples_(context.spec.config.layers) {
+  const ModelSpec& spec = context.spec;
+  for (size_t layer_index = 0; layer_index < samples_.size(); ++layer_index) {
+    const bool is_last = layer_index + 1 == samples_.size();
+    const double sample_count = layer_index == 0 ? kFeatureSampleCount : kHiddenSampleCount;
+    const auto population = static_cast<double>(is_last ? spec.train_count : spec.node_count);
+    const Destinations destinations(context, is_last);
+    for (uint32_t destination = 0; destination < destinations.get_count(); ++destination) {
+      const LocalRowId row = destinations.get_owned_row(destination);
+      const uint64_t bits = hash_keys(spec.config.seed, layer_index, context.input_node_ids[row]);
+      if (convert_to_unit_interval(bits) * population < sample_count) {
+        append_row(row, samples_[layer_index].own_rows);
+        append_row(destination, samples_[layer_index].destinations);
+      }
+    }
+  }
+}
+
+void InputSampler::set_aggregation(const CsrMatrix& edges, std::span<const float> row_scales) {
+  for (Sample& sample : samples_) {
+    const LargeVector<uint32_t>& rows = sample.own_rows.columns;
+    CsrMatrix& aggregates = sample.aggregates = select_rows(edges, rows);
+    aggregates.weights.resize(aggregates.columns.size(), 1);
+    for (size_t index = 0; index < rows.size() && !row_scales.empty(); ++index) {
+      for (EdgeIndex entry = aggregates.offsets[index]; entry < aggregates.offsets[index + 1]; ++entry) {
+        aggregates.weights[entry] *= row_scales[rows[index]];
+      }
+    }
+  }
+}
+
+void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matrix& input,
+                                std::span<float> statistics) const {
+  const Sample& sample = samples_[layer_index];
+  check_invariant(sample.aggregates.get_row_count() == sample.own_rows.get_row_count(),
+                  "the layer factory has called set_aggregation");
+  for (const AffineMap& map : layout_.maps) {
+    if (map.layer_index != layer_index || map.blocks[0].statistics_offset >= statistics.size()) {
+      continue;
+    }
+    if (map.dense_index) {
+      sample_map(map, std::array{&sample.destinations}, *layer.list_dense_inputs().at(*map.dense_index),
+                 statistics);
+    } else {
+      sample_map(map, std::array{&sample.aggregates, &sample.own_rows}, input, statistics);
+    }
+  }
+}
+
+void InputSampler::sample_map(const AffineMap& map, std::span<const CsrMatrix* const> selections,
+                              const Matrix& input, std::span<float> statistics) const {
+  ThreadPool& pool = context_.scheduler.get_pool();
+  std::vector<DenseMatrix> sums;
+  for (const InputBlock& block : map.blocks) {
+    sums.emplace_back(block.get_size() + 1, block.get_size() + 1);
+  }
+  const RowRange rows{0, selections[0]->get_row_count()};
+  for (size_t batch_index = 0; batch_index * kBatchRowCount < rows.end; ++batch_index) {
+    std::vector<DenseMatrix> sources;
+    for (const CsrMatrix* selection : selections.first(map.weights.size())) {
+      sources.push_back(
+          gather_rows(*selection, get_tile_rows(rows, kBatchRowCount, batch_index), input, pool));
+    }
+    for (size_t index = 0; index < sums.size(); ++index) {
+      const DenseMatrix inputs = interleave_inputs(sources, map.blocks[index]);
+      add_matrix_product(inputs.get_transposed_view(), inputs.get_view(), sums[index].get_view(), pool);
+    }
+  }
+  for (size_t index = 0; index < sums.size(); ++index) {
+    float* triangle = &statistics[map.blocks[index].statistics_offset];
+    for (uint32_t row = 0; row < sums[index].get_row_count(); ++row) {
+      std::copy_n(&sums[index](row, 0), row + 1, triangle + get_triangle_index(row, 0));
+    }
+  }
+}
+
+std::vector<float> compute_target_statistics(const ModelSpec& spec, const NodeTargets& targets) {
+  if (spec.task != Task::kRegression || !is_whitened(spec.config)) {
+    return {};
+  }
+  std::vector<double> sums(kStatisticsPerTarget * spec.output_count);
+  for (size_t index = 0; index < targets.values.size(); ++index) {
+    const double target = targets.values[index];
+    if (targets.splits[index / spec.output_count] == Split::kTrain && !std::isnan(target)) {
+      double* output_sums = &sums[index % spec.output_count * kStatisticsPerTarget];
+      output_sums[0] += 1;
+      output_sums[1] += target;
+      output_sums[2] += target * target;
+    }
+  }
+  return {sums.begin(), sums.end()};
+}
+
+}  // namespace halograph

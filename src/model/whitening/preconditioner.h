@@ -1,0 +1,25 @@
+// What the whitened optimizer derives from the reduced statistics.
+#pragma once
+
+#include <span>
+
+#include "common/parallel.h"
+#include "model/whitening/layout.h"
+
+namespace halograph {
+
+// Rewrites the parts of `preconditioner` for which `statistics` have at least one sample.
+void refresh_preconditioner(const ModelSpec& spec, const WhiteningLayout& layout,
+                            std::span<const float> statistics, std::span<float> preconditioner,
+                            ThreadPool& pool);
+
+void scale_map(const AffineMap& map, double weight_factor, double bias_factor, std::span<float> weights);
+
+// Updates have a fixed size in terms of a map's outputs, so they cannot undo outputs that start far too
+// large. This shrinks the maps that have such outputs, and gives a regression its targets' units. The
+// arguments are those of step 0. Returns whether `weights` changed.
+bool calibrate_initial_weights(const ModelSpec& spec, const WhiteningLayout& layout,
+                               std::span<const float> statistics, std::span<const float> preconditioner,
+                               std::span<float> weights);
+
+}  // namespace halograph
