@@ -39,7 +39,7 @@ TEST_F(NodeTableImportTest, NeverMakesFeaturesOfMasksOrOfLabelsInAnotherFile) {
 TEST_F(NodeTableImportTest, RefusesAFeatureWithTheNameOfTheLabelsInAnotherFile) {
   write_input("nodes.csv", "id,lanes,Speed\n7,1,50.5\n42,2,30\n900,3,80\n");
   write_input("labels.csv", "id,speed\n7,50.5\n42,30\n");
-  expect_error("column \"Speed\" would be a feature");
+  expect_error("column \"Speed\" is a label and a feature");
 
   options_.feature_columns = {"lanes"};
   import_files();
@@ -126,7 +126,6 @@ TEST_F(NodeTableImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"id,label\n7,caf\u00e9\n42,cafe\u0301\n900,bar\n", "Unicode form"},
            {"id,label\n7,spam\n42,spam.\n900,ham\n", "a final period"},
            {"id;label\n7;1,5\n42;2,5\n900;3,5\n", "is not a number of the form"},
-           {"id,label\n7,1\n42,-1\n900,1\n", "the labels are -1 and 1"},
            {"id,label,split\n7,1,train\n42,,test\n900,0,\n",
             "line 3: node ID \"42\" is in the test split but has no"},
            {"id,label,split\n7,1,tran\n42,1,\n900,0,\n",

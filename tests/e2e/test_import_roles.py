@@ -111,7 +111,7 @@ def test_small_whole_numbers_in_a_third_column_are_weights(graph):
         (EDGES.T, "transposed edge list"),
         (np.eye(NODE_COUNT, dtype=int)[ORDER], "adjacency matrix"),
         ([(NODE_COUNT, len(EDGES)), *EDGES], "the numbers of nodes and edges"),
-        ([("from", "to"), ("a", "b"), ("b", "NULL")], "may be a node ID or a missing value"),
+        ([("from", "to"), ("a", "b"), ("b", "NULL")], "may be a node ID, or a missing value"),
     ],
     ids=["transposed", "matrix", "counts", "null"],
 )
@@ -166,6 +166,12 @@ def test_display_names_are_not_classes(graph, names):
     assert "may be names" in read_messages(write_tables(graph, label=names))
 
 
+def test_labels_of_minus_one_and_one_need_a_flag(graph):
+    write_tables(graph, label=np.where(LABELS == 0, -1, 1))
+    assert "--text-labels" in read_messages(graph)
+    np.testing.assert_array_equal(prepare_input(graph, "--text-labels").labels, LABELS != 0)
+
+
 def test_columns_without_numbers_are_named_and_left_out(graph):
     columns = {
         "empty": [""] * NODE_COUNT,
@@ -203,11 +209,15 @@ def test_a_vector_in_one_field_gives_one_feature_per_element(graph, form):
     )
 
 
-def test_the_file_of_labels_supplies_features_that_no_other_file_has(graph):
+def test_a_file_of_labels_supplies_features_if_its_name_or_a_flag_says_so(graph):
     (graph / "nodes.csv").unlink()
     rows = [(node, f"{speed},{flow}", label) for node, speed, flow, label in SHUFFLED_ROWS]
     write_rows(graph / "node_feature_label.txt", "node_id\tfeature\tlabel", rows, "\t")
     assert_graph(prepare_input(graph))
+
+    (graph / "node_feature_label.txt").rename(graph / "labels.txt")
+    assert 'unused columns: "feature"' in read_messages(graph, exit_status=0)
+    assert_graph(prepare_input(graph, "--feature-columns", "feature"))
 
 
 def test_arrays_beside_an_edge_list_are_used(graph):

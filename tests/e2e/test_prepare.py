@@ -188,6 +188,15 @@ def test_bad_input_is_named(prepare_arrays, changes, expected_text):
     assert expected_text in prepare_arrays(exit_status=1, **changes)[0].stderr
 
 
+@pytest.mark.parametrize("text", ["a\nb\n\n \n", "a\rb\r", "\ufeffa\r\nb"])
+def test_line_ends_and_final_blank_lines_add_no_class(tmp_path, text):
+    for name, array in TINY_ARRAYS.items():
+        np.save(tmp_path / f"{name}.npy", array)
+    (tmp_path / "label_names.txt").write_bytes(text.encode())
+    run_halograph("prepare", tmp_path, "--output", tmp_path / "dataset")
+    assert read_dataset(tmp_path / "dataset").manifest["label_names"] == ["a", "b"]
+
+
 def test_negative_weights_are_accepted_on_request(prepare_arrays):
     stored = prepare_arrays("--allow-negative-weights", edge_weight=np.array([1, -2, 1]))[1]
     assert stored.manifest["has_negative_edge_weights"]

@@ -7,10 +7,12 @@ import json
 import os
 import pty
 import re
+import resource
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import halograph
 import numpy as np
 import pytest
 from e2e_support import (
@@ -216,6 +218,28 @@ def test_a_non_finite_loss_fails_the_run_and_other_settings_are_then_accepted(sm
     run_halograph(*arguments)
 
 
+@pytest.mark.parametrize(
+    ("limit_name", "limit", "exit_status", "message"),
+    [
+        ("RLIMIT_AS", 4 << 30, 0, "succeeded"),
+        ("RLIMIT_AS", 600 << 20, 1, "ulimit -v 614400"),
+        ("RLIMIT_FSIZE", 8 << 20, 1, "its disk is full or over a quota"),
+    ],
+)
+def test_succeeds_under_a_resource_limit_or_names_it(
+    limit_name, limit, exit_status, message, small_dataset, tmp_path
+):
+    def set_limit():
+        resource.setrlimit(getattr(resource, limit_name), (limit, limit))
+
+    flags = ("--workers", 2, "--threads", 1, "--steps", 5, "--output", tmp_path)
+    result = run_halograph(
+        "train", small_dataset, *flags, exit_status=exit_status, timeout=60, preexec_fn=set_limit
+    )
+    assert message in result.stderr
+    assert find_processes_using(tmp_path) == []
+
+
 def test_two_runs_on_one_host_do_not_collide(small_dataset, tmp_path):
     with ThreadPoolExecutor() as pool:
         runs = list(pool.map(lambda name: train_graph(small_dataset, tmp_path / name, 2), ["a", "b"]))
@@ -237,6 +261,13 @@ def test_every_output_row_carries_the_users_node_id_and_label_name(tmp_path):
     assert [row["node_id"] for row in rows] == [*node_ids[:4], "'=1+1", *node_ids[5:]]
     assert [row["prediction"] for row in rows] == [["free flow", "jam, heavy"][c] for c in run.read_array()]
     assert np.mean(run.read_array() == graph.labels) > 0.85
+
+    expected = {node_id: row["prediction"] for node_id, row in zip(node_ids, rows, strict=True)}
+    records = map(json.loads, (run.path / "predictions.jsonl").read_text().splitlines())
+    assert {record["node_id"]: record["prediction"] for record in records} == expected
+    assert halograph.Results(run.path).read_predictions_by_id() == expected
+    result = run_halograph("predict", run.path, directory, "--output", tmp_path / "predictions")
+    assert 'an apostrophe before 1 node IDs or label names, such as "=1+1"' in result.stderr
 
 
 @pytest.mark.parametrize(

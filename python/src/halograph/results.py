@@ -39,6 +39,13 @@ class Results:
         """Returns each node's class index, labels or values."""
         return self._map_array("predictions.npy", "the job had not finished when it was exported")
 
+    def read_predictions_by_id(self) -> dict[str, Any]:
+        """Returns each node's class name or index, labels or values, under its exact ID."""
+        predictions = self.read_predictions()
+        if predictions.dtype == np.int32 and (self.directory / "label_names.txt").is_file():
+            predictions = np.array(self.read_label_names(), dtype=object)[predictions]
+        return dict(zip(self.read_node_ids(), predictions.tolist(), strict=True))
+
     def read_scores(self) -> NDArray[np.float32]:
         """Returns the output layer, before softmax or sigmoid."""
         return self._map_array("scores.npy", "train, export or predict with scores=True")

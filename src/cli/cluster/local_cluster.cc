@@ -3,10 +3,12 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/ports.h"
+#include "cli/cluster/resource_errors.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
 #include "common/directory_lock.h"
@@ -181,7 +183,7 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
   std::filesystem::create_directories(directory_ / "logs");
   try {
     for (Node& node : nodes_) {
-      node.process = start_process(get_command(node), get_log_path(node), lifetime_);
+      start_node(node);
     }
     write_cluster_file();
     wait_until_ready();
@@ -191,12 +193,21 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
   }
 }
 
+void LocalCluster::start_node(Node& node) const {
+  const std::filesystem::path log_path = get_log_path(node);
+  node.log_offset = std::filesystem::exists(log_path) ? std::filesystem::file_size(log_path) : 0;
+  node.process = start_process(get_command(node), log_path, lifetime_);
+}
+
 void LocalCluster::wait_until_ready() {
   Runtime& runtime = get_system_runtime();
   const Instant deadline = runtime.get_time() + kStartTimeout;
   const auto wait_until_no_reason = [&](const auto& get_reason) {
     for (std::string reason; !(reason = get_reason()).empty();) {
       throw_if_interrupted();
+      for (const Node& node : nodes_ | std::views::take(layout_.coordinator_count)) {
+        check_log_for_resource_error(get_log_path(node), node.log_offset);
+      }
       restart_ended_nodes(/*max_restart_count=*/0);
       if (runtime.get_time() > deadline) {
         throw_error(ErrorCode::kTimeout, "the cluster is not ready after {} s: {}; see the logs in {}/logs",
@@ -223,11 +234,12 @@ std::vector<std::string> LocalCluster::restart_ended_nodes(int max_restart_count
       continue;
     }
     if (++node.restart_count > max_restart_count) {
+      check_log_for_resource_error(get_log_path(node), node.log_offset);
       throw_error(ErrorCode::kUnavailable, "{} has ended{}. The end of {}:\n{}", node.name,
                   node.restart_count > 1 ? fmt::format(" {} times", node.restart_count) : "",
                   get_log_path(node).native(), read_log_end(get_log_path(node)));
     }
-    node.process = start_process(get_command(node), get_log_path(node), lifetime_);
+    start_node(node);
     names.push_back(node.name);
   }
   if (!names.empty()) {

@@ -56,12 +56,15 @@ class LocalCluster {
     std::string machine;
     ProcessId process;
     int restart_count = 0;
+    // Where the output of `process` begins in the log.
+    uint64_t log_offset = 0;
   };
 
   void load_cluster();
   void create_cluster(const ClusterLayout& layout);
   void set_layout(const ClusterLayout& layout);
   void write_cluster_file() const;
+  void start_node(Node& node) const;
   void wait_until_ready();
   std::vector<std::string> get_command(const Node& node) const;
   std::filesystem::path get_log_path(const Node& node) const;

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <charconv>
+#include <nlohmann/json.hpp>
 
 #include "cli/export/node_results.h"
 #include "cli/export/text_writer.h"
@@ -19,6 +20,8 @@ bool is_number(std::string_view text) {
   return result.ec == std::errc() && result.ptr == text.end();
 }
 
+bool is_formula(std::string_view text) { return text.find_first_of("=+-@\t\r") == 0 && !is_number(text); }
+
 std::string format_header_row(const DatasetInfo& dataset, const std::vector<std::string>& label_fields) {
   if (dataset.task == Task::kMulticlass || (label_fields.empty() && dataset.output_count == 1)) {
     return "node_id,prediction";
@@ -30,32 +33,80 @@ std::string format_header_row(const DatasetInfo& dataset, const std::vector<std:
   return row;
 }
 
-// `get_node_id` is called once per row, in order.
-void write_prediction_table(const DatasetInfo& dataset, const std::vector<std::string>& label_names,
-                            const std::function<std::string(uint64_t row)>& get_node_id,
-                            const std::filesystem::path& directory) {
-  std::vector<std::string> label_fields(label_names.size());
-  std::ranges::transform(label_names, label_fields.begin(), format_csv_field);
-  const bool has_class_names = dataset.task == Task::kMulticlass && !label_fields.empty();
+// Calls visit_row(node_id, values) for each row of predictions.npy. Without `dataset`, an ID is the row.
+template <typename VisitRow>
+void scan_predictions(const Dataset* dataset, const std::filesystem::path& directory,
+                      const VisitRow& visit_row) {
   const NpyReader predictions(directory / kPredictionsFileName);
   const uint64_t column_count = predictions.get_column_count();
   const uint64_t rows_per_chunk = kValuesPerChunk / column_count + 1;
-
-  TextWriter table(directory / kPredictionTableFileName);
-  table.write_line(format_header_row(dataset, label_fields));
+  std::optional<NodeIdReader> id_reader;
+  if (dataset != nullptr) {
+    id_reader.emplace(*dataset);
+  }
   std::vector<float> values;
-  for (uint64_t row = 0; row < dataset.node_count; ++row) {
+  for (uint64_t row = 0; row < predictions.get_row_count(); ++row) {
     if (row % rows_per_chunk == 0) {
       throw_if_interrupted();
-      values.resize(std::min(rows_per_chunk, dataset.node_count - row) * column_count);
+      values.resize(std::min(rows_per_chunk, predictions.get_row_count() - row) * column_count);
       predictions.read_rows(row, std::span(values));
     }
-    const auto row_values = std::span(values).subspan(row % rows_per_chunk * column_count, column_count);
-    const std::string prediction = has_class_names ? label_fields.at(static_cast<size_t>(row_values.front()))
-                                                   : fmt::format("{}", fmt::join(row_values, ","));
-    table.write_line(fmt::format("{},{}", format_csv_field(get_node_id(row)), prediction));
+    visit_row(id_reader ? id_reader->read_next_id() : std::to_string(row),
+              std::span(values).subspan(row % rows_per_chunk * column_count, column_count));
   }
+}
+
+// Returns the number of node IDs that got an apostrophe, and sets `example` to one of them.
+uint64_t write_prediction_table(const DatasetInfo& info, const Dataset* dataset,
+                                const std::vector<std::string>& label_names,
+                                const std::filesystem::path& directory, std::string& example) {
+  std::vector<std::string> label_fields(label_names.size());
+  std::ranges::transform(label_names, label_fields.begin(), format_csv_field);
+  const bool has_class_names = info.task == Task::kMulticlass && !label_fields.empty();
+  TextWriter table(directory / kPredictionTableFileName);
+  std::optional<TextWriter> id_file;
+  if (dataset != nullptr) {
+    id_file.emplace(directory / kNodeIdsFileName);
+  }
+  table.write_line(format_header_row(info, label_fields));
+  uint64_t formula_count = 0;
+  scan_predictions(dataset, directory, [&](const std::string& node_id, std::span<const float> values) {
+    if (id_file) {
+      id_file->write_line(node_id);
+    }
+    if (id_file && is_formula(node_id) && formula_count++ == 0) {
+      example = node_id;
+    }
+    const std::string prediction = has_class_names ? label_fields.at(static_cast<size_t>(values.front()))
+                                                   : fmt::format("{}", fmt::join(values, ","));
+    table.write_line(fmt::format("{},{}", format_csv_field(node_id), prediction));
+  });
   table.finish_file();
+  if (id_file) {
+    id_file->finish_file();
+  }
+  return formula_count;
+}
+
+void write_exact_predictions(Task task, const Dataset* dataset, const std::vector<std::string>& label_names,
+                             const std::filesystem::path& directory) {
+  TextWriter file(directory / kExactPredictionsFileName);
+  scan_predictions(dataset, directory, [&](const std::string& node_id, std::span<const float> values) {
+    nlohmann::json prediction = nlohmann::json::array();
+    for (const float value : values) {
+      if (task == Task::kRegression) {
+        prediction.push_back(value);
+      } else if (task == Task::kMulticlass && !label_names.empty()) {
+        prediction.push_back(label_names.at(static_cast<size_t>(value)));
+      } else {
+        prediction.push_back(static_cast<int>(value));
+      }
+    }
+    const nlohmann::json record = {{"node_id", node_id},
+                                   {"prediction", values.size() == 1 ? prediction[0] : prediction}};
+    file.write_line(record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  });
+  file.finish_file();
 }
 
 std::unique_ptr<Dataset> try_open_dataset(const SavedJob& job) {
@@ -74,7 +125,7 @@ std::unique_ptr<Dataset> try_open_dataset(const SavedJob& job) {
 
 std::string format_csv_field(std::string_view text) {
   std::string field(text);
-  if (text.find_first_of("=+-@\t\r") == 0 && !is_number(text)) {
+  if (is_formula(text)) {
     field = fmt::format("'{}", text);
   }
   if (field.find_first_of(",;\t\"\r\n") == std::string::npos) {
@@ -92,24 +143,23 @@ void write_named_results(const SavedJob& job, const std::vector<std::string>& la
   if (!label_names.empty()) {
     write_file_atomically(directory / kLabelNamesFileName, fmt::format("{}\n", fmt::join(label_names, "\n")));
   }
-  if (!job.dataset.has_node_ids) {
-    write_prediction_table(
-        job.dataset, label_names, [](uint64_t row) { return std::to_string(row); }, directory);
+  const std::unique_ptr<Dataset> dataset = job.dataset.has_node_ids ? try_open_dataset(job) : nullptr;
+  if (job.dataset.has_node_ids && !dataset) {
     return;
   }
-  const std::unique_ptr<Dataset> dataset = try_open_dataset(job);
-  if (!dataset) {
-    return;
+  const auto label_name = std::ranges::find_if(label_names, is_formula);
+  std::string example = label_name == label_names.end() ? "" : *label_name;
+  const uint64_t formula_count =
+      std::ranges::count_if(label_names, is_formula) +
+      write_prediction_table(job.dataset, dataset.get(), label_names, directory, example);
+  if (formula_count > 0) {
+    write_exact_predictions(job.dataset.task, dataset.get(), label_names, directory);
+    print_notice(
+        "warning: {} has an apostrophe before {} node IDs or label names, such as {:?}, so that a "
+        "spreadsheet "
+        "does not run them; to join the predictions with the input, read {}",
+        kPredictionTableFileName, formula_count, example, kExactPredictionsFileName);
   }
-  NodeIdReader reader(*dataset);
-  TextWriter id_file(directory / kNodeIdsFileName);
-  const auto copy_node_id = [&](uint64_t /*row*/) {
-    std::string node_id = reader.read_next_id();
-    id_file.write_line(node_id);
-    return node_id;
-  };
-  write_prediction_table(job.dataset, label_names, copy_node_id, directory);
-  id_file.finish_file();
 }
 
 }  // namespace halograph

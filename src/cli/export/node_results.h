@@ -14,17 +14,19 @@ constexpr const char* kPredictionsFileName = "predictions.npy";
 constexpr const char* kScoresFileName = "scores.npy";
 constexpr const char* kEmbeddingsFileName = "embeddings.npy";
 constexpr const char* kPredictionTableFileName = "predictions.csv";
+constexpr const char* kExactPredictionsFileName = "predictions.jsonl";
 constexpr const char* kNodeIdsFileName = "node_ids.txt";
 constexpr const char* kLabelNamesFileName = "label_names.txt";
-constexpr std::array<std::string_view, 6> kNodeFileNames = {kPredictionsFileName, kScoresFileName,
-                                                            kEmbeddingsFileName,  kPredictionTableFileName,
-                                                            kNodeIdsFileName,     kLabelNamesFileName};
+constexpr std::array<std::string_view, 7> kNodeFileNames = {
+    kExactPredictionsFileName, kPredictionsFileName, kScoresFileName,    kEmbeddingsFileName,
+    kPredictionTableFileName,  kNodeIdsFileName,     kLabelNamesFileName};
 
 // Writes predictions.npy and, where the finished `job` saved them, scores.npy and embeddings.npy.
 void download_node_results(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory);
 
 // From predictions.npy, writes predictions.csv and the user's own names, if there are any: node_ids.txt and
-// label_names.txt. Warns instead if the node IDs are in a dataset that this host cannot read.
+// label_names.txt. Warns instead if the node IDs are in a dataset that this host cannot read. If
+// predictions.csv has to alter a name, also writes predictions.jsonl and warns.
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
                          const std::filesystem::path& directory);
 

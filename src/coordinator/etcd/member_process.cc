@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -44,6 +45,13 @@ bool needs_experimental_prefix() {
   return output.starts_with("etcd Version: 3.4.") || output.starts_with("etcd Version: 3.5.");
 }
 
+// etcd maps its whole quota, so it must fit in the address space beside about 2 GiB of Go's reservations.
+uint64_t get_quota_bytes() {
+  rlimit limit{};
+  getrlimit(RLIMIT_AS, &limit);
+  return std::min<uint64_t>(uint64_t{4} << 30, limit.rlim_cur / 8);
+}
+
 std::vector<std::string> make_arguments(const MemberOptions& options) {
   const CoordinatorConfig& self = options.coordinator;
   const std::string listen_host = get_listen_host(self.host);
@@ -64,7 +72,7 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
       "--pre-vote",
       // The check delays every replacement by 5 s, and the supervisor removes only members that are down.
       "--strict-reconfig-check=false",
-      "--quota-backend-bytes=4294967296",
+      fmt::format("--quota-backend-bytes={}", get_quota_bytes()),
       // With 1,000 workers of the longest names, a job's record and manifest exceed the default of 1.5 MiB.
       "--max-request-bytes=8388608",
       "--snapshot-count=1000",
@@ -133,8 +141,10 @@ std::filesystem::path find_etcd_program() {
 }
 
 // The environment is replaced because ETCD_* and proxy variables of the coordinator must not reach etcd.
+// Each of its threads would otherwise reserve a malloc arena of 64 MiB, which counts against RLIMIT_AS.
 MemberProcess::MemberProcess(const MemberOptions& options)
-    : pid_(spawn_process(make_arguments(options), {.environment = {{"GOMAXPROCS=4"}}})) {}
+    : pid_(spawn_process(make_arguments(options),
+                         {.environment = std::vector<std::string>{"GOMAXPROCS=4", "MALLOC_ARENA_MAX=1"}})) {}
 
 MemberProcess::~MemberProcess() {
   if (pid_ != 0) {

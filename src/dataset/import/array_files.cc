@@ -70,6 +70,13 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
     context.findings.notes.push_back(fmt::format("{}: {}, one row per node.", path.native(), contents));
     rows = {row_count, std::exchange(path, {})};
   };
+  // A flag that selects columns refers to a table.
+  for (const auto& [path, selectors] : {std::pair(&options.features_file, &options.feature_columns),
+                                        std::pair(&options.labels_file, &options.label_columns)}) {
+    if (path->extension().native().starts_with(".np") && !selectors->empty()) {
+      context.findings.other_names.push_back(std::exchange(*path, {}).filename());
+    }
+  }
   if (fs::path& path = options.edges_file; path.extension() == ".npz") {
     add_file(path, import_sparse_adjacency(NpzFile(path), "", context), "edges lead from row to column");
   } else if (is_matrix_market_file(path)) {

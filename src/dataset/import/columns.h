@@ -1,7 +1,6 @@
 // Selects the columns of a table by name or position, and describes their sampled values.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -73,15 +72,6 @@ struct ColumnValues {
 };
 
 ColumnValues describe_values(const Table& table, size_t column);
-
-// Whether the column has sampled values, and `is_valid` holds for all of them.
-template <typename Predicate>
-bool has_only_values(const Table& table, size_t column, const Predicate& is_valid) {
-  return !table.is_empty_column(column) &&
-         std::ranges::all_of(table.get_layout().sample_rows, [&](auto& row) {
-           return is_missing_value(row[column]) || is_valid(row[column]);
-         });
-}
 
 // A shortened list of `columns` for a message.
 std::string describe_columns(const Table& table, std::span<const size_t> columns);

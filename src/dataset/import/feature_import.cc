@@ -14,11 +14,6 @@ namespace {
 
 constexpr uint32_t kMaxSparseFeatureCount = uint32_t{1} << 20;
 
-struct SparseEntry {
-  uint32_t index = 0;
-  float value = 0;
-};
-
 uint32_t parse_feature_index(const Row& row, size_t column) {
   const std::optional<double> index = parse_number(row.fields[column]);
   if (!index || *index != std::trunc(*index) || *index < 0 || *index >= kMaxSparseFeatureCount) {
@@ -42,43 +37,27 @@ uint32_t count_sparse_features(const NodeTable& table, ImportContext& context) {
   return std::max(feature_count, context.min_sparse_feature_count);
 }
 
-// Merges consecutive entries of one node into its row.
-void merge_entries(const Table& table, const NodeMatrixFile& file, std::span<const NodeRow> rows,
-                   std::span<const SparseEntry> entries) {
-  const auto [first, last] = std::ranges::minmax(entries, {}, &SparseEntry::index);
-  std::vector<float> values(last.index - first.index + 1);
-  file.read_values(rows[0].node, first.index, values);
-  for (size_t index = 0; index < entries.size(); ++index) {
-    float& value = values[entries[index].index - first.index];
-    if (value != 0 && value != entries[index].value) {
-      table.throw_line_error(rows[index].line_number,
-                             fmt::format("feature {} of this node is {}, but an earlier row gave {}",
-                                         entries[index].index, entries[index].value, value));
-    }
-    value = entries[index].value;
-  }
-  file.write_values(rows[0].node, first.index, values);
-}
-
 void import_sparse_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
   const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
                             count_sparse_features(table, context));
-  read_node_rows<SparseEntry>(
-      table, nodes, /*allows_duplicates=*/true, context,
-      [&](const Row& row, std::vector<SparseEntry>& entries) {
-        entries.push_back(
-            {parse_feature_index(row, *table.feature_index_column),
-             table.feature_columns.empty() ? 1 : row.parse_finite_value(table.feature_columns[0])});
-      },
-      [&](std::span<const NodeRow> rows, std::span<const SparseEntry> entries) {
-        for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
-          while (end < rows.size() && rows[end].node == rows[begin].node) {
-            ++end;
-          }
-          merge_entries(table.table, file, rows.subspan(begin, end - begin),
-                        entries.subspan(begin, end - begin));
-        }
-      });
+  const auto parse_row = [&](const Row& row, std::vector<MatrixEntry>& entries) {
+    entries.push_back({0, parse_feature_index(row, *table.feature_index_column),
+                       table.feature_columns.empty() ? 1 : row.parse_finite_value(table.feature_columns[0])});
+  };
+  const auto write_rows = [&](std::span<const NodeRow> rows, std::span<MatrixEntry> entries) {
+    for (size_t index = 0; index < rows.size(); ++index) {
+      entries[index].row = rows[index].node;
+    }
+    file.merge_entries(entries, [&](size_t index, float old_value) {
+      if (old_value != 0 && old_value != entries[index].value) {
+        table.table.throw_line_error(rows[index].line_number,
+                                     fmt::format("feature {} of this node is {}, but an earlier row gave {}",
+                                                 entries[index].column, entries[index].value, old_value));
+      }
+      return entries[index].value;
+    });
+  };
+  read_node_rows<MatrixEntry>(table, nodes, /*allows_duplicates=*/true, context, parse_row, write_rows);
 }
 
 void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {

@@ -21,11 +21,7 @@ constexpr float kUnlabeled = std::numeric_limits<float>::quiet_NaN();
 struct LabelSummary {
   // Each text label with the first line that has it.
   std::map<std::string, uint64_t, std::less<>> name_lines;
-  bool has_minus_one = false;
-  bool has_one = false;
-  bool has_other_number = false;
-
-  bool has_numbers() const { return has_minus_one || has_one || has_other_number; }
+  bool has_numbers = false;
 };
 
 bool is_unlabeled(std::string_view text, const TableOptions& options) {
@@ -46,9 +42,7 @@ LabelSummary summarize_labels(const Table& table, size_t column, const TableOpti
     }
     const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(name);
     if (number && !std::isnan(*number)) {
-      (*number == -1  ? summary.has_minus_one
-       : *number == 1 ? summary.has_one
-                      : summary.has_other_number) = true;
+      summary.has_numbers = true;
     } else if (!summary.name_lines.contains(name)) {
       summary.name_lines.emplace(name, row.line_number);
     }
@@ -56,9 +50,7 @@ LabelSummary summarize_labels(const Table& table, size_t column, const TableOpti
   LabelSummary total;
   table.read_rows<LabelSummary>(context, parse_row, [&](LabelSummary& summary) {
     total.name_lines.merge(summary.name_lines);
-    total.has_minus_one |= summary.has_minus_one;
-    total.has_one |= summary.has_one;
-    total.has_other_number |= summary.has_other_number;
+    total.has_numbers |= summary.has_numbers;
     if (total.name_lines.size() > kMaxClassCount) {
       throw_error(ErrorCode::kInvalidArgument,
                   "{}: column {} has more than {} distinct text labels, such as {}; check --label-columns",
@@ -75,7 +67,7 @@ void check_label_names(const Table& table, const LabelSummary& summary) {
   for (const auto& [name, line_number] : summary.name_lines) {
     const auto [entry, is_new] = names_by_folded_name.emplace(fold_spelling(name), name);
     std::string cause;
-    if (summary.has_numbers()) {
+    if (summary.has_numbers) {
       cause = is_missing_value(name) ? "" : "is not a number, but other labels are";
     } else if (is_missing_value(name)) {
       cause = "may be a class or a missing value";
@@ -98,14 +90,7 @@ void check_label_names(const Table& table, const LabelSummary& summary) {
 std::vector<std::string> find_class_names(const Table& table, size_t column, const TableOptions& options,
                                           ImportContext& context) {
   const LabelSummary summary = summarize_labels(table, column, options, context);
-  if (summary.has_minus_one && summary.has_one && !summary.has_other_number) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "{}: the labels are -1 and 1, but a negative class means unlabeled; pass --text-labels for two "
-        "classes, or --missing-label=-1",
-        table.get_path().native());
-  }
-  if (!summary.has_numbers() && summary.name_lines.empty()) {
+  if (!summary.has_numbers && summary.name_lines.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "{}: the label column {} has no values",
                 table.get_path().native(), table.describe_column(column));
   }
@@ -113,7 +98,7 @@ std::vector<std::string> find_class_names(const Table& table, size_t column, con
     check_label_names(table, summary);
   }
   std::vector<std::string> names;
-  if (!summary.has_numbers()) {
+  if (!summary.has_numbers) {
     for (const auto& [name, line_number] : summary.name_lines) {
       names.push_back(name);
     }

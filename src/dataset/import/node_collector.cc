@@ -16,7 +16,6 @@ struct NewIds {
   std::vector<int64_t> integers;
   // Each with its line number.
   std::vector<std::pair<std::string, uint64_t>> texts;
-  uint64_t last_line_number = 0;
 };
 
 bool is_formatted_number(std::string_view text) {
@@ -26,17 +25,18 @@ bool is_formatted_number(std::string_view text) {
          std::ranges::none_of(text, is_letter);
 }
 
-bool is_total(std::string_view text) {
-  const std::string name = normalize_name(text);
-  return name == "total" || name == "totals" || name == "grandtotal" || name == "sum";
-}
-
 }  // namespace
 
 void NodeCollector::check_text_id(const Row& row, size_t column) const {
   const std::string_view text = row.fields[column];
   if (!is_utf8_line(text)) {
     row.throw_field_error(column, "has a line break or is not valid UTF-8");
+  }
+  const std::string name = text.size() <= 12 ? normalize_name(text) : "";
+  if (!has_text_ids_ && (is_missing_value(text) || name == "total" || name == "totals" ||
+                         name == "grandtotal" || name == "sum")) {
+    row.throw_field_error(
+        column, "may be a node ID, or a missing value or a total; remove the row, or pass --text-ids");
   }
   if (!has_text_ids_ && text.find_first_of(" \t,;|") != std::string_view::npos &&
       text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos) {
@@ -62,11 +62,8 @@ void NodeCollector::check_memory_limit(const Table& table, uint64_t integer_coun
 uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> columns) {
   table.require_unambiguous_header();
   uint64_t row_count = 0;
-  uint64_t last_line_number = 0;
-  uint64_t total_line_number = 0;
   const auto parse_row = [&](const Row& row, NewIds& ids) {
     ++ids.row_count;
-    ids.last_line_number = row.line_number;
     for (const size_t column : columns) {
       const NodeKey key = dictionary_.parse_key(row, column);
       if (dictionary_.contains_key(key)) {
@@ -76,10 +73,6 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
         ids.integers.push_back(key.integer);
       } else {
         check_text_id(row, column);
-        if (!has_text_ids_ && columns.size() > 1 && is_missing_value(key.text)) {
-          row.throw_field_error(column,
-                                "may be a node ID or a missing value; remove the row, or pass --text-ids");
-        }
         ids.texts.emplace_back(key.text, row.line_number);
       }
     }
@@ -94,22 +87,15 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
       dictionary_.add_key({integer});
     }
     for (const auto& [text, line_number] : ids.texts) {
-      if (add_text_id(table, text, line_number) && is_total(text)) {
-        total_line_number = line_number;
-      }
+      add_text_id(table, text, line_number);
     }
-    last_line_number = std::max(last_line_number, ids.last_line_number);
   });
-  if (!has_text_ids_ && total_line_number != 0 && total_line_number == last_line_number) {
-    table.throw_line_error(last_line_number,
-                           "the last row looks like a total; remove it, or pass --text-ids");
-  }
   return row_count;
 }
 
-bool NodeCollector::add_text_id(const Table& table, const std::string& text, uint64_t line_number) {
+void NodeCollector::add_text_id(const Table& table, const std::string& text, uint64_t line_number) {
   if (!dictionary_.add_key({.text = text})) {
-    return false;
+    return;
   }
   const auto describe_id = [&] {
     return fmt::format("{}, line {}: the node ID {}", table.get_path().native(), line_number,
@@ -121,7 +107,6 @@ bool NodeCollector::add_text_id(const Table& table, const std::string& text, uin
   if (first_formatted_number_.empty() && is_formatted_number(text)) {
     first_formatted_number_ = describe_id();
   }
-  return true;
 }
 
 void NodeCollector::check_spellings(const std::string& source) const {

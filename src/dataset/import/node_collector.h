@@ -28,8 +28,7 @@ class NodeCollector {
 
  private:
   void check_text_id(const Row& row, size_t column) const;
-  // Returns whether the ID is new.
-  bool add_text_id(const Table& table, const std::string& text, uint64_t line_number);
+  void add_text_id(const Table& table, const std::string& text, uint64_t line_number);
   void check_spellings(const std::string& source) const;
   // The counts are of the IDs that are about to be added.
   void check_memory_limit(const Table& table, uint64_t integer_count, uint64_t text_count) const;

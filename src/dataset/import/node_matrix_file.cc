@@ -43,9 +43,25 @@ void NodeMatrixFile::write_rows(std::span<const NodeRow> rows, std::span<const f
   }
 }
 
-void NodeMatrixFile::read_values(uint64_t node, uint64_t first_column, std::span<float> values) const {
-  file_.read_at(get_offset(node, first_column),
-                {reinterpret_cast<char*>(values.data()), values.size_bytes()});
+void NodeMatrixFile::merge_entries(std::span<const MatrixEntry> entries,
+                                   const std::function<float(size_t, float)>& merge_value) const {
+  std::vector<float> values;
+  // Consecutive entries of one row share a read and a write.
+  for (size_t begin = 0, end = 1; begin < entries.size(); begin = end++) {
+    while (end < entries.size() && entries[end].row == entries[begin].row) {
+      ++end;
+    }
+    const auto [first, last] =
+        std::ranges::minmax(entries.subspan(begin, end - begin), {}, &MatrixEntry::column);
+    values.resize(last.column - first.column + 1);
+    file_.read_at(get_offset(first.row, first.column),
+                  {reinterpret_cast<char*>(values.data()), values.size() * sizeof(float)});
+    for (size_t index = begin; index < end; ++index) {
+      float& value = values[entries[index].column - first.column];
+      value = merge_value(index, value);
+    }
+    write_values(first.row, first.column, values);
+  }
 }
 
 void NodeMatrixFile::write_values(uint64_t node, uint64_t first_column, std::span<const float> values) const {

@@ -2,12 +2,19 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <span>
 
 #include "common/files.h"
 #include "dataset/import/node_table.h"
 
 namespace halograph {
+
+struct MatrixEntry {
+  uint32_t row = 0;
+  uint32_t column = 0;
+  float value = 1;
+};
 
 class NodeMatrixFile {
  public:
@@ -19,7 +26,10 @@ class NodeMatrixFile {
   // `values` has column_count elements for each of `rows`.
   void write_rows(std::span<const NodeRow> rows, std::span<const float> values) const;
 
-  void read_values(uint64_t node, uint64_t first_column, std::span<float> values) const;
+  // Replaces the element of each entry with merge_value(index of the entry, old value).
+  void merge_entries(std::span<const MatrixEntry> entries,
+                     const std::function<float(size_t, float)>& merge_value) const;
+
   void write_values(uint64_t node, uint64_t first_column, std::span<const float> values) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "dataset/import/node_roles.h"
 
+#include <ranges>
+
 #include "common/error.h"
 #include "dataset/import/columns.h"
 #include "dataset/import/split_import.h"
@@ -8,10 +10,21 @@ namespace halograph {
 namespace {
 
 constexpr std::string_view kIdNames = "ids?|node(ids?)?|nid|vertex(id)?|newid|numericid";
-constexpr std::string_view kLabelNames = "labels?|target|class|category";
-constexpr std::pair<std::string_view, Split> kMaskNames[] = {{"train(ing)?", Split::kTrain},
-                                                             {"val(id(ation)?)?|dev", Split::kValidation},
-                                                             {"test(ing)?", Split::kTest}};
+
+struct SplitColumnRule {
+  // As in NodeTable::split_columns.
+  Split split;
+  std::string_view names;
+  // These names count only if every sampled value fits.
+  std::string_view names_given_values;
+};
+
+constexpr SplitColumnRule kSplitColumnRules[] = {
+    {Split::kNone, "splits?|set|subset", ".*"},
+    {Split::kTrain, "trainmask", "(is|in|split|mask)?train(ing)?(set|split|flag|node|idx)?"},
+    {Split::kValidation, "val(id(ation)?)?mask",
+     "(is|in|split|mask)?(val(id(ation)?)?|dev)(set|split|flag|node|idx)?"},
+    {Split::kTest, "testmask", "(is|in|split|mask)?test(ing)?(set|split|flag|node|idx)?"}};
 
 using Selectors = std::vector<std::string>;
 
@@ -81,9 +94,14 @@ NodeTable open_table(const std::string& role, const std::filesystem::path& path,
   return nodes;
 }
 
+std::vector<size_t> list_split_columns(const NodeTable& nodes) {
+  const auto columns = std::views::keys(nodes.split_columns);
+  return {columns.begin(), columns.end()};
+}
+
 // The columns without a role, other than a row index and empty columns.
 std::vector<size_t> list_unused_columns(const NodeTable& nodes) {
-  std::vector<size_t> used_columns = nodes.list_split_columns();
+  std::vector<size_t> used_columns = list_split_columns(nodes);
   for (const std::span<const size_t> columns : std::initializer_list<std::span<const size_t>>{
            nodes.get_id_columns(), nodes.label_columns, nodes.feature_columns, nodes.ignored_columns}) {
     used_columns.insert(used_columns.end(), columns.begin(), columns.end());
@@ -107,8 +125,8 @@ size_t select_only_other_column(const NodeTable& nodes, std::string_view descrip
 const NodeTable* find_flag_table(const NodeTables& tables, std::string_view role, std::string_view flag,
                                  const Selectors& selectors) {
   const NodeTable* table = tables.find_table([&](auto& nodes) { return nodes.table.get_role() == role; });
-  if (table != nullptr || selectors.empty() || is_none(selectors)) {
-    return table;
+  if (table != nullptr || selectors.empty() || selectors[0].empty() || is_none(selectors)) {
+    return is_none(selectors) ? nullptr : table;
   }
   table = tables.find_table([&](auto& nodes) { return !match_columns(nodes.table, selectors).empty(); });
   if (table == nullptr) {
@@ -118,80 +136,56 @@ const NodeTable* find_flag_table(const NodeTables& tables, std::string_view role
   return table;
 }
 
-void select_split_columns(NodeTable& nodes, const std::string& selector, const TableOptions& options) {
+void select_split_columns(NodeTable& nodes, const TableOptions& options) {
   const Table& table = nodes.table;
-  nodes.split_column = find_column(table, {"--split-column", selector, "splits?|set|subset"});
   const std::vector<size_t> feature_columns = match_columns(table, options.feature_columns);
   for (const size_t column : list_unused_columns(nodes)) {
-    if (selector.empty() && has_only_values(table, column, parse_split_name)) {
-      if (nodes.split_column && options.split_column != kNoColumn) {
-        throw_missing_column(table, "is the only one with split names", "--split-column");
-      }
-      nodes.split_column = column;
-    }
-    for (const auto& [name, split] : kMaskNames) {
-      if (has_column_name(table, column, fmt::format("({})mask", name)) ||
-          (has_column_name(table, column,
-                           fmt::format("(is|in|split|mask)?({})(set|split|flag|node|idx)?", name)) &&
-           has_only_values(table, column, parse_mask_value) &&
-           std::ranges::count(feature_columns, column) == 0)) {
-        nodes.mask_columns.emplace_back(column, split);
+    for (const SplitColumnRule& rule : kSplitColumnRules) {
+      if (has_column_name(table, column, rule.names) ||
+          (has_column_name(table, column, rule.names_given_values) &&
+           std::ranges::count(feature_columns, column) == 0 &&
+           std::ranges::all_of(table.get_layout().sample_rows, [&](auto& row) {
+             return parse_split(row[column], rule.split).has_value();
+           }))) {
+        nodes.split_columns[column] = rule.split;
       }
     }
   }
-  if (table.get_role() == "splits" && nodes.list_split_columns().empty()) {
-    nodes.split_column = select_only_other_column(nodes, "has split names", "--split-column");
+  if (table.get_role() == "splits" && nodes.split_columns.empty() && options.split_column.empty()) {
+    nodes.split_columns[select_only_other_column(nodes, "has split names", "--split-column")] = Split::kNone;
   }
-}
-
-// Beside "x", "y" is a coordinate.
-std::vector<size_t> find_named_label_columns(const NodeTable& nodes) {
-  const bool has_coordinates = ColumnRole{"", "", "x"}.is_named_in(nodes.table.get_layout().column_names);
-  std::vector<size_t> columns = list_unused_columns(nodes);
-  std::erase_if(columns, [&](size_t column) {
-    return !has_column_name(nodes.table, column, kLabelNames) &&
-           (has_coordinates || !has_column_name(nodes.table, column, "y"));
-  });
-  return columns;
 }
 
 // Selects the columns of splits and labels in every table, so that none becomes a feature. Returns the table
 // whose labels count, or null.
-const NodeTable* select_target_columns(NodeTables& tables, const TableOptions& options, bool ignores_labels) {
-  const Selectors labels =
-      ignores_labels || is_none(options.label_columns) ? Selectors() : options.label_columns;
-  const bool has_split_selector =
-      !ignores_labels && !options.split_column.empty() && options.split_column != kNoColumn;
-  const NodeTable* label_table = find_flag_table(tables, "labels", "--label-columns", labels);
-  const NodeTable* split_table =
-      has_split_selector ? find_flag_table(tables, "splits", "--split-column", {options.split_column})
-                         : nullptr;
+const NodeTable* select_target_columns(NodeTables& tables, const TableOptions& options) {
+  const NodeTable* label_table = find_flag_table(tables, "labels", "--label-columns", options.label_columns);
   for (NodeTable& nodes : tables.tables) {
-    nodes.label_columns = ignores_labels          ? match_columns(nodes.table, options.label_columns)
-                          : &nodes == label_table ? select_columns(nodes.table, "--label-columns", labels)
-                                                  : std::vector<size_t>();
-    select_split_columns(nodes, &nodes == split_table ? options.split_column : "", options);
-    if (nodes.label_columns.empty()) {
-      nodes.label_columns = find_named_label_columns(nodes);
+    if (&nodes == label_table) {
+      nodes.label_columns = select_columns(nodes.table, "--label-columns", options.label_columns);
     }
-  }
-  if (ignores_labels || !options.label_columns.empty()) {
-    return labels.empty() ? nullptr : label_table;
-  }
-  for (NodeTable& nodes : tables.tables) {
-    if (&nodes == label_table && nodes.label_columns.empty()) {
-      nodes.label_columns = {
-          select_only_other_column(nodes, "is known to have the labels", "--label-columns")};
+    select_split_columns(nodes, options);
+    if (!nodes.label_columns.empty()) {
+      continue;
     }
-    if (&nodes == label_table || (label_table == nullptr && !nodes.label_columns.empty())) {
+    const bool has_coordinates = ColumnRole{"", "", "x"}.is_named_in(nodes.table.get_layout().column_names);
+    const std::string names = fmt::format("labels?|target|class|category{}", has_coordinates ? "" : "|y");
+    std::ranges::copy_if(list_unused_columns(nodes), std::back_inserter(nodes.label_columns),
+                         [&](size_t column) { return has_column_name(nodes.table, column, names); });
+    if (options.label_columns.empty() &&
+        (label_table == nullptr ? !nodes.label_columns.empty() : &nodes == label_table)) {
       check_one_column(nodes.table, nodes.label_columns, "--label-columns");
-      return &nodes;
+      label_table = &nodes;
+      if (nodes.label_columns.empty()) {
+        nodes.label_columns = {
+            select_only_other_column(nodes, "is known to have the labels", "--label-columns")};
+      }
     }
   }
-  return nullptr;
+  return label_table;
 }
 
-void select_feature_columns(NodeTable& nodes, const TableOptions& options) {
+void select_feature_columns(NodeTable& nodes, const TableOptions& options, const NodeTable* label_table) {
   const Table& table = nodes.table;
   if (table.get_role() == "features" && options.feature_format != "dense") {
     nodes.feature_index_column =
@@ -222,11 +216,16 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options) {
   if (table.get_role() == "features" && !nodes.has_features()) {
     throw_missing_column(table, "has numeric features", "--feature-columns");
   }
-  if (const auto column = std::ranges::find_first_of(nodes.label_columns, nodes.feature_columns);
-      column != nodes.label_columns.end()) {
+  // Another table may hold a copy of the labels under their name.
+  const std::vector<size_t> labels =
+      label_table == &nodes ? nodes.label_columns
+      : label_table != nullptr && options.feature_columns.empty() && !nodes.feature_index_column
+          ? match_columns(table, list_column_names(label_table->table, label_table->label_columns))
+          : std::vector<size_t>();
+  if (const auto column = std::ranges::find_first_of(labels, nodes.feature_columns); column != labels.end()) {
     throw_error(ErrorCode::kInvalidArgument,
-                "{}: column {} is a label and a feature; narrow --feature-columns", table.get_path().native(),
-                table.describe_column(*column));
+                "{}: column {} is a label and a feature; select the features with --feature-columns",
+                table.get_path().native(), table.describe_column(*column));
   }
 }
 
@@ -243,7 +242,7 @@ void report_roles(const NodeTable& nodes, std::vector<std::string>& notes) {
   }
   describe_role(nodes.feature_index_column ? "value" : "features", nodes.feature_columns);
   describe_role("labels", nodes.label_columns);
-  describe_role("split", nodes.list_split_columns());
+  describe_role("split", list_split_columns(nodes));
   notes.push_back(text + ".");
   if (const std::vector<size_t> columns = list_unused_columns(nodes); !columns.empty()) {
     notes.push_back(fmt::format("warning: {}: unused columns: {}", table.get_path().native(),
@@ -259,44 +258,52 @@ const NodeTable* NodeTables::find_node_list() const {
   return table != nullptr ? table : find_table([](auto& nodes) { return nodes.table.get_role() == "nodes"; });
 }
 
-NodeTables open_node_tables(const TableOptions& options, ImportContext& context) {
+NodeTables open_node_tables(TableOptions options, ImportContext& context) {
+  if (context.ignores_labels) {
+    std::ranges::copy(options.label_columns, std::back_inserter(options.ignored_columns));
+    options.ignored_columns.push_back(std::exchange(options.split_column, kNoColumn));
+  }
+  if (context.ignores_labels || context.has_output("labels.npy")) {
+    options.label_columns = {std::string(kNoColumn)};
+  }
+  // A file of labels has features only if its name or the user says so, as for node_feature_label.txt.
+  const auto may_have_features = [&](std::string_view role, const std::filesystem::path& path) {
+    return role == "nodes" || role == "features" ||
+           path.filename().native().find("feat") != std::string::npos;
+  };
   NodeTables tables;
-  for (const auto& [role, path] : {std::pair<std::string, std::filesystem::path>("nodes", options.nodes_file),
-                                   {"features", options.features_file},
-                                   {"labels", options.labels_file},
-                                   {"splits", options.splits_file}}) {
-    // The file of labels may be the only one with features.
-    const bool is_ignored =
-        context.ignores_labels && (role == "splits" || (role == "labels" && !tables.tables.empty()));
-    if (!path.empty() && !is_ignored) {
+  for (const auto& [role, path] :
+       {std::pair("nodes", options.nodes_file), std::pair("features", options.features_file),
+        std::pair("labels", options.labels_file), std::pair("splits", options.splits_file)}) {
+    const bool is_selected = tables.tables.empty() && !options.feature_columns.empty();
+    if (!path.empty() && (!context.ignores_labels || is_selected || may_have_features(role, path))) {
       tables.tables.push_back(open_table(role, path, options, context));
     }
   }
   for (const std::string& selector : context.ignores_labels ? Selectors() : options.ignored_columns) {
     find_flag_table(tables, "", "--ignore-columns", {selector});
   }
-  const NodeTable* label_table =
-      select_target_columns(tables, options, context.ignores_labels || context.has_output("labels.npy"));
+  const NodeTable* label_table = select_target_columns(tables, options);
+  const NodeTable* split_table = find_flag_table(tables, "splits", "--split-column", {options.split_column});
   const NodeTable* feature_table =
       find_flag_table(tables, "features", "--feature-columns", options.feature_columns);
   bool needs_features = !is_none(options.feature_columns) && !context.has_output("features.npy");
   for (NodeTable& nodes : tables.tables) {
-    if (&nodes != label_table && !options.feature_columns.empty()) {
-      nodes.label_columns.clear();
-    }
     if (needs_features &&
-        (feature_table == nullptr ? nodes.table.get_role() != "splits" : &nodes == feature_table)) {
-      select_feature_columns(nodes, options);
+        (feature_table == nullptr ? may_have_features(nodes.table.get_role(), nodes.table.get_path())
+                                  : &nodes == feature_table)) {
+      select_feature_columns(nodes, options, label_table);
       needs_features = !nodes.has_features();
       context.findings.has_default_feature_columns =
           options.feature_columns.empty() && !needs_features && !nodes.feature_index_column;
     }
-    if (&nodes != label_table) {
-      nodes.label_columns.clear();
-    }
-    if (context.ignores_labels || options.split_column == kNoColumn) {
-      nodes.split_column.reset();
-      nodes.mask_columns.clear();
+    nodes.label_columns.resize(&nodes == label_table ? nodes.label_columns.size() : 0);
+    if (!options.split_column.empty()) {
+      nodes.split_columns.clear();
+      if (&nodes == split_table) {
+        nodes.split_columns[find_column(nodes.table, {"--split-column", options.split_column}).value()] =
+            Split::kNone;
+      }
     }
     report_roles(nodes, context.findings.notes);
   }

@@ -23,7 +23,7 @@ struct NodeTables {
   const NodeTable* find_node_list() const;
 };
 
-NodeTables open_node_tables(const TableOptions& options, ImportContext& context);
+NodeTables open_node_tables(TableOptions options, ImportContext& context);
 
 // Opens a file with one node ID per line.
 NodeTable open_id_list(const std::filesystem::path& path, TableFormat format);

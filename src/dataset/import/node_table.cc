@@ -5,14 +5,6 @@
 
 namespace halograph {
 
-std::vector<size_t> NodeTable::list_split_columns() const {
-  std::vector<size_t> columns(split_column ? 1 : 0, split_column.value_or(0));
-  for (const auto& [column, split] : mask_columns) {
-    columns.push_back(column);
-  }
-  return columns;
-}
-
 NodeRowResolver::NodeRowResolver(const NodeTable& table, const NodeSet& nodes, bool allows_duplicates)
     : table_(table), nodes_(nodes), is_seen_(allows_duplicates ? 0 : nodes.dictionary.get_node_count()) {}
 

@@ -1,10 +1,11 @@
 // Text tables whose rows describe nodes.
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "common/task.h"
@@ -22,16 +23,14 @@ struct NodeTable {
   // Present in a sparse table, which has one row per node and feature.
   std::optional<size_t> feature_index_column;
   std::vector<size_t> label_columns;
-  // A column of split names, or boolean columns.
-  std::optional<size_t> split_column;
-  std::vector<std::pair<size_t, Split>> mask_columns;
+  // The split of each mask column, and Split::kNone for a column of split names.
+  std::map<size_t, Split> split_columns;
   std::vector<size_t> ignored_columns;
 
   bool has_features() const { return feature_index_column || !feature_columns.empty(); }
   std::span<const size_t> get_id_columns() const {
     return {id_column ? &*id_column : nullptr, id_column ? 1U : 0U};
   }
-  std::vector<size_t> list_split_columns() const;
 };
 
 // The nodes of a graph.

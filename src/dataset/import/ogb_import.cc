@@ -136,7 +136,7 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
     for (const auto& [name, split] :
          {std::pair("train", Split::kTrain), std::pair("valid", Split::kValidation),
           std::pair("test", Split::kTest)}) {
-      splits.read_id_list(open_id_list(get_table_path(split_directory, name), {.has_header = false}), split);
+      splits.read_table(open_id_list(get_table_path(split_directory, name), {.has_header = false}), split);
     }
     splits.write_index_files();
   }

@@ -16,12 +16,6 @@ namespace {
 
 constexpr size_t kEntriesPerChunk = 1 << 16;
 
-struct MatrixEntry {
-  uint32_t row = 0;
-  uint32_t column = 0;
-  float value = 1;
-};
-
 class AdjacencyWriter {
  public:
   explicit AdjacencyWriter(const std::filesystem::path& directory)
@@ -212,23 +206,12 @@ uint64_t import_sparse_features(const NpzFile& archive, const std::string& prefi
   const ScipyMatrix matrix(archive, prefix, kMaxFeatureCount, context);
   const NodeMatrixFile file(context.output_directory / "features.npy", matrix.get_row_count(),
                             matrix.get_column_count());
-  std::vector<float> values;
   matrix.scan_entries([&](std::span<const MatrixEntry> entries) {
     context.report_file_progress(archive.get_path(),
                                  entries[0].row / static_cast<double>(matrix.get_row_count()));
-    // Consecutive entries of one row share a read and a write. Repeated entries add up, as in SciPy.
-    while (!entries.empty()) {
-      const auto is_in_row = [&](const MatrixEntry& entry) { return entry.row == entries[0].row; };
-      const std::span row_entries(entries.begin(), std::ranges::find_if_not(entries, is_in_row));
-      const auto [first, last] = std::ranges::minmax(row_entries, {}, &MatrixEntry::column);
-      values.resize(last.column - first.column + 1);
-      file.read_values(first.row, first.column, values);
-      for (const MatrixEntry& entry : row_entries) {
-        values[entry.column - first.column] += entry.value;
-      }
-      file.write_values(first.row, first.column, values);
-      entries = entries.subspan(row_entries.size());
-    }
+    // Repeated entries add up, as in SciPy.
+    file.merge_entries(entries,
+                       [&](size_t index, float old_value) { return old_value + entries[index].value; });
   });
   return matrix.get_row_count();
 }

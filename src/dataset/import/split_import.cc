@@ -15,24 +15,32 @@ std::string_view get_split_name(Split split) {
   return kNames[static_cast<size_t>(split)];
 }
 
-Split parse_split_masks(const Row& row, std::span<const std::pair<size_t, Split>> mask_columns) {
+Split parse_row_split(const Row& row, const std::map<size_t, Split>& split_columns) {
   Split result = Split::kNone;
-  for (const auto& [column, split] : mask_columns) {
-    const std::optional<bool> value = parse_mask_value(row.fields[column]);
-    if (!value) {
-      row.throw_field_error(column, "is not a mask value; expected 0, 1, false or true");
+  for (const auto& [column, mask_split] : split_columns) {
+    const std::optional<Split> split = parse_split(row.fields[column], mask_split);
+    if (!split) {
+      row.throw_field_error(column, mask_split == Split::kNone
+                                        ? "is not a split; expected train, valid, test or an empty field"
+                                        : "is not a mask value; expected 0, 1, false or true");
     }
-    if (*value && result != Split::kNone && result != split) {
-      row.throw_field_error(column, fmt::format("overlaps the {} split", get_split_name(result)));
+    if (split != Split::kNone && result != Split::kNone && result != split) {
+      row.throw_field_error(column,
+                            fmt::format("overlaps the {} split; select one column with --split-column",
+                                        get_split_name(result)));
     }
-    result = *value ? split : result;
+    result = std::max(result, *split);
   }
   return result;
 }
 
 }  // namespace
 
-std::optional<Split> parse_split_name(std::string_view text) {
+std::optional<Split> parse_split(std::string_view text, Split mask_split) {
+  if (mask_split != Split::kNone && !text.empty()) {
+    const std::optional<double> value = parse_number_or_boolean(text);
+    return value == 0 || value == 1 ? std::optional(value == 1 ? mask_split : Split::kNone) : std::nullopt;
+  }
   static const std::map<std::string, Split> kSplits = {
       {"train", Split::kTrain},      {"training", Split::kTrain},        {"val", Split::kValidation},
       {"valid", Split::kValidation}, {"validation", Split::kValidation}, {"dev", Split::kValidation},
@@ -41,19 +49,13 @@ std::optional<Split> parse_split_name(std::string_view text) {
   return entry == kSplits.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::optional<bool> parse_mask_value(std::string_view text) {
-  const std::optional<double> value = text.empty() ? 0 : parse_number_or_boolean(text);
-  return value == 0 || value == 1 ? std::optional(value == 1) : std::nullopt;
-}
-
 SplitImporter::SplitImporter(const NodeSet& nodes, std::vector<bool> is_labeled, ImportContext& context)
     : nodes_(nodes),
       is_labeled_(std::move(is_labeled)),
       context_(context),
       splits_(nodes.dictionary.get_node_count()) {}
 
-template <typename Parse>
-void SplitImporter::read_splits(const NodeTable& table, const Parse& parse_split) {
+void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list_split) {
   last_path_ = table.table.get_path();
   const auto assign_split = [&](const NodeRow& row, Split split) {
     const bool is_overlap = splits_[row.node] != Split::kNone && splits_[row.node] != split;
@@ -70,7 +72,9 @@ void SplitImporter::read_splits(const NodeTable& table, const Parse& parse_split
   };
   read_node_rows<Split>(
       table, nodes_, /*allows_duplicates=*/true, context_,
-      [&](const Row& row, std::vector<Split>& splits) { splits.push_back(parse_split(row)); },
+      [&](const Row& row, std::vector<Split>& splits) {
+        splits.push_back(list_split.value_or(parse_row_split(row, table.split_columns)));
+      },
       [&](std::span<const NodeRow> rows, std::span<const Split> splits) {
         for (size_t index = 0; index < rows.size(); ++index) {
           if (splits[index] != Split::kNone) {
@@ -78,26 +82,6 @@ void SplitImporter::read_splits(const NodeTable& table, const Parse& parse_split
           }
         }
       });
-}
-
-void SplitImporter::read_split_columns(const NodeTable& table) {
-  if (table.split_column) {
-    read_splits(table, [&](const Row& row) {
-      const std::optional<Split> split = parse_split_name(row.fields[*table.split_column]);
-      if (!split) {
-        row.throw_field_error(*table.split_column,
-                              "is not a split; expected train, valid, test or an empty field");
-      }
-      return *split;
-    });
-  }
-  if (!table.mask_columns.empty()) {
-    read_splits(table, [&](const Row& row) { return parse_split_masks(row, table.mask_columns); });
-  }
-}
-
-void SplitImporter::read_id_list(const NodeTable& list, Split split) {
-  read_splits(list, [&](const Row& /*row*/) { return split; });
 }
 
 void SplitImporter::write_index_files() const {

@@ -7,8 +7,8 @@
 
 namespace halograph {
 
-std::optional<Split> parse_split_name(std::string_view text);
-std::optional<bool> parse_mask_value(std::string_view text);
+// Parses a split name if `mask_split` is Split::kNone, and otherwise a value of that split's mask.
+std::optional<Split> parse_split(std::string_view text, Split mask_split);
 
 // Throws kInvalidArgument, naming the line, for a node in two splits or without a label.
 class SplitImporter {
@@ -17,19 +17,13 @@ class SplitImporter {
   // that check.
   SplitImporter(const NodeSet& nodes, std::vector<bool> is_labeled, ImportContext& context);
 
-  // Reads the table's split column and mask columns, if it has any.
-  void read_split_columns(const NodeTable& table);
-
-  // Assigns every node of a table from open_id_list to `split`.
-  void read_id_list(const NodeTable& list, Split split);
+  // Reads the split columns, or assigns every node of the table to `list_split`.
+  void read_table(const NodeTable& table, std::optional<Split> list_split = std::nullopt);
 
   // Writes the index file of each split, unless nothing was read.
   void write_index_files() const;
 
  private:
-  template <typename Parse>
-  void read_splits(const NodeTable& table, const Parse& parse_split);
-
   const NodeSet& nodes_;
   std::vector<bool> is_labeled_;
   ImportContext& context_;

@@ -52,36 +52,20 @@ NodeSet collect_nodes(const EdgeTable& edges, const NodeTables& tables, const Ta
   return {std::move(collector).finish_dictionary(source, /*checks_spelling=*/node_list == nullptr), source};
 }
 
-// The labels' own table excludes them from its features, but another table may hold a copy.
-void check_no_label_is_a_feature(const NodeTable& features, const NodeTable& labels) {
-  for (const std::string& name : list_column_names(labels.table, labels.label_columns)) {
-    for (const std::string& feature_name : list_column_names(features.table, features.feature_columns)) {
-      if (!parse_number(name) && normalize_name(name) == normalize_name(feature_name)) {
-        throw_error(ErrorCode::kInvalidArgument,
-                    "{}: column {} would be a feature, but {} has labels of that name; leave it out with "
-                    "--ignore-columns, or select the features with --feature-columns",
-                    features.table.get_path().native(), quote_text(feature_name),
-                    labels.table.get_path().native());
-      }
-    }
-  }
-}
-
 void import_node_values(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                         ImportContext& context) {
   const NodeTable* features = tables.find_table(&NodeTable::has_features);
   const NodeTable* labels = tables.find_table(has_labels);
   if (features != nullptr) {
-    if (labels != nullptr && labels != features && context.findings.has_default_feature_columns) {
-      check_no_label_is_a_feature(*features, *labels);
-    }
     import_features(*features, nodes, context);
   }
   SplitImporter splits(
       nodes, labels != nullptr ? import_labels(*labels, nodes, options, context) : std::vector<bool>(),
       context);
   for (const NodeTable& table : tables.tables) {
-    splits.read_split_columns(table);
+    if (!table.split_columns.empty()) {
+      splits.read_table(table);
+    }
     if (table.table.get_role() == "nodes" && &table != features && &table != labels) {
       scan_node_rows(table, nodes, context, [](const NodeRow&) {});
     }
@@ -90,7 +74,7 @@ void import_node_values(const NodeTables& tables, const NodeSet& nodes, const Ta
                                     std::pair(options.validation_ids_file, Split::kValidation),
                                     std::pair(options.test_ids_file, Split::kTest)}) {
     if (!path.empty() && !context.ignores_labels) {
-      splits.read_id_list(open_id_list(path, make_table_format("splits", options)), split);
+      splits.read_table(open_id_list(path, make_table_format("splits", options)), split);
     }
   }
   splits.write_index_files();

@@ -48,7 +48,8 @@ struct LabelStatistics {
 // Why integer labels of one column may not be classes; empty if they are.
 std::string find_class_ambiguity(const LabelStatistics& statistics, bool has_float_dtype) {
   if (statistics.minimum == -1 && statistics.maximum == 1 && !statistics.has_class[0]) {
-    return "the labels are -1 and 1, but a negative class means unlabeled; write 0 for the class -1, or pass "
+    return "the labels are -1 and 1, but a negative class means unlabeled; write 0 for the class -1 or pass "
+           "--text-labels for a table, or pass "
            "--task multiclass if those nodes are unlabeled";
   }
   const double class_count = std::ranges::count(statistics.has_class, true);
@@ -87,9 +88,9 @@ LabelInput::LabelInput(const std::filesystem::path& directory, uint32_t node_cou
   const std::filesystem::path names_path = directory / "label_names.txt";
   if (std::filesystem::exists(names_path)) {
     scan_text_lines(names_path, [&](uint64_t line_number, std::string_view line) {
-      if (line_number > kMaxOutputCount) {
-        throw_error(ErrorCode::kInvalidArgument, "{} has more than {} lines", names_path.native(),
-                    kMaxOutputCount);
+      if (line_number > kMaxOutputCount || line.empty()) {
+        throw_error(ErrorCode::kInvalidArgument, "{}: line {} is blank or beyond the limit of {} names",
+                    names_path.native(), line_number, kMaxOutputCount);
       }
       label_names_.emplace_back(line);
     });

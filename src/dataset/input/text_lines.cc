@@ -16,10 +16,19 @@ void scan_text_lines(const std::filesystem::path& path,
   }
   std::vector<char> buffer(kMaxLineBytes);
   uint64_t line_number = 1;
-  for (; stream.getline(buffer.data(), buffer.size()); ++line_number) {
-    std::string_view line(buffer.data(), stream.gcount() - (stream.eof() ? 0 : 1));
-    line.remove_suffix(line.ends_with('\r') ? 1 : 0);
-    visit_line(line_number, line);
+  uint64_t visited_count = 0;
+  while (stream.getline(buffer.data(), buffer.size())) {
+    std::string_view text(buffer.data(), stream.gcount() - (stream.eof() ? 0 : 1));
+    text.remove_prefix(line_number == 1 && text.starts_with("\xef\xbb\xbf") ? 3 : 0);
+    do {
+      const std::string_view line = text.substr(0, text.find('\r'));
+      text.remove_prefix(std::min(line.size() + 1, text.size()));
+      while (visited_count < line_number && line.find_first_not_of(" \t") != std::string_view::npos) {
+        ++visited_count;
+        visit_line(visited_count, visited_count == line_number ? line : "");
+      }
+      ++line_number;
+    } while (!text.empty());
   }
   if (!stream.eof()) {
     throw_error(ErrorCode::kInvalidArgument, "{}: line {} cannot be read or is longer than {} bytes",

@@ -8,7 +8,8 @@
 
 namespace halograph {
 
-// Calls visit_line(line_number, line) for each line, numbered from 1, without its LF or CRLF.
+// Calls visit_line(line_number, line) for each line, numbered from 1, without its LF, CRLF or CR or a byte
+// order mark. Blank lines at the end are skipped.
 void scan_text_lines(const std::filesystem::path& path,
                      const std::function<void(uint64_t, std::string_view)>& visit_line);
 

@@ -1,0 +1,13 @@
+// Recognizes in a node's log that the host has run out of memory, threads, files or disk space.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace halograph {
+
+// Throws kResourceExhausted, naming the resource and the remedy, if the log has such an error after `offset`.
+// A node and its etcd member retry after one, so without this check only a timeout would show it.
+void check_log_for_resource_error(const std::filesystem::path& log_path, uint64_t offset);
+
+}  // namespace halograph
