@@ -26,6 +26,7 @@ HEADER = (
     "case          train s  job s  step ms fresh host GiB worker MiB accuracy memory traffic step checkpoint"
 )
 POWER_LAW_DEGREE = 16
+HUB_GRAPH_DEGREE = 20
 POWER_LAW_COMMUNITY_SIZE = 1000
 
 
@@ -66,21 +67,29 @@ CASES = {
     "2-layers": Case(ROAD_GRAPH, flags="--hidden 32 --layers 2"),
     "4-layers": Case(ROAD_GRAPH, flags="--hidden 32 --layers 4"),
     "power-law": Case(Graph("power-law", 2_000_000), step_count=200),
+    "hubs": Case(Graph("hubs", 5_000_000), 64),
     "odd-widths": Case(Graph("power-law", 1_000_000, 100, 47), flags="--hidden 48", step_count=200),
     "tiny": Case(Graph("road-sensor", 3000), 4),
 }
 
 
 def write_power_law_graph(graph: Graph, directory: Path) -> None:
-    """Degrees follow a power law. A tenth of the edges leave their community, and prefer the hubs."""
+    """Degrees follow a power law. The edges that leave their community prefer the hubs."""
     random = np.random.default_rng(0)
     node_count, size = graph.node_count, POWER_LAW_COMMUNITY_SIZE
-    weights = random.pareto(1.5, node_count) + 1
-    first, remote = random.choice(
-        node_count, (2, node_count * POWER_LAW_DEGREE // 2), p=weights / weights.sum()
-    )
+    if graph.kind == "hubs":
+        # Of 5 million nodes, a third are neighbors of the largest hub.
+        remote_share, first = 0.8, np.arange(node_count, dtype=np.int32).repeat(HUB_GRAPH_DEGREE // 2)
+        remote = random.permutation(node_count)[
+            (node_count * random.random(len(first)) ** 5).astype(np.int32)
+        ]
+    else:
+        remote_share, weights = 0.1, random.pareto(1.5, node_count) + 1
+        first, remote = random.choice(
+            node_count, (2, node_count * POWER_LAW_DEGREE // 2), p=weights / weights.sum()
+        )
     local = first // size * size + random.integers(size, size=len(first))
-    second = np.where(random.random(len(first)) < 0.1, remote, local)
+    second = np.where(random.random(len(first)) < remote_share, remote, local)
     labels = random.integers(graph.class_count, size=node_count // size).repeat(size)
     centers = random.standard_normal((graph.class_count, graph.feature_count), np.float32)
     noise = random.standard_normal((node_count, graph.feature_count), np.float32)
@@ -147,7 +156,7 @@ class Benchmark:
         if (directory / "dataset").exists():
             return directory
         directory.mkdir(parents=True, exist_ok=True)
-        if graph.kind == "power-law":
+        if graph.kind in ("power-law", "hubs"):
             write_power_law_graph(graph, directory / "graph")
         else:
             sizes = ["--nodes", graph.node_count, "--features", graph.feature_count]

@@ -177,6 +177,12 @@ void BoundaryExchange::read_halo_embeddings(int point, const RowTile& halo_tile)
   const MatrixView output = tile.get_columns(0, cached_rows.column_count);
   if (!is_fresh_pass() && settings_.corrects_drift) {
     predictors_[point].predict_rows(slots, output);
+    // The predictor is fitted to rows before their ReLU, so it does not apply to partial means.
+    for (auto row = std::ranges::lower_bound(layout_.mean_halo_rows, halo_tile.rows.begin);
+         row != layout_.mean_halo_rows.end() && *row < halo_tile.rows.end; ++row) {
+      const RowRange mean{*row - halo_tile.rows.begin, *row - halo_tile.rows.begin + 1};
+      copy_rows(cached_rows.get_rows(mean), output.get_rows(mean));
+    }
   } else {
     copy_rows(cached_rows, output);
   }

@@ -18,7 +18,7 @@ constexpr float kMinGain = 0x1p-10F;
 // Takes evenly spaced boundary rows, which resemble halo rows more than interior ones do, and adds interior
 // rows if they are too few.
 std::vector<LocalRowId> choose_sample_rows(const HaloLayout& layout, size_t sample_count) {
-  std::vector<bool> is_boundary(layout.owned_count);
+  std::vector<bool> is_boundary(layout.source_row_count);
   for (const LocalRowId row : layout.boundary_rows) {
     is_boundary[row] = true;
   }
@@ -58,7 +58,7 @@ DriftPredictor::DriftPredictor(const HaloLayout& layout, const RowCache& cache, 
   }
   const std::vector<LocalRowId> sample_rows =
       choose_sample_rows(layout, is_enabled ? get_predictor_sample_count(width) : 0);
-  sample_index_ = SlotIndex(sample_rows, 0, layout.owned_count);
+  sample_index_ = SlotIndex(sample_rows, 0, layout.source_row_count);
   if (!is_enabled) {
     return;
   }

@@ -49,11 +49,14 @@ struct SlotGroups {
 
 struct HaloLayout {
   LocalRowId owned_count = 0;
+  // The owned rows and the partial means after them.
+  LocalRowId source_row_count = 0;
   // The partitions that read a row of this one or own one of its halo rows, ascending.
   std::vector<PartitionId> neighbors;
 
   // Halo slot i is the local row owned_count + i.
   SlotGroups halo_groups;
+  std::vector<LocalRowId> mean_halo_rows;  // as in LocalGraph
 
   // An owned row has one boundary slot for each partition that reads it.
   SlotGroups boundary_groups;

@@ -7,9 +7,12 @@
 #include "collective/all_to_all.h"
 #include "common/checksum.h"
 #include "dataset/job_view.h"
+#include "dataset/partition/load_model.h"
+#include "exchange/hub_splitter.h"
 #include "exchange/node_set.h"
 #include "exchange/row_order.h"
 #include "exchange/static_exchange.h"
+#include "model/architecture.h"
 
 namespace halograph {
 namespace {
@@ -34,9 +37,8 @@ Bytes encode_request(const PhaseLists& lists) {
   return request;
 }
 
-PhaseLists decode_request(ByteView request, uint32_t phase_count) {
-  PhaseLists lists(request.empty() ? 0 : phase_count);
-  ByteReader reader(request, "halo request");
+PhaseLists decode_request(ByteReader& reader, uint32_t phase_count) {
+  PhaseLists lists(reader.get_remaining_size() == 0 ? 0 : phase_count);
   for (std::vector<GlobalNodeId>& nodes : lists) {
     GlobalNodeId node = 0;
     for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count) {
@@ -44,7 +46,6 @@ PhaseLists decode_request(ByteView request, uint32_t phase_count) {
       nodes.push_back(node);
     }
   }
-  reader.expect_end();
   return lists;
 }
 
@@ -74,7 +75,8 @@ class PartitionBuilder {
         transport_(transport),
         pool_(pool),
         shards_(std::move(shards.shards)),
-        foreign_sources_(dataset.node_count) {
+        foreign_sources_(dataset.node_count),
+        hub_splitter_(dataset, map, transport.get_partition()) {
     check_invariant(
         std::ranges::count(map.shard_partitions, transport.get_partition()) == std::ssize(shards_),
         "shards holds every shard of this partition");
@@ -100,6 +102,9 @@ class PartitionBuilder {
 
   Partition build_partition(const JobConfig& config) && {
     const uint32_t phase_count = get_phase_count(config);
+    if (can_split_hubs(config)) {
+      detach_hub_edges(config);
+    }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
     const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), phase_count);
     const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
@@ -118,10 +123,9 @@ class PartitionBuilder {
     }
     graph_.halo_count = halo_nodes.size();
     relabel_sources(sources, halo_nodes);
-    layout_.boundary_rows = find_owned_rows(boundary_nodes);
-    if (!has_stale_schedule(config)) {
-      move_boundary_rows_first(graph_, layout_.boundary_rows, pool_);
-    }
+    hub_splitter_.attach_edges(halo_nodes, graph_);
+    layout_.mean_halo_rows = graph_.mean_halo_rows;
+    find_boundary_rows(boundary_nodes, /*moves_rows_first=*/!has_stale_schedule(config));
     index_boundary_rows();
     fetch_halo_node_ids();
     return {std::move(graph_), std::move(layout_)};
@@ -142,6 +146,18 @@ class PartitionBuilder {
         visit(source, first_node, first_row, row_count);
       }
     });
+  }
+
+  void detach_hub_edges(const JobConfig& config) {
+    const uint64_t min_degree = get_min_hub_degree(dataset_.node_count, map_.partition_count);
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      for (LocalRowId row = shard_rows_[index]; row < shard_rows_[index + 1]; ++row) {
+        if (graph_.edge_offsets[row + 1] - graph_.edge_offsets[row] >= min_degree) {
+          hub_splitter_.detach_edges(dataset_.shard_offsets[shards_[index]] + row - shard_rows_[index], row,
+                                     config.edge_weights && !graph_.edge_weights.empty(), graph_);
+        }
+      }
+    }
   }
 
   // The sources outside their destination's shard, ascending.
@@ -170,6 +186,9 @@ class PartitionBuilder {
       if (map_.shard_partitions[shard] != transport_.get_partition()) {
         owner_nodes[map_.shard_partitions[shard]].push_back(node);
       }
+    }
+    for (PartitionId owner = 0; owner < map_.partition_count; ++owner) {
+      std::ranges::copy(hub_splitter_.get_request(owner).mean_nodes, std::back_inserter(owner_nodes[owner]));
     }
     return owner_nodes;
   }
@@ -208,10 +227,14 @@ class PartitionBuilder {
 
   std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count) {
     std::vector<Bytes> requests(halo_lists.size());
-    std::ranges::transform(halo_lists, requests.begin(), encode_request);
+    for (PartitionId owner = 0; owner < requests.size(); ++owner) {
+      requests[owner] = encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
+    }
     std::vector<PhaseLists> boundary_lists;
     for (const Bytes& request : exchange_with_all(transport_, std::move(requests), TrafficClass::kSetup)) {
-      boundary_lists.push_back(decode_request(request, phase_count));
+      ByteReader reader(request, "halo request");
+      boundary_lists.push_back(decode_request(reader, phase_count));
+      hub_splitter_.accept_request(boundary_lists.size() - 1, reader, graph_);
     }
     return boundary_lists;
   }
@@ -248,7 +271,9 @@ class PartitionBuilder {
       }
     }
     for (SlotId slot = 0; slot < halo_nodes.size(); ++slot) {
-      source_rows[foreign_sources_.get_rank(halo_nodes[slot])] = graph_.owned_count + slot;
+      if (!hub_splitter_.is_partial_mean(halo_nodes[slot])) {
+        source_rows[foreign_sources_.get_rank(halo_nodes[slot])] = graph_.owned_count + slot;
+      }
     }
     visit_edges([&](uint32_t& source, GlobalNodeId first_node, LocalRowId first_row, LocalRowId row_count) {
       const uint32_t offset = source - first_node;
@@ -256,22 +281,47 @@ class PartitionBuilder {
     });
   }
 
+  // Converts the nodes of the boundary slots and of the partial means' terms to rows.
+  void find_boundary_rows(std::span<const GlobalNodeId> boundary_nodes, bool moves_rows_first) {
+    std::vector<GlobalNodeId> nodes;
+    std::ranges::copy_if(boundary_nodes, std::back_inserter(nodes),
+                         [&](GlobalNodeId node) { return !hub_splitter_.is_partial_mean(node); });
+    std::ranges::transform(graph_.mean_terms, std::back_inserter(nodes), &MeanTerm::row);
+    std::vector<LocalRowId> rows = find_owned_rows(nodes);
+    if (moves_rows_first) {
+      move_boundary_rows_first(graph_, rows, pool_);
+    }
+    auto next_row = rows.begin();
+    layout_.boundary_rows.reserve(boundary_nodes.size());
+    for (const GlobalNodeId node : boundary_nodes) {
+      layout_.boundary_rows.push_back(hub_splitter_.is_partial_mean(node)
+                                          ? graph_.owned_count + hub_splitter_.get_mean_index(node)
+                                          : *next_row++);
+    }
+    for (MeanTerm& term : graph_.mean_terms) {
+      term.row = *next_row++;
+    }
+    layout_.source_row_count = graph_.owned_count + graph_.mean_count;
+  }
+
   void index_boundary_rows() {
     const std::span<const LocalRowId> rows = layout_.boundary_rows;
-    layout_.boundary_index = SlotIndex(rows, 0, graph_.owned_count);
+    layout_.boundary_index = SlotIndex(rows, 0, layout_.source_row_count);
     for (uint32_t phase = 0; phase < layout_.boundary_groups.phase_count; ++phase) {
       const RowRange slots = layout_.boundary_groups.get_phase_slots({phase, phase + 1});
       layout_.phase_indices.emplace_back(rows.subspan(slots.begin, slots.get_row_count()), slots.begin,
-                                         graph_.owned_count);
+                                         layout_.source_row_count);
     }
   }
 
   void fetch_halo_node_ids() {
+    LargeVector<InputNodeId> sent_node_ids = graph_.input_node_ids;
+    sent_node_ids.resize(layout_.source_row_count, 0);
     graph_.input_node_ids.resize(graph_.owned_count + graph_.halo_count);
-    const std::span<InputNodeId> node_ids = graph_.input_node_ids;
     TransportStaticExchange(layout_, transport_)
-        .fetch_halo_rows(std::as_bytes(node_ids.first(graph_.owned_count)),
-                         std::as_writable_bytes(node_ids.last(graph_.halo_count)), sizeof(InputNodeId));
+        .fetch_halo_rows(std::as_bytes(std::span(sent_node_ids)),
+                         std::as_writable_bytes(std::span(graph_.input_node_ids).last(graph_.halo_count)),
+                         sizeof(InputNodeId));
   }
 
   const DatasetInfo& dataset_;
@@ -281,6 +331,7 @@ class PartitionBuilder {
   std::vector<ShardId> shards_;
   std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
   NodeSet foreign_sources_;
+  HubSplitter hub_splitter_;
   LocalGraph graph_;
   HaloLayout layout_;
 };

@@ -52,7 +52,7 @@ void read_rows(const SlotGroups& groups, uint32_t neighbor, Round round, ByteVie
 
 void TransportStaticExchange::fetch_halo_rows(std::span<const std::byte> owned_rows,
                                               std::span<std::byte> halo_rows, size_t row_bytes) {
-  check_invariant(owned_rows.size() == layout_.owned_count * row_bytes &&
+  check_invariant(owned_rows.size() == layout_.source_row_count * row_bytes &&
                       halo_rows.size() == layout_.halo_groups.get_slot_count() * row_bytes,
                   "owned_rows and halo_rows have row_bytes bytes per row");
   RoundSize round_size =

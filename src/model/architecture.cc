@@ -144,6 +144,8 @@ bool uses_edge_weights(const ModelSpec& spec) {
   return spec.dataset_has_edge_weights && spec.config.edge_weights;
 }
 
+bool can_split_hubs(const JobConfig& config) { return get_architecture({config}).has_linear_aggregation; }
+
 bool has_linear_head(const ModelSpec& spec) {
   const std::string& setting = spec.config.linear_head;
   return setting == "on" || (setting == "auto" && get_architecture(spec).prefers_linear_head);

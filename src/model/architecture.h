@@ -52,6 +52,11 @@ struct Architecture {
   bool prefers_linear_head = false;
   // Throws kInvalidArgument for settings that only this layer type refuses. May be null.
   void (*validate_spec)(const ModelSpec& spec) = nullptr;
+  // Whether a layer reads its in-neighbors only through a sum of their rows, each multiplied by its edge's
+  // weight and by a scale of the source. Hubs are then split; see partial_means.h.
+  bool has_linear_aggregation = false;
+  // That scale of each owned row. Null means 1.
+  LargeVector<float> (*compute_source_scales)(CsrMatrix in_edges) = nullptr;
 };
 
 extern const Architecture kGatArchitecture;
@@ -82,6 +87,9 @@ std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, Cs
                                                  StaticExchange& exchange);
 
 bool uses_edge_weights(const ModelSpec& spec);
+
+// Whether the owners of a hub's in-neighbors send partial means instead of rows.
+bool can_split_hubs(const JobConfig& config);
 
 // Whether the last graph layer is a hidden layer too, and a linear layer computes the scores from it.
 bool has_linear_head(const ModelSpec& spec);

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
+#include "model/partial_means.h"
 
 namespace halograph {
 namespace {
@@ -63,7 +64,7 @@ RowRange ExchangePoint::align_to_tiles(RowRange grid, RowRange rows) const {
 }
 
 MatrixView ExchangePoint::allocate_exchanged_rows(Tile& tile) const {
-  return tile.allocate_rows(ElementType::kFloat32, has_messages() ? message_width_ : hidden_width_);
+  return tile.allocate_rows(ElementType::kFloat32, get_exchanged_width());
 }
 
 bool ExchangePoint::needs_active_mask(RowRange rows) const {
@@ -78,7 +79,9 @@ uint8_t* ExchangePoint::get_active_mask(const Tile& tile) const {
 
 void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
   const auto compute_tile = [&](const Tile& tile) { compute_owned_tile(tile, embeddings); };
+  context_.partial_means.clear_sums();
   context_.scheduler.run_tiles(boundary_rows_, compute_tile);
+  context_.partial_means.write_means(boundary_, point_, get_exchanged_width());
   boundary_.send_embeddings(point_);
   context_.scheduler.run_tiles(interior_rows_, compute_tile);
   boundary_.wait_for_embeddings(point_);
@@ -108,6 +111,9 @@ void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings
     const MatrixView messages = allocate_exchanged_rows(tile);
     copy_rows(consumer_.get_messages().get_rows(rows), messages);
     boundary_.write_embeddings(point_, make_row_tile(rows, messages));
+    context_.partial_means.add_rows(tile, messages);
+  } else {
+    context_.partial_means.add_rows(tile, activations);
   }
 }
 
@@ -122,9 +128,13 @@ void ExchangePoint::read_halo_tile(Tile tile) const {
   if (has_messages()) {
     copy_rows(values, consumer_.get_messages().get_rows(rows));
   } else {
-    consumer_.compute_messages(
-        tile, activations_.store_activations(tile, values, dropout_, &context_.input_node_ids[rows.begin],
-                                             nullptr));
+    const MatrixView activations =
+        activations_.store_activations(tile, values, dropout_, &context_.input_node_ids[rows.begin], nullptr);
+    for (const LocalRowId row : context_.partial_means.find_halo_rows(rows)) {
+      const RowRange mean{row - rows.begin, row - rows.begin + 1};
+      apply_relu_and_dropout(values.get_rows(mean), Dropout(), nullptr, activations.get_rows(mean));
+    }
+    consumer_.compute_messages(tile, activations);
   }
 }
 
@@ -153,7 +163,21 @@ void ExchangePoint::run_backward_pass() const {
   const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(tile); };
   scheduler.run_tiles(interior_rows_, propagate_tile);
   boundary_.wait_for_gradients(point_);
+  context_.partial_means.read_gradients(boundary_, point_, get_exchanged_width());
   scheduler.run_tiles(boundary_rows_, propagate_tile);
+}
+
+void ExchangePoint::apply_halo_dropout(RowRange rows, const MatrixView& gradient) const {
+  LocalRowId begin = rows.begin;
+  const auto apply_until = [&](LocalRowId end) {
+    if (begin < end) {
+      apply_dropout(gradient.get_rows({begin - rows.begin, end - rows.begin}), dropout_,
+                    &context_.input_node_ids[begin]);
+    }
+    begin = end + 1;
+  };
+  std::ranges::for_each(context_.partial_means.find_halo_rows(rows), apply_until);
+  apply_until(rows.end);
 }
 
 void ExchangePoint::write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const {
@@ -165,7 +189,7 @@ void ExchangePoint::write_halo_gradient(Tile tile, std::span<const RowRange> req
     tile.prefetch_next_rows(activations_.get_matrix());
     consumer_.propagate_gradient(tile, {.input = gradient});
     // Only the owner knows where the ReLU is active now.
-    apply_dropout(gradient, dropout_, &context_.input_node_ids[rows.begin]);
+    apply_halo_dropout(rows, gradient);
   }
   for (const RowRange required : required_rows) {
     const RowRange sent_rows{std::max(rows.begin, required.begin), std::min(rows.end, required.end)};
@@ -186,9 +210,13 @@ void ExchangePoint::propagate_owned_tile(Tile tile) const {
     gradients.remote_messages = allocate_exchanged_rows(tile);
     fill_with_zeros(*gradients.remote_messages);
     boundary_.add_remote_gradients(point_, make_row_tile(rows, *gradients.remote_messages), nullptr);
+    context_.partial_means.add_gradients(tile, *gradients.remote_messages);
   }
   tile.prefetch_next_rows(activations_.get_matrix());
   consumer_.propagate_gradient(tile, gradients);
+  if (!has_messages()) {
+    context_.partial_means.add_gradients(tile, gradient);
+  }
   apply_activation_derivative(dropout_, activations, gradient);
   if (needs_active_mask(rows)) {
     // Remote gradients already include the dropout mask.

@@ -45,6 +45,7 @@ class ExchangePoint {
   // The smallest range of whole tiles of `grid` that contains `rows`.
   RowRange align_to_tiles(RowRange grid, RowRange rows) const;
   bool has_messages() const { return message_width_ > 0; }
+  uint32_t get_exchanged_width() const { return has_messages() ? message_width_ : hidden_width_; }
 
   bool needs_active_mask(RowRange rows) const;
   // The tile's part of HiddenRows::active_mask. It also prefetches the next tile's.
@@ -53,6 +54,8 @@ class ExchangePoint {
 
   void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
   void read_halo_tile(Tile tile) const;
+  // Skips the partial means.
+  void apply_halo_dropout(RowRange rows, const MatrixView& gradient) const;
   void write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const;
   void propagate_owned_tile(Tile tile) const;
 

@@ -7,6 +7,7 @@
 #include "model/architecture.h"
 #include "model/convolution.h"
 #include "model/edges.h"
+#include "model/partial_means.h"
 
 namespace halograph {
 namespace {
@@ -20,15 +21,28 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
           {format_layer_key(layer_index, kKeys.bias), {output_width}}};
 }
 
-// 1 / sqrt(d) for the owned and halo rows, or 0 where d is 0.
-LargeVector<float> compute_degree_scales(const ModelContext& context, const CsrMatrix& edges,
-                                         StaticExchange& exchange) {
-  LargeVector<float> scales(context.owned_count + context.halo_count);
-  for (LocalRowId row = 0; row < context.owned_count; ++row) {
+// 1 / sqrt(d) for the owned rows, or 0 where d is 0.
+LargeVector<float> compute_degree_scales(const CsrMatrix& edges) {
+  LargeVector<float> scales(edges.get_row_count());
+  for (LocalRowId row = 0; row < scales.size(); ++row) {
     const float degree = compute_weighted_degree(edges, row);
     scales[row] = degree > 0 ? 1 / std::sqrt(degree) : 0;
   }
-  exchange.fetch_halo_rows(std::as_bytes(std::span(scales).first(context.owned_count)),
+  return scales;
+}
+
+LargeVector<float> compute_source_scales(CsrMatrix in_edges) {
+  return compute_degree_scales(add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace));
+}
+
+// The same for the owned and halo rows.
+LargeVector<float> fetch_degree_scales(const ModelContext& context, const CsrMatrix& edges,
+                                       StaticExchange& exchange) {
+  LargeVector<float> scales = compute_degree_scales(edges);
+  LargeVector<float> sent_scales = scales;
+  std::ranges::copy(context.partial_means.get_source_scales(), std::back_inserter(sent_scales));
+  scales.resize(context.owned_count + context.halo_count);
+  exchange.fetch_halo_rows(std::as_bytes(std::span(sent_scales)),
                            std::as_writable_bytes(std::span(scales).subspan(context.owned_count)),
                            sizeof(float));
   return scales;
@@ -39,7 +53,7 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
   check_invariant(std::ranges::none_of(in_edges.weights, [](float weight) { return weight < 0; }),
                   "job admission refuses negative edge weights for gcn");
   CsrMatrix edges = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
-  const LargeVector<float> scales = compute_degree_scales(context, edges, exchange);
+  const LargeVector<float> scales = fetch_degree_scales(context, edges, exchange);
   edges.weights.resize(edges.columns.size(), 1);
   for (LocalRowId row = 0; row < context.owned_count; ++row) {
     for (EdgeIndex entry = edges.offsets[row]; entry < edges.offsets[row + 1]; ++entry) {
@@ -56,6 +70,8 @@ const Architecture kGcnArchitecture = {.name = "gcn",
                                        .list_tensors = list_tensors,
                                        .make_factory = make_factory,
                                        .keys = kKeys,
-                                       .edge_weights = EdgeWeightSupport::kNative};
+                                       .edge_weights = EdgeWeightSupport::kNative,
+                                       .has_linear_aggregation = true,
+                                       .compute_source_scales = compute_source_scales};
 
 }  // namespace halograph

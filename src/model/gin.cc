@@ -63,6 +63,7 @@ const Architecture kGinArchitecture = {.name = "gin",
                                        .keys = kKeys,
                                        .dense_name = kSecondLinearName,
                                        .prefers_linear_head = true,
-                                       .validate_spec = validate_spec};
+                                       .validate_spec = validate_spec,
+                                       .has_linear_aggregation = true};
 
 }  // namespace halograph

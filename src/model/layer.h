@@ -82,6 +82,8 @@ struct LayerOptions {
   bool can_exchange_messages = false;
 };
 
+class PartialMeans;
+
 // What the layers of one model share. All of it outlives them.
 struct ModelContext {
   const ModelSpec& spec;
@@ -94,6 +96,7 @@ struct ModelContext {
   std::span<const InputNodeId> input_node_ids;  // [owned_count + halo_count]
   std::span<const LocalRowId> training_rows;    // ascending
   const Matrix& features;                       // owned_count + halo_count rows
+  const PartialMeans& partial_means;
   // The step of the current training pass, or nullopt during inference.
   const std::optional<Step>& training_step;
   TileScheduler& scheduler;

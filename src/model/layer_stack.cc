@@ -21,6 +21,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .input_node_ids = rows.input_node_ids,
                .training_rows = rows.training_rows,
                .features = rows.features.get_matrix(),
+               .partial_means = rows.partial_means,
                .training_step = training_step_,
                .scheduler = scheduler,
                .parameters = parameters_} {

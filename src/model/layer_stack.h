@@ -12,6 +12,7 @@
 #include "model/exchange_point.h"
 #include "model/feature_store.h"
 #include "model/layer.h"
+#include "model/partial_means.h"
 #include "model/whitening/input_sampler.h"
 
 namespace halograph {
@@ -24,6 +25,7 @@ struct PartitionRows {
   PartitionPosition position;
   LargeVector<InputNodeId> input_node_ids;
   std::vector<LocalRowId> training_rows;
+  PartialMeans partial_means;
   FeatureStore features;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/large_vector.h"
@@ -12,6 +13,13 @@ namespace halograph {
 struct PartitionPosition {
   PartitionId partition = 0;
   uint32_t partition_count = 1;
+};
+
+// An edge from an owned row to a hub of another partition; see partial_means.h.
+struct MeanTerm {
+  uint32_t mean = 0;
+  LocalRowId row = 0;
+  float weight = 1;  // positive
 };
 
 // Rows [0, owned_count) are owned nodes, and the next halo_count rows are copies of other partitions' nodes.
@@ -32,6 +40,11 @@ struct LocalGraph {
   NodeTargets targets;          // of the owned rows
 
   PartitionPosition position;  // selects the partition's roundings of the weights
+
+  // The partial means that this partition sends, and the ascending halo rows that are partial means.
+  uint32_t mean_count = 0;
+  std::vector<MeanTerm> mean_terms;
+  std::vector<LocalRowId> mean_halo_rows;
 };
 
 }  // namespace halograph

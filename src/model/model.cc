@@ -29,9 +29,10 @@ std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
 }
 
 // Takes the owned rows' features from `graph` and fetches the halo rows'.
-FeatureStore load_features(ElementType type, LocalGraph& graph, StaticExchange& exchange,
-                           TileScheduler& scheduler) {
-  const LargeVector<float> owned_values = std::move(graph.features);
+FeatureStore load_features(ElementType type, LocalGraph& graph, const PartialMeans& partial_means,
+                           StaticExchange& exchange, TileScheduler& scheduler) {
+  LargeVector<float> owned_values = std::move(graph.features);
+  partial_means.append_means(owned_values, graph.feature_count);
   LargeVector<float> halo_values(size_t{graph.halo_count} * graph.feature_count);
   // The threads share the first touch of the pages.
   const std::span halo_bytes = std::as_writable_bytes(std::span(halo_values));
@@ -40,6 +41,7 @@ FeatureStore load_features(ElementType type, LocalGraph& graph, StaticExchange& 
   });
   exchange.fetch_halo_rows(std::as_bytes(std::span(owned_values)), halo_bytes,
                            graph.feature_count * sizeof(float));
+  owned_values.resize(size_t{graph.owned_count} * graph.feature_count);
   return {type, graph.feature_count, owned_values, halo_values, scheduler};
 }
 
@@ -57,7 +59,8 @@ class TiledModel final : public Model {
               graph.position,
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
-              load_features(training_type_, graph, exchange, scheduler_)},
+              PartialMeans(spec, graph, scheduler_),
+              load_features(training_type_, graph, rows_.partial_means, exchange, scheduler_)},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
         target_statistics_(compute_target_statistics(spec, graph.targets)),

@@ -32,6 +32,7 @@ const Architecture kSageArchitecture = {.name = "sage",
                                         .class_name = "GraphSAGE",
                                         .list_tensors = list_tensors,
                                         .make_factory = make_factory,
-                                        .keys = kKeys};
+                                        .keys = kKeys,
+                                        .has_linear_aggregation = true};
 
 }  // namespace halograph

@@ -21,6 +21,7 @@ struct MemoryGraph {
   std::vector<Split> splits;
   std::vector<int32_t> classes;
   std::vector<float> features;
+  bool has_edge_weights = false;  // 0, 0.5, 1 or 1.5, by a hash of both nodes
 
   uint32_t get_node_count() const { return sources.size(); }
 
@@ -34,6 +35,7 @@ struct MemoryGraph {
         .output_count = kClassCount,
         .train_count = static_cast<uint64_t>(std::ranges::count(splits, Split::kTrain)),
         .validation_count = static_cast<uint64_t>(std::ranges::count(splits, Split::kValidation))};
+    info.has_edge_weights = has_edge_weights;
     for (GlobalNodeId node = 0; node < get_node_count(); node += kShardNodes) {
       info.shard_offsets.push_back(node);
     }
@@ -62,6 +64,10 @@ struct MemoryGraph {
       data.input_node_ids.push_back(get_input_node_id(node));
       data.edge_sources.insert(data.edge_sources.end(), sources[node].begin(), sources[node].end());
       std::sort(data.edge_sources.end() - std::ssize(sources[node]), data.edge_sources.end());
+      while (has_edge_weights && data.edge_weights.size() < data.edge_sources.size()) {
+        data.edge_weights.push_back(
+            0.5F * static_cast<float>(hash_keys(5, node, data.edge_sources[data.edge_weights.size()]) % 4));
+      }
       data.edge_offsets.push_back(data.edge_sources.size());
       data.features.insert(data.features.end(), &features[node * kFeatureCount],
                            &features[node * kFeatureCount] + kFeatureCount);

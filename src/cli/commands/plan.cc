@@ -14,6 +14,7 @@
 #include "cli/progress_bar.h"
 #include "common/byte_count.h"
 #include "dataset/format.h"
+#include "model/architecture.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
 
@@ -117,10 +118,11 @@ Json find_column_maximum(const Json& partitions, const char* key) {
 
 Json compute_plan(const PlanOptions& options) {
   const JobConfig requested_config = options.job_flags.read_config();
-  const PlannedGraph graph =
-      options.dataset_location.empty()
-          ? divide_sizes(options.sizes, options.worker_count)
-          : measure_dataset(options.dataset_location, options.worker_count, options.assignment_directory);
+  const bool splits_hubs = can_split_hubs(requested_config);
+  const PlannedGraph graph = options.dataset_location.empty()
+                                 ? divide_sizes(options.sizes, options.worker_count, splits_hubs)
+                                 : measure_dataset(options.dataset_location, options.worker_count,
+                                                   splits_hubs, options.assignment_directory);
   const DatasetInfo& info = graph.info;
   const JobConfig config = resolve_job_config(requested_config, is_bf16_faster(), 1, info.node_count);
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);

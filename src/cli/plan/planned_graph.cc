@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/arithmetic.h"
+#include "dataset/partition/load_model.h"
 #include "dataset/partition/partition_statistics.h"
 
 namespace halograph {
@@ -32,11 +33,15 @@ uint32_t estimate_neighbor_count(uint64_t halo_row_count, int worker_count) {
                      -std::expm1(-static_cast<double>(halo_row_count) / kRowsPerGroup / other_count));
 }
 
-// The partition of the node with the most neighbors, which lie anywhere in the graph. A node is never split,
-// and other nodes fill the partition up to the load of `typical`.
-PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degree, uint32_t worker_count) {
-  const uint64_t halo_row_count = degree * (worker_count - 1) / worker_count;
-  const double hub_load = compute_partition_load({1, degree, halo_row_count, halo_row_count});
+// The partition of the node with the most neighbors, which lie anywhere in the graph. Other nodes fill the
+// partition up to the load of `typical`.
+PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degree, uint32_t worker_count,
+                                     bool splits_hubs) {
+  const uint64_t cut_edge_count = degree * (worker_count - 1) / worker_count;
+  const bool is_split =
+      splits_hubs && degree >= get_min_hub_degree(typical.node_count * worker_count, worker_count);
+  const uint64_t halo_row_count = is_split ? worker_count - 1 : cut_edge_count;
+  const double hub_load = compute_partition_load({1, degree, cut_edge_count, halo_row_count});
   const double other_share = std::max(1 - hub_load / typical.load, 0.0);
   PartitionSize size = scale_partition_size(typical, static_cast<uint64_t>(other_share * typical.node_count));
   const auto reader_count = static_cast<uint32_t>(std::min<uint64_t>(halo_row_count, worker_count - 1));
@@ -44,7 +49,7 @@ PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degr
   size.neighbor_count = std::max(typical.neighbor_count, reader_count);
   size.node_count += 1;
   size.edge_count += degree;
-  size.cut_edge_count += halo_row_count;
+  size.cut_edge_count += cut_edge_count;
   size.halo_row_count += halo_row_count;
   size.load = compute_partition_load(size);
   return size;
@@ -52,15 +57,15 @@ PartitionSize estimate_hub_partition(const PartitionSize& typical, uint64_t degr
 
 }  // namespace
 
-PlannedGraph measure_dataset(const std::string& location, int worker_count,
+PlannedGraph measure_dataset(const std::string& location, int worker_count, bool splits_hubs,
                              const std::filesystem::path& assignment_directory) {
   const std::shared_ptr<Dataset> dataset = open_dataset(location);
-  const PartitionMap map = compute_partition_map(*dataset, worker_count);
+  const PartitionMap map = compute_partition_map(*dataset, worker_count, splits_hubs);
   ThreadPool pool(get_core_count());
   if (!assignment_directory.empty()) {
     write_assignment_files(*dataset, map, assignment_directory, pool);
   }
-  PartitionStatistics statistics = measure_partitions(*dataset, map, pool);
+  PartitionStatistics statistics = measure_partitions(*dataset, map, pool, splits_hubs);
   const PartitionId typical_index = find_typical_partition(statistics.partitions);
   return {
       dataset->get_info(), std::move(statistics.partitions), statistics.boundary_node_count,
@@ -68,7 +73,7 @@ PlannedGraph measure_dataset(const std::string& location, int worker_count,
       typical_index};
 }
 
-PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count) {
+PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count, bool splits_hubs) {
   if (sizes.info.node_count == 0) {
     throw_error(ErrorCode::kInvalidArgument, "plan needs a dataset, or --nodes and --edges");
   }
@@ -86,7 +91,7 @@ PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count) {
   const uint64_t max_degree =
       std::min(sizes.max_degree.value_or(info.node_count / kNodesPerHubNeighbor), info.edge_count);
   if (worker_count > 1 && max_degree > 0) {
-    partitions.back() = estimate_hub_partition(size, max_degree, worker_count);
+    partitions.back() = estimate_hub_partition(size, max_degree, worker_count, splits_hubs);
   }
   return {info, std::move(partitions), std::nullopt,
           [=](uint32_t node_count) { return generate_sample_partition(info, size, node_count); }};

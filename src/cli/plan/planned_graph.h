@@ -30,11 +30,11 @@ struct PlannedGraph {
 };
 
 // Reads every edge. Writes the assignment files unless `assignment_directory` is empty.
-PlannedGraph measure_dataset(const std::string& location, int worker_count,
+PlannedGraph measure_dataset(const std::string& location, int worker_count, bool splits_hubs,
                              const std::filesystem::path& assignment_directory);
 
 // Equal partitions, except that the last one has the node of the largest degree. Throws kInvalidArgument
 // without a node count.
-PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count);
+PlannedGraph divide_sizes(const GraphSizes& sizes, int worker_count, bool splits_hubs);
 
 }  // namespace halograph

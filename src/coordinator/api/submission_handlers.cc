@@ -148,9 +148,11 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   const bool keeps_map =
       manifest.partition_map().partition_count() == submission.worker_count &&
       std::cmp_equal(manifest.partition_map().shard_partitions_size() + 1, info.shard_offsets.size());
-  submission.layout = make_layout(dataset, submission.predicted_config,
-                                  keeps_map ? decode_partition_map(manifest.partition_map())
-                                            : compute_partition_map(dataset, submission.worker_count));
+  submission.layout =
+      make_layout(dataset, submission.predicted_config,
+                  keeps_map ? decode_partition_map(manifest.partition_map())
+                            : compute_partition_map(dataset, submission.worker_count,
+                                                    can_split_hubs(submission.predicted_config)));
 }
 
 bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upload) {
@@ -274,7 +276,8 @@ ApiResponse handle_resume_job(ApiCall& call) {
     // The job gets other workers, so a map that was balanced for slow ones is of no use.
     if (layout.partition_map().partition_count() != partition_count ||
         std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; })) {
-      layout = make_layout(dataset, predicted_config, compute_partition_map(dataset, partition_count));
+      layout = make_layout(dataset, predicted_config,
+                           compute_partition_map(dataset, partition_count, can_split_hubs(config)));
     }
   });
   call.access_state([&](ClusterState& state) {

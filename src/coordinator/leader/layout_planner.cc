@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/architecture.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
 
@@ -23,14 +24,14 @@ size_t count_moved_shards(const PartitionMap& previous, const PartitionMap& map,
 
 // Each incremental change cuts more edges, so equally fast workers return to a job's initial map.
 PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& previous,
-                                  std::span<const PartitionTarget> targets) {
-  PartitionMap incremental_map = rebalance_partition_map(dataset, previous, targets);
+                                  std::span<const PartitionTarget> targets, bool splits_hubs) {
+  PartitionMap incremental_map = rebalance_partition_map(dataset, previous, targets, splits_hubs);
   if (targets.size() < previous.partition_count ||
       std::ranges::any_of(targets,
                           [](const PartitionTarget& target) { return target.relative_speed != 1; })) {
     return incremental_map;
   }
-  PartitionMap initial_map = compute_partition_map(dataset, targets.size());
+  PartitionMap initial_map = compute_partition_map(dataset, targets.size(), splits_hubs);
   return count_moved_shards(previous, initial_map, targets) <=
                  kMaxMovedShardRatio * count_moved_shards(previous, incremental_map, targets)
              ? initial_map
@@ -47,7 +48,7 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
                                                                   map.shard_partitions.end());
   const ModelSpec spec = make_model_spec(config, dataset.get_info());
-  const std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map);
+  const std::vector<PartitionSize> sizes = estimate_partition_sizes(dataset, map, can_split_hubs(config));
   for (PartitionId partition = 0; partition < map.partition_count; ++partition) {
     const ResourceEstimate estimate = estimate_resources(
         spec, sizes[partition], {map.partition_count, get_training_share(dataset.get_info())});
@@ -64,7 +65,8 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
     const std::unique_ptr<Dataset> dataset =
         environment.open_dataset(record.dataset_location(), {.expected_checksum = record.dataset_checksum()});
     const PartitionMap previous = decode_partition_map(record.layout().partition_map());
-    return {make_layout(*dataset, config, choose_partition_map(*dataset, previous, targets), targets)};
+    return {make_layout(*dataset, config,
+                        choose_partition_map(*dataset, previous, targets, can_split_hubs(config)), targets)};
   } catch (const std::exception& error) {
     return {.error = error.what()};
   }

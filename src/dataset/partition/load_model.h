@@ -1,6 +1,7 @@
 // The work of a step that partitions are balanced by, in units of one edge.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace halograph {
@@ -12,6 +13,14 @@ constexpr uint32_t kHaloRowLoad = 24;
 
 constexpr uint64_t compute_owned_load(uint64_t node_count, uint64_t edge_count) {
   return kNodeLoad * node_count + edge_count;
+}
+
+// The in-degree from which a node is split (journal/hubs.md): its halo would outnumber a partition's nodes,
+// and each partial mean replaces many rows. In a small graph nothing is gained.
+constexpr uint64_t get_min_hub_degree(uint64_t node_count, uint32_t partition_count) {
+  constexpr uint64_t kMinDegree = 16'384;
+  constexpr uint64_t kMinRowsPerMean = 64;
+  return std::max({kMinDegree, kMinRowsPerMean * partition_count, node_count / partition_count});
 }
 
 }  // namespace halograph

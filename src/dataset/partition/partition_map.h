@@ -1,4 +1,5 @@
 // Assignment of a dataset's shards to a job's partitions. Only the shard graph is read.
+// `splits_hubs` says whether the job replaces the halo rows of hubs with partial means.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +12,8 @@
 namespace halograph {
 
 // Balances nodes and edges and keeps the cut small. The result is a function of the arguments. Thread-safe.
-PartitionMap compute_partition_map(const Dataset& dataset, uint32_t partition_count);
+PartitionMap compute_partition_map(const Dataset& dataset, uint32_t partition_count,
+                                   bool splits_hubs = false);
 
 // One partition of a rebalanced map.
 struct PartitionTarget {
@@ -23,7 +25,7 @@ struct PartitionTarget {
 
 // Returns a map with one partition per target that moves as few shards from `previous` as balance allows.
 PartitionMap rebalance_partition_map(const Dataset& dataset, const PartitionMap& previous,
-                                     std::span<const PartitionTarget> targets);
+                                     std::span<const PartitionTarget> targets, bool splits_hubs = false);
 
 struct PartitionSize {
   uint64_t node_count = 0;
@@ -42,6 +44,7 @@ struct PartitionSize {
 // The value of PartitionSize::load for the other members.
 double compute_partition_load(const PartitionSize& size);
 
-std::vector<PartitionSize> estimate_partition_sizes(const Dataset& dataset, const PartitionMap& map);
+std::vector<PartitionSize> estimate_partition_sizes(const Dataset& dataset, const PartitionMap& map,
+                                                    bool splits_hubs = false);
 
 }  // namespace halograph

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "dataset/partition/load_model.h"
 #include "dataset/partition/metis.h"
@@ -24,6 +25,19 @@ constexpr double kAcceptedImbalance = 1.01;
 constexpr int kMaxBalancingRoundCount = 4;
 
 }  // namespace
+
+std::vector<bool> find_hub_shards(std::span<const ShardEntry> shard_table, uint32_t partition_count) {
+  uint64_t node_count = 0;
+  for (const ShardEntry& entry : shard_table) {
+    node_count += entry.node_count;
+  }
+  const uint64_t min_degree = get_min_hub_degree(node_count, partition_count);
+  std::vector<bool> is_hub;
+  for (const ShardEntry& entry : shard_table) {
+    is_hub.push_back(entry.edge_count >= min_degree * entry.node_count);
+  }
+  return is_hub;
+}
 
 bool PartitionMapper::uses_metis(uint32_t partition_count) const {
   return graph_.edges.size() <= kMaxMetisEdgeCount || partition_count <= effort_.max_metis_partition_count;
@@ -52,7 +66,7 @@ PartitionMap PartitionMapper::balance_loads(std::vector<uint32_t> parts, const s
   PartitionRefiner refiner(graph_, std::move(parts), speeds);
   // Moving shards changes the halos, so the loads are estimated again after each round.
   for (int round = 0;; ++round) {
-    refiner.set_node_weights(estimate_shard_loads(refiner.get_parts(), speeds.size() + 1));
+    refiner.set_node_weights(estimate_shard_loads(refiner.get_parts(), speeds.size()));
     if (refiner.get_max_fill() < best_imbalance) {
       best_map.shard_partitions = refiner.get_parts();
       best_imbalance = refiner.get_max_fill();
@@ -77,13 +91,16 @@ std::vector<PartitionSize> PartitionMapper::estimate_sizes(const PartitionMap& m
     sizes[parts[shard]].edge_count += shard_table_[shard].edge_count;
   }
   const HaloSample& sample = shard_graph_.halo_sample;
+  const std::vector<bool> is_hub = find_hub_shards(shard_table_, map.partition_count);
   std::vector<size_t> last_read_nodes(map.partition_count, SIZE_MAX);
   for (size_t node = 0; node < sample.owner_shards.size(); ++node) {
     for (const auto [shard, edge_count] : sample.get_readers(node)) {
       const PartitionId reader = parts[shard];
       if (reader != parts[sample.owner_shards[node]]) {
         sizes[reader].cut_edge_count += edge_count;
-        sizes[reader].halo_row_count += std::exchange(last_read_nodes[reader], node) != node ? 1 : 0;
+        if (!splits_hubs_ || !is_hub[shard]) {
+          sizes[reader].halo_row_count += std::exchange(last_read_nodes[reader], node) != node ? 1 : 0;
+        }
       }
     }
   }
@@ -147,13 +164,15 @@ std::vector<uint32_t> PartitionMapper::refine_parts(std::vector<uint32_t> parts,
 }
 
 std::vector<uint64_t> PartitionMapper::estimate_shard_loads(const std::vector<uint32_t>& parts,
-                                                            uint32_t part_count) const {
+                                                            uint32_t partition_count) const {
   const HaloSample& sample = shard_graph_.halo_sample;
   std::vector<float> sampled_row_counts(parts.size());
-  std::vector<uint32_t> edge_counts(part_count);
+  std::vector<uint32_t> edge_counts(partition_count + 1);
+  const std::vector<bool> is_hub = find_hub_shards(shard_table_, partition_count);
+  const auto has_halo = [&](WeightedEdge reader) { return !splits_hubs_ || !is_hub[reader.neighbor]; };
   for (size_t node = 0; node < sample.owner_shards.size(); ++node) {
     const uint32_t owner = parts[sample.owner_shards[node]];
-    const std::span<const WeightedEdge> readers = sample.get_readers(node);
+    auto readers = sample.get_readers(node) | std::views::filter(has_halo);
     for (const WeightedEdge reader : readers) {
       edge_counts[parts[reader.neighbor]] += reader.weight;
     }

@@ -18,12 +18,20 @@ struct MappingEffort {
   uint32_t max_metis_partition_count = 0;
 };
 
+// Whether each shard is a hub that partial means can relieve of its halo. A node of that load is a shard by
+// itself.
+std::vector<bool> find_hub_shards(std::span<const ShardEntry> shard_table, uint32_t partition_count);
+
 // Thread-safe. `shard_table` and `shard_graph` must outlive the mapper.
 class PartitionMapper {
  public:
   PartitionMapper(std::span<const ShardEntry> shard_table, const ShardGraph& shard_graph,
-                  MappingEffort effort)
-      : shard_table_(shard_table), shard_graph_(shard_graph), graph_(shard_graph.graph), effort_(effort) {}
+                  MappingEffort effort, bool splits_hubs = false)
+      : shard_table_(shard_table),
+        shard_graph_(shard_graph),
+        graph_(shard_graph.graph),
+        effort_(effort),
+        splits_hubs_(splits_hubs) {}
 
   // Starts from the regions if there is one per partition, and otherwise from the better of a split of the
   // shard order and METIS. The user's regions are returned unchanged.
@@ -44,12 +52,14 @@ class PartitionMapper {
   std::vector<uint32_t> partition_groups(uint32_t partition_count) const;
   std::vector<uint32_t> refine_parts(std::vector<uint32_t> parts, uint32_t partition_count) const;
   // Divides the load of each halo row among the shards that read it, by their edges from it.
-  std::vector<uint64_t> estimate_shard_loads(const std::vector<uint32_t>& parts, uint32_t part_count) const;
+  std::vector<uint64_t> estimate_shard_loads(const std::vector<uint32_t>& parts,
+                                             uint32_t partition_count) const;
 
   std::span<const ShardEntry> shard_table_;
   const ShardGraph& shard_graph_;
   const WeightedGraph& graph_;
   MappingEffort effort_;
+  bool splits_hubs_;
 };
 
 }  // namespace halograph

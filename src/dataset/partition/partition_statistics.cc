@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "dataset/npy.h"
+#include "dataset/partition/load_model.h"
 
 namespace halograph {
 namespace {
@@ -37,28 +38,40 @@ LargeVector<PartitionId> get_node_partitions(const DatasetInfo& info, const Part
 
 }  // namespace
 
-PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool) {
+PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool,
+                                       bool splits_hubs) {
   const DatasetInfo& info = dataset.get_info();
   const LargeVector<PartitionId> node_partitions = get_node_partitions(info, map);
   LargeVector<uint8_t> is_boundary_node(info.node_count, 0);
   PartitionStatistics statistics{std::vector<PartitionSize>(map.partition_count)};
+  const uint64_t min_hub_degree =
+      splits_hubs ? get_min_hub_degree(info.node_count, map.partition_count) : UINT64_MAX;
   // By reader, then by owner.
   std::vector halo_row_counts(map.partition_count, std::vector<uint32_t>(map.partition_count));
   pool.run_tasks(map.partition_count, [&](PartitionId partition, int) {
     PartitionSize size;
     std::vector<bool> is_halo_row(info.node_count);
+    const auto add_sources = [&](std::span<const GlobalNodeId> sources) {
+      const bool is_hub = sources.size() >= min_hub_degree;
+      std::vector<bool> has_partial_mean(is_hub ? map.partition_count : 0);
+      for (const GlobalNodeId source : sources) {
+        if (const PartitionId owner = node_partitions[source]; owner != partition) {
+          ++size.cut_edge_count;
+          std::vector<bool>::reference is_counted = is_hub ? has_partial_mean[owner] : is_halo_row[source];
+          halo_row_counts[partition][owner] += is_counted ? 0 : 1;
+          is_counted = true;
+          std::atomic_ref(is_boundary_node[source]).store(1, std::memory_order_relaxed);
+        }
+      }
+    };
     ThreadPool own_thread(1);
     split_into_batches(info, get_partition_shards(map, partition), [&](std::span<const ShardId> shards) {
       const ShardData data = dataset.read_shard_edges(shards, own_thread);
       size.node_count += data.edge_offsets.size() - 1;
       size.edge_count += data.edge_sources.size();
-      for (const GlobalNodeId source : data.edge_sources) {
-        if (node_partitions[source] != partition) {
-          ++size.cut_edge_count;
-          halo_row_counts[partition][node_partitions[source]] += is_halo_row[source] ? 0 : 1;
-          is_halo_row[source] = true;
-          std::atomic_ref(is_boundary_node[source]).store(1, std::memory_order_relaxed);
-        }
+      for (size_t row = 0; row + 1 < data.edge_offsets.size(); ++row) {
+        add_sources({data.edge_sources.data() + data.edge_offsets[row],
+                     data.edge_sources.data() + data.edge_offsets[row + 1]});
       }
     });
     size.halo_row_count = std::reduce(halo_row_counts[partition].begin(), halo_row_counts[partition].end());

@@ -16,7 +16,8 @@ struct PartitionStatistics {
 };
 
 // Streams the edges. Needs 5 bytes per node, and one bit per node and thread.
-PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool);
+PartitionStatistics measure_partitions(const Dataset& dataset, const PartitionMap& map, ThreadPool& pool,
+                                       bool splits_hubs = false);
 
 // Writes partition.npy, each input node's partition, and order.npy, the input nodes in the dataset's order.
 void write_assignment_files(const Dataset& dataset, const PartitionMap& map,

@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+
+#include "dataset/partition/load_model.h"
+#include "exchange/partition_builder.h"
+#include "tests/training/training_job.h"
+
+namespace halograph {
+namespace {
+
+constexpr uint32_t kNodeCount = 600;
+constexpr uint32_t kPartitionCount = 4;
+constexpr uint64_t kHubDegree = get_min_hub_degree(kNodeCount, kPartitionCount);
+
+// Three hubs in two partitions read each other and the nodes of one class each. Every node reads a hub.
+MemoryGraph make_hub_graph(uint32_t max_degree, bool has_edge_weights = false) {
+  constexpr std::array<GlobalNodeId, 3> kHubs = {0, 1, 12};
+  MemoryGraph graph = make_memory_graph(kNodeCount, max_degree);
+  graph.has_edge_weights = has_edge_weights;
+  for (GlobalNodeId node = 0; node < kNodeCount; ++node) {
+    graph.sources[node].push_back(kHubs[(node + 1) % kHubs.size()]);
+  }
+  for (const GlobalNodeId hub : kHubs) {
+    for (uint32_t edge = 0; edge < kHubDegree; ++edge) {
+      graph.sources[hub].push_back((hub + edge * MemoryGraph::kClassCount) % kNodeCount);
+    }
+  }
+  return graph;
+}
+
+LocalRowId count_halo_rows(const MemoryGraph& graph, const JobConfig& config) {
+  const PartitionMap map = graph.make_partition_map(kPartitionCount);
+  std::array<LocalRowId, kPartitionCount> halo_counts{};
+  run_partitions_in_memory(kPartitionCount, [&](Transport& transport) {
+    const PartitionId partition = transport.get_partition();
+    ThreadPool pool(1);
+    halo_counts[partition] =
+        build_partition(config, graph.get_info(), map, graph.read_partition(map, partition), transport, pool)
+            .graph.halo_count;
+  });
+  return halo_counts[0];
+}
+
+TEST(HubTest, HaloHasOneRowPerHubAndOwnerUnlessTheModelUsesAttention) {
+  const MemoryGraph graph = make_hub_graph(/*max_degree=*/0);
+  // The other nodes of partition 0 read the third hub.
+  EXPECT_EQ(count_halo_rows(graph, {.model = "sage"}), 2 * (kPartitionCount - 1) + 1);
+  EXPECT_GT(count_halo_rows(graph, {.model = "gat"}), 150);
+}
+
+TEST(HubTest, SynchronousLossesEqualThoseOfOnePartition) {
+  for (const char* model : {"sage", "gcn", "gin"}) {
+    for (const bool has_edge_weights : {false, true}) {
+      SCOPED_TRACE(fmt::format("model={} has_edge_weights={}", model, has_edge_weights));
+      const MemoryGraph graph = make_hub_graph(/*max_degree=*/2, has_edge_weights);
+      JobConfig config = {.model = model, .hidden = 24, .dropout = 0.3, .steps = 6, .staleness = 0};
+      config.layer_norm = config.model == "gin";
+      const std::vector<double> expected = run_job(graph, config, 1).get_losses();
+      config.threads = has_edge_weights ? 1 : 2;
+      EXPECT_THAT(run_job(graph, config, kPartitionCount).get_losses(),
+                  testing::Pointwise(testing::DoubleNear(2e-5), expected));
+    }
+  }
+}
+
+TEST(HubTest, StaleJobFollowsTheSynchronousOneWithinTheBound) {
+  const MemoryGraph graph = make_hub_graph(/*max_degree=*/2);
+  JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 60, .staleness = 0, .guard = false};
+  const double expected_loss = run_job(graph, config, 1).get_losses().back();
+  config.staleness = 8;
+  for (const char* precision : {"fp32", "bf16", "int8"}) {
+    config.precision = precision;
+    const JobOutcome outcome = run_job(graph, config, kPartitionCount);
+    EXPECT_NEAR(outcome.get_losses().back(), expected_loss, 0.1) << precision;
+    EXPECT_EQ(outcome.state.history().rbegin()->max_staleness(), config.staleness);
+  }
+}
+
+}  // namespace
+}  // namespace halograph
