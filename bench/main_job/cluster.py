@@ -62,7 +62,9 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(binary: Path, topology: Topology, directory: Path, dataset_root: Path) -> Iterator[Cluster]:
+def start_cluster(
+    binary: Path, topology: Topology, directory: Path, dataset_root: Path, pins_workers: bool = True
+) -> Iterator[Cluster]:
     cluster = Cluster(binary, directory / "cluster.json", topology.switch)
     init_flags = [
         "--directory",
@@ -88,7 +90,10 @@ def start_cluster(binary: Path, topology: Topology, directory: Path, dataset_roo
         start_node(topology.switch, [], "coordinator", "coordinator-0")
         for index, machine in enumerate(topology.machines):
             start_node(
-                machine, get_pinning_prefix(index, len(topology.machines)), "worker", f"worker-{index}"
+                machine,
+                get_pinning_prefix(index, len(topology.machines)) if pins_workers else [],
+                "worker",
+                f"worker-{index}",
             )
         cluster.wait_for_workers(len(topology.machines))
         yield cluster
