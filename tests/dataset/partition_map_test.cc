@@ -66,6 +66,25 @@ class PartitionMapTest : public testing::Test {
   std::unique_ptr<Dataset> dataset_ = open_dataset(graph_.get_path());
 };
 
+TEST(HubMapTest, BalancesAGraphWithAHubOnlyIfTheHubIsSplit) {
+  constexpr uint32_t kPartitionCount = 16;
+  std::vector<uint32_t> endpoints = make_grid_endpoints(kSide);
+  for (uint32_t node = 1; node < kNodeCount; node += 2) {
+    endpoints.insert(endpoints.end(), {node, 0, 0, node});
+  }
+  const PreparedGraph graph(kNodeCount, endpoints);
+  const std::unique_ptr<Dataset> dataset = open_dataset(graph.get_path());
+  EXPECT_GT(measure_imbalance(*dataset, compute_partition_map(*dataset, kPartitionCount)), 3);
+
+  const PartitionMap map = compute_partition_map(*dataset, kPartitionCount, /*splits_hubs=*/true);
+  ThreadPool pool(2);
+  for (const auto& sizes : {measure_partitions(*dataset, map, pool, /*splits_hubs=*/true).partitions,
+                            estimate_partition_sizes(*dataset, map, /*splits_hubs=*/true)}) {
+    const auto [smallest, largest] = std::ranges::minmax(sizes, {}, &PartitionSize::load);
+    EXPECT_LT(largest.load / smallest.load, 1.15);
+  }
+}
+
 TEST_F(PartitionMapTest, CutOfAGridIsNearThatOfSquares) {
   for (const uint32_t squares_per_side : {2, 3, 8, 10}) {
     const PartitionMap map = compute_partition_map(*dataset_, squares_per_side * squares_per_side);
