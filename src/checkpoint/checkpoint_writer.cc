@@ -16,6 +16,8 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 // While a checkpoint waits for its commit, its copies are confirmed at this interval.
 constexpr Duration kConfirmationInterval = 2s;
+// To write and send a piece and to receive a replica of its size. See journal/checkpoint-replication.md.
+constexpr double kCoreSecondsPerByte = 6e-9;
 constexpr uint64_t kArchiveCopyBytes = uint64_t{4} << 20;
 
 bool is_same_member(const proto::Member& left, const proto::Member& right) {
@@ -57,6 +59,7 @@ struct CheckpointWriter::PendingCheckpoint {
 
   // Guarded by mutex_.
   PieceList pieces;
+  Instant start_time;
   bool is_complete = false;
   bool is_urgent = false;
   double max_bytes_per_second = std::numeric_limits<double>::infinity();
@@ -128,16 +131,22 @@ void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
                          [](const auto& pending) { return is_history_piece_name(pending->input.name); });
   }
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
+  checkpoint_->start_time = runtime_.get_time();
   session_->status.begun_step = step;
 }
 
 void CheckpointWriter::add_pieces(std::vector<PiecePayload> payloads, bool is_last) {
   const std::lock_guard lock(mutex_);
+  double cost_seconds = convert_to_seconds(runtime_.get_time() - checkpoint_->start_time);
   for (PiecePayload& payload : payloads) {
+    cost_seconds += kCoreSecondsPerByte * static_cast<double>(payload.payload.size()) /
+                    session_->destination.thread_count;
     const Duration duration =
         convert_to_duration(static_cast<double>(payload.payload.size()) / checkpoint_->max_bytes_per_second);
     checkpoint_->pieces.push_back(std::make_shared<PendingPiece>(PendingPiece{std::move(payload), duration}));
   }
+  session_->status.cost_seconds =
+      std::min(cost_seconds, session_->status.cost_seconds.value_or(cost_seconds));
   checkpoint_->is_complete = is_last;
   loop_.wake_loop();
 }

@@ -19,6 +19,7 @@ struct CheckpointDestination {
   std::optional<ArchiveWriter> archive;
   // On partition 0, those of the restored checkpoint. The writer adds later ones as they are saved.
   std::vector<proto::Piece> history_pieces;
+  int thread_count = 1;  // of the trainer
 };
 
 struct PiecePayload {
@@ -38,6 +39,9 @@ struct CheckpointStatus {
   std::string archive_error;
   Step archived_step = -1;
   uint64_t transferred_byte_count = 0;
+  // By how much a checkpoint delays the steps. It is the lowest measurement, since a snapshot may wait for a
+  // paused peer.
+  std::optional<double> cost_seconds;
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica

@@ -2,11 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <array>
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
-#include "collective/all_reduce.h"
 #include "common/scope_exit.h"
 #include "worker/snapshot_fetcher.h"
 #include "worker/step_loop.h"
@@ -146,9 +144,7 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
 void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config) {
   const proto::Assignment& assignment = run.get_assignment();
   SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
-  if (!agree_to_keep_graph(assignment, config, mesh)) {
-    load_graph(run, mesh, config);
-  }
+  prepare_graph(run, mesh, config);
   const Instant start_time = environment_.runtime.get_time();
   const Snapshot snapshot = fetcher.wait_for_snapshot();
   const bool has_restored_caches = graph_->trainer->start_generation(
@@ -163,21 +159,24 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   record_phase(run, "restore", start_time);
 }
 
-bool JobRunner::agree_to_keep_graph(const proto::Assignment& assignment, const JobConfig& config,
-                                    PeerMesh& mesh) const {
-  // Every partition sees the same manifest, so a first start or a move needs no agreement.
-  if (!assignment.restores_same_partition_map()) {
-    return false;
-  }
+void JobRunner::prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
+  const proto::Assignment& assignment = run.get_assignment();
   const bool can_keep = graph_ && graph_->partition == assignment.partition() && graph_->config == config &&
                         graph_->dataset_checksum == assignment.dataset_checksum() &&
                         graph_->partition_map == get_partition_map(assignment);
-  std::array mismatch_count{can_keep ? 0.0 : 1.0};
-  all_reduce(mesh, std::span<double>(mismatch_count), TrafficClass::kSetup);
-  return mismatch_count[0] == 0;
+  const std::vector<bool> is_building =
+      assignment.generation() == 1
+          ? std::vector(mesh.get_partition_count(), true)
+          : agree_on_building_partitions(mesh, can_keep ? &graph_->setup_log : nullptr);
+  if (is_building[assignment.partition()]) {
+    load_graph(run, mesh, config, is_building);
+  } else {
+    graph_->setup_log.resend_messages(mesh, is_building);
+  }
 }
 
-void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config) {
+void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config,
+                           const std::vector<bool>& is_building) {
   const proto::Assignment& assignment = run.get_assignment();
   const Instant start_time = environment_.runtime.get_time();
   graph_.reset();
@@ -192,8 +191,10 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   if (config.trace_rows) {
     trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
   }
-  graph.trainer =
-      environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.data), mesh, *graph.pool);
+  graph.setup_log.record_setup(mesh, is_building, [&](Transport& transport) {
+    graph.trainer = environment_.make_trainer(trainer_options, shards.dataset, std::move(shards.data),
+                                              transport, *graph.pool);
+  });
   graph_ = std::move(graph);
   record_phase(run, "setup", setup_start_time);
 }
@@ -201,6 +202,7 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
 CheckpointDestination JobRunner::make_destination(const proto::Assignment& assignment,
                                                   const JobConfig& config) const {
   CheckpointDestination destination{assignment.job_id(), assignment.generation()};
+  destination.thread_count = graph_->pool->get_thread_count();
   destination.local_member.set_worker(options_.info.name());
   destination.local_member.set_machine(options_.info.machine());
   destination.history_pieces = list_history_pieces(assignment.restore_manifest().pieces());

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "checkpoint/checkpoint_writer.h"
+#include "training/setup_log.h"
 #include "worker/run_state.h"
 #include "worker/shard_loader.h"
 #include "worker/trace_writer.h"
@@ -33,6 +34,7 @@ class JobRunner {
     PartitionId partition;
     std::unique_ptr<ThreadPool> pool;
     std::unique_ptr<Trainer> trainer;
+    SetupLog setup_log;
   };
 
   Instant run_latest_assignment();
@@ -40,10 +42,10 @@ class JobRunner {
   void accept_assignment(const proto::Assignment& assignment);
   void train_partition(RunState& run, PeerMesh& mesh);
   void restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& config);
-  // A collective call. Building a trainer is one too, so either every partition keeps its own or none does.
-  bool agree_to_keep_graph(const proto::Assignment& assignment, const JobConfig& config,
-                           PeerMesh& mesh) const;
-  void load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config);
+  // A collective call. Keeps the trainer if it fits the assignment, and otherwise builds one.
+  void prepare_graph(RunState& run, PeerMesh& mesh, const JobConfig& config);
+  void load_graph(RunState& run, PeerMesh& mesh, const JobConfig& config,
+                  const std::vector<bool>& is_building);
   CheckpointDestination make_destination(const proto::Assignment& assignment, const JobConfig& config) const;
   void report_failure(RunState& run, const std::exception& error);
   // Adds the time since `start_time` to the run's statistics, and returns the current time.

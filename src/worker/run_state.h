@@ -18,6 +18,7 @@ struct RunControls {
   bool pause_at_checkpoint = false;
   bool has_leader = false;
   bool is_shutting_down = false;
+  Duration checkpoint_period = Duration::max();
 
   bool operator==(const RunControls&) const = default;
 };

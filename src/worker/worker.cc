@@ -22,6 +22,8 @@ constexpr Duration kMaxHeartbeatInterval = 500ms;
 constexpr int kHeartbeatsPerSecondPerJob = 2500;
 // Peers need this worker's last frames for their snapshots, and an exit would discard those not yet sent.
 constexpr Duration kArchiveExitDelay = 1s;
+// Of the time of a job without a checkpoint_interval.
+constexpr double kMaxCheckpointTimeShare = 0.02;
 constexpr std::string_view kDatasetCacheName = "dataset-cache";
 constexpr std::string_view kMachineListName = "cluster";
 
@@ -99,8 +101,8 @@ class Worker::Implementation {
     lock.unlock();
     if (run_) {
       run_->set_controls({directive_.saved_step(), directive_.requested_checkpoint_step(),
-                          directive_.pause_at_checkpoint(), link_.has_leader(),
-                          shutdown_deadline.has_value()});
+                          directive_.pause_at_checkpoint(), link_.has_leader(), shutdown_deadline.has_value(),
+                          get_checkpoint_period()});
     }
     update_prefetch();
 
@@ -159,6 +161,11 @@ class Worker::Implementation {
     }
   }
 
+  Duration get_checkpoint_period() const {
+    return std::max(options_.checkpoint_period,
+                    convert_to_duration(directive_.checkpoint_cost_seconds() / kMaxCheckpointTimeShare));
+  }
+
   Duration get_heartbeat_interval() const {
     if (!link_.has_leader()) {
       return link_.get_search_interval();
@@ -207,6 +214,7 @@ class Worker::Implementation {
       *report.mutable_receipt() = *status.receipt;
     }
     report.set_begun_checkpoint_step(status.begun_step);
+    report.set_checkpoint_cost_seconds(status.cost_seconds.value_or(0));
     report.set_checkpoint_error(status.error);
     report.set_failed_replica_target(status.failed_replica_target);
     report.set_archive_error(status.archive_error);

@@ -27,8 +27,9 @@ struct WorkerOptions {
   Duration failure_timeout = std::chrono::seconds(10);
   // From request_shutdown to the exit at the latest. Slurm sends SIGKILL 30 s after SIGTERM by default.
   Duration shutdown_timeout = std::chrono::seconds(25);
-  // Between the checkpoints of a job that has no checkpoint_interval.
-  Duration checkpoint_period = std::chrono::minutes(5);
+  // Between the checkpoints of a job that has no checkpoint_interval, unless they cost too much for that.
+  // With the time to save one, a crash then repeats at most 30 s of work.
+  Duration checkpoint_period = std::chrono::seconds(20);
   // A checkpoint moves the step records to a history piece once there are this many, which bounds the model
   // piece and the memory. It must be the same on all workers. See journal/step-history.md.
   int64_t history_piece_record_count = 8192;

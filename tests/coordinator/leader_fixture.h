@@ -98,6 +98,9 @@ class LeaderTest : public testing::Test {
   static proto::Layout make_test_layout(uint32_t partition_count, uint64_t worker_memory_bytes = 1) {
     proto::Layout layout;
     layout.mutable_partition_map()->set_partition_count(partition_count);
+    for (PartitionId partition = 0; partition < partition_count; ++partition) {
+      layout.mutable_partition_map()->add_shard_partitions(partition);
+    }
     layout.mutable_expected_seconds()->Resize(static_cast<int>(partition_count), 1);
     layout.mutable_relative_speeds()->Resize(static_cast<int>(partition_count), 1);
     layout.set_worker_memory_bytes(worker_memory_bytes);

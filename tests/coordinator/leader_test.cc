@@ -333,6 +333,23 @@ TEST_F(RunningJobTest, StoreAndEventsStayBoundedOverManyCheckpoints) {
   EXPECT_THAT(get_job().record.events(), SizeIs(200));
 }
 
+TEST_F(RunningJobTest, PartitionGoesToTheWorkerThatLoadedItAlsoAfterAFailover) {
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  lose_worker("b");
+  start_term();
+  start_workers({"0", "1", "a"});
+  submit_job(2, {}, "other");
+  EXPECT_EQ(get_member_name(state_.jobs.at("other"), 0), "a");
+  EXPECT_EQ(get_member_name(state_.jobs.at("other"), 1), "0");
+}
+
+TEST_F(RunningJobTest, EveryMemberLearnsTheHighestCostOfACheckpoint) {
+  edit_run("a").set_checkpoint_cost_seconds(3);
+  edit_run("b").set_checkpoint_cost_seconds(1);
+  save_checkpoint(10);
+  EXPECT_EQ(get_directive("b").checkpoint_cost_seconds(), 3);
+}
+
 TEST_F(LeaderTest, ReportsASavedStepThatNoWorkerFoundInTheArchive) {
   start_workers({"a", "b"});
   submit_job(2, {.steps = 100'000, .archive_directory = "/archive"});

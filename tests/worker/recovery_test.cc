@@ -63,6 +63,7 @@ TEST_F(WorkerRecoveryTest, ASpareRestoresFromTheSecondReplica) {
   members_[1] = kSpareIndex;
   start_generation(manifest);
   expect_reference_result();
+  EXPECT_EQ(dataset_open_count_, kMemberCount + 1) << "only the spare loads its shards";
 }
 
 TEST_F(WorkerRecoveryTest, DamagedLocalPiecesAreReplacedByTheirReplicas) {

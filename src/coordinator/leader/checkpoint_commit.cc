@@ -47,6 +47,11 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   manifest.set_config_json(job.record.config_json());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
   job.failures = {};
+  job.checkpoint_cost_seconds = 0;
+  for (const PartitionStatus& partition : job.generation.partitions) {
+    job.checkpoint_cost_seconds =
+        std::max(job.checkpoint_cost_seconds, partition.report->checkpoint_cost_seconds());
+  }
   set_archive_error(state, job, find_archive_error(job, checkpoint.step()));
   if (manifest.is_final()) {
     job.generation.is_inherited = false;  // The final step is the highest.

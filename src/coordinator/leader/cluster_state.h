@@ -41,6 +41,7 @@ struct Worker {
   Instant status_time;
   bool was_lost_in_term = false;
   WorkerFaults faults;
+  std::vector<uint64_t> cached_partition_hashes;  // as in proto::WorkerRecord, the latest first
   // It last gave up shards because its thread got too little CPU time.
   bool was_starved = false;
 

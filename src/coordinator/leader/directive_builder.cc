@@ -74,6 +74,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   directive.set_generation(job.record.generation());
   directive.set_saved_step(get_saved_step(job));
   directive.set_requested_checkpoint_step(job.record.requested_checkpoint_step());
+  directive.set_checkpoint_cost_seconds(job.checkpoint_cost_seconds);
   directive.set_pause_at_checkpoint(job.generation.move &&
                                     job.generation.move->phase == Move::Phase::kSaving);
   if (const Worker* target = find_worker(state, job.generation.partitions[partition].replica_target)) {

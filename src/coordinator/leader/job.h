@@ -142,6 +142,8 @@ struct Job {
   // No new generation starts before it.
   Instant restart_time;
   FailureSeries failures;
+  // The highest that a partition reported at the latest commit.
+  double checkpoint_cost_seconds = 0;
   // Optional moves wait until then, for longer after each one.
   Instant next_move_time;
   uint32_t recent_move_count = 0;

@@ -160,6 +160,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   reset_generation_status(state, job, workers.size());
   job.generation.start_cause = cause;
   *job.record.mutable_layout() = std::move(layout);
+  record_cached_partitions(state, job);
   job.record.set_state(proto::JobRecord::ACTIVE);
   job.record.set_is_generation_running(true);
   job.record.set_restores_caches(restores_caches);

@@ -66,20 +66,6 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
 
 }  // namespace
 
-bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
-  std::vector<std::string> kept_workers = workers;
-  const size_t vacancy_count = std::erase(kept_workers, "");
-  std::vector<std::string> spares = select_idle_workers(state, job, vacancy_count, kept_workers);
-  const bool is_complete = spares.size() == vacancy_count;
-  for (std::string& worker : workers) {
-    if (worker.empty() && !spares.empty()) {
-      worker = std::move(spares.back());
-      spares.pop_back();
-    }
-  }
-  return is_complete;
-}
-
 Move make_shrinking_move(const Job& job, const std::vector<std::string>& workers) {
   Move move;
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {

@@ -12,10 +12,6 @@
 
 namespace halograph {
 
-// Puts idle workers in the empty entries of `workers`, as far as there are any. Returns whether all are
-// filled.
-bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers);
-
 // A move to the non-empty entries of `workers`, each of which keeps its partition's shards and gains others.
 Move make_shrinking_move(const Job& job, const std::vector<std::string>& workers);
 

@@ -12,6 +12,7 @@
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/leader/worker_pool.h"
 
 namespace halograph {
 namespace {

@@ -87,8 +87,8 @@ size_t count_idle_workers(const ClusterState& state) {
 }
 
 bool try_start_job(ClusterState& state, Job& job) {
-  const std::vector<std::string> workers = select_idle_workers(state, job, get_planned_partition_count(job));
-  if (workers.size() < get_planned_partition_count(job)) {
+  std::vector<std::string> workers(get_planned_partition_count(job));
+  if (!fill_vacancies(state, job, workers)) {
     return false;
   }
   const bool is_recovery = has_job_run(job);

@@ -42,6 +42,8 @@ std::string get_manifest_key(const proto::Manifest& manifest) {
 void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
   Worker& worker = state.workers[record.info().name()];
   worker.info = record.info();
+  worker.cached_partition_hashes.assign(record.cached_partition_hashes().begin(),
+                                        record.cached_partition_hashes().end());
   worker.status = record.is_lost() ? WorkerStatus::kLost : WorkerStatus::kUnconfirmed;
   worker.status_time = state.now;
 }
@@ -139,6 +141,8 @@ MetadataWrite make_worker_write(const ClusterState& state, const std::string& na
   }
   proto::WorkerRecord record;
   *record.mutable_info() = worker->info;
+  record.mutable_cached_partition_hashes()->Assign(worker->cached_partition_hashes.begin(),
+                                                   worker->cached_partition_hashes.end());
   record.set_is_lost(worker->status == WorkerStatus::kLost);
   return {kWorkerPrefix + name, record.SerializeAsString()};
 }

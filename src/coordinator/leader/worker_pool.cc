@@ -4,11 +4,26 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
+#include "common/random.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/placement.h"
 
 namespace halograph {
 namespace {
+
+constexpr size_t kMaxCachedPartitionCount = 4;
+
+// By partition: a hash of the dataset and of the partition's shards.
+std::vector<uint64_t> compute_partition_hashes(const Job& job) {
+  const proto::PartitionMap& map = job.record.layout().partition_map();
+  std::vector<uint64_t> hashes(map.partition_count(), compute_hash(job.record.dataset_checksum()));
+  for (int shard = 0; shard < map.shard_partitions_size(); ++shard) {
+    uint64_t& hash = hashes.at(map.shard_partitions(shard));
+    hash = hash_keys(hash, shard);
+  }
+  return hashes;
+}
 
 void subtract_memory(uint64_t& free_bytes, uint64_t byte_count) {
   free_bytes -= std::min(free_bytes, byte_count);
@@ -39,16 +54,20 @@ PlacementCandidate make_candidate(const ClusterState& state, const Worker& worke
 }  // namespace
 
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
-                                             const std::vector<std::string>& kept_workers) {
+                                             const std::vector<std::string>& kept_workers,
+                                             const std::set<uint64_t>& partition_hashes) {
   std::vector<PlacementCandidate> candidates;
   for (const auto& [name, worker] : state.workers) {
     if (worker.job_id.empty() && is_worker_usable(state, worker)) {
       candidates.push_back(make_candidate(state, worker));
+      candidates.back().has_cached_shards = std::ranges::any_of(
+          worker.cached_partition_hashes, [&](uint64_t hash) { return partition_hashes.contains(hash); });
     }
   }
   if (candidates.empty() || worker_count == 0) {
     return {};
   }
+  std::ranges::stable_partition(candidates, &PlacementCandidate::has_cached_shards);
   // Neighboring partitions then share a machine.
   std::ranges::stable_sort(candidates, {}, &PlacementCandidate::machine);
   const PlacementRequest request{
@@ -60,6 +79,49 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
     subtract_memory(free_bytes[state.workers.at(name).info.host_id()], request.worker_memory_bytes);
   }
   return select_workers(request, candidates, std::move(free_bytes));
+}
+
+bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers) {
+  const std::vector<uint64_t> hashes = compute_partition_hashes(job);
+  std::vector<std::string> kept_workers = workers;
+  const size_t vacancy_count = std::erase(kept_workers, "");
+  std::set<uint64_t> vacant_hashes;
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    if (workers[partition].empty()) {
+      vacant_hashes.insert(hashes[partition]);
+    }
+  }
+  std::vector<const Worker*> spares;
+  for (const std::string& name :
+       select_idle_workers(state, job, vacancy_count, kept_workers, vacant_hashes)) {
+    spares.push_back(&state.workers.at(name));
+  }
+  const bool is_complete = spares.size() == vacancy_count;
+  for (const bool requires_cache : {true, false}) {
+    for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+      const auto spare = std::ranges::find_if(spares, [&](const Worker* worker) {
+        return !requires_cache || std::ranges::count(worker->cached_partition_hashes, hashes[partition]) > 0;
+      });
+      if (workers[partition].empty() && spare != spares.end()) {
+        workers[partition] = (*spare)->info.name();
+        spares.erase(spare);
+      }
+    }
+  }
+  return is_complete;
+}
+
+void record_cached_partitions(ClusterState& state, const Job& job) {
+  const std::vector<uint64_t> hashes = compute_partition_hashes(job);
+  for (PartitionId partition = 0; partition < hashes.size(); ++partition) {
+    const std::string& name = get_member_name(job, partition);
+    std::vector<uint64_t>& cached_hashes = state.workers.at(name).cached_partition_hashes;
+    if (std::erase(cached_hashes, hashes[partition]) == 0) {
+      state.pending.changed_workers.insert(name);
+    }
+    cached_hashes.insert(cached_hashes.begin(), hashes[partition]);
+    cached_hashes.resize(std::min(cached_hashes.size(), kMaxCachedPartitionCount));
+  }
 }
 
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,

@@ -9,9 +9,18 @@
 
 namespace halograph {
 
-// Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory.
+// Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory. Of equally
+// reliable ones, those are preferred that have one of `partition_hashes` cached.
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
-                                             const std::vector<std::string>& kept_workers = {});
+                                             const std::vector<std::string>& kept_workers,
+                                             const std::set<uint64_t>& partition_hashes = {});
+
+// Puts idle workers in the empty entries of `workers`, which is indexed by the job's partitions, as far as
+// there are any. A worker gets a partition that it has loaded before. Returns whether all are filled.
+bool fill_vacancies(const ClusterState& state, const Job& job, std::vector<std::string>& workers);
+
+// Notes that the job's members load their partitions, which their machines then cache in memory or on disk.
+void record_cached_partitions(ClusterState& state, const Job& job);
 
 // Whether the hosts of `workers` can hold `layout` beside the other jobs.
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,

@@ -15,6 +15,7 @@ struct PlacementCandidate {
   std::string instruction_set;
   // How often the worker was recently lost or replaced. Reliable workers are chosen first.
   uint32_t fault_count = 0;
+  bool has_cached_shards = false;
 };
 
 struct PlacementRequest {
