@@ -49,7 +49,9 @@ bool are_all_below(std::span<const uint32_t> values, uint32_t limit) {
 class ShardedDataset final : public Dataset {
  public:
   ShardedDataset(std::string location, const DatasetOptions& options)
-      : location_(std::move(location)), source_(open_byte_source(location_, options)) {
+      : location_(std::move(location)),
+        source_(open_byte_source(location_, options)),
+        read_block_count_(options.read_block_count) {
     manifest_ = parse_dataset_manifest(read_manifest_text(), location_);
     DatasetInfo& info = manifest_.info;
     if (!options.expected_checksum.empty() && options.expected_checksum != info.checksum) {
@@ -146,6 +148,9 @@ class ShardedDataset final : public Dataset {
   }
 
   void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {
+    if (read_block_count_ != nullptr) {
+      ++*read_block_count_;
+    }
     if (compute_hash(bytes) != hash) {
       throw_error(
           ErrorCode::kCorruption,
@@ -255,6 +260,7 @@ class ShardedDataset final : public Dataset {
 
   std::string location_;
   std::unique_ptr<ByteSource> source_;
+  std::atomic<uint64_t>* read_block_count_;
   DatasetManifest manifest_;
   std::vector<ShardEntry> table_;
   BlockFile edge_file_{kEdgesFileName};

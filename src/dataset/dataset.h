@@ -1,6 +1,7 @@
 // Read access to a prepared dataset.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -96,6 +97,8 @@ struct DatasetOptions {
   std::filesystem::path cache_directory;
   // If not empty, open_dataset throws kConflict unless DatasetInfo::checksum equals it.
   std::string expected_checksum;
+  // If not null, it counts the blocks that have been read, and must outlive the dataset.
+  std::atomic<uint64_t>* read_block_count = nullptr;
 };
 
 // `location` is a directory or an http:// or https:// URL.

@@ -10,6 +10,7 @@
 #include "exchange/schedule.h"
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
+#include "training/setup_log.h"
 
 namespace halograph {
 namespace {
@@ -211,7 +212,9 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
                                   (kBytesPerListedEdge + 4) * job.edges + exact_point_bytes +
                                   2 * get_retained_bytes(exact_point_bytes) + job.get_saved_cache_bytes() +
                                   2 * estimate_result_bytes(spec, job);
-  return kProcessBytes + 64 * job.weights + input_bytes +
+  const double setup_log_bytes =
+      std::min<double>(4 * job.boundary_slots * spec.feature_count, kMaxSetupLogBytes);
+  return kProcessBytes + 64 * job.weights + input_bytes + setup_log_bytes +
          std::max({setup_bytes, training_bytes, final_pass_bytes});
 }
 

@@ -183,7 +183,7 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   LoadedGraph graph{assignment.dataset_checksum(), config, get_partition_map(assignment),
                     assignment.partition(),
                     std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1)))};
-  LoadedShards shards = shard_loader_.load_shards(assignment, *graph.pool);
+  LoadedShards shards = shard_loader_.load_shards(assignment, graph.pool->get_thread_count());
   const Instant setup_start_time = record_phase(run, "load", start_time);
   run.throw_if_aborted();
 

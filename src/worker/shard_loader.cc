@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dataset/byte_source.h"
+
 namespace halograph {
 namespace {
 
@@ -25,13 +27,15 @@ PartitionMap get_partition_map(const proto::Assignment& assignment) {
 }
 
 ShardLoader::ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
-                         std::function<void()> notify_change)
+                         Duration read_timeout, std::function<void()> notify_change)
     : environment_(environment),
       cache_directory_(std::move(cache_directory)),
+      read_timeout_(read_timeout),
       notify_change_(std::move(notify_change)),
+      executor_(environment.runtime),
       loop_(environment.runtime, "prefetch") {}
 
-LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, ThreadPool& pool) {
+LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int thread_count) {
   {
     const std::lock_guard lock(mutex_);
     const std::shared_ptr<Prefetch> prefetch = std::exchange(prefetch_, nullptr);
@@ -39,15 +43,25 @@ LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, Threa
       return std::move(*prefetch->shards);
     }
   }
-  return read_shards(assignment, pool);
+  if (is_http_url(assignment.dataset_location())) {
+    return read_shards(assignment, thread_count);  // Each request has its own timeout.
+  }
+  executor_.throw_if_overdue();
+  const auto shards = std::make_shared<LoadedShards>();
+  executor_.run_operation(
+      "read dataset " + assignment.dataset_location(), read_timeout_,
+      [=, this] { *shards = read_shards(assignment, thread_count); }, &read_block_count_);
+  return std::move(*shards);
 }
 
-LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, ThreadPool& pool) const {
+LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, int thread_count) {
+  ThreadPool pool(thread_count);
   const PartitionMap map = get_partition_map(assignment);
   try {
     const std::unique_ptr<Dataset> dataset = environment_.open_dataset(
-        assignment.dataset_location(),
-        {.cache_directory = cache_directory_, .expected_checksum = assignment.dataset_checksum()});
+        assignment.dataset_location(), {.cache_directory = cache_directory_,
+                                        .expected_checksum = assignment.dataset_checksum(),
+                                        .read_block_count = &read_block_count_});
     const DatasetInfo& info = dataset->get_info();
     if (map.shard_partitions.size() + 1 != info.shard_offsets.size()) {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",
@@ -91,8 +105,7 @@ Instant ShardLoader::run_prefetch() {
     return kNoDeadline;
   }
   lock.unlock();
-  ThreadPool pool(1);
-  LoadedShards shards = read_shards(prefetch->assignment, pool);
+  LoadedShards shards = read_shards(prefetch->assignment, /*thread_count=*/1);
   lock.lock();
   prefetch->shards = std::move(shards);
   lock.unlock();

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/background_loop.h"
+#include "common/deadline_executor.h"
 #include "common/error.h"
 #include "worker/worker_environment.h"
 
@@ -28,10 +29,11 @@ class ShardLoader {
  public:
   // `notify_change` is called when a prefetch has finished.
   ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
-              std::function<void()> notify_change);
+              Duration read_timeout, std::function<void()> notify_change);
 
-  // Takes the prefetched shards if they are the right ones. Throws DamagedDatasetError.
-  LoadedShards load_shards(const proto::Assignment& assignment, ThreadPool& pool);
+  // Takes the prefetched shards if they are the right ones. Throws DamagedDatasetError, and kTimeout if no
+  // block could be read from a directory for `read_timeout`.
+  LoadedShards load_shards(const proto::Assignment& assignment, int thread_count);
 
   // Starts to read the shards of `upcoming`, unless that has been done. Never blocks.
   void prefetch_shards(const proto::Assignment& upcoming);
@@ -47,12 +49,15 @@ class ShardLoader {
     std::optional<LoadedShards> shards;
   };
 
-  LoadedShards read_shards(const proto::Assignment& assignment, ThreadPool& pool) const;
+  LoadedShards read_shards(const proto::Assignment& assignment, int thread_count);
   Instant run_prefetch();
 
   const WorkerEnvironment& environment_;
   std::filesystem::path cache_directory_;
+  Duration read_timeout_;
   std::function<void()> notify_change_;
+  std::atomic<uint64_t> read_block_count_ = 0;
+  DeadlineExecutor executor_;
   mutable std::mutex mutex_;
   std::shared_ptr<Prefetch> prefetch_;
   bool is_loop_started_ = false;

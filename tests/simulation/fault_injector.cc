@@ -21,13 +21,6 @@ constexpr Duration kLastingFaultTimeout = 10min;
 
 Duration get_max_brief_duration(const Scenario& scenario) { return scenario.failure_timeout * 7 / 10; }
 
-bool can_spare_a_machine(const Scenario& scenario) {
-  const int workers_per_machine =
-      (scenario.worker_count + scenario.machine_count - 1) / scenario.machine_count;
-  return scenario.machine_count >= 3 &&
-         scenario.jobs[0].worker_count + workers_per_machine <= scenario.worker_count;
-}
-
 std::string get_fault_event(const char* name) { return fmt::format("fault: {}", name); }
 
 }  // namespace
@@ -156,6 +149,15 @@ Duration FaultInjector::draw_fault_duration() {
                                   : random_.draw_duration(timeout / 2, 8 * timeout);
 }
 
+bool FaultInjector::can_finish_without_faulty_machines() const {
+  const int workers_per_machine =
+      (scenario_.worker_count + scenario_.machine_count - 1) / scenario_.machine_count;
+  const JobScenario& job = scenario_.jobs[0];
+  return scenario_.machine_count - faulty_machine_count_ >= 2 &&
+         (job.worker_count + faulty_machine_count_ * workers_per_machine <= scenario_.worker_count ||
+          (job.config.rebalance && workload_.have_all_jobs_started()));
+}
+
 void FaultInjector::undo_later(std::function<void()> undo) {
   ++pending_undo_count_;
   const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_,
@@ -175,7 +177,7 @@ void FaultInjector::undo_later(std::function<void()> undo) {
 void FaultInjector::end_lasting_fault_if_checked(Instant start_time, const std::function<void()>& undo) {
   scheduler_.schedule_action(10 * scenario_.failure_timeout, nullptr, [=, this] {
     if (workload_.have_all_jobs_succeeded() ||
-        (!can_spare_a_machine(scenario_) && workload_.is_any_job_stalled())) {
+        (!can_finish_without_faulty_machines() && workload_.is_any_job_stalled())) {
       record_event(workload_.have_all_jobs_succeeded() ? "success despite a lasting fault"
                                                        : "stall during a lasting fault");
       undo();

@@ -45,12 +45,17 @@ class FaultInjector {
   // Runs `undo` after a time that may be far below or above the failure timeout.
   void undo_later(std::function<void()> undo);
   Duration draw_fault_duration();
+  // Whether the job would finish if the machines with the lasting fault were dead.
+  bool can_finish_without_faulty_machines() const;
   void end_lasting_fault_if_checked(Instant start_time, const std::function<void()>& undo);
 
   Nodes get_machine_nodes(const std::string& machine);
   Nodes get_other_nodes(const Nodes& nodes);
   Node& draw_coordinator();
   void stop_temporarily(const Nodes& nodes, bool loses_power);
+  void restart_worker(Node& worker);
+  void impair_dataset_temporarily(Node& worker, int Node::* fault_count);
+  void crash_repeatedly(Node& worker, Duration uptime, const std::shared_ptr<bool>& is_repaired);
   bool pause_temporarily(Node& node);
   void cut_temporarily(const Nodes& sources, const Nodes& destinations, bool is_two_way);
   bool permit_loss_of_directories(const Nodes& workers);
@@ -77,6 +82,11 @@ class FaultInjector {
   bool damage_replica(Node& worker);
   bool damage_all_cache_replicas(Node& worker);
   bool fill_disk(Node& worker);
+  bool fill_several_disks(Node& worker);
+  bool block_disk(Node& worker);
+  bool damage_dataset_copy(Node& worker);
+  bool block_dataset_reads(Node& worker);
+  bool flap_worker(Node& worker);
   bool fail_syncs(Node& worker);
   bool slow_down_disk(Node& worker);
   bool interrupt_store(Node& worker);
@@ -104,6 +114,9 @@ class FaultInjector {
   int step_count_ = 0;
   Duration total_fault_time_{};
   bool has_destroyed_machine_ = false;
+  std::string damaged_dataset_machine_;
+  // How many machines the lasting fault makes useless.
+  int faulty_machine_count_ = 1;
   std::map<std::string, MemoryFileSystem> backups_;  // by worker
 };
 

@@ -7,6 +7,8 @@
 namespace halograph::simulation {
 namespace {
 
+constexpr Duration kRestartDelay = 300ms;
+
 std::vector<Node*> select_workers(std::vector<Node*> nodes) {
   std::erase_if(nodes, [](const Node* node) { return node->is_coordinator; });
   return nodes;
@@ -49,6 +51,11 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"loss of a cache piece", &FaultInjector::damage_all_cache_replicas, 3},
       {"full disk", &FaultInjector::fill_disk, 2, {kBrief, kLasting}},
       {"failed syncs", &FaultInjector::fail_syncs, 2, {kBrief, kLasting}},
+      {"full disks of two machines", &FaultInjector::fill_several_disks, 1, {kBrief, kLasting}},
+      {"blocked disk", &FaultInjector::block_disk, 3, {kBrief, kLasting}},
+      {"damaged copy of the dataset", &FaultInjector::damage_dataset_copy, 2, {kLasting}},
+      {"blocked reads of the dataset", &FaultInjector::block_dataset_reads, 1, {kLasting}},
+      {"flapping worker", &FaultInjector::flap_worker, 2, {kLasting}},
       {"slow disk", &FaultInjector::slow_down_disk, 2},
       {"store outage", &FaultInjector::interrupt_store, 1, {kBrief, kControlPlane}},
       {"ambiguous commit", &FaultInjector::make_commit_ambiguous, 3, {kControlPlane}},
@@ -91,6 +98,33 @@ void FaultInjector::stop_temporarily(const Nodes& nodes, bool loses_power) {
       }
     });
   }
+}
+
+void FaultInjector::restart_worker(Node& worker) {
+  cluster_.stop_node(worker, /*loses_power=*/false);
+  scheduler_.schedule_action(kRestartDelay, nullptr,
+                             [this, &worker] { cluster_.release_node(worker, /*has_lost_power=*/false); });
+}
+
+void FaultInjector::crash_repeatedly(Node& worker, Duration uptime,
+                                     const std::shared_ptr<bool>& is_repaired) {
+  if (!*is_repaired) {
+    restart_worker(worker);
+    scheduler_.schedule_action(kRestartDelay + uptime, nullptr,
+                               [=, this, &worker] { crash_repeatedly(worker, uptime, is_repaired); });
+  }
+}
+
+// It affects the whole machine. The restart makes `worker` read its shards again.
+void FaultInjector::impair_dataset_temporarily(Node& worker, int Node::* fault_count) {
+  const auto add_faults = [fault_count, nodes = get_machine_nodes(worker.machine)](int count) {
+    for (Node* node : nodes) {
+      node->*fault_count += count;
+    }
+  };
+  add_faults(1);
+  restart_worker(worker);
+  undo_later([add_faults] { add_faults(-1); });
 }
 
 bool FaultInjector::pause_temporarily(Node& node) {
@@ -316,6 +350,41 @@ bool FaultInjector::fill_disk(Node& worker) {
   files.set_capacity(
       random_.draw_chance(0.5) ? 0 : files.get_used_byte_count() + random_.draw_integer(0, 20'000));
   undo_later([&files] { files.set_capacity(UINT64_MAX); });
+  return true;
+}
+
+bool FaultInjector::fill_several_disks(Node& worker) {
+  faulty_machine_count_ = 2;
+  return fill_disk(worker) &&
+         fill_disk(*random_.draw_element(select_workers(get_other_nodes(get_machine_nodes(worker.machine)))));
+}
+
+bool FaultInjector::block_disk(Node& worker) {
+  const int read_count = random_.draw_integer(0, 1);
+  worker.disk.add_blockages(1, read_count);
+  undo_later([&worker, read_count] { worker.disk.add_blockages(-1, -read_count); });
+  return true;
+}
+
+// Only one machine per seed, because damage on several shows that the dataset itself is damaged.
+bool FaultInjector::damage_dataset_copy(Node& worker) {
+  if (!damaged_dataset_machine_.empty() && damaged_dataset_machine_ != worker.machine) {
+    return false;
+  }
+  damaged_dataset_machine_ = worker.machine;
+  impair_dataset_temporarily(worker, &Node::dataset_damage_count);
+  return true;
+}
+
+bool FaultInjector::block_dataset_reads(Node& worker) {
+  impair_dataset_temporarily(worker, &Node::dataset_blockage_count);
+  return true;
+}
+
+bool FaultInjector::flap_worker(Node& worker) {
+  const auto is_repaired = std::make_shared<bool>(false);
+  crash_repeatedly(worker, random_.draw_duration(500ms, 3 * scenario_.failure_timeout), is_repaired);
+  undo_later([is_repaired] { *is_repaired = true; });
   return true;
 }
 

@@ -200,9 +200,15 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
     }
     return mesh;
   };
-  environment.open_dataset = [open_dataset = environment.open_dataset](const std::string& location,
-                                                                       const DatasetOptions& options) {
+  environment.open_dataset = [&node, open_dataset = environment.open_dataset](const std::string& location,
+                                                                              const DatasetOptions& options) {
     record_event("shard read");
+    while (node.dataset_blockage_count > 0) {
+      node.process->sleep_for(100ms);
+    }
+    if (node.dataset_damage_count > 0) {
+      throw_error(ErrorCode::kCorruption, "the copy of the dataset on {} fails its checksum", node.machine);
+    }
     return open_dataset(location, options);
   };
   environment.make_trainer = [observers, &node, job_id](const TrainerOptions& options,

@@ -31,7 +31,7 @@ enum class FaultMix : uint8_t {
   kBrief,
   // Faults of coordinators and of the store only. They cause no recovery and delay no step.
   kControlPlane,
-  // One fault that does not end. The job finishes on spares or, without enough, is stalled with a reason.
+  // One fault that does not end. The job finishes on spares or on fewer workers. If it cannot, it says why.
   kLasting,
 };
 

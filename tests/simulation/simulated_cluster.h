@@ -33,6 +33,9 @@ struct Node {
   // Of a worker.
   SimulatedDisk disk;
   double slowdown = 1;
+  // Of the worker's copy of the dataset.
+  int dataset_damage_count = 0;
+  int dataset_blockage_count = 0;
   bool is_shutdown_requested = false;
 };
 

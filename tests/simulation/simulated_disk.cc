@@ -55,7 +55,10 @@ std::vector<StoredPiece> SimulatedDisk::list_durable_pieces(std::string_view nam
   return pieces;
 }
 
-void SimulatedDisk::wait_for_disk(Duration max_time) {
+void SimulatedDisk::wait_for_disk(Duration max_time, bool is_read) {
+  while ((is_read ? read_blockage_count_ : write_blockage_count_) > 0) {
+    process_->sleep_for(100ms);
+  }
   process_->sleep_for(process_->get_scheduler().get_random().draw_duration(max_time / 20, max_time));
 }
 
@@ -65,7 +68,7 @@ std::unique_ptr<WritableFile> SimulatedDisk::create_file(const fs::path& path) {
 }
 
 Bytes SimulatedDisk::read_range(const fs::path& path, uint64_t offset, uint64_t byte_count) {
-  wait_for_disk();
+  wait_for_disk(500us, /*is_read=*/true);
   return files_.read_range(path, offset, byte_count);
 }
 

@@ -17,6 +17,11 @@ class SimulatedDisk final : public FileSystem {
   // The process whose threads wait for the disk.
   void set_process(Process& process) { process_ = &process; }
   void set_max_sync_time(Duration time) { max_sync_time_ = time; }
+  // While a count is positive, writes or reads do not return.
+  void add_blockages(int write_count, int read_count) {
+    write_blockage_count_ += write_count;
+    read_blockage_count_ += read_count;
+  }
   // A defect that the checkers must notice: a file's sync reports success and does nothing.
   void ignore_file_syncs() { ignores_file_syncs_ = true; }
 
@@ -41,11 +46,13 @@ class SimulatedDisk final : public FileSystem {
  private:
   class DelayedFile;
 
-  void wait_for_disk(Duration max_time = 500us);
+  void wait_for_disk(Duration max_time = 500us, bool is_read = false);
 
   MemoryFileSystem files_;
   Process* process_ = nullptr;
   Duration max_sync_time_ = 5ms;
+  int write_blockage_count_ = 0;
+  int read_blockage_count_ = 0;
   bool ignores_file_syncs_ = false;
 };
 

@@ -183,6 +183,11 @@ bool Workload::has_recovered_from_rollback() const {
   return std::ranges::none_of(jobs_, &Job::is_unseen_since_rollback);
 }
 
+bool Workload::have_all_jobs_started() const {
+  return std::ranges::all_of(
+      jobs_, [](const Job& job) { return job.progress_checker.get_reported().generation > 0; });
+}
+
 bool Workload::have_all_jobs_saved() const {
   return std::ranges::all_of(
       jobs_, [](const Job& job) { return job.progress_checker.get_reported().saved_step >= 0; });

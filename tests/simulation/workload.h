@@ -30,6 +30,7 @@ class Workload {
   bool has_recovered_from_rollback() const;
 
   bool is_any_job_stalled() const;
+  bool have_all_jobs_started() const;
   bool have_all_jobs_saved() const;
   bool have_all_jobs_succeeded() const;
   // Whether, since `time`, every job was seen to have succeeded with all its pieces on two machines.

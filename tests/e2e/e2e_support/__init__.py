@@ -5,7 +5,7 @@ from .cluster import TERMINAL_STATES, LocalCluster
 from .endless_jobs import EndlessJob
 from .graphs import Graph, make_community_graph, make_high_cut_graph, prepare_graph
 from .http_client import HttpResponse, send_request
-from .processes import find_processes_using, is_process_running, wait_until
+from .processes import find_processes_using, freeze_file_system, is_process_running, wait_until
 from .run_directory import RunDirectory, train_graph
 
 __all__ = [
@@ -19,6 +19,7 @@ __all__ = [
     "LocalCluster",
     "RunDirectory",
     "find_processes_using",
+    "freeze_file_system",
     "is_process_running",
     "make_community_graph",
     "make_high_cut_graph",

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -40,3 +40,18 @@ def find_processes_using(directory: Path) -> list[int]:
             if os.fsencode(f"{directory}/") in (path / "cmdline").read_bytes():
                 pids.append(int(path.name))
     return pids
+
+
+@contextlib.contextmanager
+def freeze_file_system(mount_point: Path) -> Iterator[None]:
+    """Blocks all writes. A separate process thaws the file system, also if this one is killed."""
+    assert mount_point.is_mount(), f"{mount_point} is not a mount point"
+    script = 'fsfreeze --freeze "$0" && echo frozen && { cat; fsfreeze --unfreeze "$0"; }'
+    with subprocess.Popen(
+        ["sh", "-c", script, mount_point],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        start_new_session=True,
+    ) as process:
+        assert process.stdout and process.stdout.readline(), f"cannot freeze {mount_point}"
+        yield

@@ -22,6 +22,7 @@ COORDINATOR_MACHINES = MACHINES[:3]
 FIRST_WORKER_PORT = 7500
 FAILURE_TIMEOUT = 3
 DISK_SIZE = "1g"
+FREEZABLE_WORKER_INDEX = 1
 
 
 @dataclass
@@ -31,6 +32,7 @@ class Node:
     directory: Path
     command: list[str]
     process: subprocess.Popen[bytes] | None = None
+    is_freezable: bool = False
 
     def get_pids(self) -> list[int]:
         """The node's own, then that of a coordinator's etcd member. Empty while the node is stopped."""
@@ -105,8 +107,22 @@ class Cluster:
         node = self._make_node("worker", index, machine)
         node.command += ["--listen", f"{self._addresses[machine]}:{FIRST_WORKER_PORT + index}"]
         node.command += ["--shutdown-timeout", str(FAILURE_TIMEOUT)]
-        self._mount_disk(node.directory.parent)
+        node.is_freezable = index == FREEZABLE_WORKER_INDEX and self._mount_disk_image(node.directory.parent)
+        if not node.is_freezable:
+            self._mount_disk(node.directory.parent)
         return node
+
+    def _mount_disk_image(self, disk: Path) -> bool:
+        """A tmpfs cannot be frozen. Returns False without namespaces or loop devices."""
+        if not self.network:
+            return False
+        image = disk.with_suffix(".img")
+        subprocess.run(["mkfs.ext4", "-q", image, DISK_SIZE], check=True, capture_output=True)
+        is_mounted = subprocess.run(["mount", "-o", "loop,nobarrier", image, disk]).returncode == 0
+        image.unlink()
+        if is_mounted:
+            self._stack.callback(lambda: subprocess.run(["umount", disk], check=True))
+        return is_mounted
 
     def _mount_disk(self, disk: Path) -> None:
         if self.network:

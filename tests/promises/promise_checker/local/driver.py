@@ -47,7 +47,7 @@ class FaultDriver:
     def _run_round(self, name: str) -> None:
         candidates = [other for other in self._names if FAULTS[other].can_overlap]
         has_second_fault = candidates and self._random.random() < self._overlap_probability
-        is_nested = self._random.random() < 0.5
+        is_nested = self._random.random() < 0.5 and not FAULTS[name].lasts_until_recovery
         time.sleep(self._random.uniform(0, 1))
         with self._inject_fault(name):
             if has_second_fault and is_nested:
@@ -73,6 +73,8 @@ class FaultDriver:
             time.sleep(delay)
             yield
             time.sleep(duration - delay)
+            if fault.lasts_until_recovery:
+                self._wait_for_saved_steps()
         self._cluster.writer.write_record(
             "fault",
             kind=name,
@@ -83,8 +85,11 @@ class FaultDriver:
         )
 
     def _wait_for_recovery(self) -> None:
-        """The second new saved step began after the fault, so no replica of it is lost yet."""
         self._cluster.start_nodes(self._cluster.nodes)
+        self._wait_for_saved_steps()
+
+    def _wait_for_saved_steps(self) -> None:
+        """The second new saved step began after the fault, so no replica of it is lost yet."""
         expected_counts = [(recorder, recorder.save_count + 2) for recorder in self._recorders]
         wait_until(
             lambda: all(recorder.save_count >= count for recorder, count in expected_counts),

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from e2e_support import wait_until
+from e2e_support import freeze_file_system, wait_until
 
 from ..recorder import start_thread
 from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, MACHINES, Cluster, Node, send_signal
@@ -31,8 +31,11 @@ ANY = (0.0, FAILURE_TIMEOUT * 2.0)
 class Targets:
     """Draws the nodes that a fault hits. Those on `protected_machines` are never stopped."""
 
-    def __init__(self, cluster: Cluster, generator: random.Random, protected_machines: list[str]) -> None:
+    def __init__(
+        self, cluster: Cluster, dataset: Path, generator: random.Random, protected_machines: list[str]
+    ) -> None:
         self.cluster = cluster
+        self.dataset = dataset
         self.random = generator
         self._protected_machines = protected_machines
         # Only one coordinator's directory may be lost at a time, and the API does not say when it is rebuilt.
@@ -188,9 +191,68 @@ def fill_disk(disk: Path, writers: list[Node]) -> Injection:
     assert resize_disk(DISK_SIZE)
 
 
-def fill_worker_disk(targets: Targets) -> Injection:
-    node = targets.draw_worker()
-    return fill_disk(node.directory.parent, [node])
+def fill_worker_disks(targets: Targets, disk_count: int) -> Injection:
+    nodes = targets.random.sample(
+        [node for node in targets.cluster.workers if not node.is_freezable], disk_count
+    )
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(contextlib.contextmanager(fill_disk)(node.directory.parent, [node]))
+        yield nodes
+
+
+def freeze_disk(targets: Targets) -> Injection:
+    nodes = [node for node in targets.cluster.workers if node.is_freezable]
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(freeze_file_system(node.directory.parent))
+        yield nodes
+
+
+def flap_worker(targets: Targets) -> Injection:
+    """The worker is killed and restarted twice per failure timeout."""
+    nodes = targets.exclude_protected([targets.draw_worker()])
+    stop_request = threading.Event()
+
+    def restart_repeatedly() -> None:
+        targets.cluster.stop_nodes(nodes)
+        while not stop_request.is_set():
+            targets.cluster.start_nodes(nodes)
+            stop_request.wait(FAILURE_TIMEOUT / 2)
+            targets.cluster.stop_nodes(nodes)
+
+    thread = start_thread(restart_repeatedly)
+    try:
+        yield nodes
+    finally:
+        stop_request.set()
+        thread.join()
+    targets.cluster.start_nodes(nodes)
+
+
+def damage_dataset_copy(targets: Targets) -> Injection:
+    """One worker restarts in a mount namespace in which the dataset's nodes.bin is empty."""
+    node = targets.random.choice(targets.exclude_protected(targets.cluster.workers))
+    intact_command = node.command
+    script = 'mount --bind /dev/null "$0" && exec "$@"'
+    for _ in stop_nodes(targets, [node]):
+        node.command = [
+            "unshare",
+            "--mount",
+            "sh",
+            "-c",
+            script,
+            str(targets.dataset / "nodes.bin"),
+            *intact_command,
+        ]
+    # A spare has taken its partition, so the loss of another worker makes it load one.
+    time.sleep(FAILURE_TIMEOUT / 2)
+    other_node = targets.draw_worker()
+    for _ in stop_nodes(targets, [other_node]):
+        pass
+    yield [node, other_node]
+    for _ in stop_nodes(targets, [node]):
+        node.command = intact_command
 
 
 def fill_archive(targets: Targets) -> Injection:
@@ -272,6 +334,8 @@ class Fault:
     can_overlap: bool = False
     # Whether it may take both replicas of a cache away, which ends the comparison of digests.
     may_lose_cache: bool = False
+    # Whether it also lasts until every job has saved new steps, as they would if the machine were dead.
+    lasts_until_recovery: bool = False
 
 
 FAULTS = {
@@ -318,7 +382,7 @@ FAULTS = {
     "truncate_pieces": Fault(lambda t: damage_pieces(t, os.ftruncate), SHORT, damages_disk=True),
     "flip_bits": Fault(lambda t: damage_pieces(t, flip_bit), SHORT, damages_disk=True),
     "lose_cache": Fault(lose_cache, SHORT, damages_disk=True, may_lose_cache=True),
-    "fill_disk": Fault(fill_worker_disk, needs_namespaces=True),
+    "fill_disk": Fault(lambda t: fill_worker_disks(t, 1), needs_namespaces=True),
     "isolate_machine": Fault(
         lambda t: isolate_machines(t, [t.random.choice(MACHINES)]), needs_namespaces=True, can_overlap=True
     ),
@@ -348,6 +412,15 @@ FAULTS = {
     "empty_all_coordinators": Fault(lambda t: replace_directories(t, t.cluster.coordinators, False), SHORT),
     "block_leader_http_port": Fault(lambda t: block_leader_ports(t, HTTP_PORT), LONG, needs_namespaces=True),
     "empty_store_with_empty_workers": Fault(empty_store_with_empty_workers, LONG, damages_disk=True),
+    "fill_two_disks": Fault(lambda t: fill_worker_disks(t, 2), LONG, needs_namespaces=True),
+    "keep_disk_full": Fault(
+        lambda t: fill_worker_disks(t, 1), SHORT, needs_namespaces=True, lasts_until_recovery=True
+    ),
+    "freeze_disk": Fault(freeze_disk, SHORT, needs_namespaces=True, lasts_until_recovery=True),
+    "flap_worker": Fault(flap_worker, LONG, lasts_until_recovery=True),
+    "damage_dataset_copy": Fault(
+        damage_dataset_copy, SHORT, needs_namespaces=True, lasts_until_recovery=True
+    ),
 }
 # These lose jobs that have no saved step, so they suit only a single long job.
 STORE_LOSS_FAULTS = ("roll_back_all_coordinators", "empty_all_coordinators", "empty_store_with_empty_workers")

@@ -44,7 +44,7 @@ def run_faults(
                 thread.join()
         stop_request = threading.Event()
         threads = [start_thread(recorder.repeat_job, stop_request) for recorder in recorders]
-        targets = Targets(cluster, random.Random(seed), protected_machines=[])
+        targets = Targets(cluster, dataset, random.Random(seed), protected_machines=[])
         FaultDriver(targets, recorders, names or REPEATED_JOB_FAULTS, overlap_probability=0.4).inject_faults(
             duration
         )
@@ -75,7 +75,7 @@ def run_soak(directory: Path, seed: int, duration: float, names: list[str], has_
         reference_thread = start_thread(reference.record_job, "undisturbed")
         thread = start_thread(recorder.record_job, "disturbed")
         start_thread(record_resources, cluster, recorder, recorder.cancel_request)
-        targets = Targets(cluster, random.Random(seed), protected_machines)
+        targets = Targets(cluster, dataset, random.Random(seed), protected_machines)
         FaultDriver(targets, [recorder], names, overlap_probability=0).inject_faults(duration)
         recorder.cancel_request.set()
         thread.join()
