@@ -129,7 +129,7 @@ bool StepLoop::is_checkpoint_due(const RunControls& controls) const {
   const Step interval = context_.checkpoint_interval;
   const bool is_periodic_due =
       interval > 0 ? next_step / interval > covered_step / interval
-                   : context_.runtime.get_time() - context_.last_snapshot_time >= context_.checkpoint_period;
+                   : context_.runtime.get_time() - context_.last_snapshot_time >= controls.checkpoint_period;
   const Step requested_step = controls.requested_checkpoint_step;
   const bool is_requested = controls.saved_step < requested_step &&
                             snapshot_step_.value_or(0) < requested_step && next_step >= requested_step;

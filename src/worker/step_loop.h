@@ -22,9 +22,8 @@ struct StepLoopContext {
   PeerMesh& mesh;
   CheckpointWriter& checkpoint_writer;
   int thread_count;
-  // In steps. With 0, checkpoint_period applies.
+  // In steps. With 0, RunControls::checkpoint_period applies.
   Step checkpoint_interval;
-  Duration checkpoint_period;
   int64_t history_piece_record_count;
   // It spans generations, so that frequent recoveries cannot postpone every checkpoint.
   Instant& last_snapshot_time;

@@ -87,6 +87,19 @@ TEST_F(WorkerControlTest, TakesCheckpointsByTimeWithoutAnInterval) {
   EXPECT_FALSE(wait_for_manifest(wait_for_receipt_after(first_step)).is_final());
 }
 
+TEST_F(WorkerControlTest, CostlyCheckpointsLengthenThePeriod) {
+  config_.steps = kUnreachableStepCount;
+  options_.checkpoint_period = 1ms;
+  start_workers();
+  start_generation();
+  const Step first_step = wait_for_manifest(wait_for_receipt_after(0)).step();
+  EXPECT_GT(get_heartbeat(0).run().checkpoint_cost_seconds(), 0);
+  update_directives([](proto::Directive& directive) { directive.set_checkpoint_cost_seconds(100); });
+  commit_step(first_step);
+  ASSERT_TRUE(wait_for_step(get_heartbeat(0).run().step() + 300));
+  EXPECT_EQ(get_heartbeat(0).run().begun_checkpoint_step(), first_step);
+}
+
 TEST_F(WorkerControlTest, ReportsAFullDiskKeepsSteppingAndRetries) {
   config_.steps = kUnreachableStepCount;
   config_.checkpoint_interval = 10;

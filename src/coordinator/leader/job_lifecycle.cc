@@ -8,6 +8,7 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
 
 namespace halograph {
