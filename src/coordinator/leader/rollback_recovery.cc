@@ -113,6 +113,25 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
                   manifest.step()));
 }
 
+// One rollback may lose a job that has saved nothing, and a second one may bring it back after its submission
+// was repeated.
+void cancel_repeated_submissions(ClusterState& state) {
+  std::map<std::pair<std::string, std::string>, std::string> saved_job_ids;
+  for (const auto& [job_id, job] : state.jobs) {
+    if (job.manifest && !job.record.idempotency_key().empty()) {
+      saved_job_ids[{job.record.owner(), job.record.idempotency_key()}] = job_id;
+    }
+  }
+  for (auto& [job_id, job] : state.jobs) {
+    const auto saved_job_id = saved_job_ids.find({job.record.owner(), job.record.idempotency_key()});
+    if (!job.manifest && saved_job_id != saved_job_ids.end()) {
+      job.record.clear_idempotency_key();
+      finish_job(state, job, proto::JobRecord::CANCELLED,
+                 fmt::format("job {} has the same Idempotency-Key", saved_job_id->second));
+    }
+  }
+}
+
 }  // namespace
 
 void compare_term_with_store(ClusterState& state, const Worker& worker) {
@@ -243,6 +262,9 @@ void update_rollback_guard(ClusterState& state) {
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
                convert_to_seconds(state.now - state.guard.start_time));
   state.guard.is_active = false;
+  if (state.guard.trust == StoreTrust::kRolledBack) {
+    cancel_repeated_submissions(state);
+  }
   state.record.set_verified_term(state.guard.store_term);
   state.pending.is_cluster_record_changed = true;
   state.guard.unlisted_machines.clear();
