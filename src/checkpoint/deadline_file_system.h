@@ -21,6 +21,11 @@ class DeadlineFileSystem final : public FileSystem {
   DeadlineFileSystem(FileSystem& base, Runtime& runtime, Duration timeout,
                      FailureHandler handle_failure = nullptr);
 
+  void set_timeouts_enabled(bool is_enabled) {
+    executor_.set_timeouts_enabled(is_enabled);
+    read_executor_.set_timeouts_enabled(is_enabled);
+  }
+
   std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) override;
   Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;
   void evict_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;

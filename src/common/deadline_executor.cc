@@ -47,6 +47,10 @@ DeadlineExecutor::~DeadlineExecutor() {
 void DeadlineExecutor::run_operation(std::string_view description, Duration timeout,
                                      std::function<void()> operation,
                                      const std::atomic<uint64_t>* progress_count) {
+  if (!are_timeouts_enabled_) {
+    operation();
+    return;
+  }
   std::unique_lock lock(mutex_);
   Helper& helper = start_operation(lock, std::move(operation));
   uint64_t seen_progress_count = 0;

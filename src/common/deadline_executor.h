@@ -24,6 +24,9 @@ class DeadlineExecutor {
   void run_operation(std::string_view description, Duration timeout, std::function<void()> operation,
                      const std::atomic<uint64_t>* progress_count = nullptr);
 
+  // While timeouts are off, an operation runs on the calling thread.
+  void set_timeouts_enabled(bool is_enabled) { are_timeouts_enabled_ = is_enabled; }
+
   // Throws kTimeout while an operation is overdue. Callers use it to bound the number of blocked threads.
   void throw_if_overdue() const;
 
@@ -34,6 +37,7 @@ class DeadlineExecutor {
   void run_helper(Helper& helper);
 
   Runtime& runtime_;
+  std::atomic<bool> are_timeouts_enabled_ = true;
   mutable std::mutex mutex_;
   bool is_stopping_ = false;
   std::vector<Helper*> idle_helpers_;

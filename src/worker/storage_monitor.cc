@@ -21,6 +21,7 @@ StorageMonitor::StorageMonitor(FileSystem& base, Runtime& runtime, std::filesyst
       notify_change_(std::move(notify_change)),
       file_system_(base, runtime, failure_timeout, std::bind_front(&StorageMonitor::record_failure, this)),
       loop_(runtime, "storage-probe") {
+  file_system_.set_timeouts_enabled(false);
   loop_.start_loop([this] { return probe_storage(); });
 }
 

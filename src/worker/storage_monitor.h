@@ -17,6 +17,10 @@ class StorageMonitor {
   // All access to the directory goes through it.
   FileSystem& get_file_system() { return file_system_; }
 
+  // Until this call, operations have no timeout: a worker that cannot list its files does not join the
+  // cluster.
+  void enable_timeouts() { file_system_.set_timeouts_enabled(true); }
+
   // Sets storage_error and has_storage_failed. Never blocks.
   void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 

@@ -66,6 +66,7 @@ class Worker::Implementation {
                 checkpoint_writer_, shard_loader_, make_notifier()),
         link_(environment_.network, runtime_, options_.coordinator_addresses, options_.failure_timeout,
               [this] { loop_.wake_loop(); }) {
+    storage_.enable_timeouts();
     loop_.start_loop([this] { return run_control_iteration(); });
   }
 

@@ -185,7 +185,7 @@ TEST_F(WorkerRecoveryTest, UsesShardsThatItReadAheadOfAMove) {
   dataset_open_count_ = 0;
   start_generation(manifest);
   expect_reference_result();
-  EXPECT_EQ(dataset_open_count_, kMemberCount - 1);
+  EXPECT_EQ(dataset_open_count_, 0);
 }
 
 }  // namespace
