@@ -36,6 +36,8 @@ struct OptimizerTraits {
   bool overshoots_initially = false;
   // Whether the loss fluctuates from step to step without any harm, even without dropout.
   bool has_noisy_loss = false;
+  // Off for a rule whose steps alternate in sign, which the compensation would amplify; see weight_update.h.
+  bool needs_delay_compensation = true;
 };
 
 class Optimizer {

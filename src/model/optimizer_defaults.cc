@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/optimizer.h"
+#include "model/whitening/preconditioner.h"
 
 namespace halograph {
 namespace {
@@ -15,9 +16,8 @@ JobConfig get_optimizer_defaults(const ModelSpec& spec) {
   }
   if (is_whitened(spec.config)) {
     defaults.steps = 200;
-    defaults.learning_rate = 0.14;
-    defaults.weight_decay =
-        std::min(0.2, 1500 / static_cast<double>(std::max<uint64_t>(spec.train_count, 1)));
+    defaults.learning_rate = 0.2;
+    defaults.weight_decay = std::min(0.25, divide_by_train_count(4000, spec));
     defaults.evaluation_interval = 4;
     // A job whose steps the user gave runs all of them.
     defaults.early_stopping_evaluations =

@@ -16,7 +16,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       parameters_(parameters),
       has_stale_rows_(has_stale_rows),
       is_enabled_(spec.config.guard && spec.config.staleness > 0),
-      corrects_drift_(spec.config.correction),
+      corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       signals_(spec, traits, parameters) {}
 

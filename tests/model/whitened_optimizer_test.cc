@@ -169,11 +169,11 @@ TEST(WhitenedOptimizerTest, RegressionDoesNotDependOnTheUnitsOfTargets) {
   const TestGraphOptions options{.task = Task::kRegression};
   ModelSpec spec = make_whitened_spec({.hidden = 16, .weight_decay = 0.2}, options);
   TestGraph graph = make_test_graph(options);
-  const double expected_loss = Training(spec, graph).run_steps(10);
+  const double expected_loss = Training(spec, graph).run_steps(5);
   for (float& target : graph.targets.values) {
     target = 20'000 + 1000 * target;
   }
-  EXPECT_NEAR(Training(spec, graph).run_steps(10) / 1e6, expected_loss, 0.01 * expected_loss);
+  EXPECT_NEAR(Training(spec, graph).run_steps(5) / 1e6, expected_loss, 0.002 * expected_loss);
 }
 
 TEST(WhitenedOptimizerTest, TrainsOnFeaturesOfAnyScaleWithConstantAndRepeatedColumns) {

@@ -14,12 +14,14 @@ constexpr double kMinRelativeVariance = 1e-4;
 // much.
 constexpr double kVarianceFloor = 0.02;
 // The terms of compute_damping. The last three are in training nodes.
-constexpr double kMinDamping = 0.03;
+constexpr double kMinDamping = 0.1;
 constexpr double kNodesPerMap = 2000;
 constexpr double kNodesPerInput = 20;
 constexpr double kNodesPerCorrelation = 100;
 // The root mean square of a map's initial outputs above which the map is shrunk, to 1.
 constexpr double kMaxInitialOutput = 2;
+// A regression starts close to predicting the mean target.
+constexpr double kInitialPredictionScale = 0.1;
 
 // The means and covariances of a block's inputs.
 class BlockMoments {
@@ -76,7 +78,7 @@ double compute_damping(const ModelSpec& spec, const AffineMap& map, const DenseM
   const auto block_count = static_cast<double>(map.blocks.size());
   const double node_count = kNodesPerMap + kNodesPerInput * map.get_input_count() +
                             kNodesPerCorrelation * block_count * block_count * squared_sum;
-  return kMinDamping + node_count / static_cast<double>(std::max<uint64_t>(spec.train_count, 1));
+  return kMinDamping + divide_by_train_count(node_count, spec);
 }
 
 void refresh_block(const ModelSpec& spec, const AffineMap& map, const InputBlock& block,
@@ -196,7 +198,8 @@ bool calibrate_initial_weights(const ModelSpec& spec, const WhiteningLayout& lay
     const double magnitude = input_scale * std::sqrt(mean_square);
     const bool is_too_large = magnitude > kMaxInitialOutput;
     has_changed |= is_too_large;
-    const double factor = (predicts_targets ? target_moments.back() : 1) / (is_too_large ? magnitude : 1);
+    const double factor = (predicts_targets ? kInitialPredictionScale * target_moments.back() : 1) /
+                          (is_too_large ? magnitude : 1);
     const double output_scale = input_scale * factor;
     scale_map(map, factor, output_scale, weights);
     for (size_t output = 0; predicts_targets && output < outputs.means.size(); ++output) {

@@ -1,12 +1,17 @@
 // What the whitened optimizer derives from the reduced statistics.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "common/parallel.h"
 #include "model/whitening/layout.h"
 
 namespace halograph {
+
+inline double divide_by_train_count(double node_count, const ModelSpec& spec) {
+  return node_count / static_cast<double>(std::max<uint64_t>(spec.train_count, 1));
+}
 
 // Rewrites the parts of `preconditioner` for which `statistics` have at least one sample.
 void refresh_preconditioner(const ModelSpec& spec, const WhiteningLayout& layout,

@@ -15,19 +15,23 @@ namespace {
 constexpr double kMomentumDecay = 0.7;
 constexpr double kAveragingRate = 0.3;
 // From this step on, the learning rate falls with the inverse square root of the step.
-constexpr double kRateDecayStep = 40;
+constexpr double kRateDecayStep = 16;
 constexpr int kNewtonSchulzIterationCount = 2;
-// The first map takes longer steps from smaller initial weights. It then learns features before the later
-// maps have fitted the labels to its random initial outputs.
-constexpr double kFeatureRateFactor = 2.5;
+// The first map starts from smaller weights and takes longer steps, the more so the fewer labels there are.
+// It then learns features before the later maps have fitted the labels to its random initial outputs.
 constexpr double kInitialFeatureScale = 0.4;
+constexpr double kMinFeatureRateFactor = 1.2;
+constexpr double kMaxFeatureRateFactor = 2.5;
+constexpr double kFeatureRateNodeCount = 20000;
 // To first order, an update lowers the loss by at most this share, which the maps divide equally.
 // That shortens the steps of a map whose outputs the later maps amplify.
-constexpr double kMaxLossDecrease = 0.2;
+constexpr double kMaxLossDecrease = 0.15;
 // Below this loss, the gradient is rounding error.
 constexpr double kMinLoss = 1e-12;
 // The root mean square of the update of a tensor outside the affine maps, relative to the learning rate.
 constexpr double kVectorRate = 0.1;
+// Such a tensor's share of the loss's decrease, relative to that of a map.
+constexpr double kVectorShare = 0.3;
 
 // Calls body(weight_index, input, output, share) for each entry of the map's matrix, which has a row per
 // input and a last row for the bias. `share` is the inverse of the number of entries with that weight_index.
@@ -89,23 +93,16 @@ DenseMatrix compute_direction(const AffineMap& map, const OptimizerState& state,
   return multiply_matrices(direction, normalizer, pool);
 }
 
-void update_vector(std::span<const float> momentum, double learning_rate, std::span<float> weights) {
-  double mean_square = 0;
-  for (const double value : momentum) {
-    mean_square += value * value / static_cast<double>(momentum.size());
-  }
-  const double factor = mean_square > 0 ? kVectorRate * learning_rate / std::sqrt(mean_square) : 0;
-  for (size_t index = 0; index < momentum.size(); ++index) {
-    weights[index] -= static_cast<float>(factor * momentum[index]);
-  }
-}
-
 class WhitenedOptimizer final : public Optimizer {
  public:
   WhitenedOptimizer(const ModelSpec& spec, ThreadPool& pool) : spec_(spec), layout_(spec), pool_(pool) {}
 
+  // The first update of a regression changes the units of its gradients.
   OptimizerTraits get_traits() const override {
-    return {.averaging_rate = kAveragingRate, .has_noisy_loss = true};
+    return {.averaging_rate = kAveragingRate,
+            .overshoots_initially = spec_.task == Task::kRegression,
+            .has_noisy_loss = true,
+            .needs_delay_compensation = false};
   }
 
   size_t get_statistic_count(Step step) const override { return layout_.get_statistic_count(step); }
@@ -158,6 +155,32 @@ class WhitenedOptimizer final : public Optimizer {
     }
   }
 
+  // `slope` is the relative decrease of the loss per unit of `rate`.
+  double limit_rate(double rate, double slope) const {
+    const double max_decrease = kMaxLossDecrease / static_cast<double>(layout_.maps.size());
+    return rate * slope > max_decrease ? max_decrease / slope : rate;
+  }
+
+  // The direction is the momentum divided by its root mean square.
+  void update_vector(std::span<const float> momentum, double learning_rate, std::span<float> weights) const {
+    double squared_norm = 0;
+    for (const double value : momentum) {
+      squared_norm += value * value;
+    }
+    const double scale =
+        squared_norm > 0 ? std::sqrt(static_cast<double>(momentum.size()) / squared_norm) : 0;
+    const double factor =
+        scale * limit_rate(kVectorRate * learning_rate, scale * squared_norm / kVectorShare);
+    for (size_t index = 0; index < momentum.size(); ++index) {
+      weights[index] -= static_cast<float>(factor * momentum[index]);
+    }
+  }
+
+  double get_feature_rate_factor() const {
+    return std::min(kMinFeatureRateFactor + divide_by_train_count(kFeatureRateNodeCount, spec_),
+                    kMaxFeatureRateFactor);
+  }
+
   // The last map moves in units of the targets' standard deviation, and decays toward their means.
   void update_map(const AffineMap& map, const OptimizerState& state, double learning_rate,
                   std::span<float> weights) const {
@@ -170,9 +193,8 @@ class WhitenedOptimizer final : public Optimizer {
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       slope += share * direction(input, output) * state.first_moments[index];
     });
-    const double max_decrease = kMaxLossDecrease / static_cast<double>(layout_.maps.size());
-    const double rate = learning_rate * slope > max_decrease ? max_decrease / slope : learning_rate;
-    const auto step_size = static_cast<float>(map.reads_features() ? kFeatureRateFactor * rate : rate);
+    const double rate = limit_rate(learning_rate, slope);
+    const auto step_size = static_cast<float>(map.reads_features() ? get_feature_rate_factor() * rate : rate);
     const auto decay = static_cast<float>(std::min(step_size * spec_.config.weight_decay, 1.0));
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       weights[index] -= share * (step_size * direction(input, output) + decay * weights[index]);
