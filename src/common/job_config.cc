@@ -90,7 +90,12 @@ void validate_combination(const JobConfig& config) {
 
 std::span<const JobConfigField> get_job_config_fields() {
   static const std::vector<JobConfigField> fields = {
-      {"model", &Config::model, "Layer type", 0, 0, {"sage", "gcn", "gat", "gin"}},
+      {"model",
+       &Config::model,
+       "Layer type; gine uses edge features",
+       0,
+       0,
+       {"sage", "gcn", "gat", "gin", "gine"}},
       {"layers", &Config::layers, "Number of graph layers", 1, 32},
       {"hidden", &Config::hidden, "Width of the hidden layers", 1, 4096},
       {"heads", &Config::heads, "Attention heads of gat; must divide hidden", 1, 64},
@@ -99,6 +104,10 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"layer_norm", &Config::layer_norm,
        "Per-node layer normalization in the hidden layers; on by default for gin"},
       {"residual", &Config::residual, "Add each layer's input to its output; gat adds a linear map of it"},
+      {"linear_residual", &Config::linear_residual,
+       "Add a learned linear map of every layer's input to its output"},
+      {"input_projection", &Config::input_projection,
+       "Start with a linear layer, ReLU and dropout on the features"},
       {"linear_head",
        &Config::linear_head,
        "End with a linear layer after the last graph layer; auto is on for gin",
@@ -134,6 +143,15 @@ std::span<const JobConfigField> get_job_config_fields() {
                       1e3}),
       {"max_gradient_norm", &Config::max_gradient_norm, "Clip gradients to this L2 norm; 0 disables", 0,
        1e30},
+      {"loss",
+       &Config::loss,
+       "Training loss; auto is cross_entropy, or mse for regression",
+       0,
+       0,
+       {"auto", "cross_entropy", "focal", "mse", "mae", "huber"}},
+      {"huber_delta", &Config::huber_delta, "Error, after standardization, above which loss huber is linear",
+       1e-9, 1e30},
+      {"focal_gamma", &Config::focal_gamma, "Exponent of loss focal", 0, 100},
       {"class_weights", &Config::class_weights,
        "Loss weights: 'balanced', or one number per class with commas"},
       make_automatic({"early_stopping_evaluations", &Config::early_stopping_evaluations,
@@ -204,8 +222,8 @@ JobConfig parse_job_config(const nlohmann::json& object) {
     }
     std::visit([&](auto member) { read_field(*field, item.value(), config.*member); }, field->member);
   }
-  // GIN sums its neighbors, so the rows of hubs need normalization. Stored settings have every key.
-  if (config.model == "gin" && !object.contains("layer_norm")) {
+  // GIN and GINE sum their neighbors, so the rows of hubs need normalization. Stored settings have every key.
+  if (config.model.starts_with("gin") && !object.contains("layer_norm")) {
     config.layer_norm = config.hidden > 1 && (config.layers > 1 || config.linear_head != "off");
   }
   validate_combination(config);

@@ -22,6 +22,8 @@ struct JobConfig {
   double dropout = 0;
   bool layer_norm = false;
   bool residual = false;
+  bool linear_residual = false;
+  bool input_projection = false;
   std::string linear_head = "auto";
   bool edge_weights = true;
   std::string standardize = "auto";
@@ -35,6 +37,9 @@ struct JobConfig {
   double beta2 = 0.999;
   double weight_decay = 0;
   double max_gradient_norm = 0;
+  std::string loss = "auto";
+  double huber_delta = 1;
+  double focal_gamma = 2;
   std::string class_weights;
   int64_t early_stopping_evaluations = 0;
   std::string metric = "auto";

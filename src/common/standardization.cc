@@ -74,12 +74,19 @@ std::vector<double> list_column_scales(std::span<const ColumnScaling> scalings, 
 }
 
 json format_standardization(const Standardization& standardization) {
-  return {{"features", format_scalings(standardization.features)},
-          {"targets", format_scalings(standardization.targets)}};
+  json object = {{"features", format_scalings(standardization.features)},
+                 {"targets", format_scalings(standardization.targets)}};
+  if (!standardization.edge_features.empty()) {
+    object["edge_features"] = format_scalings(standardization.edge_features);
+  }
+  return object;
 }
 
-Standardization parse_standardization(const json& object, uint32_t feature_count, uint32_t target_count) {
-  return {parse_scalings(object, "features", feature_count), parse_scalings(object, "targets", target_count)};
+Standardization parse_standardization(const json& object, uint32_t feature_count, uint32_t target_count,
+                                      uint32_t edge_feature_count) {
+  return {parse_scalings(object, "features", feature_count), parse_scalings(object, "targets", target_count),
+          object.contains("edge_features") ? parse_scalings(object, "edge_features", edge_feature_count)
+                                           : std::vector<ColumnScaling>()};
 }
 
 }  // namespace halograph

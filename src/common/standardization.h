@@ -27,8 +27,9 @@ struct Standardization {
   std::vector<ColumnScaling> features;
   // Only a regression task has any.
   std::vector<ColumnScaling> targets;
+  std::vector<ColumnScaling> edge_features;
 
-  bool is_identity() const { return features.empty() && targets.empty(); }
+  bool is_identity() const { return features.empty() && targets.empty() && edge_features.empty(); }
   bool operator==(const Standardization&) const = default;
 };
 
@@ -41,11 +42,11 @@ void restore_units(std::span<const ColumnScaling> scalings, size_t column_count,
 // The scale of each of `column_count` columns.
 std::vector<double> list_column_scales(std::span<const ColumnScaling> scalings, size_t column_count);
 
-// {"features": [[begin, end, offset, scale], ...], "targets": [...]}
+// {"features": [[begin, end, offset, scale], ...], "targets": [...]}, and "edge_features" if it has any.
 nlohmann::json format_standardization(const Standardization& standardization);
 
 // The inverse of format_standardization. Throws kInvalidArgument for an invalid entry.
 Standardization parse_standardization(const nlohmann::json& object, uint32_t feature_count,
-                                      uint32_t target_count);
+                                      uint32_t target_count, uint32_t edge_feature_count);
 
 }  // namespace halograph

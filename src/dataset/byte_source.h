@@ -17,8 +17,8 @@ struct RangeRequest {
   uint64_t offset = 0;
   // Receives the bytes; its size is the length of the range, which is not zero.
   std::span<char> output;
-  // Identifies the contents of all files, so a cache may use it in its keys.
-  std::string dataset_checksum;
+  // Identifies the bytes of the range in whatever dataset and file, so a cache may use it as its key.
+  std::string content_checksum;
   // Throws kCorruption unless `output` holds the expected bytes.
   std::function<void()> verify_output;
 };

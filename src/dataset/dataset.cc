@@ -10,7 +10,7 @@
 namespace halograph {
 namespace {
 
-// Where the blocks of edges.bin or nodes.bin are.
+// Where the blocks of edges.bin, nodes.bin or a feature file are.
 struct BlockFile {
   std::string name;
   std::vector<uint64_t> offsets = {0};  // [shard_count + 1]
@@ -21,6 +21,10 @@ struct BlockFile {
     hashes.push_back(hash);
   }
 };
+
+uint64_t get_word_count(const FeatureFile& layout) {
+  return layout.skipped_word_count + layout.feature_count;
+}
 
 // Where one shard's nodes and edges go in a ShardData.
 struct ShardPosition {
@@ -59,12 +63,16 @@ class ShardedDataset final : public Dataset {
                   info.checksum, options.expected_checksum);
     }
     table_ = read_shard_table(*this);
+    node_layout_ = describe_node_file(manifest_);
     info.shard_offsets = {0};
     for (const ShardEntry& entry : table_) {
       info.shard_offsets.push_back(info.shard_offsets.back() + entry.node_count);
-      edge_file_.add_block(entry.node_count + entry.edge_count * (info.has_edge_weights ? 2 : 1),
+      edge_file_.add_block(entry.node_count + entry.edge_count * get_edge_word_count(info),
                            entry.edge_block_hash);
-      node_file_.add_block(entry.node_count * get_node_word_count(info), entry.node_block_hash);
+      node_file_.add_block(entry.node_count * get_word_count(node_layout_), entry.node_block_hash);
+    }
+    for (size_t index = 0; index < manifest_.feature_files.size(); ++index) {
+      feature_files_.push_back(open_feature_file(index));
     }
   }
 
@@ -78,25 +86,38 @@ class ShardedDataset final : public Dataset {
     data.edge_offsets[0] = 0;
     data.edge_sources.resize(positions.back().first_edge);
     data.edge_weights.resize(get_info().has_edge_weights ? data.edge_sources.size() : 0);
+    data.edge_features.resize(data.edge_sources.size() * get_info().edge_feature_count);
     read_blocks(edge_file_, shards, pool, [&](size_t index, ByteReader& block) {
       return decode_edges(block, table_[shards[index]], positions[index], data);
     });
     return data;
   }
 
+  ShardData read_shard_targets(std::span<const ShardId> shards, ThreadPool& pool) const override {
+    ShardData data;
+    data.shards.assign(shards.begin(), shards.end());
+    read_node_file(compute_positions(shards), pool, data);
+    return data;
+  }
+
   ShardData read_shards(std::span<const ShardId> shards, ThreadPool& pool) const override {
-    const DatasetInfo& info = get_info();
+    const uint64_t feature_count = get_info().feature_count;
     ShardData data = read_shard_edges(shards, pool);
     const std::vector<ShardPosition> positions = compute_positions(shards);
-    const uint64_t node_count = positions.back().first_node;
-    data.input_node_ids.resize(node_count);
-    data.features.resize(node_count * info.feature_count);
-    data.targets.splits.resize(node_count);
-    data.targets.classes.resize(info.task == Task::kMulticlass ? node_count : 0);
-    data.targets.values.resize(info.task == Task::kMulticlass ? 0 : node_count * info.output_count);
-    read_blocks(node_file_, shards, pool, [&](size_t index, ByteReader& block) {
-      return decode_nodes(block, table_[shards[index]].node_count, positions[index].first_node, data);
-    });
+    data.features.resize(positions.back().first_node * feature_count);
+    read_node_file(positions, pool, data);
+    uint32_t first_column = node_layout_.feature_count;
+    for (size_t file_index = 0; file_index < feature_files_.size(); ++file_index) {
+      const FeatureFile& layout = manifest_.feature_files[file_index];
+      read_blocks(feature_files_[file_index], shards, pool, [&](size_t index, ByteReader& block) {
+        for (uint64_t node = positions[index].first_node; node < positions[index + 1].first_node; ++node) {
+          block.read_bytes(layout.skipped_word_count * sizeof(uint32_t));
+          read_array(block, &data.features[node * feature_count + first_column], layout.feature_count);
+        }
+        return true;
+      });
+      first_column += layout.feature_count;
+    }
     return data;
   }
 
@@ -120,7 +141,8 @@ class ShardedDataset final : public Dataset {
     }
     const uint64_t offset = block_index * kAuxiliaryBlockBytes;
     Bytes bytes(std::min(kAuxiliaryBlockBytes, file.byte_count - offset), '\0');
-    source_->read_range({name, offset, bytes, get_info().checksum,
+    source_->read_range({name, offset, bytes,
+                         compute_checksum(view_bytes(std::span(file.block_hashes).subspan(block_index, 1))),
                          [&] { verify_block(name, offset, bytes, file.block_hashes[block_index]); }});
     return bytes;
   }
@@ -145,6 +167,32 @@ class ShardedDataset final : public Dataset {
       throw_error(ErrorCode::kNotFound, "dataset {} has no file {}", location_, name);
     }
     return file->second;
+  }
+
+  BlockFile open_feature_file(size_t index) const {
+    BlockFile file{format_feature_file_name(index)};
+    const std::string hashes_name = format_feature_hashes_name(index);
+    const Bytes bytes = read_auxiliary_file(hashes_name);
+    ByteReader hashes(bytes, hashes_name);
+    for (const ShardEntry& entry : table_) {
+      file.add_block(entry.node_count * get_word_count(manifest_.feature_files[index]),
+                     hashes.read_value<uint64_t>());
+    }
+    hashes.expect_end();
+    return file;
+  }
+
+  // Reads the nodes of data.shards. Skips the features if data.features is empty.
+  void read_node_file(std::span<const ShardPosition> positions, ThreadPool& pool, ShardData& data) const {
+    const DatasetInfo& info = get_info();
+    const uint64_t node_count = positions.back().first_node;
+    data.input_node_ids.resize(node_count);
+    data.targets.splits.resize(node_count);
+    data.targets.classes.resize(info.task == Task::kMulticlass ? node_count : 0);
+    data.targets.values.resize(info.task == Task::kMulticlass ? 0 : node_count * info.output_count);
+    read_blocks(node_file_, data.shards, pool, [&](size_t index, ByteReader& block) {
+      return decode_nodes(block, table_[data.shards[index]].node_count, positions[index].first_node, data);
+    });
   }
 
   void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {
@@ -202,7 +250,8 @@ class ShardedDataset final : public Dataset {
       const auto get_block = [&](ShardId shard) {
         return ByteView(&buffer[file.offsets[shard] - offset], file.offsets[shard + 1] - file.offsets[shard]);
       };
-      source_->read_range({file.name, offset, buffer, get_info().checksum, [&] {
+      const auto hashes = std::span(file.hashes).subspan(first_shard, end_shard - first_shard);
+      source_->read_range({file.name, offset, buffer, compute_checksum(view_bytes(hashes)), [&] {
                              for (ShardId shard = first_shard; shard < end_shard; ++shard) {
                                verify_block(file.name, file.offsets[shard], get_block(shard),
                                             file.hashes[shard]);
@@ -234,6 +283,9 @@ class ShardedDataset final : public Dataset {
     if (get_info().has_edge_weights) {
       read_array(block, data.edge_weights.data() + position.first_edge, entry.edge_count);
     }
+    const uint64_t feature_count = get_info().edge_feature_count;
+    read_array(block, data.edge_features.data() + position.first_edge * feature_count,
+               entry.edge_count * feature_count);
     return edge_offset == position.first_edge + entry.edge_count &&
            are_all_below(sources, get_info().node_count);
   }
@@ -253,7 +305,11 @@ class ShardedDataset final : public Dataset {
       } else {
         read_array(block, &targets.values[node * info.output_count], info.output_count);
       }
-      read_array(block, &data.features[node * info.feature_count], info.feature_count);
+      if (data.features.empty()) {
+        block.read_bytes(node_layout_.feature_count * sizeof(float));
+      } else {
+        read_array(block, &data.features[node * info.feature_count], node_layout_.feature_count);
+      }
     }
     return is_valid;
   }
@@ -265,6 +321,8 @@ class ShardedDataset final : public Dataset {
   std::vector<ShardEntry> table_;
   BlockFile edge_file_{kEdgesFileName};
   BlockFile node_file_{kNodesFileName};
+  FeatureFile node_layout_;
+  std::vector<BlockFile> feature_files_;
 };
 
 }  // namespace

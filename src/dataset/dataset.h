@@ -33,6 +33,7 @@ struct DatasetInfo {
   uint64_t test_count = 0;
   bool has_edge_weights = false;
   bool has_negative_edge_weights = false;
+  uint32_t edge_feature_count = 0;
   bool is_symmetric = false;
   // Whether the input had its own node IDs, which NodeIdReader returns.
   bool has_node_ids = false;
@@ -40,6 +41,7 @@ struct DatasetInfo {
   std::vector<std::string> label_names;
   // Not covered by `checksum`, because the names change no number.
   FeatureNameHashes feature_name_hashes;
+  FeatureNameHashes edge_feature_name_hashes;
   // What a job applies by default. The dataset stores features and targets in the user's units.
   Standardization standardization;
   // Present if prepare drew the split from the node IDs. Not covered by `checksum`, which covers the split.
@@ -63,6 +65,7 @@ struct ShardData {
   LargeVector<EdgeIndex> edge_offsets;      // [node_count + 1]
   LargeVector<GlobalNodeId> edge_sources;   // [edge_count], ascending within a node
   LargeVector<float> edge_weights;          // [edge_count], or empty
+  LargeVector<float> edge_features;         // [edge_count, edge_feature_count]
   LargeVector<float> features;              // [node_count, feature_count]
   NodeTargets targets;
 };
@@ -80,6 +83,11 @@ class Dataset {
 
   // Like read_shards, but may leave input_node_ids, features and targets empty.
   virtual ShardData read_shard_edges(std::span<const ShardId> shards, ThreadPool& pool) const {
+    return read_shards(shards, pool);
+  }
+
+  // Like read_shards, but may leave the edges and features empty.
+  virtual ShardData read_shard_targets(std::span<const ShardId> shards, ThreadPool& pool) const {
     return read_shards(shards, pool);
   }
 

@@ -11,12 +11,12 @@ bool FeatureNameHashes::are_generated() const {
   return ordered == hash_feature_names(list_generated_feature_names()).ordered;
 }
 
-FeatureNameHashes hash_feature_names(std::span<const std::string> names) {
-  FeatureNameHashes hashes;
+FeatureNameHashes hash_feature_names(std::span<const std::string> names, size_t first_column,
+                                     FeatureNameHashes hashes) {
   for (size_t column = 0; column < names.size(); ++column) {
     const uint64_t hash = compute_hash(normalize_name(names[column]));
     hashes.unordered += static_cast<uint32_t>(hash);
-    hashes.ordered += static_cast<uint32_t>(hash_keys(hash, column));
+    hashes.ordered += static_cast<uint32_t>(hash_keys(hash, first_column + column));
   }
   return hashes;
 }

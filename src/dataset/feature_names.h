@@ -20,8 +20,9 @@ struct FeatureNameHashes {
   bool are_generated() const;
 };
 
-// Hashes the results of normalize_name.
-FeatureNameHashes hash_feature_names(std::span<const std::string> names);
+// Hashes the results of normalize_name. `hashes` is the result for the columns before `first_column`.
+FeatureNameHashes hash_feature_names(std::span<const std::string> names, size_t first_column = 0,
+                                     FeatureNameHashes hashes = {});
 
 // The names of the features that a graph without any gets.
 std::vector<std::string> list_generated_feature_names();

@@ -7,6 +7,7 @@
 namespace halograph {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureNameHashes, unordered, ordered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureFile, skipped_word_count, feature_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuxiliaryFile, byte_count, block_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_count, output_count,
                                    train_count, validation_count, test_count, has_edge_weights,
@@ -14,14 +15,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_
 
 namespace {
 
-constexpr uint64_t kMaxEdgeCount = uint64_t{1} << 48;
+constexpr int kLatestFormatVersion = 2;
 constexpr int kMaxManifestDepth = 8;
 constexpr const char* kFeatureNameHashesKey = "feature_name_hashes";
+constexpr const char* kEdgeFeatureNameHashesKey = "edge_feature_name_hashes";
+constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
+constexpr const char* kFeatureFilesKey = "feature_files";
 constexpr const char* kStandardizationKey = "standardization";
 constexpr const char* kSplitSeedKey = "split_seed";
 
 std::string compute_manifest_checksum(nlohmann::json object) {
-  for (const char* key : {"checksum", kFeatureNameHashesKey, kSplitSeedKey}) {
+  for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey}) {
     object.erase(key);
   }
   return compute_checksum(object.dump());
@@ -41,17 +45,29 @@ bool has_valid_counts(const DatasetManifest& manifest) {
       return false;
     }
   }
-  return info.node_count >= 1 && info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount &&
-         info.feature_count >= 1 && info.feature_count <= kMaxFeatureCount && info.output_count >= 1 &&
+  uint64_t feature_count = 0;
+  for (const FeatureFile& file : manifest.feature_files) {
+    feature_count += file.feature_count;
+    if (file.feature_count == 0 || feature_count > info.feature_count ||
+        file.skipped_word_count > 2 + kMaxOutputCount) {
+      return false;
+    }
+  }
+  return manifest.feature_files.size() <= kMaxFeatureFileCount &&
+         info.edge_feature_count <= kMaxEdgeFeatureCount && info.node_count >= 1 &&
+         info.node_count <= kMaxNodeCount && info.edge_count <= kMaxEdgeCount && info.feature_count >= 1 &&
+         info.feature_count <= kMaxFeatureCount && info.output_count >= 1 &&
          info.output_count <= kMaxOutputCount &&
          (info.label_names.empty() || info.label_names.size() == info.output_count);
 }
 
 DatasetManifest convert_manifest(const nlohmann::json& object, const std::string& location) {
-  if (const auto version = object.at("format_version").get<int64_t>(); version != kDatasetFormatVersion) {
+  if (const auto version = object.at("format_version").get<int64_t>();
+      version < 1 || version > kLatestFormatVersion) {
     throw_error(ErrorCode::kInvalidArgument,
-                "dataset {} has format_version={}, and this program reads version {}; run prepare again",
-                location, version, kDatasetFormatVersion);
+                "dataset {} has format_version={}, and this program reads versions 1 to {}; upgrade it, or "
+                "run prepare again",
+                location, version, kLatestFormatVersion);
   }
   DatasetManifest manifest{object.get<DatasetInfo>()};
   object.at("auxiliary_files").get_to(manifest.auxiliary_files);
@@ -60,18 +76,47 @@ DatasetManifest convert_manifest(const nlohmann::json& object, const std::string
     throw_invalid_manifest(location, "its checksum does not match its contents");
   }
   manifest.info.task = parse_task(object.at("task").get<std::string>());
+  read_optional_dataset_keys(object, manifest.info);
+  manifest.feature_files = object.value(kFeatureFilesKey, std::vector<FeatureFile>());
   if (!has_valid_counts(manifest)) {
     throw_invalid_manifest(location, "a count is out of range");
   }
-  read_optional_dataset_keys(object, manifest.info);
   return manifest;
 }
 
 }  // namespace
 
+std::string format_feature_file_name(size_t index) { return fmt::format("features_{}.bin", index); }
+
+std::string format_feature_hashes_name(size_t index) { return fmt::format("feature_hashes_{}.bin", index); }
+
+std::vector<std::string> list_dataset_file_names() {
+  std::vector<std::string> names = {kManifestFileName,   kEdgesFileName,      kNodesFileName,
+                                    kShardTableFileName, kShardGraphFileName, kStoredMapsFileName,
+                                    kNodeIdsFileName};
+  for (size_t index = 0; index < kMaxFeatureFileCount; ++index) {
+    names.insert(names.end(), {format_feature_file_name(index), format_feature_hashes_name(index)});
+  }
+  return names;
+}
+
+FeatureFile describe_node_file(const DatasetManifest& manifest) {
+  FeatureFile node_file{static_cast<uint32_t>(2 + get_target_word_count(manifest.info)),
+                        manifest.info.feature_count};
+  for (const FeatureFile& file : manifest.feature_files) {
+    node_file.feature_count -= file.feature_count;
+  }
+  return node_file;
+}
+
 Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   nlohmann::json object = manifest.info;
-  object["format_version"] = kDatasetFormatVersion;
+  // The lowest version that suffices, so that the same graph keeps its checksum.
+  object["format_version"] = 1;
+  if (!manifest.feature_files.empty() || manifest.info.edge_feature_count > 0) {
+    object["format_version"] = 2;
+    object[kFeatureFilesKey] = manifest.feature_files;
+  }
   object["task"] = get_task_name(manifest.info.task);
   object["auxiliary_files"] = manifest.auxiliary_files;
   // Label names that are not UTF-8 get replacement characters, before the checksum covers them.
@@ -99,6 +144,12 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
   if (info.feature_name_hashes.has_names()) {
     object[kFeatureNameHashesKey] = info.feature_name_hashes;
   }
+  if (info.edge_feature_count > 0) {
+    object[kEdgeFeatureCountKey] = info.edge_feature_count;
+  }
+  if (info.edge_feature_name_hashes.has_names()) {
+    object[kEdgeFeatureNameHashesKey] = info.edge_feature_name_hashes;
+  }
   if (!info.standardization.is_identity()) {
     object[kStandardizationKey] = format_standardization(info.standardization);
   }
@@ -109,9 +160,11 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
 
 void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info) {
   info.feature_name_hashes = object.value(kFeatureNameHashesKey, FeatureNameHashes());
+  info.edge_feature_count = object.value(kEdgeFeatureCountKey, uint32_t{0});
+  info.edge_feature_name_hashes = object.value(kEdgeFeatureNameHashesKey, FeatureNameHashes());
   if (object.contains(kStandardizationKey)) {
-    info.standardization =
-        parse_standardization(object.at(kStandardizationKey), info.feature_count, count_targets(info));
+    info.standardization = parse_standardization(object.at(kStandardizationKey), info.feature_count,
+                                                 count_targets(info), info.edge_feature_count);
   }
   if (object.contains(kSplitSeedKey)) {
     info.split_seed = object.at(kSplitSeedKey).get<uint64_t>();

@@ -12,8 +12,6 @@
 
 namespace halograph {
 
-constexpr int kDatasetFormatVersion = 1;
-
 constexpr const char* kManifestFileName = "dataset.json";
 constexpr const char* kEdgesFileName = "edges.bin";
 constexpr const char* kNodesFileName = "nodes.bin";
@@ -24,7 +22,10 @@ constexpr const char* kStoredMapsFileName = "partition_maps.bin";
 constexpr const char* kNodeIdsFileName = "node_ids.txt";
 
 constexpr uint32_t kMaxNodeCount = 0x7fffffff;
+constexpr uint64_t kMaxEdgeCount = uint64_t{1} << 48;
 constexpr uint32_t kMaxFeatureCount = 1 << 20;
+constexpr uint32_t kMaxEdgeFeatureCount = 256;
+constexpr uint32_t kMaxFeatureFileCount = 256;
 constexpr uint32_t kMaxOutputCount = 1 << 16;
 constexpr uint32_t kMaxRegionCount = 4096;
 constexpr uint64_t kMaxManifestBytes = uint64_t{64} << 20;
@@ -44,10 +45,27 @@ struct AuxiliaryFile {
   std::vector<uint64_t> block_hashes;
 };
 
+// Consecutive feature columns in a file of their own, which several datasets can share. Each node's record
+// has `skipped_word_count` unused words and then the features, so another dataset's nodes.bin can serve as
+// one.
+struct FeatureFile {
+  uint32_t skipped_word_count = 0;
+  uint32_t feature_count = 0;
+};
+
+// The name of DatasetManifest::feature_files[index], and that of the auxiliary file with its blocks' hashes.
+std::string format_feature_file_name(size_t index);
+std::string format_feature_hashes_name(size_t index);
+
+// Every file that a dataset may have, starting with the manifest.
+std::vector<std::string> list_dataset_file_names();
+
 struct DatasetManifest {
   // Without shard_offsets, which follow from the shard table.
   DatasetInfo info;
   std::map<std::string, AuxiliaryFile> auxiliary_files;
+  // Their columns follow those of nodes.bin.
+  std::vector<FeatureFile> feature_files;
 };
 
 // Computes the checksum; `manifest.info.checksum` is ignored.
@@ -57,7 +75,7 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest);
 // another format version.
 DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location);
 
-// Adds those of feature_name_hashes, standardization and split_seed that `info` has to `object`.
+// Adds the name hashes, edge_feature_count, standardization and split_seed to `object`, if `info` has them.
 void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object);
 
 // The inverse, for an `info` that already has its task and counts.
@@ -76,9 +94,12 @@ inline uint64_t get_target_word_count(const DatasetInfo& info) {
   return info.task == Task::kMulticlass ? 1 : info.output_count;
 }
 
-// The 32-bit words of one node in nodes.bin: its input row, split, target and features.
-inline uint64_t get_node_word_count(const DatasetInfo& info) {
-  return 2 + get_target_word_count(info) + info.feature_count;
+// Describes nodes.bin. The words before a node's features are its input row, split and target.
+FeatureFile describe_node_file(const DatasetManifest& manifest);
+
+// The 32-bit words of one edge in edges.bin: its source, weight and features.
+inline uint64_t get_edge_word_count(const DatasetInfo& info) {
+  return (info.has_edge_weights ? 2 : 1) + info.edge_feature_count;
 }
 
 }  // namespace halograph

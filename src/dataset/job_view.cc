@@ -63,7 +63,8 @@ DatasetInfo view_dataset_info(const JobConfig& config, DatasetInfo dataset) {
                   "standardize is {:?}, expected auto, on, off or the standardization of a model.json",
                   config.standardize.substr(0, 60));
     }
-    dataset.standardization = parse_standardization(value, dataset.feature_count, count_targets(dataset));
+    dataset.standardization = parse_standardization(value, dataset.feature_count, count_targets(dataset),
+                                                    dataset.edge_feature_count);
   }
   return dataset;
 }
@@ -74,6 +75,7 @@ void adapt_shards(const JobConfig& config, const DatasetInfo& dataset, ShardData
     shards.targets = make_unlabeled_targets(view, shards.targets.splits.size());
   }
   standardize_matrix(view.standardization.features, view.feature_count, shards.features, pool);
+  standardize_matrix(view.standardization.edge_features, view.edge_feature_count, shards.edge_features, pool);
   standardize_matrix(view.standardization.targets, view.output_count, shards.targets.values, pool);
 }
 
@@ -82,12 +84,16 @@ void adapt_job_settings(const DatasetInfo& training, const DatasetInfo& dataset,
       dataset.task == training.task && dataset.output_count == training.output_count;
   config.model_outputs =
       has_same_outputs ? "" : fmt::format("{}:{}", get_task_name(training.task), training.output_count);
-  if (has_same_outputs && training.standardization == dataset.standardization) {
+  Standardization standardization = training.standardization;
+  // Only a model that ignores edge features accepts another number of them.
+  if (dataset.edge_feature_count != training.edge_feature_count) {
+    standardization.edge_features = dataset.standardization.edge_features;
+  }
+  if (has_same_outputs && standardization == dataset.standardization) {
     config.standardize = "auto";
   } else {
-    config.standardize = training.standardization.is_identity()
-                             ? "off"
-                             : format_standardization(training.standardization).dump();
+    config.standardize =
+        standardization.is_identity() ? "off" : format_standardization(standardization).dump();
   }
 }
 

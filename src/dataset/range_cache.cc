@@ -24,8 +24,8 @@ RangeCache::RangeCache(fs::path directory, uint64_t max_byte_count)
     : directory_(std::move(directory)), max_byte_count_(max_byte_count) {}
 
 fs::path RangeCache::get_entry_path(const RangeRequest& request) const {
-  const std::string key = fmt::format("{}/{}/{}/{}", request.dataset_checksum, request.file_name,
-                                      request.offset, request.output.size());
+  const std::string key =
+      fmt::format("{}/{}/{}", request.content_checksum, request.offset, request.output.size());
   return directory_ / compute_checksum(key).append(kEntryExtension);
 }
 

@@ -95,6 +95,7 @@ class PartitionBuilder {
     graph_.edge_offsets.resize(graph_.owned_count + 1, 0);
     graph_.edge_sources = std::move(shards.edge_sources);
     graph_.edge_weights = std::move(shards.edge_weights);
+    graph_.edge_features = std::move(shards.edge_features);
     graph_.feature_count = dataset.feature_count;
     graph_.features = std::move(shards.features);
     graph_.targets = std::move(shards.targets);

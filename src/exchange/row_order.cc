@@ -38,7 +38,6 @@ void permute_edges(LocalGraph& graph, std::span<const LocalRowId> old_rows,
         offsets[row] + graph.edge_offsets[old_rows[row] + 1] - graph.edge_offsets[old_rows[row]];
   }
   LargeVector<LocalRowId> sources(graph.edge_sources.size());
-  LargeVector<float> weights(graph.edge_weights.size());
   visit_rows(graph.owned_count, pool, [&](size_t row) {
     const EdgeIndex old_offset = graph.edge_offsets[old_rows[row]];
     const EdgeIndex edge_count = offsets[row + 1] - offsets[row];
@@ -46,13 +45,21 @@ void permute_edges(LocalGraph& graph, std::span<const LocalRowId> old_rows,
       const LocalRowId source = graph.edge_sources[old_offset + index];
       sources[offsets[row] + index] = source < graph.owned_count ? new_rows[source] : source;
     }
-    if (!weights.empty()) {
-      std::copy_n(graph.edge_weights.data() + old_offset, edge_count, weights.data() + offsets[row]);
-    }
   });
+  for (LargeVector<float>* values : {&graph.edge_weights, &graph.edge_features}) {
+    if (values->empty()) {
+      continue;
+    }
+    const size_t width = values->size() / sources.size();
+    LargeVector<float> permuted(values->size());
+    visit_rows(graph.owned_count, pool, [&](size_t row) {
+      std::copy_n(values->data() + graph.edge_offsets[old_rows[row]] * width,
+                  (offsets[row + 1] - offsets[row]) * width, permuted.data() + offsets[row] * width);
+    });
+    *values = std::move(permuted);
+  }
   graph.edge_offsets = std::move(offsets);
   graph.edge_sources = std::move(sources);
-  graph.edge_weights = std::move(weights);
 }
 
 }  // namespace

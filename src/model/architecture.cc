@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "common/random.h"
 #include "model/dense_layer.h"
+#include "model/input_projection.h"
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
 #include "model/residual.h"
@@ -22,14 +23,13 @@ bool has_layer_norm(const ModelSpec& spec, int layer_index) {
 }
 
 bool has_residual(const ModelSpec& spec, int layer_index) {
-  return spec.config.residual && (!get_architecture(spec).residual_weight.empty() ||
-                                  (layer_index > 0 && is_hidden_layer(spec, layer_index)));
+  return has_linear_residual(spec) ||
+         (spec.config.residual && has_hidden_input(spec, layer_index) && is_hidden_layer(spec, layer_index));
 }
 
 // Empty for a residual connection without a weight.
 std::string format_residual_key(const ModelSpec& spec, int layer_index) {
-  const std::string_view name = get_architecture(spec).residual_weight;
-  return name.empty() ? "" : format_layer_key(layer_index, name);
+  return has_linear_residual(spec) ? format_layer_key(layer_index, "res.weight") : "";
 }
 
 std::unique_ptr<Layer> add_model_options(const ModelContext& context, const LayerOptions& options,
@@ -51,7 +51,7 @@ std::unique_ptr<Layer> add_model_options(const ModelContext& context, const Laye
 
 const Architecture& get_architecture(const ModelSpec& spec) {
   for (const Architecture* architecture :
-       {&kSageArchitecture, &kGcnArchitecture, &kGatArchitecture, &kGinArchitecture}) {
+       {&kSageArchitecture, &kGcnArchitecture, &kGatArchitecture, &kGinArchitecture, &kGineArchitecture}) {
     if (architecture->name == spec.config.model) {
       return *architecture;
     }
@@ -68,40 +68,62 @@ void validate_architecture(const ModelSpec& spec) {
                 "the dataset has edge weights, which model {} would ignore; pass --edge-weights off",
                 config.model);
   }
-  if (config.layer_norm && !has_layer_norm(spec, 0)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "layer_norm needs a hidden layer, but layers is 1; add a layer or pass --linear-head on");
+  if (architecture.uses_edge_features && spec.edge_feature_count == 0) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "model {} needs edge features, but the dataset has none; prepare it with edge_features.npy or "
+        "--edge-feature-columns",
+        config.model);
   }
   if (config.layer_norm && config.hidden == 1) {
     throw_error(ErrorCode::kInvalidArgument,
                 "layer_norm turns a row of hidden=1 into a constant; raise hidden");
-  }
-  if (config.residual && (!has_residual(spec, 0) && (config.layers == 1 || !has_residual(spec, 1)))) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "residual needs a layer whose input and output are both hidden, but layers is {}; use at "
-                "least 3 layers, or 2 with --linear-head on",
-                config.layers);
-  }
-  if (config.dropout > 0 && !is_hidden_layer(spec, 0) && !architecture.has_own_dropout) {
-    throw_error(ErrorCode::kInvalidArgument, "dropout is {}, but it needs a hidden layer and layers is 1",
-                config.dropout);
   }
   if (architecture.validate_spec != nullptr) {
     architecture.validate_spec(spec);
   }
 }
 
+std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
+  const JobConfig& config = spec.config;
+  const Architecture& architecture = get_architecture(spec);
+  std::vector<std::string> notes;
+  if (config.dropout > 0 && !is_hidden_layer(spec, 0) && !config.input_projection &&
+      !architecture.has_own_dropout) {
+    notes.emplace_back("--dropout has no effect, because the model has no hidden layer.");
+  }
+  const auto is_norm_tensor = [](const TensorSpec& tensor) {
+    return tensor.key.find("norms.") != std::string::npos;
+  };
+  if (config.layer_norm && std::ranges::none_of(list_model_tensors(spec), is_norm_tensor)) {
+    notes.emplace_back("--layer-norm has no effect, because the model has no hidden layer.");
+  }
+  if (config.residual && !has_residual(spec, 0) && (config.layers == 1 || !has_residual(spec, 1))) {
+    notes.emplace_back(
+        "--residual has no effect, because no layer has a hidden input and a hidden output; "
+        "--linear-residual applies to every layer.");
+  }
+  if (spec.edge_feature_count > 0 && !architecture.uses_edge_features) {
+    notes.push_back(
+        fmt::format("Model {} ignores the dataset's edge features; --model gine uses them.", config.model));
+  }
+  return notes;
+}
+
 std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
   std::vector<TensorSpec> tensors;
   for (int index = 0; index < spec.config.layers; ++index) {
     std::ranges::move(get_architecture(spec).list_tensors(spec, index), std::back_inserter(tensors));
-    if (const std::string key = format_residual_key(spec, index); spec.config.residual && !key.empty()) {
+    if (const std::string key = format_residual_key(spec, index); !key.empty()) {
       tensors.push_back(
           make_glorot_tensor(key, {get_output_width(spec, index), get_input_width(spec, index)}));
     }
     if (has_layer_norm(spec, index)) {
       append_layer_norm_tensors(format_norm_name(index), spec.config.hidden, tensors);
     }
+  }
+  if (spec.config.input_projection) {
+    append_dense_tensors(kInputProjectionName, spec.feature_count, spec.config.hidden, tensors);
   }
   if (has_linear_head(spec)) {
     append_dense_tensors(kHeadName, spec.config.hidden, spec.output_count, tensors);
@@ -113,17 +135,23 @@ std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec) {
 std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index) {
   const Architecture& architecture = get_architecture(spec);
   const ConvolutionKeys& keys = architecture.keys;
-  std::vector<AffineKeys> maps = {
-      {{format_layer_key(layer_index, keys.neighbor_weight)}, format_layer_key(layer_index, keys.bias)}};
-  for (const std::string_view name :
-       {keys.self_weight, spec.config.residual ? architecture.residual_weight : ""}) {
-    if (!name.empty()) {
-      maps[0].weights.push_back(format_layer_key(layer_index, name));
-    }
-  }
-  const auto append_dense_layer = [&](std::string_view name) {
-    maps.push_back({{fmt::format("{}.weight", name)}, fmt::format("{}.bias", name)});
+  std::vector<AffineKeys> maps;
+  const auto append_dense_layer = [&](std::string_view name, AffineInput input = AffineInput::kDenseInput) {
+    maps.push_back({input, {fmt::format("{}.weight", name)}, fmt::format("{}.bias", name)});
   };
+  if (layer_index == 0 && spec.config.input_projection) {
+    append_dense_layer(kInputProjectionName, AffineInput::kFeatures);
+  }
+  // A sum of edge messages is not linear in the rows, so the layer stores it.
+  maps.push_back({architecture.uses_edge_features ? AffineInput::kDenseInput : AffineInput::kAggregate,
+                  {format_layer_key(layer_index, keys.neighbor_weight)},
+                  format_layer_key(layer_index, keys.bias)});
+  if (!keys.self_weight.empty()) {
+    maps.back().weights.push_back(format_layer_key(layer_index, keys.self_weight));
+  }
+  if (has_linear_residual(spec) && architecture.dense_name.empty()) {
+    maps.back().weights.push_back(format_residual_key(spec, layer_index));
+  }
   if (!architecture.dense_name.empty()) {
     append_dense_layer(format_layer_key(layer_index, architecture.dense_name));
   }
@@ -135,16 +163,29 @@ std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index)
 
 std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, CsrMatrix in_edges,
                                                  StaticExchange& exchange) {
-  return decorate_layers(context,
-                         get_architecture(context.spec).make_factory(context, std::move(in_edges), exchange),
-                         add_model_options);
+  std::unique_ptr<LayerFactory> factory = decorate_layers(
+      context, get_architecture(context.spec).make_factory(context, std::move(in_edges), exchange),
+      add_model_options);
+  return context.spec.config.input_projection ? add_input_projection(context, std::move(factory))
+                                              : std::move(factory);
 }
 
 bool uses_edge_weights(const ModelSpec& spec) {
   return spec.dataset_has_edge_weights && spec.config.edge_weights;
 }
 
-bool can_split_hubs(const JobConfig& config) { return get_architecture({config}).has_linear_aggregation; }
+// The projection of a mean of features is not the mean of their projections.
+bool can_split_hubs(const JobConfig& config) {
+  return get_architecture({config}).has_linear_aggregation && !config.input_projection;
+}
+
+bool has_linear_residual(const ModelSpec& spec) {
+  return spec.config.linear_residual || (spec.config.residual && get_architecture(spec).has_own_residual);
+}
+
+bool has_hidden_input(const ModelSpec& spec, int layer_index) {
+  return layer_index > 0 || spec.config.input_projection;
+}
 
 bool has_linear_head(const ModelSpec& spec) {
   const std::string& setting = spec.config.linear_head;
@@ -165,7 +206,7 @@ bool is_hidden_layer(const ModelSpec& spec, int layer_index) {
 }
 
 uint32_t get_input_width(const ModelSpec& spec, int layer_index) {
-  return layer_index == 0 ? spec.feature_count : spec.config.hidden;
+  return has_hidden_input(spec, layer_index) ? spec.config.hidden : spec.feature_count;
 }
 
 uint32_t get_output_width(const ModelSpec& spec, int layer_index) {

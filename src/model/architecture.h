@@ -33,7 +33,7 @@ enum class EdgeWeightSupport : uint8_t {
 
 struct Architecture {
   std::string_view name;        // the value of JobConfig::model
-  std::string_view class_name;  // in torch_geometric.nn.models
+  std::string_view class_name;  // in torch_geometric.nn.models, or after "Extended" in halograph.torch_models
   std::vector<TensorSpec> (*list_tensors)(const ModelSpec& spec, int layer_index);
   // A collective call. Row i of `in_edges` has the sources of owned row i.
   std::unique_ptr<LayerFactory> (*make_factory)(const ModelContext& context, CsrMatrix in_edges,
@@ -43,9 +43,11 @@ struct Architecture {
   ConvolutionKeys keys;
   std::string_view dense_name = {};
   EdgeWeightSupport edge_weights = EdgeWeightSupport::kExtended;
-  // The name of the weight through which JobConfig::residual adds the input of every layer. If it is empty,
-  // the input is added unchanged, where it has the hidden width and so has the output.
-  std::string_view residual_weight = {};
+  // Whether the layers need ModelContext::edge_features.
+  bool uses_edge_features = false;
+  // Whether PyTorch Geometric's layer has a linear residual connection, which JobConfig::residual selects
+  // too.
+  bool has_own_residual = false;
   // Whether JobConfig::dropout also applies within the layer.
   bool has_own_dropout = false;
   // The value of JobConfig::linear_head "auto".
@@ -62,27 +64,38 @@ struct Architecture {
 extern const Architecture kGatArchitecture;
 extern const Architecture kGcnArchitecture;
 extern const Architecture kGinArchitecture;
+extern const Architecture kGineArchitecture;
 extern const Architecture kSageArchitecture;
 
 // Throws kInvalidArgument if spec.config.model is not in the table.
 const Architecture& get_architecture(const ModelSpec& spec);
 
-// Throws kInvalidArgument for an option that the layers would ignore.
+// Throws kInvalidArgument if the layers do not fit the dataset or cannot learn.
 void validate_architecture(const ModelSpec& spec);
+
+// One sentence for each setting or input that no layer uses. A sweep may include them, so they are no errors.
+std::vector<std::string> describe_unused_settings(const ModelSpec& spec);
 
 // The tensors of every layer and option, sorted by key.
 std::vector<TensorSpec> list_model_tensors(const ModelSpec& spec);
 
+enum class AffineInput : uint8_t {
+  kFeatures,
+  kAggregate,   // for the first weight, and the own row for the others
+  kDenseInput,  // the next of Layer::list_dense_inputs
+};
+
 struct AffineKeys {
+  AffineInput input;
   std::vector<std::string> weights;
   std::string bias;
 };
 
-// The layer's own affine map, whose first weight reads the aggregate, and then its dense layers in order.
+// The layer's affine maps in the order of the forward pass. The first layer's include the input projection.
 std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index);
 
 // Architecture::make_factory, followed in each layer by the residual connection, layer normalization and
-// linear head that the spec asks for.
+// linear head that the spec asks for, and preceded by its input projection.
 std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, CsrMatrix in_edges,
                                                  StaticExchange& exchange);
 
@@ -90,6 +103,12 @@ bool uses_edge_weights(const ModelSpec& spec);
 
 // Whether the owners of a hub's in-neighbors send partial means instead of rows.
 bool can_split_hubs(const JobConfig& config);
+
+// Whether every layer adds a learned linear map of its input to its output.
+bool has_linear_residual(const ModelSpec& spec);
+
+// Whether the layer reads hidden rows, which have a gradient, instead of the features.
+bool has_hidden_input(const ModelSpec& spec, int layer_index);
 
 // Whether the last graph layer is a hidden layer too, and a linear layer computes the scores from it.
 bool has_linear_head(const ModelSpec& spec);

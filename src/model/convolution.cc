@@ -113,8 +113,8 @@ class Convolution : public Layer {
 
  private:
   LinearParameter& get_linear(std::string_view name) const {
-    return context_.parameters.get_linear(format_layer_key(layer_index_, name), layer_index_ > 0,
-                                          is_quantized_);
+    return context_.parameters.get_linear(format_layer_key(layer_index_, name),
+                                          has_hidden_input(context_.spec, layer_index_), is_quantized_);
   }
 };
 
@@ -390,14 +390,19 @@ LargeVector<float> select_scales(const LargeVector<float>& scales, std::span<con
   return selected;
 }
 
+// The last that many layers propagate a gradient over the edges.
+int64_t count_hidden_inputs(const JobConfig& config) {
+  return config.layers - (config.input_projection ? 0 : 1);
+}
+
 std::optional<Aggregation> make_training_aggregation(const ModelContext& context, const CsrMatrix& edges,
                                                      const LargeVector<float>& row_scales) {
   if (context.is_inference_only) {
     return std::nullopt;
   }
-  return Aggregation(context, select_rows(edges, context.training_rows),
-                     select_scales(row_scales, context.training_rows),
-                     /*has_training_rows=*/true, /*needs_transpose=*/context.spec.config.layers > 1);
+  return Aggregation(
+      context, select_rows(edges, context.training_rows), select_scales(row_scales, context.training_rows),
+      /*has_training_rows=*/true, /*needs_transpose=*/count_hidden_inputs(context.spec.config) > 0);
 }
 
 // The largest row sum of A, or nullopt if aggregates would not suit one unsigned scale: if a coefficient is
@@ -429,9 +434,10 @@ class ConvolutionFactory final : public LayerFactory {
       : context_(context),
         layer_context_{context, keys},
         training_aggregation_(make_training_aggregation(context, edges, row_scales)),
-        aggregation_(context, std::move(edges), std::move(row_scales), /*has_training_rows=*/false,
-                     /*needs_transpose=*/context.spec.config.layers > 2 && !context.is_inference_only) {
-    if (context.is_inference_only) {
+        aggregation_(
+            context, std::move(edges), std::move(row_scales), /*has_training_rows=*/false,
+            /*needs_transpose=*/count_hidden_inputs(context.spec.config) > 1 && !context.is_inference_only) {
+    if (!precomputes_aggregate()) {
       return;
     }
     feature_aggregate_ = Matrix(context.element_type, context.owned_count, context.spec.feature_count);
@@ -451,7 +457,7 @@ class ConvolutionFactory final : public LayerFactory {
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
     const Aggregation& aggregation = options.computes_training_rows ? *training_aggregation_ : aggregation_;
-    if (options.index == 0 && !context_.is_inference_only) {
+    if (options.index == 0 && precomputes_aggregate()) {
       return make_first_layer(options, aggregation);
     }
     const std::vector<int64_t>& shape =
@@ -467,6 +473,10 @@ class ConvolutionFactory final : public LayerFactory {
   }
 
  private:
+  bool precomputes_aggregate() const {
+    return !context_.is_inference_only && !has_hidden_input(context_.spec, 0);
+  }
+
   // Outliers among the features would also be outliers among the activations, so they exclude every layer.
   void quantize_inputs(float max_gain) {
     const LocalRowId own_row_count = layer_context_.keys.self_weight.empty() ? 0 : context_.owned_count;

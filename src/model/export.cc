@@ -54,8 +54,10 @@ json read_header(ByteView& file) {
 // Returns the offset of the tensor in `data`.
 uint64_t read_tensor(json entry, const TensorLayout& layout, ByteView data, std::span<float> values) {
   if (!entry.is_object() || entry["dtype"] != "F32" || entry["shape"] != json(layout.shape)) {
-    refuse_file("describes '{}' as {}, expected dtype F32 and shape [{}]", layout.key, entry.dump(),
-                fmt::join(layout.shape, ","));
+    refuse_file(
+        "describes '{}' as {}, expected dtype F32 and shape [{}]; if only the outputs differ, pass "
+        "--new-output-layer",
+        layout.key, entry.dump(), fmt::join(layout.shape, ","));
   }
   const json& offsets = entry["data_offsets"];
   const bool has_begin = offsets.is_array() && !offsets.empty() && offsets[0].is_number_unsigned();
@@ -85,6 +87,38 @@ void require_exact_coverage(std::vector<std::pair<uint64_t, uint64_t>> ranges, u
     }
     expected_offset += byte_count;
   }
+}
+
+// The key prefixes of the output layers of `spec` and of the model whose tensors `header` lists.
+std::vector<std::string> list_output_prefixes(const ModelSpec& spec, const json& header) {
+  if (has_linear_head(spec) && header.contains("lin.weight")) {
+    return {"lin."};
+  }
+  const int last_index = static_cast<int>(spec.config.layers) - 1;
+  return {"lin.", format_layer_key(last_index, ""), fmt::format("norms.{}.", last_index)};
+}
+
+// The constructor arguments that only the classes of halograph.torch_models have.
+json describe_extensions(const ModelSpec& spec) {
+  const JobConfig& config = spec.config;
+  const Architecture& architecture = get_architecture(spec);
+  json arguments = json::object();
+  if ((config.residual || config.linear_residual) && !architecture.has_own_residual) {
+    arguments[config.linear_residual ? "linear_residual" : "residual"] = true;
+  }
+  if (config.input_projection) {
+    arguments["input_projection"] = true;
+  }
+  Standardization standardization = spec.standardization;
+  if (architecture.uses_edge_features) {
+    arguments["edge_dim"] = spec.edge_feature_count;
+  } else {
+    standardization.edge_features.clear();
+  }
+  if (!standardization.is_identity()) {
+    arguments["standardization"] = format_standardization(standardization);
+  }
+  return arguments;
 }
 
 }  // namespace
@@ -122,12 +156,22 @@ std::string decode_input_description(ByteView file) {
 
 bool has_tensor(ByteView file, const std::string& key) { return read_header(file).contains(key); }
 
-std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
+std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, OutputLayer output_layer) {
   json header = read_header(file);
   header.erase(std::string(kMetadataKey));
-  std::vector<float> weights(get_weight_count(spec));
+  const std::vector<std::string> new_prefixes =
+      output_layer == OutputLayer::kNew ? list_output_prefixes(spec, header) : std::vector<std::string>();
+  const auto is_new = [&](const std::string& key) {
+    return std::ranges::any_of(new_prefixes,
+                               [&](const std::string& prefix) { return key.starts_with(prefix); });
+  };
+  std::erase_if(header.get_ref<json::object_t&>(), [&](const auto& entry) { return is_new(entry.first); });
+  std::vector<float> weights = make_initial_weights(spec);
   std::vector<std::pair<uint64_t, uint64_t>> ranges;
   for (const TensorLayout& layout : get_tensor_layouts(spec)) {
+    if (is_new(layout.key)) {
+      continue;
+    }
     if (!header.contains(layout.key)) {
       refuse_file("lacks the tensor '{}'; check the job's model and layers", layout.key);
     }
@@ -142,7 +186,9 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file) {
   if (!header.empty()) {
     refuse_file("has the tensor '{}', which the job's model does not have", header.begin().key());
   }
-  require_exact_coverage(std::move(ranges), file.size());
+  if (output_layer == OutputLayer::kFromFile) {
+    require_exact_coverage(std::move(ranges), file.size());
+  }
   return weights;
 }
 
@@ -160,19 +206,17 @@ json describe_model(const ModelSpec& spec) {
   if (config.layer_norm) {
     arguments.update({{"norm", "layer_norm"}, {"norm_kwargs", {{"mode", "node"}}}});
   }
-  if (config.residual) {
+  if (architecture.has_own_residual && has_linear_residual(spec)) {
     arguments["residual"] = true;
   }
   if (has_linear_head(spec)) {
     arguments["jk"] = "last";
   }
-  if (!spec.standardization.is_identity()) {
-    arguments["standardization"] = format_standardization(spec.standardization);
-  }
-  // PyTorch Geometric's own class would load these weights too, and silently compute other outputs.
-  const bool is_extended =
-      !spec.standardization.is_identity() || (config.residual && architecture.residual_weight.empty()) ||
-      (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
+  const json extensions = describe_extensions(spec);
+  arguments.update(extensions);
+  // PyTorch Geometric's own class may load these weights too, and would silently compute other outputs.
+  const bool is_extended = !extensions.empty() || (uses_edge_weights(spec) &&
+                                                   architecture.edge_weights == EdgeWeightSupport::kExtended);
   return {{"library", "torch_geometric"},
           {"version", "2.7.0"},
           {"class",

@@ -21,8 +21,16 @@ std::string decode_input_description(ByteView file);
 // Throws kInvalidArgument for an invalid header.
 bool has_tensor(ByteView file, const std::string& key);
 
-// Throws kInvalidArgument, naming the key, unless `file` holds exactly the tensors of `spec`.
-std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file);
+enum class OutputLayer : uint8_t {
+  kFromFile,
+  // The linear head, and the last graph layer unless both models have a head, get make_initial_weights.
+  kNew,
+};
+
+// Throws kInvalidArgument, naming the key, unless `file` holds exactly the tensors of `spec`, apart from a
+// new output layer.
+std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file,
+                                      OutputLayer output_layer = OutputLayer::kFromFile);
 
 // The contents of model.json: the PyTorch Geometric class, version and constructor arguments.
 nlohmann::json describe_model(const ModelSpec& spec);

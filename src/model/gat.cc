@@ -11,6 +11,7 @@
 #include "model/architecture.h"
 #include "model/destinations.h"
 #include "model/edges.h"
+#include "model/source_transform.h"
 #include "model/whitening/input_sampler.h"
 
 namespace halograph {
@@ -65,51 +66,6 @@ void average_heads(const AttentionHeads& heads, const MatrixView& rows, const Ma
   }
 }
 
-// The product of a source tile's input rows and lin.weight.
-class MessageTransform {
- public:
-  // `sparse_input` is null, or the first layer's input as a sparse matrix.
-  MessageTransform(const ModelContext& context, const LayerOptions& options, const CsrMatrix* sparse_input)
-      : input_(*options.input), sparse_input_(sparse_input) {
-    const std::string key = format_layer_key(options.index, "lin.weight");
-    if (sparse_input != nullptr) {
-      sparse_weight_ = &context.parameters.get_transposed(key);
-    } else {
-      weight_ = &context.parameters.get_linear(key, /*needs_input_gradient=*/options.index > 0);
-    }
-  }
-
-  void compute_messages(const Tile& tile, const MatrixView& messages) const {
-    if (sparse_input_ != nullptr) {
-      fill_with_zeros(messages);
-      add_sparse_product(*sparse_input_, tile.get_rows().begin, sparse_weight_->values.get_view(), messages);
-    } else {
-      multiply_rows(input_.get_rows(tile.get_rows()), weight_->get_forward(tile), messages);
-    }
-  }
-
-  void propagate_gradient(Tile tile, const MatrixView& gradient,
-                          const std::optional<MatrixView>& input_gradient) {
-    if (sparse_input_ != nullptr) {
-      add_transposed_sparse_product(*sparse_input_, tile.get_rows().begin, gradient,
-                                    sparse_weight_->gradient.get_sums(tile.get_chunk_index()));
-      return;
-    }
-    const MatrixView converted_gradient = tile.convert_rows(gradient, input_.get_view().type);
-    const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
-    weight_->add_gradient(tile, Tile(tile).pack_operand(converted_gradient), input);
-    if (input_gradient) {
-      multiply_rows(converted_gradient, weight_->get_backward(tile), *input_gradient);
-    }
-  }
-
- private:
-  const Matrix& input_;
-  const CsrMatrix* sparse_input_;
-  LinearParameter* weight_ = nullptr;
-  TransposedParameter* sparse_weight_ = nullptr;
-};
-
 struct AttentionEdges {
   CsrMatrix sources;       // of each destination
   CsrMatrix destinations;  // of each source
@@ -118,14 +74,14 @@ struct AttentionEdges {
 class AttentionLayer final : public Layer {
  public:
   AttentionLayer(const ModelContext& context, const LayerOptions& options, const AttentionEdges& edges,
-                 const CsrMatrix* sparse_input)
+                 const CsrMatrix* sparse_features)
       : context_(context),
         layer_index_(options.index),
         edges_(edges),
         destinations_(context, options.computes_training_rows),
         heads_(context.spec.config.heads, get_head_width(context.spec, options.index)),
         width_(heads_.get_column_count()),
-        transform_(context, options, sparse_input),
+        transform_(context, format_layer_key(options.index, "lin.weight"), *options.input, sparse_features),
         source_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_src"))),
         destination_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_dst"))),
         bias_(context.parameters.get_vector(format_layer_key(options.index, "bias"))),
@@ -143,7 +99,7 @@ class AttentionLayer final : public Layer {
     const RowRange rows = tile.get_rows();
     const MatrixView messages = tile.allocate_rows(kFloat32, width_);
     tile.prefetch_next_rows(messages_);
-    transform_.compute_messages(tile, messages);
+    transform_.compute_product(tile, messages);
     copy_rows(messages, messages_.get_rows(rows));
     const MatrixView scores = multiply_heads(tile, messages, repeat_row(source_vector_.values));
     source_terms_.store_term(AttentionTerms::kScore, rows.begin, scores);
@@ -258,7 +214,7 @@ class AttentionLayer final : public Layer {
   Destinations destinations_;
   AttentionHeads heads_;
   uint32_t width_;  // of a message
-  MessageTransform transform_;
+  SourceTransform transform_;
   VectorParameter& source_vector_;
   VectorParameter& destination_vector_;
   VectorParameter& bias_;
@@ -276,7 +232,10 @@ class AttentionLayer final : public Layer {
 class AttentionFactory final : public LayerFactory {
  public:
   AttentionFactory(const ModelContext& context, CsrMatrix in_edges)
-      : context_(context), sparse_features_(compress_if_sparse(context.features.get_view())) {
+      : context_(context),
+        sparse_features_(has_hidden_input(context.spec, 0)
+                             ? std::nullopt
+                             : compress_if_sparse(context.features.get_view())) {
     const uint32_t source_count = context.owned_count + context.halo_count;
     owned_edges_.sources = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
     if (context.is_inference_only) {
@@ -297,9 +256,9 @@ class AttentionFactory final : public LayerFactory {
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
-    return std::make_unique<AttentionLayer>(
-        context_, options, options.computes_training_rows ? training_edges_ : owned_edges_,
-        options.index == 0 && sparse_features_ ? &*sparse_features_ : nullptr);
+    return std::make_unique<AttentionLayer>(context_, options,
+                                            options.computes_training_rows ? training_edges_ : owned_edges_,
+                                            sparse_features_ ? &*sparse_features_ : nullptr);
   }
 
  private:
@@ -322,7 +281,7 @@ const Architecture kGatArchitecture = {.name = "gat",
                                        .make_factory = make_factory,
                                        .keys = {.neighbor_weight = "lin.weight", .bias = "bias"},
                                        .edge_weights = EdgeWeightSupport::kNone,
-                                       .residual_weight = "res.weight",
+                                       .has_own_residual = true,
                                        .has_own_dropout = true};
 
 }  // namespace halograph

@@ -1,9 +1,10 @@
 // GIN with eps = 0: lins.1(ReLU(lins.0(own row + sum of the in-neighbors))). With layer_norm, PyTorch
-// Geometric also normalizes before that ReLU.
+// Geometric also normalizes before that ReLU. GINE differs only in the terms of the sum.
 #include "common/error.h"
 #include "model/architecture.h"
 #include "model/convolution.h"
 #include "model/dense_layer.h"
+#include "model/edge_convolution.h"
 #include "model/edges.h"
 #include "model/layer_decorator.h"
 #include "model/layer_norm.h"
@@ -12,6 +13,7 @@ namespace halograph {
 namespace {
 
 constexpr ConvolutionKeys kKeys = {.neighbor_weight = "nn.lins.0.weight", .bias = "nn.lins.0.bias"};
+constexpr EdgeConvolutionKeys kEdgeKeys = {.edge_linear = "lin", .output_linear = "nn.lins.0"};
 constexpr std::string_view kNormName = "nn.norms.0";
 constexpr std::string_view kSecondLinearName = "nn.lins.1";
 
@@ -46,11 +48,25 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
                          add_second_linear);
 }
 
+std::vector<TensorSpec> list_gine_tensors(const ModelSpec& spec, int layer_index) {
+  std::vector<TensorSpec> tensors = list_tensors(spec, layer_index);
+  append_dense_tensors(format_layer_key(layer_index, kEdgeKeys.edge_linear), spec.edge_feature_count,
+                       get_input_width(spec, layer_index), tensors);
+  return tensors;
+}
+
+std::unique_ptr<LayerFactory> make_gine_factory(const ModelContext& context, CsrMatrix in_edges,
+                                                StaticExchange& /*exchange*/) {
+  return decorate_layers(context, make_edge_convolution_factory(context, kEdgeKeys, std::move(in_edges)),
+                         add_second_linear);
+}
+
 void validate_spec(const ModelSpec& spec) {
   if (spec.output_count == 1 && !has_linear_head(spec)) {
     throw_error(ErrorCode::kInvalidArgument,
-                "with 1 output and linear_head off, the last layer of model gin has a single ReLU unit and "
-                "usually learns a constant; pass --linear-head on");
+                "with 1 output and linear_head off, the last layer of model {} has a single ReLU unit and "
+                "usually learns a constant; pass --linear-head on",
+                spec.config.model);
   }
 }
 
@@ -65,5 +81,16 @@ const Architecture kGinArchitecture = {.name = "gin",
                                        .prefers_linear_head = true,
                                        .validate_spec = validate_spec,
                                        .has_linear_aggregation = true};
+
+const Architecture kGineArchitecture = {.name = "gine",
+                                        .class_name = "GINE",
+                                        .list_tensors = list_gine_tensors,
+                                        .make_factory = make_gine_factory,
+                                        .keys = kKeys,
+                                        .dense_name = kSecondLinearName,
+                                        .edge_weights = EdgeWeightSupport::kNone,
+                                        .uses_edge_features = true,
+                                        .prefers_linear_head = true,
+                                        .validate_spec = validate_spec};
 
 }  // namespace halograph

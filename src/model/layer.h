@@ -56,6 +56,9 @@ class Layer {
   // The last use of the tile's input rows in this step.
   virtual void propagate_gradient(Tile tile, const SourceGradients& gradients) = 0;
 
+  // The rows that the edges read, given LayerOptions::input.
+  virtual const Matrix& get_aggregated_rows(const Matrix& input) const { return input; }
+
   // Whether passes 1 and 4 do nothing if this is the first layer.
   virtual bool is_input_precomputed() const { return false; }
 
@@ -97,6 +100,7 @@ struct ModelContext {
   std::span<const LocalRowId> training_rows;    // ascending
   const Matrix& features;                       // owned_count + halo_count rows
   const PartialMeans& partial_means;
+  std::span<const float> edge_features;  // [in-edge count, spec.edge_feature_count]
   // The step of the current training pass, or nullopt during inference.
   const std::optional<Step>& training_step;
   TileScheduler& scheduler;

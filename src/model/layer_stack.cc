@@ -22,6 +22,7 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
                .training_rows = rows.training_rows,
                .features = rows.features.get_matrix(),
                .partial_means = rows.partial_means,
+               .edge_features = rows.edge_features,
                .training_step = training_step_,
                .scheduler = scheduler,
                .parameters = parameters_} {

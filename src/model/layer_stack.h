@@ -27,6 +27,7 @@ struct PartitionRows {
   std::vector<LocalRowId> training_rows;
   PartialMeans partial_means;
   FeatureStore features;
+  LargeVector<float> edge_features;
 };
 
 class LayerStack {

@@ -34,6 +34,7 @@ struct LocalGraph {
   LargeVector<EdgeIndex> edge_offsets;      // [owned_count + 1]; every in-edge of the owned rows
   LargeVector<LocalRowId> edge_sources;     // [edge_count]
   LargeVector<float> edge_weights;          // [edge_count], or empty
+  LargeVector<float> edge_features;         // [edge_count, edge_feature_count]
 
   uint32_t feature_count = 0;
   LargeVector<float> features;  // [owned_count, feature_count]

@@ -9,18 +9,20 @@
 #include "common/error.h"
 #include "kernels/logistic.h"
 #include "model/class_weights.h"
+#include "model/loss_function.h"
 #include "model/metric_sums.h"
 
 namespace halograph {
 namespace {
 
-// The mean over all labeled values of the binary cross-entropy or of the squared error.
+// The mean loss of all labeled values.
 class ValueLoss final : public Loss {
  public:
   ValueLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
             StaticExchange& exchange)
       : is_regression_(spec.task == Task::kRegression),
         output_count_(spec.output_count),
+        function_(spec.config),
         layout_(spec),
         target_scales_(list_column_scales(spec.standardization.targets, spec.output_count)),
         targets_(std::move(targets)),
@@ -93,7 +95,15 @@ class ValueLoss final : public Loss {
       std::copy_n(&targets_.values[get_owned_row(row) * output_count_], output_count_, targets.get_row(row));
     }
     if (is_regression_) {
-      compute_squared_errors(scores, targets, losses);
+      apply_loss(scores, targets, losses, [&](float score, float target, size_t /*output*/) {
+        return function_.compute_regression_loss(score - target);
+      });
+    } else if (function_.is_focal()) {
+      apply_loss(scores, targets, losses, [&](float score, float target, size_t output) {
+        const LossValue value = function_.compute_binary_focal_loss(score, target > 0);
+        const float weight = target > 0 ? positive_weights_[output] : 1;
+        return LossValue{weight * value.loss, weight * value.derivative};
+      });
     } else {
       compute_binary_cross_entropy(scores, targets, positive_weights_.data(), static_cast<float>(scale_),
                                    losses.data());
@@ -101,16 +111,18 @@ class ValueLoss final : public Loss {
     return losses;
   }
 
-  void compute_squared_errors(const MatrixView& scores, const MatrixView& targets,
-                              std::span<float> losses) const {
+  // compute_losses with a scalar function: compute_loss(score, target, output) returns a LossValue.
+  template <typename ComputeLoss>
+  void apply_loss(const MatrixView& scores, const MatrixView& targets, std::span<float> losses,
+                  const ComputeLoss& compute_loss) const {
     for (uint32_t row = 0; row < scores.row_count; ++row) {
       losses[row] = 0;
       for (size_t output = 0; output < output_count_; ++output) {
         float& score = scores.get_row(row)[output];
         const float target = targets.get_row(row)[output];
-        const float error = std::isnan(target) ? 0 : score - target;
-        losses[row] += error * error;
-        score = error * static_cast<float>(2 * scale_);
+        const LossValue value = std::isnan(target) ? LossValue() : compute_loss(score, target, output);
+        losses[row] += value.loss;
+        score = value.derivative * static_cast<float>(scale_);
       }
     }
   }
@@ -141,6 +153,7 @@ class ValueLoss final : public Loss {
 
   bool is_regression_;
   size_t output_count_;
+  LossFunction function_;
   MetricLayout layout_;
   std::vector<double> target_scales_;  // from standardized values to the user's units
   NodeTargets targets_;

@@ -60,7 +60,8 @@ class TiledModel final : public Model {
               std::move(graph.input_node_ids),
               find_training_rows(graph.targets),
               PartialMeans(spec, graph, scheduler_),
-              load_features(training_type_, graph, rows_.partial_means, exchange, scheduler_)},
+              load_features(training_type_, graph, rows_.partial_means, exchange, scheduler_),
+              std::move(graph.edge_features)},
         in_edges_{std::move(graph.edge_offsets), std::move(graph.edge_sources),
                   std::move(graph.edge_weights)},
         target_statistics_(compute_target_statistics(spec, graph.targets)),
@@ -165,6 +166,12 @@ std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, Stati
   const size_t owned_count = graph.owned_count;
   if (graph.edge_offsets.empty()) {
     graph.edge_offsets = {0};
+  }
+  if (get_architecture(spec).uses_edge_features) {
+    check_invariant(graph.edge_features.size() == graph.edge_sources.size() * spec.edge_feature_count,
+                    "every edge has edge_feature_count features");
+  } else {
+    graph.edge_features = LargeVector<float>();
   }
   check_invariant(graph.interior_begin <= owned_count && graph.feature_count == spec.feature_count &&
                       graph.input_node_ids.size() == owned_count + graph.halo_count &&

@@ -9,6 +9,7 @@
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/class_weights.h"
+#include "model/loss_function.h"
 #include "model/metrics.h"
 
 namespace halograph {
@@ -32,6 +33,7 @@ void validate_model_spec(const ModelSpec& spec) {
                 "output_embeddings needs at least 2 layers or a linear head, but layers is 1");
   }
   validate_architecture(spec);
+  validate_loss(spec);
   validate_class_weights(spec);
   if (const SelectionMetric metric = get_selection_metric(spec);
       metric.is_higher_better && config.target_metric > 1) {

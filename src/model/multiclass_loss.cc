@@ -1,13 +1,15 @@
-// Softmax cross-entropy. As in torch, the mean over nodes is weighted by their classes' weights.
+// Softmax cross-entropy or its focal loss. As in torch, the mean is weighted by the nodes' class weights.
 #include <algorithm>
 #include <cmath>
 #include <limits>
 #include <numeric>
 
 #include "common/error.h"
+#include "kernels/rows.h"
 #include "kernels/softmax.h"
 #include "model/class_weights.h"
 #include "model/loss.h"
+#include "model/loss_function.h"
 #include "model/metric_sums.h"
 
 namespace halograph {
@@ -18,6 +20,7 @@ class MulticlassLoss final : public Loss {
   MulticlassLoss(const ModelSpec& spec, NodeTargets targets, std::span<const LocalRowId> training_rows,
                  StaticExchange& exchange)
       : class_count_(spec.output_count),
+        function_(spec.config),
         layout_(spec),
         splits_(std::move(targets.splits)),
         classes_(std::move(targets.classes)) {
@@ -47,7 +50,7 @@ class MulticlassLoss final : public Loss {
     for (uint32_t row = 0; row < scores.row_count; ++row) {
       row_weights[row] = class_scales_[classes[row]];
     }
-    compute_cross_entropy(scores, class_count_, classes, row_weights.data(), losses.data());
+    compute_losses(tile, scores, classes, row_weights, losses);
     return std::inner_product(losses.begin(), losses.end(), row_weights.begin(), 0.0);
   }
 
@@ -63,7 +66,7 @@ class MulticlassLoss final : public Loss {
       add_rankings(first_row + row, scores.get_row(row), predictions[row], sums);
     }
     std::ranges::fill(row_weights, 1);
-    compute_cross_entropy(scores, class_count_, &classes_[first_row], row_weights.data(), losses.data());
+    compute_losses(tile, scores, &classes_[first_row], row_weights, losses);
     for (uint32_t row = 0; row < scores.row_count; ++row) {
       if (const Split split = splits_[first_row + row]; split != Split::kNone) {
         const std::span<double> totals = layout_.select_split(sums, split);
@@ -80,6 +83,21 @@ class MulticlassLoss final : public Loss {
   }
 
  private:
+  // As compute_cross_entropy, with the job's loss function.
+  void compute_losses(Tile tile, const MatrixView& scores, const int32_t* classes,
+                      std::span<const float> row_weights, std::span<float> losses) const {
+    compute_cross_entropy(scores, class_count_, classes, row_weights.data(), losses.data());
+    if (function_.is_focal()) {
+      const std::span<float> derivatives = tile.allocate_values<float>(scores.row_count);
+      for (uint32_t row = 0; row < scores.row_count; ++row) {
+        const LossValue value = function_.compute_focal_loss(losses[row]);
+        losses[row] = value.loss;
+        derivatives[row] = value.derivative;
+      }
+      copy_rows(scores, scores, {.row_scales = derivatives.data()});
+    }
+  }
+
   // Also gives the nodes outside the splits a class that the kernel can read.
   void validate_classes() {
     check_invariant(classes_.size() == splits_.size(), "every owned row has a class");
@@ -121,6 +139,7 @@ class MulticlassLoss final : public Loss {
   }
 
   uint32_t class_count_;
+  LossFunction function_;
   MetricLayout layout_;
   std::vector<Split> splits_;
   std::vector<int32_t> classes_;

@@ -1,6 +1,7 @@
 #include "model/residual.h"
 
 #include "kernels/rows.h"
+#include "model/architecture.h"
 #include "model/layer_decorator.h"
 
 namespace halograph {
@@ -12,7 +13,7 @@ class Residual final : public LayerDecorator {
            const std::string& weight_key)
       : LayerDecorator(context, options, std::move(inner)),
         input_(*options.input),
-        has_input_gradient_(options.index > 0),
+        has_input_gradient_(has_hidden_input(context.spec, options.index)),
         weight_(weight_key.empty() ? nullptr
                                    : &context.parameters.get_linear(weight_key, has_input_gradient_)),
         input_gradients_(context.element_type, has_input_gradient_ ? destinations_.get_count() : 0,
@@ -22,7 +23,8 @@ class Residual final : public LayerDecorator {
     inner_->compute_output(tile, output);
     const MatrixView own_rows = destinations_.select_rows(tile, input_);
     if (weight_ != nullptr) {
-      multiply_rows(own_rows, weight_->get_forward(tile), output, {.accumulate = true});
+      multiply_rows(tile.convert_rows(own_rows, context_.element_type), weight_->get_forward(tile), output,
+                    {.accumulate = true});
     } else {
       copy_rows(own_rows, output, {.accumulate = true});
     }
@@ -47,7 +49,8 @@ class Residual final : public LayerDecorator {
  private:
   void apply_weight_derivative(Tile tile, const MatrixView& gradient) {
     const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
-    const MatrixView own_rows = destinations_.select_rows(tile, input_);
+    const MatrixView own_rows =
+        tile.convert_rows(destinations_.select_rows(tile, input_), context_.element_type);
     const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
     weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
     if (has_input_gradient_) {

@@ -1,6 +1,7 @@
 #include "training/resource_estimate.h"
 
 #include <algorithm>
+#include <map>
 
 #include "collective/all_reduce.h"
 #include "collective/all_to_all.h"
@@ -148,22 +149,29 @@ double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
   const double layers = job.points + 1;
   const double rows = job.owned_rows + job.halo_rows;
   const double matrix_bytes = job.owned_rows * job.hidden * value_bytes;
-  const bool is_gin = config.model == "gin";
+  const bool is_gine = config.model == "gine";
+  const bool is_gin = is_gine || config.model == "gin";
   const bool has_edge_weights =
       config.model == "gcn" || (config.edge_weights && spec.dataset_has_edge_weights);
   const double matrix_count = (is_gin ? layers : 0) + (config.layer_norm ? layers * (is_gin ? 2 : 1) : 0) +
-                              (config.residual ? job.points : 0) + (has_linear_head(spec) ? 1 : 0);
+                              (config.residual || config.linear_residual ? job.points : 0) +
+                              (has_linear_head(spec) ? 1 : 0);
   const auto heads = static_cast<double>(config.heads);
   const double attention_bytes =
       layers * (rows * (job.hidden * value_bytes + 16 * heads + 40) + matrix_bytes) +
       3 * rows * heads * job.outputs * value_bytes;
-  return matrix_count * matrix_bytes + (has_edge_weights ? 12 * job.edges : 0) +
-         (config.model == "gat" ? attention_bytes : 0);
+  // The features of the edges in both directions, and again of those into training rows.
+  const double gine_bytes =
+      layers * matrix_bytes + 8 * (1 + job.training_share) * job.edges * spec.edge_feature_count;
+  const double projection_bytes = config.input_projection ? rows * job.hidden * value_bytes : 0;
+  return matrix_count * matrix_bytes + projection_bytes + (is_gine ? gine_bytes : 0) +
+         (has_edge_weights ? 12 * job.edges : 0) + (config.model == "gat" ? attention_bytes : 0);
 }
 
 // The step time relative to GraphSAGE's.
 double get_relative_step_time(const JobConfig& config) {
-  return config.model == "gat" ? 5.5 : config.model == "gin" ? 1.4 : config.model == "gcn" ? 0.8 : 1;
+  static const std::map<std::string, double> times = {{"gat", 5.5}, {"gcn", 0.8}, {"gin", 1.4}, {"gine", 5}};
+  return times.contains(config.model) ? times.at(config.model) : 1;
 }
 
 // What remains allocated of `byte_count` while the buffer is idle.
@@ -196,7 +204,8 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double activation_bytes =
       job.value_bytes * (job.owned_rows * (job.features + 2 * job.training_share * job.hidden) +
                          rows * job.hidden * job.points);
-  const double setup_bytes = std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges);
+  const double setup_bytes = std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
+                             (job.is_stale ? 4 : 8) * job.edges * spec.edge_feature_count;
 
   // The references, the caches and their snapshot, the predictors, and a step's frames.
   const double exchange_bytes =

@@ -45,8 +45,8 @@ class DatasetTest : public testing::Test {
     ByteReader nodes(node_bytes, "nodes");
     for (ShardEntry& entry : table) {
       entry.edge_block_hash = compute_hash(edges.read_bytes(4 * (entry.node_count + entry.edge_count)));
-      entry.node_block_hash =
-          compute_hash(nodes.read_bytes(4 * entry.node_count * get_node_word_count(manifest.info)));
+      entry.node_block_hash = compute_hash(nodes.read_bytes(
+          4 * entry.node_count * (2 + get_target_word_count(manifest.info) + manifest.info.feature_count)));
     }
     Bytes table_bytes;
     ByteWriter(table_bytes).write_sized(table);

@@ -12,6 +12,7 @@
 #include "common/files.h"
 #include "common/random.h"
 #include "common/subprocess.h"
+#include "dataset/npy.h"
 #include "dataset/prepare/prepare.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/wait_until.h"
@@ -163,6 +164,38 @@ TEST_F(HttpSourceTest, ReadsFromTheCacheWithoutTheServerAndHealsIt) {
   EXPECT_NO_THROW(read_range(get_url("files"), 7, 3 << 20));
   kill_server();
   EXPECT_NO_THROW(read_range(get_url("files"), 7, 3 << 20));
+}
+
+TEST_F(HttpSourceTest, ADerivedDatasetUsesTheCachedRangesOfItsParent) {
+  write_file_atomically(root_ / "edges.csv", "src,dst\n0,1\n1,2\n2,0\n2,1\n");
+  const std::vector<int32_t> classes = {1, 1, 1};
+  write_npy_file(root_ / "labels.npy", classes);
+  // The parent has its features in nodes.bin, and then in a feature file.
+  for (const uint64_t min_feature_file_bytes : {UINT64_MAX, uint64_t{0}}) {
+    const auto read_shards = [&](const std::string& name) {
+      ThreadPool pool(2);
+      return open_dataset(get_url(name), {.cache_directory = root_ / "cache"})
+          ->read_shards(std::vector<ShardId>{0, 1, 2}, pool);
+    };
+    prepare_dataset({.input_path = root_ / "edges.csv",
+                     .output_directory = root_ / "parent",
+                     .min_feature_file_bytes = min_feature_file_bytes,
+                     .thread_count = 1});
+    EXPECT_EQ(fs::exists(root_ / "parent/features_0.bin"), min_feature_file_bytes == 0);
+    prepare_dataset({.input_path = root_ / "parent",
+                     .import_options = {.tables = {.labels_file = root_ / "labels.npy"}},
+                     .output_directory = root_ / "derived",
+                     .thread_count = 1});
+    const ShardData parent = read_shards("parent");
+    ASSERT_TRUE(fs::remove(root_ / "derived/edges.bin") && fs::remove(root_ / "derived/features_0.bin"));
+
+    const ShardData derived = read_shards("derived");
+
+    EXPECT_EQ(derived.edge_sources, parent.edge_sources);
+    EXPECT_EQ(derived.features, parent.features);
+    EXPECT_EQ(std::ranges::count(derived.features, 1.0F), 3);
+    EXPECT_EQ(derived.targets.classes, classes);
+  }
 }
 
 TEST_F(HttpSourceTest, ServesADatasetAndRefusesItOnceItHasChanged) {

@@ -14,9 +14,9 @@ constexpr size_t kRangeBytes = 1000;
 class RangeCacheTest : public testing::Test {
  protected:
   // The range at `offset` consists of the byte `offset`.
-  RangeRequest make_request(char offset, char initial_byte, const std::string& dataset_checksum) {
+  RangeRequest make_request(char offset, char initial_byte, const std::string& content_checksum) {
     buffer_.assign(kRangeBytes, initial_byte);
-    return {"edges.bin", static_cast<uint64_t>(offset), buffer_, dataset_checksum, [this, offset] {
+    return {"edges.bin", static_cast<uint64_t>(offset), buffer_, content_checksum, [this, offset] {
               if (buffer_ != std::string(kRangeBytes, offset)) {
                 throw_error(ErrorCode::kCorruption, "checksum mismatch");
               }
@@ -27,8 +27,8 @@ class RangeCacheTest : public testing::Test {
     cache.store_range(make_request(offset, offset, "first"));
   }
 
-  bool load_range(RangeCache& cache, char offset, const std::string& dataset_checksum = "first") {
-    return cache.load_range(make_request(offset, 0, dataset_checksum));
+  bool load_range(RangeCache& cache, char offset, const std::string& content_checksum = "first") {
+    return cache.load_range(make_request(offset, 0, content_checksum));
   }
 
   std::vector<fs::path> list_entries() const { return {fs::directory_iterator(directory_.get_path()), {}}; }

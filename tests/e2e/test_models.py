@@ -41,6 +41,10 @@ def make_graph(task):
     graph.edge_weight = random.uniform(0.1, 2, graph.edge_index.shape[1]).astype(np.float32)
     graph.edge_weight[graph.edge_index[0] == graph.edge_index[1]] = 0.5
     graph.edge_weight[graph.edge_index[1] == 30] = 0
+    # The first column needs a standardization.
+    graph.edge_features = random.normal([900, 0, 0], [300, 1, 1], (len(graph.edge_weight), 3)).astype(
+        np.float32
+    )
     if task == "binary":
         graph.labels = (graph.labels == 0).astype(np.int64)
     elif task != "multiclass":
@@ -84,20 +88,32 @@ def read_description(run):
 
 def compute_scores(model, run, graph):
     edge_weight = torch.as_tensor(graph.edge_weight) if read_description(run)["uses_edge_weights"] else None
-    return model(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index), edge_weight)
+    has_edge_features = "edge_dim" in read_description(run)["arguments"]
+    edge_attr = torch.as_tensor(graph.edge_features) if has_edge_features else None
+    return model(torch.as_tensor(graph.features), torch.as_tensor(graph.edge_index), edge_weight, edge_attr)
 
 
-def compute_loss(task, scores, labels, class_weights=None):
+def compute_loss(task, scores, labels, class_weights=None, config=None):
     functional = torch.nn.functional
     labels = torch.as_tensor(labels)
+    targets = labels.nan_to_num()
+    loss_name = config["loss"] if config else "auto"
     if task in ("multiclass", "binary"):
-        return functional.cross_entropy(scores, labels, weight=class_weights)
+        log_probabilities = scores.log_softmax(dim=1)
+        if loss_name == "focal":
+            log_probabilities = log_probabilities * (1 - scores.softmax(dim=1)) ** config["focal_gamma"]
+        return functional.nll_loss(log_probabilities, labels, weight=class_weights)
     if task == "multilabel":
         losses = functional.binary_cross_entropy_with_logits(
-            scores, labels.nan_to_num(), pos_weight=class_weights, reduction="none"
+            scores, targets, pos_weight=class_weights, reduction="none"
         )
+        if loss_name == "focal":
+            losses = losses * (targets - scores.sigmoid()).abs() ** config["focal_gamma"]
+    elif loss_name == "huber":
+        losses = functional.huber_loss(scores, targets, reduction="none", delta=config["huber_delta"])
     else:
-        losses = (scores - labels.nan_to_num()) ** 2
+        function = functional.l1_loss if loss_name == "mae" else functional.mse_loss
+        losses = function(scores, targets, reduction="none")
     return losses[~labels.isnan()].mean()
 
 
@@ -115,7 +131,7 @@ def train_reference(model, run, graph, class_weights=None, learning_rates=None):
         optimizer.zero_grad()
         scores = compute_scores(model, run, graph)[graph.train_index]
         loss = compute_loss(
-            read_description(run)["task"], scores, graph.labels[graph.train_index], class_weights
+            read_description(run)["task"], scores, graph.labels[graph.train_index], class_weights, config
         )
         loss.backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), config["max_gradient_norm"] or np.inf)
@@ -145,6 +161,19 @@ def list_combinations():
             flags = (*MODEL_FLAGS[model], *(f"--{name}={value}" for name, value in settings.items()))
             enabled = [name for name in names if settings[name] == "on"]
             yield pytest.param(task, flags, id="+".join([model, task, *enabled]))
+    for options in [
+        "--model sage --linear-residual",
+        "--model sage --input-projection --layers 1",
+        "--model gcn --input-projection --residual --layers 2",
+        "--model gcn --input-projection --linear-residual --layer-norm --linear-head on",
+        "--model gin --linear-residual --linear-head off",
+        "--model gat --heads 4 --edge-weights off --linear-residual",
+        "--model gat --heads 4 --edge-weights off --input-projection --residual",
+        "--model gine --edge-weights off",
+        "--model gine --edge-weights off --layers 1 --linear-head off",
+        "--model gine --edge-weights off --input-projection --residual --layer-norm",
+    ]:
+        yield pytest.param(next(tasks), options.split(), id=options.replace(" ", ""))
 
 
 @pytest.mark.parametrize(("task", "flags"), list(list_combinations()))
@@ -181,6 +210,21 @@ def test_optimizer_options_from_initial_weights_match_pytorch(model_name, datase
     run = run_job(dataset, *flags, "--max-gradient-norm", 0.3, "--learning-rate-schedule", "cosine")
 
     assert run.read_losses() == pytest.approx(train_reference(model, run, graph), rel=2e-4)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "--model sage --input-projection --linear-residual",
+        "--model sage --linear-residual --precision int8",
+        "--model gine --linear-residual",
+        "--model gine --input-projection --layers 1",
+    ],
+)
+def test_the_whitened_optimizer_fits_a_model_with_additional_maps(flags, datasets, run_job):
+    run = run_job(datasets["multiclass"][1], *flags.split(), "--edge-weights=off", "--optimizer=whitened", "--steps=40")
+
+    assert run.read_summary()["train_accuracy"] > 0.95
 
 
 def test_a_resumed_job_keeps_its_moments_at_a_lower_learning_rate(
@@ -300,6 +344,34 @@ def test_class_weights_match_pytorch(task, setting, datasets, run_job):
     assert run.read_summary()["validation_loss"] == pytest.approx(expected_loss.item(), rel=1e-5)
 
 
+@pytest.mark.parametrize(
+    ("task", "flags", "class_weights"),
+    [
+        ("regression", "--loss mae", None),
+        ("regression", "--loss huber --huber-delta 0.6", None),
+        ("multiclass", "--loss focal", None),
+        ("multiclass", "--loss focal --focal-gamma 0.5 --class-weights 1,3,1,2", [1.0, 3, 1, 2]),
+        ("multilabel", "--loss focal --class-weights 3,1,0.25", [3, 1, 0.25]),
+    ],
+)
+def test_losses_match_pytorch(task, flags, class_weights, datasets, run_job):
+    graph, dataset = datasets[task]
+    class_weights = class_weights and torch.tensor(class_weights)
+    model = torch_models.load_model(run_job(dataset, *EXACT, "--steps", 0).path)
+
+    run = run_job(dataset, *EXACT, "--steps", 10, *flags.split())
+
+    assert run.read_losses() == pytest.approx(train_reference(model, run, graph, class_weights), rel=1e-4)
+    summary = run.read_summary()
+    scores, labels = run.read_array("scores")[graph.valid_index], graph.labels[graph.valid_index]
+    expected = compute_expected_metrics(task, labels, scores)
+    expected["loss"] = compute_loss(
+        task, torch.as_tensor(scores), labels, class_weights, summary["config"]
+    ).item()
+    for name in expected.keys() - {"roc_auc"}:
+        assert summary[f"validation_{name}"] == pytest.approx(expected[name], rel=1e-5), name
+
+
 def compute_expected_metrics(task, labels, scores):
     expected = {"loss": compute_loss(task, torch.as_tensor(scores), labels).item()}
     if task in ("multiclass", "binary"):
@@ -347,10 +419,10 @@ def test_metrics_of_the_whole_graph_match_scikit_learn(task, metric, datasets, r
     ("task", "flags", "message"),
     [
         ("multiclass", "--model gat", "pass --edge-weights off"),
-        ("multiclass", "--layers 2 --residual on", "residual needs a layer"),
-        ("multiclass", "--layers 1 --layer-norm on", "layer_norm needs a hidden layer"),
+        ("multiclass", "--model gine", "pass --edge-weights off"),
+        ("multiclass", "--loss mae", "expected cross_entropy or focal"),
+        ("regression", "--loss focal", "expected mse, mae or huber"),
         ("multiclass", "--hidden 1 --layer-norm on", "into a constant"),
-        ("multiclass", "--layers 1 --dropout 0.5", "needs a hidden layer"),
         ("multiclass", "--metric rmse", "expected accuracy, f1 or roc_auc"),
         ("multiclass", "--class-weights 1,2,3", "or 4 numbers"),
         ("multiclass", "--class-weights 1,2,3,-1", "or 4 numbers"),
@@ -365,6 +437,48 @@ def test_a_setting_that_would_be_ignored_is_refused(task, flags, message, datase
         "submit", datasets[task][1], "--workers", 2, *flags.split(), exit_status=1
     )
     assert message in result.stderr
+
+
+def test_a_sweep_may_include_settings_that_one_depth_does_not_use(
+    datasets, run_job, shared_cluster, tmp_path
+):
+    graph, dataset = datasets["multiclass"]
+    flags = (*EXACT, "--layers", 1, "--steps", 3)
+    unused_flags = ("--dropout=0.5", "--layer-norm", "--residual")
+
+    result = shared_cluster.run_command("submit", dataset, "--workers", 4, *flags, *unused_flags, "--scores")
+
+    for flag in unused_flags:
+        assert f"{flag.split('=')[0]} has no effect" in result.stderr
+    run = shared_cluster.finish_job(result.stdout.strip(), tmp_path / "run", "--scores")
+    assert run.read_digest() == run_job(dataset, *flags).read_digest()
+    assert_exported_scores(run, graph)
+
+
+@pytest.mark.parametrize(
+    ("old_head", "new_head", "new_prefixes"),
+    [("off", "off", ("convs.2.",)), ("on", "on", ("lin.",)), ("off", "on", ("lin.", "convs.2.", "norms.2."))],
+)
+def test_initial_weights_get_a_new_output_layer_for_other_labels(
+    old_head, new_head, new_prefixes, datasets, run_job, shared_cluster
+):
+    def read_weights(task, head, *flags):
+        path = run_job(datasets[task][1], *EXACT, "--layer-norm", "--linear-head", head, *flags).path
+        return path / "model.safetensors", safetensors.load_file(path / "model.safetensors")
+
+    path, trained = read_weights("multiclass", old_head, "--steps", 3)
+    _, untrained = read_weights("regression", new_head, "--steps", 0)
+    _, weights = read_weights(
+        "regression", new_head, "--steps", 0, "--initial-weights", path, "--new-output-layer"
+    )
+
+    expected = {key: (untrained if key.startswith(new_prefixes) else trained)[key] for key in untrained}
+    torch.testing.assert_close(weights, expected, rtol=0, atol=0)
+    flags = (*EXACT, "--layer-norm", "--linear-head", new_head, "--initial-weights", path)
+    result = shared_cluster.run_command(
+        "submit", datasets["regression"][1], "--workers", 2, *flags, exit_status=1
+    )
+    assert "--new-output-layer" in result.stderr
 
 
 def test_early_stopping_without_validation_nodes_is_refused(shared_cluster, tmp_path):

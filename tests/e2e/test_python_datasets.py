@@ -104,9 +104,11 @@ def test_pyg_data_may_be_sparse_or_bfloat16_and_have_several_splits(small_graph,
 
     data.x = features.bfloat16()
     data.edge_weight = torch.full([8000], 0.5)
+    data.edge_attr = data.edge_index.T
     stored = read_dataset(halograph.prepare_pyg_data(data, tmp_path / "dataset", split_index=0).directory)
     np.testing.assert_array_equal(stored.features, data.x.detach().float())
     np.testing.assert_array_equal(stored.edge_weight, data.edge_weight)
+    np.testing.assert_array_equal(stored.edge_features, stored.edge_index.T)
 
 
 def test_parquet_strings_stay_text(small_graph, small_dataset, write_parquet, tmp_path):
@@ -169,7 +171,12 @@ def test_parquet_with_integer_ids_weights_masks_and_several_targets(write_parque
     assert stored.splits[0] == stored.splits[2] != stored.splits[1]
 
     assert halograph.prepare_parquet(tmp_path / "dataset", edges=edges, undirected=True).edge_count == 4
-    assert halograph.prepare_parquet(tmp_path / "dataset", edges=edges, nodes=nodes).feature_count == 2
+    assert (
+        halograph.prepare_parquet(
+            tmp_path / "dataset", edges=edges, nodes=nodes, feature_columns=[]
+        ).feature_count
+        == 2
+    )
 
 
 @pytest.mark.parametrize(
@@ -218,6 +225,64 @@ def test_parquet_errors_name_the_file_and_the_row(write_parquet, tmp_path, chang
             feature_columns="x",
         )
     assert not list((tmp_path / "output").iterdir())
+
+
+def test_data_frames_parquet_and_csv_give_their_columns_the_same_roles(small_graph, tmp_path):
+    pandas = pytest.importorskip("pandas")
+    node_ids = np.arange(1000) * 7 % 1009
+    nodes = pandas.DataFrame(small_graph.features).add_prefix("x_")
+    nodes = nodes.assign(street="Mill Lane", Label=small_graph.labels, is_train=make_masks(small_graph)[0])
+    nodes.loc[3, "x_1"] = None
+    nodes.index = pandas.Index(node_ids, name="node_id")
+    edges = pandas.DataFrame(node_ids[small_graph.edge_index.T], columns=["source", "destination"])
+    edges["length"] = np.arange(8000) / 4
+    (tmp_path / "csv").mkdir()
+    nodes.to_csv(tmp_path / "csv/nodes.csv")
+    edges.to_csv(tmp_path / "csv/edges.csv", index=False)
+    nodes.to_parquet(tmp_path / "nodes.parquet")
+
+    for selection, feature_count in [
+        ({}, 8),
+        ({"feature_columns": "x_*", "ignore_columns": "x_0"}, 7),
+        ({"feature_columns": ["x_5", "x_2"]}, 2),
+    ]:
+        options = {"edge_feature_columns": "length", **selection}
+        expected = halograph.prepare_files(tmp_path / "csv", tmp_path / "expected", **options)
+        assert (expected.feature_count, expected.edge_feature_count, expected.output_count) == (
+            feature_count,
+            1,
+            4,
+        )
+        for source in (nodes, [nodes[:300], nodes[300:]], tmp_path / "nodes.parquet"):
+            dataset = halograph.prepare_parquet(tmp_path / "dataset", edges=edges, nodes=source, **options)
+            assert read_dataset(dataset.directory).manifest == read_dataset(expected.directory).manifest
+
+    with pytest.raises(halograph.InputError, match='"code" are a copy'):
+        halograph.prepare_parquet(
+            tmp_path / "dataset", edges=edges, nodes=nodes.assign(code=small_graph.labels * 2)
+        )
+    with pytest.raises(halograph.InputError, match=r"^nodes, row 0: column 'x_0' is infinite"):
+        halograph.prepare_parquet(tmp_path / "dataset", edges=edges, nodes=nodes.assign(x_0=1e300))
+
+
+def test_parquet_features_take_four_bytes_each_during_the_conversion(write_parquet, tmp_path, monkeypatch):
+    def measure_and_prepare(directory, *arguments, **options):
+        assert sum(path.stat().st_size for path in directory.iterdir()) < 1.02 * features.nbytes
+        return halograph.prepare_files(directory, *arguments, **options)
+
+    monkeypatch.setattr("halograph.parquet.prepare_files", measure_and_prepare)
+    features = np.random.default_rng(0).normal(size=(500, 256)).astype(np.float32)
+    other_columns = {
+        "postal_code": ["02139"] * 500,
+        "day": np.arange(500).astype("M8[D]"),
+        "details": [{"a": 1}] * 500,
+    }
+    nodes = write_parquet("nodes.parquet", id=np.arange(500)[::-1], embedding=list(features), **other_columns)
+    edges = write_parquet("edges.parquet", source=[0], destination=[1])
+
+    dataset = halograph.prepare_parquet(tmp_path / "dataset", edges=edges, nodes=nodes)
+
+    np.testing.assert_array_equal(read_dataset(dataset.directory).features, features[::-1])
 
 
 def test_a_truncated_file_and_a_missing_column_are_refused(write_parquet, tmp_path):

@@ -8,6 +8,7 @@
 
 #include "kernels/attention.h"
 #include "model/architecture.h"
+#include "model/input_projection.h"
 
 namespace halograph {
 namespace {
@@ -74,15 +75,20 @@ class Network {
 
   Rows compute_scores(Rows rows) const {
     const JobConfig& config = spec_.config;
+    const bool is_residual_linear = config.linear_residual || (config.residual && config.model == "gat");
+    if (config.input_projection) {
+      rows = activate_rows(apply_linear(rows, "lin_in"),
+                           step_ ? make_hidden_dropout(spec_, *step_, kInputProjectionIndex) : Dropout());
+    }
     for (int index = 0; index < config.layers; ++index) {
       Rows output = apply_graph_layer(index, rows);
-      if (config.residual && config.model == "gat") {
+      if (is_residual_linear) {
         output = add_rows(output, multiply_rows(rows, format_layer_key(index, "res.weight")));
       }
       if (!is_hidden_layer(spec_, index)) {
         return output;
       }
-      if (config.residual && config.model != "gat" && index > 0) {
+      if (config.residual && !is_residual_linear && (index > 0 || config.input_projection)) {
         output = add_rows(output, rows);
       }
       rows = activate_rows(normalize_rows(output, fmt::format("norms.{}", index)),
@@ -130,15 +136,30 @@ class Network {
     return powers;
   }
 
+  Rows sum_edge_messages(const Rows& input, const std::string& linear_name) const {
+    Rows features;
+    for (const TestEdge& edge : edges_) {
+      std::ranges::copy(edge.features, begin(features.emplace_back(edge.features.size())));
+    }
+    const Rows terms = apply_linear(features, linear_name);
+    Rows sums(input.size(), Row(input[0].size()));
+    for (size_t index = 0; index < edges_.size(); ++index) {
+      const Row message = input[edges_[index].source] + terms[index];
+      sums[edges_[index].destination] += message.apply([](double value) { return std::max(value, 0.0); });
+    }
+    return sums;
+  }
+
   Rows apply_graph_layer(int index, const Rows& input) const {
     const std::string prefix = format_layer_key(index, "");
     if (spec_.config.model == "sage") {
       const Rows means = scale_rows(sum_neighbors(edges_, input, ones_), compute_degree_powers(edges_, -1));
       return add_rows(apply_linear(means, prefix + "lin_l"), multiply_rows(input, prefix + "lin_r.weight"));
     }
-    if (spec_.config.model == "gin") {
-      const Rows hidden =
-          apply_linear(add_rows(input, sum_neighbors(edges_, input, ones_)), prefix + "nn.lins.0");
+    if (spec_.config.model == "gin" || spec_.config.model == "gine") {
+      const Rows sums = spec_.config.model == "gin" ? sum_neighbors(edges_, input, ones_)
+                                                    : sum_edge_messages(input, prefix + "lin");
+      const Rows hidden = apply_linear(add_rows(input, sums), prefix + "nn.lins.0");
       return apply_linear(activate_rows(normalize_rows(hidden, prefix + "nn.norms.0"), {}),
                           prefix + "nn.lins.1");
     }

@@ -97,8 +97,8 @@ class NetworkTest : public testing::TestWithParam<NetworkCase> {
   }
 
   TestGraph graph_ = make_test_graph(GetParam().graph);
-  ModelSpec spec_ = {GetParam().config, graph_.feature_count, GetParam().graph.class_count,
-                     GetParam().graph.task, graph_.has_edge_weights};
+  ModelSpec spec_ = {GetParam().config,     graph_.feature_count,    GetParam().graph.class_count,
+                     GetParam().graph.task, graph_.has_edge_weights, GetParam().graph.edge_feature_count};
   std::vector<float> weights_ = make_initial_weights(spec_);
   NetworkReference training_;
   NetworkReference inference_;
@@ -160,6 +160,30 @@ const std::vector<NetworkCase> kCases = {
     {"GatOnSparseFeatures",
      {.model = "gat", .layers = 2, .hidden = 24, .heads = 2, .residual = true},
      kSparseGraph},
+    {"SageOneLayerAfterProjection", {.layers = 1, .hidden = 24, .dropout = 0.25, .input_projection = true}},
+    {"SageResidualAfterProjection",
+     {.layers = 2, .hidden = 16, .dropout = 0.25, .residual = true, .input_projection = true},
+     kSparseGraph},
+    {"GcnWithLinearResidual", {.model = "gcn", .hidden = 24, .layer_norm = true, .linear_residual = true}},
+    {"GatAfterProjection",
+     {.model = "gat",
+      .layers = 2,
+      .hidden = 16,
+      .heads = 2,
+      .linear_residual = true,
+      .input_projection = true},
+     kSparseGraph},
+    {"Gine", {.model = "gine", .hidden = 32, .dropout = 0.25}, {.edge_feature_count = 3}},
+    {"GineOneLayer", {.model = "gine", .layers = 1, .linear_head = "off"}, {.edge_feature_count = 1}},
+    {"GineWithEveryOption",
+     {.model = "gine",
+      .layers = 2,
+      .hidden = 40,
+      .dropout = 0.25,
+      .layer_norm = true,
+      .residual = true,
+      .input_projection = true},
+     {.edge_feature_count = 19}},
     {"GatOneHead", {.model = "gat", .hidden = 32}},
     {"GatFourHeads", {.model = "gat", .hidden = 32, .heads = 4, .dropout = 0.25}, kMultilabelGraph},
     {"GatHeadsOfWholeVectors", {.model = "gat", .layers = 2, .hidden = 48, .heads = 3, .dropout = 0.25}},

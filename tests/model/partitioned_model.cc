@@ -58,6 +58,7 @@ LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
   for (const uint32_t node : std::span(nodes).first(local.owned_count)) {
     for (const TestEdge& edge : in_edges[node]) {
       local.edge_sources.push_back(node_rows[edge.source]);
+      local.edge_features.insert(local.edge_features.end(), edge.features.begin(), edge.features.end());
       if (graph.has_edge_weights) {
         local.edge_weights.push_back(edge.weight);
       }

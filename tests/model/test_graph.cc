@@ -48,6 +48,11 @@ TestGraph make_test_graph(const TestGraphOptions& options) {
         options.task == Task::kRegression ? 4 * draw_fraction() - 1 : static_cast<float>(draw_index(2));
     graph.targets.values.push_back(draw_index(10) == 0 ? std::numeric_limits<float>::quiet_NaN() : value);
   }
+  for (TestEdge& edge : graph.edges) {
+    while (edge.features.size() < options.edge_feature_count) {
+      edge.features.push_back(2 * draw_fraction() - 1);
+    }
+  }
   return graph;
 }
 

@@ -12,6 +12,7 @@ struct TestEdge {
   uint32_t source = 0;
   uint32_t destination = 0;
   float weight = 1;
+  std::vector<float> features;
 };
 
 struct TestGraph {
@@ -34,6 +35,7 @@ struct TestGraphOptions {
   bool has_sparse_features = false;
   // The other tasks have class_count outputs, and some unlabeled values.
   Task task = Task::kMulticlass;
+  uint32_t edge_feature_count = 0;
 };
 
 // A directed graph with mostly short edges, a hub in each direction, duplicate edges, self-loops and isolated

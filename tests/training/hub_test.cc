@@ -62,6 +62,14 @@ TEST(HubTest, SynchronousLossesEqualThoseOfOnePartition) {
   }
 }
 
+TEST(HubTest, AnInputProjectionReadsTheFeaturesOfEveryNeighbor) {
+  const MemoryGraph graph = make_hub_graph(/*max_degree=*/2);
+  const JobConfig config = {
+      .hidden = 24, .dropout = 0.3, .input_projection = true, .steps = 4, .staleness = 0};
+  EXPECT_THAT(run_job(graph, config, kPartitionCount).get_losses(),
+              testing::Pointwise(testing::DoubleNear(2e-5), run_job(graph, config, 1).get_losses()));
+}
+
 TEST(HubTest, StaleJobFollowsTheSynchronousOneWithinTheBound) {
   const MemoryGraph graph = make_hub_graph(/*max_degree=*/2);
   JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 60, .staleness = 0, .guard = false};

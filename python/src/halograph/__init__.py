@@ -3,7 +3,7 @@
 The `halograph` binary does the work. It is HALOGRAPH_BINARY or, without that variable, the one on PATH.
 """
 
-from .arrays import prepare_arrays, prepare_pyg_data
+from .arrays import derive_dataset, prepare_arrays, prepare_pyg_data
 from .cluster import Cluster, Job
 from .dataset import Dataset, prepare_files
 from .errors import (
@@ -39,6 +39,7 @@ __all__ = [
     "Results",
     "UsageError",
     "WaitTimeoutError",
+    "derive_dataset",
     "predict_nodes",
     "prepare_arrays",
     "prepare_dgl_chunks",

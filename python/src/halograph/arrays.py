@@ -1,8 +1,9 @@
 """Makes datasets from NumPy arrays and PyTorch Geometric objects, by way of the NumPy layout."""
 
+import contextlib
 import math
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -33,6 +34,7 @@ def prepare_arrays(
     valid_index: ArrayLike | None = None,
     test_index: ArrayLike | None = None,
     edge_weight: ArrayLike | None = None,
+    edge_features: ArrayLike | None = None,
     node_ids: Names | None = None,
     label_names: Names | None = None,
     quiet: bool = False,
@@ -43,8 +45,6 @@ def prepare_arrays(
     `edge_index` and the splits hold row indices; a split may also be a bool mask. `node_ids` names the rows,
     and `label_names` the classes or output columns. `labels` may be strings, where None and "" are unlabeled.
     """
-    if labels is not None and not is_tensor(labels) and np.asarray(labels).dtype.kind in "OSUT":
-        labels, label_names = encode_text_labels(np.asarray(labels, dtype=object), label_names)
     arrays = {
         "edge_index": edge_index,
         "features": features,
@@ -53,17 +53,75 @@ def prepare_arrays(
         "valid_index": valid_index,
         "test_index": test_index,
         "edge_weight": edge_weight,
+        "edge_features": edge_features,
     }
+    names = {"node_ids": node_ids, "label_names": label_names}
+    with write_layout(output_directory, arrays, names, options) as directory:
+        return prepare_files(directory, output_directory, quiet=quiet, **options)
+
+
+def derive_dataset(
+    dataset: StrPath,
+    output_directory: StrPath,
+    *,
+    labels: ArrayLike | None = None,
+    label_names: Names | None = None,
+    train_index: ArrayLike | None = None,
+    valid_index: ArrayLike | None = None,
+    test_index: ArrayLike | None = None,
+    features: ArrayLike | None = None,
+    add_features: ArrayLike | None = None,
+    quiet: bool = False,
+    **options: object,
+) -> Dataset:
+    """Makes a dataset with other labels, splits or features, which shares everything else with `dataset`.
+
+    The arrays are as for `prepare_arrays`, with rows in the order of `Dataset.read_node_ids`.
+    """
+    parent = Dataset(dataset)
+    arrays = {"labels": labels, "features": features, "add_features": add_features}
+    for split, rows in {"train": train_index, "valid": valid_index, "test": test_index}.items():
+        if rows is not None:
+            arrays[f"{split}_index"] = convert_to_mask(f"{split}_index", rows, parent.node_count)
+    with write_layout(output_directory, arrays, {"label_names": label_names}, options) as directory:
+        files = {path.stem.replace("_index", "_ids"): path for path in directory.iterdir()}
+        return prepare_files(parent, output_directory, quiet=quiet, **files, **options)
+
+
+def convert_to_mask(parameter: str, rows: Any, node_count: int) -> NDArray[Any]:
+    values = np.asarray(rows.cpu() if is_tensor(rows) else rows)
+    if values.dtype == bool:
+        return values
+    mask = np.zeros(node_count, bool)
+    if values.dtype.kind in "iu":
+        mask[values[(values >= 0) & (values < node_count)]] = True
+    if mask.sum() != values.size:
+        raise InputError(f"{parameter} must be a bool mask, or distinct integers from 0 to {node_count - 1}")
+    return mask
+
+
+@contextlib.contextmanager
+def write_layout(
+    output_directory: StrPath,
+    arrays: Mapping[str, ArrayLike | None],
+    names: Mapping[str, Names | None],
+    options: Mapping[str, object],
+) -> Iterator[Path]:
+    """Yields a directory with a file for each value that is not None. Errors name the key of such a file."""
+    labels = arrays["labels"]
+    if labels is not None and not is_tensor(labels) and np.asarray(labels).dtype.kind in "OSUT":
+        classes, class_names = encode_text_labels(np.asarray(labels, dtype=object), names["label_names"])
+        arrays, names = {**arrays, "labels": classes}, {**names, "label_names": class_names}
     with make_conversion_directory(output_directory, options) as directory:
         for name, values in arrays.items():
             if values is not None:
                 write_array(directory / f"{name}.npy", values)
-        for name, names in {"node_ids": node_ids, "label_names": label_names}.items():
-            if names is not None:
-                write_names(directory / f"{name}.txt", names)
+        for name, lines in names.items():
+            if lines is not None:
+                write_names(directory / f"{name}.txt", lines)
         file_pattern = re.compile(rf"{re.escape(str(directory))}/(\w+)\.(?:npy|txt)")
         with translate_input_errors(lambda message: file_pattern.sub(r"\1", message)):
-            return prepare_files(directory, output_directory, quiet=quiet, **options)
+            yield directory
 
 
 def prepare_pyg_data(
@@ -76,7 +134,7 @@ def prepare_pyg_data(
     quiet: bool = False,
     **options: object,
 ) -> Dataset:
-    """Prepares x, edge_index, y, edge_weight and the three masks of a torch_geometric.data.Data.
+    """Prepares x, edge_index, y, edge_weight, edge_attr and the three masks of a torch_geometric.data.Data.
 
     `split_index` selects a column of masks that hold several splits.
     """
@@ -95,6 +153,7 @@ def prepare_pyg_data(
         valid_index=select_mask(data, validation_name, split_index),
         test_index=select_mask(data, "test_mask", split_index),
         edge_weight=getattr(data, "edge_weight", None),
+        edge_features=getattr(data, "edge_attr", None),
         node_ids=node_ids,
         label_names=label_names,
         quiet=quiet,

@@ -29,11 +29,18 @@ class Dataset:
             self.node_count: int = manifest["node_count"]
             self.edge_count: int = manifest["edge_count"]
             self.feature_count: int = manifest["feature_count"]
+            self.edge_feature_count: int = manifest.get("edge_feature_count", 0)
             self.output_count: int = manifest["output_count"]
             self.task: str = manifest["task"]
             self.label_names: list[str] = manifest["label_names"]
         except (OSError, ValueError, KeyError) as error:
             raise InputError(f"{self.directory} is not a prepared dataset: {error!r}") from error
+
+    def read_node_ids(self) -> list[str]:
+        """Returns the user's ID of each row. Integer IDs are in decimal."""
+        if not (self.directory / "node_ids.txt").exists():
+            return [str(row) for row in range(self.node_count)]
+        return (self.directory / "node_ids.txt").read_bytes().decode().split("\n")[:-1]
 
     def __fspath__(self) -> str:
         return str(self.directory)
@@ -46,13 +53,20 @@ def prepare_files(
     input_path: StrPath, output_directory: StrPath, *, quiet: bool = False, **options: object
 ) -> Dataset:
     """Runs `halograph prepare`. `options` are any of its flags, such as label_columns=["speed"]."""
-    try:
+    with convert_command_errors():
         run_command("prepare", [input_path], {**options, "output": output_directory}, quiet=quiet)
+    return Dataset(output_directory)
+
+
+@contextlib.contextmanager
+def convert_command_errors() -> Iterator[None]:
+    """For a command whose ordinary errors are all caused by its input."""
+    try:
+        yield
     except CommandError as error:
         if error.exit_status == 1:
             raise InputError(str(error)) from None
         raise
-    return Dataset(output_directory)
 
 
 @contextlib.contextmanager

@@ -1,6 +1,5 @@
-"""Reads Parquet files in batches of flat columns, and writes them in formats that `prepare` imports."""
+"""Reads Parquet files and DataFrames in batches, and writes them in formats that `prepare` imports."""
 
-import contextlib
 import re
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
@@ -12,13 +11,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from .dataset import CHUNK_VALUE_COUNT, write_array_chunks
 from .errors import InputError
+from .table_parts import TablePart, find_first_part, translate_read_errors
 
-READ_BUFFER_BYTES = 1 << 16
 MAX_BATCH_ROW_COUNT = 1 << 16
 WIDTH_SEARCH_ROW_COUNT = 256
 FORMAT_THREAD_COUNT = 4
@@ -33,23 +31,21 @@ def is_list_type(column_type: Any) -> bool:
 
 
 def is_text_type(column_type: Any) -> bool:
-    return get_value_type(column_type) in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
+    return re.fullmatch(r"(large_)?(string|binary)(_view)?", str(get_value_type(column_type))) is not None
 
 
 class ParquetTable:
-    """Some columns of one or more files. A list column of width K is flattened to K columns."""
+    """Some columns of one or more parts. A list column of width K is flattened to K columns."""
 
-    def __init__(self, paths: Sequence[Path], column_names: Sequence[str] | None = None) -> None:
+    def __init__(self, parts: Sequence[TablePart], column_names: Sequence[str] | None = None) -> None:
         """By default the table has every column but the index that pandas stores."""
-        self.paths = paths
-        self.row_counts = [open_file(path).metadata.num_rows for path in paths]
-        if not any(self.row_counts):
-            raise InputError(f"{paths[0]} has no rows")
-        self._schema = open_file(paths[np.flatnonzero(self.row_counts)[0]]).schema_arrow
+        self.parts = parts
+        self.row_counts = [part.row_count for part in parts]
+        self._schema = find_first_part(parts).schema
         index_names = (self._schema.pandas_metadata or {}).get("index_columns", [])
         self.column_names = column_names or [name for name in self._schema.names if name not in index_names]
-        for path in paths:
-            self._check_schema(path)
+        for part in parts:
+            self._check_schema(part)
         self._list_widths = {
             name: self._find_list_width(name)
             for name in self.column_names
@@ -67,19 +63,28 @@ class ParquetTable:
     def describe_row(self, row: int) -> str:
         """Returns the file of a row of the table, and the row's index in that file, from 0."""
         index = int(np.searchsorted(np.cumsum(self.row_counts), row, side="right"))
-        return f"{self.paths[index]}, row {row - sum(self.row_counts[:index])}"
+        return f"{self.parts[index].name}, row {row - sum(self.row_counts[:index])}"
 
     def write_csv(self, path: Path, header: Sequence[str], id_names: Sequence[str]) -> None:
         """Row i is on line i + 2. The columns `id_names` must have a value in every row."""
 
         def format_batch(first_row: int, columns: list[Any]) -> Any:
+            columns = [
+                flat_column
+                for name, column in zip(self.column_names, columns, strict=True)
+                for flat_column in self._flatten_column(name, column, first_row, name in id_names)
+            ]
             stream = pa.BufferOutputStream()
             options = pyarrow.csv.WriteOptions(include_header=first_row == 0)
             pyarrow.csv.write_csv(pa.record_batch(columns, names=list(header)), stream, options)
             return stream.getvalue()
 
         # Formatting numbers takes most of the time, and Arrow releases the interpreter's lock for it.
-        with path.open("wb") as file, ThreadPoolExecutor(FORMAT_THREAD_COUNT) as executor:
+        with (
+            translate_read_errors(self.parts[0].name, pa.ArrowException),
+            path.open("wb") as file,
+            ThreadPoolExecutor(FORMAT_THREAD_COUNT) as executor,
+        ):
             pending_batches: deque[Future[Any]] = deque()
             for batch in self._read_batches(id_names):
                 pending_batches.append(executor.submit(format_batch, *batch))
@@ -88,88 +93,94 @@ class ParquetTable:
             for pending_batch in pending_batches:
                 file.write(pending_batch.result())
 
-    def write_npy(self, path: Path, dtype: type[np.generic]) -> None:
+    def write_npy(self, path: Path, dtype: type[np.generic], allows_missing: bool = True) -> None:
         """Writes a matrix. A null becomes NaN, and is an error for an integer `dtype`."""
         is_integer = np.issubdtype(dtype, np.integer)
+        flat_names = [flat_name for name in self.column_names for flat_name in self.get_flat_names(name)]
 
-        def convert_columns(columns: Sequence[Any]) -> NDArray[Any]:
-            # An unsafe cast may round, but must not truncate an ID.
-            columns = [column.cast(pa.from_numpy_dtype(dtype), safe=is_integer) for column in columns]
-            return np.column_stack([column.to_numpy(zero_copy_only=False) for column in columns])
+        def convert_batch(first_row: int, columns: Sequence[Any]) -> NDArray[Any]:
+            pairs = zip(self.column_names, columns, strict=True)
+            matrix = np.hstack([self._convert_column(name, column, dtype) for name, column in pairs])
+            is_invalid = np.isinf(matrix) if allows_missing else ~np.isfinite(matrix)
+            if is_invalid.any():
+                row, index = np.argwhere(is_invalid)[0]
+                cause = "is missing" if np.isnan(matrix[row, index]) else "is infinite as a float32"
+                raise InputError(
+                    f"{self.describe_row(first_row + row)}: column {flat_names[index]!r} {cause}"
+                )
+            return matrix
 
         batches = self._read_batches(self.column_names if is_integer else [])
-        write_array_chunks(path, sum(self.row_counts), (convert_columns(columns) for _, columns in batches))
+        write_array_chunks(path, sum(self.row_counts), (convert_batch(*batch) for batch in batches))
 
-    def _check_schema(self, path: Path) -> None:
-        schema = open_file(path).schema_arrow
+    def _convert_column(self, name: str, column: Any, dtype: type[np.generic]) -> NDArray[Any]:
+        width = self._list_widths.get(name, 1)
+        values = column.flatten() if name in self._list_widths else column
+        with translate_read_errors(f"column {name!r} of {self.parts[0].name}"):
+            # An unsafe cast may round, but must not truncate an ID.
+            values = values.cast(pa.from_numpy_dtype(dtype), safe=np.issubdtype(dtype, np.integer))
+        rows: NDArray[Any] = values.to_numpy(zero_copy_only=False).reshape(-1, width)
+        if len(rows) == len(column):
+            return rows
+        # flatten() has skipped the null lists.
+        matrix: NDArray[Any] = np.full((len(column), width), np.nan, dtype)
+        matrix[column.is_valid().to_numpy(zero_copy_only=False)] = rows
+        return matrix
+
+    def _check_schema(self, part: TablePart) -> None:
+        schema = part.schema
         for name in self.column_names:
             if schema.names.count(name) != 1:
-                raise InputError(f"{path} must have one column {name!r}; its columns are {schema.names}")
+                raise InputError(f"{part.name} must have one column {name!r}; its columns are {schema.names}")
         for name in self.column_names:
             actual, expected = schema.field(name).type, self._schema.field(name).type
             is_same_kind = all(test(actual) == test(expected) for test in (is_list_type, is_text_type))
             is_all_null = pa.types.is_null(actual) and not is_list_type(expected)
             if not is_same_kind and not is_all_null:
                 raise InputError(
-                    f"{path}: column {name!r} has type {actual}, but another file has {expected}"
+                    f"{part.name}: column {name!r} has type {actual}, but another file has {expected}"
                 )
 
     def _find_list_width(self, name: str) -> int:
-        for path in self.paths:
-            with translate_read_errors(path):
-                for batch in open_file(path).iter_batches(WIDTH_SEARCH_ROW_COUNT, columns=[name]):
-                    if batch[name].null_count < len(batch):
-                        return max(len(batch[name].drop_null()[0]), 1)
-        raise InputError(f"{self.paths[0]}: column {name!r} has only nulls")
+        for part in self.parts:
+            for batch in part.read_batches(WIDTH_SEARCH_ROW_COUNT, [name]):
+                if batch[name].null_count < len(batch):
+                    return max(len(batch[name].drop_null()[0]), 1)
+        raise InputError(f"{self.parts[0].name}: column {name!r} has only nulls")
 
     def _read_batches(self, id_names: Sequence[str]) -> Iterator[tuple[int, list[Any]]]:
-        """Yields the index of each batch's first row, and its flat columns."""
+        """Yields the index of each batch's first row, and its columns."""
         width = sum(self._list_widths.get(name, 1) for name in self.column_names)
         batch_size = min(CHUNK_VALUE_COUNT // width + 1, MAX_BATCH_ROW_COUNT)
         first_row = 0
-        for path in self.paths:
-            with translate_read_errors(path):
-                for batch in open_file(path).iter_batches(batch_size, columns=list(set(self.column_names))):
-                    columns = []
-                    for name in self.column_names:
-                        columns += self._flatten_column(name, batch[name], first_row, name in id_names)
-                    yield first_row, columns
-                    first_row += len(batch)
+        for part in self.parts:
+            for batch in part.read_batches(batch_size, list(set(self.column_names))):
+                for name in id_names:
+                    self._refuse_rows(batch[name].is_null(), first_row, name, "is null")
+                for name, length in self._list_widths.items():
+                    is_invalid = pc.not_equal(pc.list_value_length(batch[name]), length)
+                    self._refuse_rows(is_invalid, first_row, name, f"is not a list of length {length}")
+                yield first_row, [batch[name] for name in self.column_names]
+                first_row += len(batch)
+
+    def _refuse_rows(self, is_invalid: Any, first_row: int, name: str, cause: str) -> None:
+        if (row := pc.index(is_invalid, True).as_py()) >= 0:
+            raise InputError(f"{self.describe_row(first_row + row)}: column {name!r} {cause}")
 
     def _flatten_column(self, name: str, column: Any, first_row: int, is_required: bool) -> list[Any]:
-        def refuse_rows(is_invalid: Any, cause: str) -> None:
-            if (row := pc.index(is_invalid, True).as_py()) >= 0:
-                raise InputError(f"{self.describe_row(first_row + row)}: column {name!r} {cause}")
-
-        if is_required:
-            refuse_rows(column.is_null(), "is null")
         if width := self._list_widths.get(name):
-            lengths = pc.list_value_length(column)
-            refuse_rows(pc.not_equal(lengths, width), f"is not a list of length {width}")
             # A null list is null in every flat column.
             return [pc.list_element(column, index) for index in range(width)]
         if is_text_type(column.type):
             column = column.cast(get_value_type(column.type)).cast(pa.string())
             # A text table would not preserve these values.
-            refuse_rows(pc.match_substring_regex(column, r"[\r\n\x00]"), "has a line end or a NUL")
-            refuse_rows(pc.match_substring_regex(column, r"^[ \t]|[ \t]$"), "starts or ends with a space")
-            if is_required:
-                refuse_rows(pc.equal(column, ""), "is empty")
+            causes = {
+                r"[\r\n\x00]": "has a line end or a NUL",
+                r"^[ \t]|[ \t]$": "starts or ends with a space",
+            }
+            for pattern, cause in (causes | ({"^$": "is empty"} if is_required else {})).items():
+                self._refuse_rows(pc.match_substring_regex(column, pattern), first_row, name, cause)
         return [column]
-
-
-@contextlib.contextmanager
-def translate_read_errors(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except (OSError, pa.ArrowException) as error:
-        raise InputError(f"cannot read {path}: {error}") from error
-
-
-def open_file(path: Path) -> Any:
-    """With these options, memory use does not depend on the size of the row groups."""
-    with translate_read_errors(path):
-        return pq.ParquetFile(path, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
 
 
 def translate_locations(message: str, tables: Mapping[Path, ParquetTable]) -> str:
@@ -177,6 +188,6 @@ def translate_locations(message: str, tables: Mapping[Path, ParquetTable]) -> st
     for csv_path, table in tables.items():
         for match in list(re.finditer(rf"{re.escape(str(csv_path))}[,:] line (\d+)\b", message)):
             message = message.replace(match[0], table.describe_row(max(int(match[1]) - 2, 0)), 1)
-        name = table.paths[0] if len(table.paths) == 1 else f"the {csv_path.stem} files"
-        message = message.replace(str(csv_path), str(name))
+        name = table.parts[0].name if len(table.parts) == 1 else f"the {csv_path.stem} files"
+        message = message.replace(str(csv_path), name)
     return message

@@ -1,7 +1,8 @@
 """Builds the PyTorch Geometric model that a run's model.json describes.
 
-Call a model as ``model(x, edge_index)``, or as ``model(x, edge_index, edge_weight)`` if the description's
-``uses_edge_weights`` is true. A call that disagrees with that field raises ValueError.
+Call a model as ``model(x, edge_index)``. Add ``edge_weight`` if the description's ``uses_edge_weights`` is
+true, and ``edge_attr`` for GINE. A call that lacks one of them, or has one that the model does not use,
+raises ValueError.
 """
 
 import functools
@@ -14,7 +15,7 @@ from typing import Any, Literal, TypeAlias
 import torch
 from safetensors.torch import load_file
 from torch import Tensor
-from torch_geometric.nn import models
+from torch_geometric.nn import GINEConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
 from torch_geometric.utils import scatter
 
@@ -42,43 +43,80 @@ def restore_units(values: Tensor, scalings: Scalings) -> Tensor:
 
 
 class ExtendedGNN(BasicGNN):  # type: ignore[misc]
-    """Adds edge weights, residual connections and standardization to a model, under the same weight keys.
+    """Adds the options that PyTorch Geometric's model classes lack. The other weights keep their keys.
 
     With ``residual``, every layer whose input and output are both hidden adds its input to its output, before
-    normalization. With ``standardization``, features and regression outputs are in the user's units.
+    normalization. With ``linear_residual``, every layer adds its module ``res`` of the input instead.
+    ``input_projection`` starts with ``lin_in``, ReLU and dropout. With ``standardization``, features and
+    regression outputs are in the user's units.
     """
 
     def __init__(
         self,
+        in_channels: int,
+        hidden_channels: int,
         *arguments: Any,
         residual: bool = False,
+        linear_residual: bool = False,
+        input_projection: bool = False,
         standardization: Standardization | None = None,
         **options: Any,
     ) -> None:
-        super().__init__(*arguments, **options)
+        first_width = hidden_channels if input_projection else in_channels
+        super().__init__(first_width, hidden_channels, *arguments, **options)
         if self.jk_mode not in (None, "last") or self.act_first:
             raise ValueError(f"jk={self.jk_mode!r} with act_first={self.act_first} is not supported")
+        self.in_channels = in_channels
         self.residual = residual
+        self.linear_residual = linear_residual
         self.standardization = standardization or NO_STANDARDIZATION
+        self.lin_in = torch.nn.Linear(in_channels, hidden_channels) if input_projection else None
+        if linear_residual:
+            last_width = hidden_channels if self.jk_mode else self.out_channels
+            widths = [first_width, *[hidden_channels] * (self.num_layers - 1), last_width]
+            for index, conv in enumerate(self.convs):
+                if hasattr(conv, "res"):  # GATConv reserves the name for a parameter.
+                    del conv.res
+                conv.res = torch.nn.Linear(widths[index], widths[index + 1], bias=False)
+
+    def add_linear_residual(self, conv: Any, x: Tensor, output: Tensor) -> Tensor:
+        result: Tensor = output + conv.res(x)
+        return result
 
     def apply_weighted_layer(self, conv: Any, x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
         """Returns the output of the graph layer ``conv`` on weighted edges."""
         output: Tensor = conv(x, edge_index, edge_weight)
         return output
 
-    def forward(self, x: Tensor, edge_index: Tensor, edge_weight: Tensor | None = None) -> Tensor:
+    def forward(
+        self,
+        x: Tensor,
+        edge_index: Tensor,
+        edge_weight: Tensor | None = None,
+        edge_attr: Tensor | None = None,
+    ) -> Tensor:
         x = standardize_columns(x, self.standardization["features"])
+        if edge_attr is not None:
+            columns = edge_attr[:, None] if edge_attr.ndim == 1 else edge_attr
+            edge_attr = standardize_columns(
+                columns.to(x.dtype), self.standardization.get("edge_features", [])
+            )
+        if self.lin_in is not None:
+            x = self.dropout(self.act(self.lin_in(x)))
         has_head = self.jk_mode is not None
         for index, (conv, norm) in enumerate(zip(self.convs, self.norms, strict=True)):
-            if edge_weight is None:
-                output = conv(x, edge_index)
-            else:
+            if edge_attr is not None:
+                output = conv(x, edge_index, edge_attr=edge_attr)
+            elif edge_weight is not None:
                 output = self.apply_weighted_layer(conv, x, edge_index, edge_weight)
-            if index + 1 < self.num_layers or has_head:
-                if self.residual and index > 0:
-                    output = output + x
-                output = self.dropout(self.act(norm(output)))
-            x = output
+            else:
+                output = conv(x, edge_index)
+            is_hidden = index + 1 < self.num_layers or has_head
+            if self.linear_residual:
+                output = self.add_linear_residual(conv, x, output)
+            elif self.residual and is_hidden and (index > 0 or self.lin_in is not None):
+                output = output + x
+            x = self.dropout(self.act(norm(output))) if is_hidden else output
         return restore_units(self.lin(x) if has_head else x, self.standardization["targets"])
 
 
@@ -92,16 +130,14 @@ class ExtendedGCN(ExtendedGNN, models.GCN):  # type: ignore[misc]
     """GCNConv uses edge weights by itself."""
 
 
-class ExtendedGAT(models.GAT):  # type: ignore[misc]
-    """GATConv has its own residual connections and uses no edge weights."""
+class ExtendedGAT(ExtendedGNN, models.GAT):  # type: ignore[misc]
+    """As in PyTorch Geometric, ``residual`` is linear, and GATConv applies its ``res`` by itself."""
 
-    def __init__(self, *arguments: Any, standardization: Standardization, **options: Any) -> None:
-        super().__init__(*arguments, **options)
-        self.standardization = standardization
+    def __init__(self, *arguments: Any, residual: bool = False, **options: Any) -> None:
+        super().__init__(*arguments, linear_residual=residual, **options)
 
-    def forward(self, x: Tensor, *arguments: Any, **options: Any) -> Tensor:
-        x = standardize_columns(x, self.standardization["features"])
-        return restore_units(super().forward(x, *arguments, **options), self.standardization["targets"])
+    def add_linear_residual(self, conv: Any, x: Tensor, output: Tensor) -> Tensor:
+        return output
 
 
 class ExtendedGraphSAGE(ExtendedGNN, models.GraphSAGE):  # type: ignore[misc]
@@ -122,6 +158,15 @@ class ExtendedGIN(ExtendedGNN, models.GIN):  # type: ignore[misc]
         return output
 
 
+class ExtendedGINE(ExtendedGNN, models.GIN):  # type: ignore[misc]
+    """PyTorch Geometric's GIN with GINEConv layers."""
+
+    supports_edge_attr = True
+
+    def init_conv(self, in_channels: int, out_channels: int, edge_dim: int) -> Any:
+        return GINEConv(super().init_conv(in_channels, out_channels).nn, edge_dim=edge_dim)
+
+
 MODEL_CLASSES: dict[str, type[torch.nn.Module]] = {
     "torch_geometric.nn.models.GAT": models.GAT,
     "torch_geometric.nn.models.GCN": models.GCN,
@@ -130,19 +175,27 @@ MODEL_CLASSES: dict[str, type[torch.nn.Module]] = {
     "halograph.torch_models.ExtendedGAT": ExtendedGAT,
     "halograph.torch_models.ExtendedGCN": ExtendedGCN,
     "halograph.torch_models.ExtendedGIN": ExtendedGIN,
+    "halograph.torch_models.ExtendedGINE": ExtendedGINE,
     "halograph.torch_models.ExtendedGraphSAGE": ExtendedGraphSAGE,
 }
 
 
-def check_edge_weight_argument(
-    uses_edge_weights: bool, _model: torch.nn.Module, arguments: tuple[Any, ...], options: dict[str, Any]
+def check_edge_arguments(
+    description: Mapping[str, Any],
+    _model: torch.nn.Module,
+    arguments: tuple[Any, ...],
+    options: dict[str, Any],
 ) -> None:
-    """A forward pre-hook. Without it, a missing or ignored edge_weight would silently change the outputs."""
-    edge_weight = arguments[2] if len(arguments) > 2 else options.get("edge_weight")
-    if uses_edge_weights and edge_weight is None:
-        raise ValueError("edge_weight is None, but the model was trained with edge weights")
-    if not uses_edge_weights and edge_weight is not None:
-        raise ValueError("edge_weight is given, but the model was trained without edge weights")
+    """A forward pre-hook. Without it, a missing or ignored argument would silently change the outputs."""
+    values = dict(zip(("edge_weight", "edge_attr"), arguments[2:], strict=False)) | options
+    for name, subject, is_used in [
+        ("edge_weight", "edge weights", bool(description.get("uses_edge_weights"))),
+        ("edge_attr", "edge features", "edge_dim" in description["arguments"]),
+    ]:
+        if is_used and values.get(name) is None:
+            raise ValueError(f"{name} is None, but the model was trained with {subject}")
+        if not is_used and values.get(name) is not None:
+            raise ValueError(f"{name} is given, but the model was trained without {subject}")
 
 
 def build_model(description: Mapping[str, Any]) -> torch.nn.Module:
@@ -151,7 +204,7 @@ def build_model(description: Mapping[str, Any]) -> torch.nn.Module:
     if class_name not in MODEL_CLASSES:
         raise ValueError(f"the model's class is {class_name!r}, expected one of {', '.join(MODEL_CLASSES)}")
     model = MODEL_CLASSES[class_name](**description["arguments"])
-    hook = functools.partial(check_edge_weight_argument, bool(description.get("uses_edge_weights")))
+    hook = functools.partial(check_edge_arguments, description)
     model.register_forward_pre_hook(hook, with_kwargs=True)
     return model
 

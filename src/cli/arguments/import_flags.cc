@@ -23,6 +23,8 @@ void add_file_flags(CLI::App& command, TableOptions& options) {
   add_file("--train-ids", options.train_ids_file, "One training node ID per line");
   add_file("--valid-ids", options.validation_ids_file, "One validation node ID per line");
   add_file("--test-ids", options.test_ids_file, "One test node ID per line");
+  add_file("--feature-names", options.feature_names_file, "One line per column of a --features array");
+  add_file("--label-names", options.label_names_file, "One line per class or column of a --labels array");
 }
 
 void add_column_flags(CLI::App& command, TableOptions& options) {
@@ -39,6 +41,10 @@ void add_column_flags(CLI::App& command, TableOptions& options) {
              "Node IDs of --features; none: row i is node i");
   add_column("--split-column", options.split_column, "Split names");
   add_list_option(command, "--feature-columns", options.feature_columns, "Features, such as age,x_*,5-9")
+      ->type_name("COLUMNS")
+      ->group(group);
+  add_list_option(command, "--edge-feature-columns", options.edge_feature_columns,
+                  "Features in the edge list")
       ->type_name("COLUMNS")
       ->group(group);
   add_list_option(command, "--label-columns", options.label_columns, "One column, or one per label or target")
@@ -83,9 +89,15 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
 void add_import_flags(CLI::App& command, ImportOptions& options) {
   command.add_option("--ogb-split", options.ogb_split_name, "The directory below split/ of an OGB dataset")
       ->type_name("NAME");
+  command.add_flag("--refuse-label-copies", options.refuses_label_copies,
+                   "Make any feature that is a copy of the labels an error instead of a warning");
   add_file_flags(command, options.tables);
-  add_column_flags(command, options.tables);
-  add_syntax_flags(command, options.tables);
+  add_table_flags(command, options.tables);
+}
+
+void add_table_flags(CLI::App& command, TableOptions& options) {
+  add_column_flags(command, options);
+  add_syntax_flags(command, options);
 }
 
 }  // namespace halograph

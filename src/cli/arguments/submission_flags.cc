@@ -29,7 +29,7 @@ void attach_replay_record(Submission& submission) {
 void apply_layers_of_weights(const std::filesystem::path& path, const nlohmann::json& settings,
                              JobConfig& config) {
   try {
-    if (config.model == "gin" && !settings.contains("layer_norm")) {
+    if (config.model.starts_with("gin") && !settings.contains("layer_norm")) {
       config.layer_norm = has_tensor(read_file(path), "norms.0.weight");
     }
     if (config.model == "gcn" && config.linear_head == "auto" && has_tensor(read_file(path), "lin.weight")) {
@@ -50,6 +50,10 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
           .add_option("--initial-weights", initial_weights_path_,
                       "Start from a safetensors file with PyTorch Geometric's keys")
           ->type_name("FILE");
+  command
+      .add_flag("--new-output-layer", has_new_output_layer_,
+                "Replace the output layer of --initial-weights with a random one, for other labels")
+      ->needs(initial_weights);
   command
       .add_flag("--allow-mismatch", allows_mismatch_,
                 "Match the features and classes of --initial-weights by position, whatever their names")
@@ -103,7 +107,9 @@ Submission SubmissionFlags::read_submission() const {
 PrepareOptions SubmissionFlags::adapt_prepare_options(PrepareOptions options) const {
   if (!initial_weights_path_.empty()) {
     const DatasetInfo training = read_input_description(initial_weights_path_);
-    options.model_class_names = training.label_names;
+    if (!has_new_output_layer_) {
+      options.model_class_names = training.label_names;
+    }
     options.min_sparse_feature_count = training.feature_count;
     options.seed = training.split_seed.value_or(options.seed);
   }
@@ -118,19 +124,23 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
   const DatasetInfo graph = open_dataset(dataset_location)->get_info();
   const ModelSpec spec = make_model_spec(submission.config, graph);
   validate_model_spec(spec);
-  submission.initial_model_state =
-      make_initial_model_state(spec, read_weights_file(spec, initial_weights_path_));
+  submission.initial_model_state = make_initial_model_state(
+      spec, read_weights_file(spec, initial_weights_path_,
+                              has_new_output_layer_ ? OutputLayer::kNew : OutputLayer::kFromFile));
 
   DatasetInfo training = read_input_description(initial_weights_path_);
   if (!allows_mismatch_ && training.feature_count > 0) {
     check_feature_names(training, graph);
-    check_label_names(training, graph);
+    check_edge_feature_names(spec, training, graph);
+    if (!has_new_output_layer_) {
+      check_label_names(training, graph);
+    }
   }
   if (submission.config.standardize != "auto") {
     return;
   }
   // The weights fit only the units that they were trained in. Those of another task fit no target's.
-  if (training.feature_count > 0 && training.task != graph.task) {
+  if (has_new_output_layer_ || (training.feature_count > 0 && training.task != graph.task)) {
     training.standardization.targets = graph.standardization.targets;
   }
   training.task = graph.task;
@@ -146,10 +156,11 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
   }
 }
 
-std::vector<float> read_weights_file(const ModelSpec& spec, const std::filesystem::path& path) {
+std::vector<float> read_weights_file(const ModelSpec& spec, const std::filesystem::path& path,
+                                     OutputLayer output_layer) {
   const Bytes file = read_file(path);
   try {
-    return decode_safetensors(spec, file);
+    return decode_safetensors(spec, file, output_layer);
   } catch (const Error& error) {
     throw_error(ErrorCode::kInvalidArgument, "{}: {}", path.native(), error.what());
   }

@@ -6,7 +6,7 @@
 #include "cli/arguments/job_flags.h"
 #include "cli/client/submission.h"
 #include "dataset/prepare/prepare.h"
-#include "model/model_spec.h"
+#include "model/export.h"
 
 namespace halograph {
 
@@ -30,12 +30,14 @@ class SubmissionFlags {
   int worker_count_ = 0;
   std::string name_;
   std::string initial_weights_path_;
+  bool has_new_output_layer_ = false;
   bool allows_mismatch_ = false;
   std::string resume_directory_;
   std::string replay_directory_;
 };
 
 // Reads a safetensors file. Throws kInvalidArgument, naming it, unless it has exactly the tensors of `spec`.
-std::vector<float> read_weights_file(const ModelSpec& spec, const std::filesystem::path& path);
+std::vector<float> read_weights_file(const ModelSpec& spec, const std::filesystem::path& path,
+                                     OutputLayer output_layer = OutputLayer::kFromFile);
 
 }  // namespace halograph

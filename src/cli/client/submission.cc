@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/client/piece_transfer.h"
+#include "cli/notice.h"
 #include "common/checksum.h"
 
 namespace halograph {
@@ -51,7 +52,11 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
     body["partition_maps"] = submission.replay->partition_maps;
   }
   const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
-  return client.send_json("POST", "/v1/jobs", body, headers).at("job_id");
+  const nlohmann::json reply = client.send_json("POST", "/v1/jobs", body, headers);
+  for (const std::string& note : reply.value("notes", std::vector<std::string>())) {
+    print_notice("{}", note);
+  }
+  return reply.at("job_id");
 }
 
 }  // namespace halograph

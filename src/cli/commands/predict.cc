@@ -13,6 +13,7 @@
 #include "cli/notice.h"
 #include "common/checksum.h"
 #include "dataset/job_view.h"
+#include "model/architecture.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -66,6 +67,13 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
                 "the model has {} features, but the dataset has {} features; repeat the column flags of the "
                 "training input, such as --feature-columns and --label-columns",
                 training.feature_count, graph.feature_count);
+  }
+  if (get_architecture({config}).uses_edge_features &&
+      graph.edge_feature_count != training.edge_feature_count) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model has {} edge features, but the dataset has {}; repeat --edge-feature-columns of "
+                "the training input",
+                training.edge_feature_count, graph.edge_feature_count);
   }
   config.steps = 0;
   adapt_job_settings(training, graph, config);
@@ -148,6 +156,7 @@ void run_predict_command(const PredictFlags& flags) {
   const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   if (!flags.allows_mismatch) {
+    check_edge_feature_names({config}, training, graph);
     check_graph_matches_training(training, graph, flags.input.is_prepared());
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);

@@ -8,12 +8,16 @@ namespace halograph {
 namespace {
 
 constexpr int kMaxThreadCount = 4096;
+constexpr const char* kDerivationGroup = "If the input is a dataset";
 
 void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& info) {
   fmt::print("Prepared {}\n", options.output_directory.native());
   fmt::print("  graph     {} nodes, {} directed edges{}, {} features, {} shards\n", info.node_count,
              info.edge_count, info.has_edge_weights ? " with weights" : "", info.feature_count,
              info.shard_offsets.size() - 1);
+  if (info.edge_feature_count > 0) {
+    fmt::print("  edges     {} features\n", info.edge_feature_count);
+  }
   fmt::print("  task      {}, {} outputs\n", get_task_name(info.task), info.output_count);
   fmt::print("  splits    {} train, {} validation, {} test\n", info.train_count, info.validation_count,
              info.test_count);
@@ -23,7 +27,11 @@ void print_dataset_summary(const PrepareOptions& options, const DatasetInfo& inf
 void add_prepare_command(CLI::App& app) {
   auto options = std::make_shared<PrepareOptions>();
   CLI::App* command = app.add_subcommand("prepare", "Import a graph and split it into shards");
-  command->add_option("input", options->input_path, "The graph's files")->required()->type_name("PATH");
+  command
+      ->add_option("input", options->input_path,
+                   "The graph's files, or a dataset to give other labels, splits or features")
+      ->required()
+      ->type_name("PATH");
   command->add_option("--output", options->output_directory, "Dataset directory to write")
       ->required()
       ->type_name("DIR");
@@ -32,6 +40,13 @@ void add_prepare_command(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--threads", options->thread_count, "Threads to use (default: all cores)")
       ->check(make_range_validator(1, kMaxThreadCount));
+  command
+      ->add_option("--add-features", options->added_features_file,
+                   "More feature columns, in the format of --features")
+      ->type_name("FILE")
+      ->group(kDerivationGroup);
+  command->add_flag("--redraw-split", options->redraws_split, "Replace the split with one drawn from --seed")
+      ->group(kDerivationGroup);
   add_prepare_flags(*command, *options);
   command->callback([options] { print_dataset_summary(*options, run_prepare(*options)); });
 }

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "common/files.h"
 #include "dataset/format.h"
+#include "model/architecture.h"
 #include "model/export.h"
 
 namespace halograph {
@@ -59,6 +60,18 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
                       "the training input with --feature-columns"
                     : "the graph's feature columns have other names than the model's; rename them, or pass "
                       "--allow-mismatch to match them by position");
+  }
+}
+
+void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph) {
+  const FeatureNameHashes& training_names = training.edge_feature_name_hashes;
+  const FeatureNameHashes& graph_names = graph.edge_feature_name_hashes;
+  if (get_architecture(spec).uses_edge_features && training_names.has_names() && graph_names.has_names() &&
+      graph_names.ordered != training_names.ordered) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the graph's edge features have other names or another order than the model's; repeat "
+        "--edge-feature-columns of the training input, or pass --allow-mismatch to match them by position");
   }
 }
 

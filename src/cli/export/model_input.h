@@ -5,6 +5,7 @@
 #include <string>
 
 #include "dataset/dataset.h"
+#include "model/model_spec.h"
 
 namespace halograph {
 
@@ -18,6 +19,9 @@ DatasetInfo read_input_description(const std::filesystem::path& weights_path);
 
 // Throws kInvalidArgument where the features of `graph` probably do not mean what those of `training` did.
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph);
+
+// The same for the edge features, if the layers of `spec` use them.
+void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph);
 
 // Throws kInvalidArgument if both name their outputs, and differently.
 void check_label_names(const DatasetInfo& training, const DatasetInfo& graph);

@@ -58,6 +58,7 @@ SamplePartition read_sample_partition(const Dataset& dataset, const PartitionMap
   data.edge_offsets.resize(node_count + 1);
   data.edge_sources.resize(data.edge_offsets.back());
   data.edge_weights.resize(std::min(data.edge_weights.size(), data.edge_sources.size()));
+  data.edge_features.resize(data.edge_sources.size() * info.edge_feature_count, 1);
   data.features.resize(size_t{node_count} * info.feature_count);
   data.targets = make_targets(info, node_count,
                               [&](uint32_t node) { return data.targets.splits[node] == Split::kTrain; });
@@ -112,6 +113,7 @@ SamplePartition generate_sample_partition(const DatasetInfo& info, const Partiti
                                                node_count);
     }
   }
+  data.edge_features.resize(data.edge_sources.size() * info.edge_feature_count, 1);
   data.features.resize(size_t{node_count} * info.feature_count);
   for (size_t index = 0; index < data.features.size(); ++index) {
     data.features[index] = convert_to_unit_interval(mix_bits(index)) - 0.5F;

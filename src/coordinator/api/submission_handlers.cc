@@ -46,6 +46,7 @@ struct Submission {
   std::string dataset_info_json;
   proto::Layout layout;
   std::vector<proto::ReplaySegment> later_segments;
+  std::vector<std::string> notes;
 };
 
 Submission parse_submission(const ApiCall& call) {
@@ -131,6 +132,9 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
                   submission.upload.upload_weight_bytes(), byte_count);
     }
   }
+  if (submission.config.steps > 0) {
+    submission.notes = describe_unused_settings(make_model_spec(submission.config, info));
+  }
   submission.dataset_checksum = info.checksum;
   json description = format_dataset_info(info);
   submission.dataset_info_json = description.dump(-1, ' ', false, json::error_handler_t::replace);
@@ -186,6 +190,9 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   set_job_config(job, submission.config);
   enqueue_job(state, job, request_time);
   add_job_event(state, job, fmt::format("submitted by {} for {} workers", owner, submission.worker_count));
+  for (const std::string& note : submission.notes) {
+    add_job_event(state, job, note);
+  }
   if (record.has_upload_manifest()) {
     proto::Manifest manifest = record.upload_manifest();
     manifest.set_dataset_checksum(submission.dataset_checksum);
@@ -245,7 +252,11 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
       runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
-  return make_json_response({{"job_id", job_id}});
+  json reply = {{"job_id", job_id}};
+  if (!submission.notes.empty()) {
+    reply["notes"] = submission.notes;
+  }
+  return make_json_response(reply);
 }
 
 ApiResponse handle_resume_job(ApiCall& call) {

@@ -5,6 +5,7 @@
 #include "dataset/import/node_collector.h"
 #include "dataset/import/node_matrix_file.h"
 #include "dataset/import/sparse_matrices.h"
+#include "dataset/input/text_lines.h"
 
 namespace halograph {
 namespace {
@@ -15,6 +16,28 @@ namespace fs = std::filesystem;
 uint64_t link_array(const fs::path& path, const std::string& layout_name, const ImportContext& context) {
   fs::create_symlink(fs::absolute(path), context.output_directory / layout_name);
   return NpyReader(path).get_row_count();
+}
+
+void import_names(const TableOptions& options, ImportContext& context) {
+  const auto require_array = [&](const std::string& role, std::string_view flag) {
+    if (!context.has_output(role + ".npy")) {
+      throw_error(ErrorCode::kInvalidArgument, "{} needs --{} with an array", flag, role);
+    }
+  };
+  if (const fs::path& path = options.label_names_file; !path.empty() && !context.ignores_labels) {
+    require_array("labels", "--label-names");
+    fs::create_symlink(fs::canonical(path), context.output_directory / "label_names.txt");
+  }
+  if (const fs::path& path = options.feature_names_file; !path.empty()) {
+    require_array("features", "--feature-names");
+    std::vector<std::string>& names = context.findings.feature_names;
+    scan_text_lines(path, [&](uint64_t /*line_number*/, std::string_view line) { names.emplace_back(line); });
+    const uint64_t column_count = NpyReader(context.output_directory / "features.npy").get_column_count();
+    if (names.size() != column_count) {
+      throw_error(ErrorCode::kInvalidArgument, "{} has {} lines, expected one for each of the {} features",
+                  path.native(), names.size(), column_count);
+    }
+  }
 }
 
 void reorder_array(const fs::path& path, const NodeTable& node_list, const NodeSet& nodes,
@@ -61,8 +84,8 @@ int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, ImportCon
 
 }  // namespace
 
-std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext& context) {
-  std::optional<ArrayRows> rows;
+std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext& context,
+                                            std::optional<ArrayRows> rows) {
   const auto add_file = [&](fs::path& path, uint64_t row_count, std::string_view contents) {
     if (rows) {
       check_row_count(path, row_count, rows->node_count, rows->path);
@@ -93,6 +116,11 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
   } else if (path.extension() == ".npy") {
     add_file(path, link_array(path, "labels.npy", context), "labels");
   }
+  if (options.splits_file.extension() == ".npy" && !context.ignores_labels) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "--splits {} is an array; pass one per split with --train-ids, --valid-ids and --test-ids",
+                options.splits_file.native());
+  }
   for (const auto& [path, split_name] :
        {std::pair(&options.train_ids_file, "train"), std::pair(&options.validation_ids_file, "valid"),
         std::pair(&options.test_ids_file, "test")}) {
@@ -109,6 +137,7 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
     link_array(std::exchange(*path, {}), fmt::format("{}_{}.npy", split_name, is_mask ? "mask" : "index"),
                context);
   }
+  import_names(options, context);
   return rows;
 }
 
@@ -121,11 +150,11 @@ NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, Impor
 
 void reorder_array_rows(const ArrayRows& rows, const NodeTable& node_list, const NodeSet& nodes,
                         bool is_requested, ImportContext& context) {
-  check_row_count(rows.path, rows.node_count, nodes.dictionary.get_node_count(), nodes.source);
   uint64_t row_index = 0;
   bool is_in_order = true;
   scan_node_rows(node_list, nodes, context,
                  [&](const NodeRow& row) { is_in_order &= row.node == row_index++; });
+  check_row_count(rows.path, rows.node_count, nodes.dictionary.get_node_count(), nodes.source);
   if (is_in_order) {
     return;
   }

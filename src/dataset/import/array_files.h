@@ -17,8 +17,9 @@ struct ArrayRows {
 };
 
 // Imports the .npy, SciPy .npz and Matrix Market files of `options`, and clears their paths. Returns nothing
-// if none of them has a row per node.
-std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext& context);
+// if none of them has a row per node. `rows` is present if the nodes are already known.
+std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext& context,
+                                            std::optional<ArrayRows> rows = std::nullopt);
 
 // Gives each row its number as its ID.
 NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, ImportContext& context);

@@ -39,7 +39,9 @@ class DglImporter {
     const uint64_t node_count = sum_counts("num_nodes");
     const uint64_t edge_count = sum_counts("num_edges");
     import_edges(read_chunk_list(metadata_.at("edges").at(edge_type)), node_count, edge_count);
-    import_data("edge_data", edge_type, edge_count, {{"edge_weight.npy", {"weight", "edge_weight", "w"}}});
+    import_data("edge_data", edge_type, edge_count,
+                {{"edge_weight.npy", {"weight", "edge_weight", "w"}},
+                 {"edge_features.npy", {"feat", "feats", "feature", "features", "edge_attr"}}});
     import_data("node_data", node_type, node_count,
                 {{"features.npy", {"feat", "feats", "feature", "features", "x"}},
                  {"labels.npy", {"label", "labels", "y"}},

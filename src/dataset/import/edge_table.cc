@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
+#include "dataset/import/feature_import.h"
 #include "dataset/import/fields.h"
 
 namespace halograph {
@@ -21,20 +22,21 @@ constexpr uint64_t kElementsPerRead = uint64_t{1} << 18;
 struct EdgeBatch {
   std::vector<InputNodeId> endpoints;
   std::vector<float> weights;
+  std::vector<float> features;
   uint64_t skipped_count = 0;
 };
 
 // Without names, the endpoints are the first two columns.
-std::array<size_t, 2> select_endpoint_columns(const Table& table, const ColumnRole& source_role,
-                                              const ColumnRole& destination_role,
-                                              std::optional<size_t> weight_column) {
+std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const ColumnRole& source_role,
+                                              const ColumnRole& destination_role) {
+  const Table& table = edges.table;
   const std::optional<size_t> source = find_column(table, source_role);
   const std::optional<size_t> destination = find_column(table, destination_role);
   if (source && destination && source != destination) {
     return {*source, *destination};
   }
-  std::vector<size_t> columns = list_other_columns(table, {});
-  std::erase(columns, weight_column);
+  std::vector<size_t> columns = list_other_columns(table, edges.feature_columns);
+  std::erase(columns, edges.weight_column);
   if (!source && !destination && (table.has_header() ? columns.size() == 2 : columns.size() >= 2)) {
     return {columns[0], columns[1]};
   }
@@ -54,7 +56,8 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   const bool has_times = third.minimum >= 1e7 || (third.minimum >= 1900 && third.maximum <= 2100) ||
                          (third.is_ascending && !third.has_fraction && third.minimum < third.maximum &&
                           third.numbers.size() >= kMinEvidenceRowCount);
-  if (options.weight_column.empty() && (has_times || table.get_column_count() > 3)) {
+  if (options.weight_column.empty() && edges.feature_columns.empty() &&
+      (has_times || table.get_column_count() > 3)) {
     throw_missing_column(table, "is known to be the edge's weight rather than a time",
                          "--weight-column (or pass none)");
   }
@@ -105,19 +108,36 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
         table.get_path().native(), table.get_column_count());
   }
   edges.weight_column = find_column(table, weight);
-  edges.endpoint_columns = select_endpoint_columns(table, source, destination, edges.weight_column);
+  if (options.edge_feature_columns != std::vector{std::string(kNoColumn)}) {
+    edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
+  }
+  const auto is_feature = [&](std::optional<size_t> column) {
+    return std::ranges::count(edges.feature_columns, column) > 0;
+  };
+  if (weight.selector.empty() && is_feature(edges.weight_column)) {
+    edges.weight_column.reset();
+  }
+  edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
+  if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: --edge-feature-columns includes the edge's source or destination",
+                table.get_path().native());
+  }
   check_positional_columns(edges, options);
 
   std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);
+  std::erase_if(other_columns, is_feature);
   if (!table.has_header() && weight.selector.empty() && other_columns == std::vector<size_t>{2} &&
       describe_values(table, 2).width > 0) {
     edges.weight_column = 2;
   }
   std::erase(other_columns, edges.weight_column);
   context.findings.notes.push_back(fmt::format(
-      "{}: edges lead from column {} to column {}{}{}.", table.get_path().native(),
+      "{}: edges lead from column {} to column {}{}{}{}.", table.get_path().native(),
       table.describe_column(edges.endpoint_columns[0]), table.describe_column(edges.endpoint_columns[1]),
       edges.weight_column ? ", with weights in column " + table.describe_column(*edges.weight_column) : "",
+      edges.feature_columns.empty() ? ""
+                                    : "; edge features: " + describe_columns(table, edges.feature_columns),
       other_columns.empty() ? "" : "; unused columns: " + describe_columns(table, other_columns)));
   return edges;
 }
@@ -142,6 +162,13 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
   if (edges.weight_column && !weights_) {
     weights_.emplace(context_.output_directory / "edge_weight.npy");
   }
+  const FeatureColumns feature_columns(edges.table, edges.feature_columns, context_);
+  feature_count_ = feature_columns.get_width();
+  if (feature_count_ > 0 && !features_) {
+    features_.emplace(context_.output_directory / "edge_features.npy");
+    context_.findings.edge_feature_names = feature_columns.get_names();
+    context_.findings.missing_edge_feature_policy = "mean";
+  }
   const auto parse_row = [&](const Row& row, EdgeBatch& batch) {
     const auto [source_column, destination_column] = edges.endpoint_columns;
     const NodeKey source_key = dictionary_.parse_key(row, source_column);
@@ -158,6 +185,7 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     }
     batch.endpoints.push_back(*source);
     batch.endpoints.push_back(*destination);
+    feature_columns.parse_row(row, batch.features);
     if (edges.weight_column) {
       batch.weights.push_back(row.parse_finite_value(*edges.weight_column));
       if (batch.weights.back() < 0 && !context_.allows_negative_weights) {
@@ -171,6 +199,9 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     endpoints_.append_values(batch.endpoints);
     if (weights_) {
       weights_->append_values(batch.weights);
+    }
+    if (features_) {
+      features_->append_values(batch.features);
     }
     skipped_count += batch.skipped_count;
   });
@@ -211,6 +242,9 @@ void EdgeWriter::finish_files() const {
   endpoints_.finish_file({2, get_edge_count()}, /*is_fortran_order=*/true);
   if (weights_) {
     weights_->finish_file({get_edge_count()});
+  }
+  if (features_) {
+    features_->finish_file({get_edge_count(), feature_count_});
   }
 }
 

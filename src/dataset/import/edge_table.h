@@ -18,6 +18,7 @@ struct EdgeTable {
   // The source, then the destination.
   std::array<size_t, 2> endpoint_columns = {0, 1};
   std::optional<size_t> weight_column;
+  std::vector<size_t> feature_columns;
 };
 
 // Opens options.edges_file and selects its columns.
@@ -26,7 +27,7 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context);
 // Opens a file with a source and a destination on each line, and no header.
 EdgeTable open_edge_pairs(const std::filesystem::path& path, std::optional<char> delimiter);
 
-// Writes edge_index.npy, and edge_weight.npy for tables with weights.
+// Writes edge_index.npy, and edge_weight.npy and edge_features.npy for tables that have them.
 class EdgeWriter {
  public:
   // `dictionary` and `context` must outlive the writer. `node_source` says in messages what defines the
@@ -49,6 +50,8 @@ class EdgeWriter {
   ImportContext& context_;
   NpyWriter<InputNodeId> endpoints_;
   std::optional<NpyWriter<float>> weights_;
+  std::optional<NpyWriter<float>> features_;
+  size_t feature_count_ = 0;
 };
 
 }  // namespace halograph

@@ -61,36 +61,10 @@ void import_sparse_features(const NodeTable& table, const NodeSet& nodes, Import
 }
 
 void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
-  std::vector<std::pair<size_t, size_t>> column_widths;
-  std::vector<std::string> names;
-  for (const size_t column : table.feature_columns) {
-    const size_t width = std::max<size_t>(describe_values(table.table, column).width, 1);
-    column_widths.emplace_back(column, width);
-    const std::string name = table.table.has_header() ? table.table.get_layout().column_names[column] : "";
-    for (size_t index = 0; index < width; ++index) {
-      names.push_back(width == 1 ? name : fmt::format("{}[{}]", name, index));
-    }
-  }
+  const FeatureColumns columns(table.table, table.feature_columns, context);
   const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
-                            names.size());
-  const auto parse_row = [&](const Row& row, std::vector<float>& values) {
-    for (const auto& [column, width] : column_widths) {
-      const size_t end = values.size() + width;
-      if (const std::optional<double> number = parse_number(row.fields[column]); number && width == 1) {
-        values.push_back(static_cast<float>(*number));
-      } else if (is_missing_value(row.fields[column])) {
-        values.resize(end, std::numeric_limits<float>::quiet_NaN());
-      } else if (!parse_vector(row.fields[column], values) || values.size() != end) {
-        row.throw_field_error(
-            column,
-            fmt::format("is not {} of a form such as -1234.5 or 1.2e-3; correct it, or pass --ignore-columns",
-                        width == 1 ? "a number" : fmt::format("a vector of {} numbers", width)));
-      }
-      if (std::isinf(values.back()) || (std::isnan(values.back()) && context.refuses_missing_features)) {
-        row.throw_field_error(column, "is missing or is not finite as a 32-bit float");
-      }
-    }
-  };
+                            columns.get_width());
+  const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
   uint64_t row_count = 0;
   read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
                         [&](std::span<const NodeRow> rows, std::span<const float> values) {
@@ -101,11 +75,44 @@ void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportC
     throw_error(ErrorCode::kInvalidArgument, "{} has features for {} nodes, expected all {} in {}",
                 table.table.get_path().native(), row_count, nodes.dictionary.get_node_count(), nodes.source);
   }
-  context.findings.feature_names = table.table.has_header() ? std::move(names) : std::vector<std::string>();
+  context.findings.feature_names = columns.get_names();
   context.findings.missing_feature_policy = "mean";
 }
 
 }  // namespace
+
+FeatureColumns::FeatureColumns(const Table& table, std::span<const size_t> columns,
+                               const ImportContext& context)
+    : refuses_missing_values_(context.refuses_missing_features) {
+  for (const size_t column : columns) {
+    const size_t width = std::max<size_t>(describe_values(table, column).width, 1);
+    column_widths_.emplace_back(column, width);
+    width_ += width;
+    for (size_t index = 0; table.has_header() && index < width; ++index) {
+      const std::string& name = table.get_layout().column_names[column];
+      names_.push_back(width == 1 ? name : fmt::format("{}[{}]", name, index));
+    }
+  }
+}
+
+void FeatureColumns::parse_row(const Row& row, std::vector<float>& values) const {
+  for (const auto& [column, width] : column_widths_) {
+    const size_t end = values.size() + width;
+    if (const std::optional<double> number = parse_number(row.fields[column]); number && width == 1) {
+      values.push_back(static_cast<float>(*number));
+    } else if (is_missing_value(row.fields[column])) {
+      values.resize(end, std::numeric_limits<float>::quiet_NaN());
+    } else if (!parse_vector(row.fields[column], values) || values.size() != end) {
+      row.throw_field_error(
+          column,
+          fmt::format("is not {} of a form such as -1234.5 or 1.2e-3; correct it, or pass --ignore-columns",
+                      width == 1 ? "a number" : fmt::format("a vector of {} numbers", width)));
+    }
+    if (std::isinf(values.back()) || (std::isnan(values.back()) && refuses_missing_values_)) {
+      row.throw_field_error(column, "is missing or is not finite as a 32-bit float");
+    }
+  }
+}
 
 void import_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
   if (table.feature_index_column) {

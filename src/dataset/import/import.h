@@ -22,6 +22,9 @@ struct TableOptions {
   std::filesystem::path train_ids_file;
   std::filesystem::path validation_ids_file;
   std::filesystem::path test_ids_file;
+  // One name per line, for a features_file or labels_file that is an array.
+  std::filesystem::path feature_names_file;
+  std::filesystem::path label_names_file;
 
   std::string source_column;
   std::string destination_column;
@@ -31,6 +34,7 @@ struct TableOptions {
   std::string split_column;
   // These also accept ranges such as "2-9" and patterns such as "x_*".
   std::vector<std::string> feature_columns;
+  std::vector<std::string> edge_feature_columns;
   std::vector<std::string> label_columns;
   // Columns of node tables that get no role.
   std::vector<std::string> ignored_columns;
@@ -62,6 +66,8 @@ struct ImportOptions {
   // What replaces a missing feature value: "mean", "zero" or "refuse". Empty is "mean" for a text table, and
   // "refuse" for an array, where NaN is more often the result of a faulty computation.
   std::string missing_features;
+  // Refuses a feature that is a copy of the labels, even if it is part of an array or was selected.
+  bool refuses_label_copies = false;
   // Reads neither labels nor splits. Their columns still do not become features.
   bool ignores_labels = false;
 };
@@ -74,10 +80,12 @@ struct ImportFindings {
   std::vector<std::string> other_names;
   // The names of the feature columns, if they have names.
   std::vector<std::string> feature_names;
+  std::vector<std::string> edge_feature_names;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
   // ImportOptions::missing_features, or its default for this input.
   std::string missing_feature_policy = "refuse";
+  std::string missing_edge_feature_policy = "refuse";
 };
 
 // What every importer works with.

@@ -26,14 +26,6 @@ void check_node_count(uint64_t node_count) {
 }
 
 // Parses only the spelling that formatting the integer gives back.
-std::optional<int64_t> parse_canonical_integer(std::string_view text) {
-  int64_t integer = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
-  const bool has_leading_zero = (text.size() > 1 && text[0] == '0') || text.starts_with("-0");
-  return error == std::errc() && end == text.end() && !has_leading_zero ? std::optional(integer)
-                                                                        : std::nullopt;
-}
-
 // Parses an integer that pandas, NumPy, R or a spreadsheet wrote as a float.
 std::optional<int64_t> parse_integral_float(const Row& row, size_t column) {
   const std::string_view text = row.fields[column];
@@ -63,6 +55,14 @@ NodeDictionary NodeDictionary::make_range(uint64_t node_count, int64_t first_id)
   dictionary.integer_count_ = node_count;
   dictionary.min_integer_ = first_id;
   return dictionary;
+}
+
+std::optional<int64_t> parse_canonical_integer(std::string_view text) {
+  int64_t integer = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
+  const bool has_leading_zero = (text.size() > 1 && text[0] == '0') || text.starts_with("-0");
+  return error == std::errc() && end == text.end() && !has_leading_zero ? std::optional(integer)
+                                                                        : std::nullopt;
 }
 
 NodeKey NodeDictionary::parse_key(const Row& row, size_t column) const {

@@ -23,6 +23,9 @@ struct NodeKey {
   std::string_view text;
 };
 
+// Parses a decimal integer that has no plus sign and no leading zero.
+std::optional<int64_t> parse_canonical_integer(std::string_view text);
+
 // Integer IDs get the first rows, in ascending order, so IDs from 0 to N - 1 are their own rows. Text IDs
 // follow in the order of insertion. Const methods are thread-safe.
 class NodeDictionary {

@@ -14,6 +14,8 @@ namespace {
 std::string get_output_name(const std::string& member) {
   static const std::map<std::string, std::string> kAliases = {{"edges.npy", "edge_index.npy"},
                                                               {"edge_weights.npy", "edge_weight.npy"},
+                                                              {"edge_attr.npy", "edge_features.npy"},
+                                                              {"edge_feat.npy", "edge_features.npy"},
                                                               {"x.npy", "features.npy"},
                                                               {"feat.npy", "features.npy"},
                                                               {"node_feat.npy", "features.npy"},
@@ -45,7 +47,7 @@ std::string find_matrix_prefix(const NpzFile& archive, const std::string& name) 
 
 bool is_layout_name(const std::string& name) {
   static const std::regex kLayoutName(
-      R"((edge_index|edge_weight|features|labels|(train|val|valid|validation|test)_(index|idx|mask))\.npy)"
+      R"((edge_index|edge_weight|(edge_)?features|labels|(train|val|valid|validation|test)_(index|idx|mask))\.npy)"
       R"(|(node_ids|label_names)\.txt)");
   constexpr size_t kMaxNameBytes = 64;
   return name.size() <= kMaxNameBytes && std::regex_match(name, kLayoutName);

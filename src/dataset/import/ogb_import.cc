@@ -71,8 +71,9 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
   write_default_features(node_count, /*is_requested=*/false, context);
   if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat");
       std::filesystem::exists(path)) {
-    context.findings.notes.push_back(
-        fmt::format("{} is unused, because the models take no edge features.", path.native()));
+    MatrixWriter writer("edge_features.npy", /*allows_missing_values=*/false, context);
+    writer.append_table(path);
+    writer.finish_file(edge_count, edge_count_path);
   }
   return nodes;
 }

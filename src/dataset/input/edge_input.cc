@@ -93,6 +93,13 @@ void EdgeInput::read_weights(uint64_t first_edge, std::span<InputEdge> edges) co
 
 void EdgeInput::scan_edges(Workspace& workspace,
                            const std::function<void(std::span<InputEdge>, int)>& visit_edges) const {
+  scan_numbered_edges(workspace, [&](std::span<InputEdge> edges, int thread_index, uint64_t /*first_edge*/) {
+    visit_edges(edges, thread_index);
+  });
+}
+
+void EdgeInput::scan_numbered_edges(
+    Workspace& workspace, const std::function<void(std::span<InputEdge>, int, uint64_t)>& visit_edges) const {
   const size_t batch_count = divide_rounding_up(edge_count_, kEdgesPerBatch);
   workspace.run_tasks(batch_count, workspace.get_thread_count(), [&](size_t batch, int thread_index) {
     const uint64_t first_edge = batch * kEdgesPerBatch;
@@ -101,7 +108,7 @@ void EdgeInput::scan_edges(Workspace& workspace,
     if (weights_) {
       read_weights(first_edge, edges);
     }
-    visit_edges(edges, thread_index);
+    visit_edges(edges, thread_index, first_edge);
     workspace.get_progress().add_work(edges.size());
   });
 }

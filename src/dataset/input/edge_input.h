@@ -33,6 +33,10 @@ class EdgeInput {
   void scan_edges(Workspace& workspace,
                   const std::function<void(std::span<InputEdge>, int)>& visit_edges) const;
 
+  // The same, with the index of the batch's first edge as a third argument.
+  void scan_numbered_edges(Workspace& workspace,
+                           const std::function<void(std::span<InputEdge>, int, uint64_t)>& visit_edges) const;
+
  private:
   void read_endpoints(uint64_t first_edge, std::span<InputEdge> edges) const;
   void read_weights(uint64_t first_edge, std::span<InputEdge> edges) const;

@@ -6,21 +6,20 @@
 #include <cmath>
 #include <limits>
 
-#include "dataset/format.h"
 #include "dataset/input/column_scaling.h"
 
 namespace halograph {
 
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
-                           std::string missing_value_policy)
-    : reader_(directory / "features.npy"),
+                           std::string missing_value_policy, const FeatureKind& kind)
+    : reader_(directory / kind.file_name),
       names_(std::move(names)),
       missing_value_policy_(std::move(missing_value_policy)) {
-  if (reader_.get_row_count() < 1 || reader_.get_row_count() > kMaxNodeCount ||
-      reader_.get_column_count() < 1 || reader_.get_column_count() > kMaxFeatureCount) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected 1 to {} rows and 1 to {} columns",
-                reader_.get_path().native(), format_npy_shape(reader_.get_header().shape), kMaxNodeCount,
-                kMaxFeatureCount);
+  if (reader_.get_row_count() < kind.min_row_count || reader_.get_row_count() > kind.max_row_count ||
+      reader_.get_column_count() < 1 || reader_.get_column_count() > kind.max_column_count) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected {} to {} rows and 1 to {} columns",
+                reader_.get_path().native(), format_npy_shape(reader_.get_header().shape), kind.min_row_count,
+                kind.max_row_count, kind.max_column_count);
   }
   missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
   replacements_.resize(missing_value_policy_ == "refuse" ? 0 : get_column_count());

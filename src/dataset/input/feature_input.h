@@ -1,4 +1,4 @@
-// The node features of the NumPy layout.
+// The node features or edge features of the NumPy layout.
 #pragma once
 
 #include <atomic>
@@ -8,18 +8,29 @@
 #include <vector>
 
 #include "common/standardization.h"
+#include "dataset/format.h"
 #include "dataset/npy.h"
 
 namespace halograph {
 
+struct FeatureKind {
+  const char* file_name;
+  uint64_t min_row_count;
+  uint64_t max_row_count;
+  uint32_t max_column_count;
+};
+
+constexpr FeatureKind kNodeFeatures = {"features.npy", 1, kMaxNodeCount, kMaxFeatureCount};
+constexpr FeatureKind kEdgeFeatures = {"edge_features.npy", 0, kMaxEdgeCount, kMaxEdgeFeatureCount};
+
 class FeatureInput {
  public:
-  // Opens features.npy. `names` is empty or has one name per column. `missing_value_policy` says what
+  // Opens kind.file_name. `names` is empty or has one name per column. `missing_value_policy` says what
   // replaces NaN: "mean", "zero" or "refuse".
   FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
-               std::string missing_value_policy);
+               std::string missing_value_policy, const FeatureKind& kind = kNodeFeatures);
 
-  uint32_t get_row_count() const { return reader_.get_row_count(); }
+  uint64_t get_row_count() const { return reader_.get_row_count(); }
   uint32_t get_column_count() const { return reader_.get_column_count(); }
   const std::vector<std::string>& get_names() const { return names_; }
 

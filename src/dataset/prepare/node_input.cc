@@ -29,9 +29,7 @@ void check_no_label_copy(const FeatureInput& features, const LabelInput& labels,
   if (columns.empty()) {
     return;
   }
-  const std::string cause = fmt::format(
-      "the feature columns {} are a copy or a code of the labels, so the metrics would be too high",
-      describe_matrix_columns(columns, features.get_names()));
+  const std::string cause = describe_label_copies(columns, features.get_names());
   if (findings.has_default_feature_columns && features.get_column_count() > 1) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{}; leave them out with --ignore-columns, or select the features with --feature-columns",
@@ -39,6 +37,8 @@ void check_no_label_copy(const FeatureInput& features, const LabelInput& labels,
   }
   findings.notes.push_back("warning: " + cause);
 }
+
+}  // namespace
 
 void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> scalings,
                       std::span<const std::string> names, std::vector<std::string>& notes) {
@@ -54,8 +54,6 @@ void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> s
                     subject, describe_matrix_columns(columns, names)));
   }
 }
-
-}  // namespace
 
 NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
                      ImportFindings& findings)
@@ -90,21 +88,51 @@ NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOption
 }
 
 DatasetInfo NodeInput::describe_nodes(std::vector<std::string>& notes) const {
-  DatasetInfo info;
-  info.node_count = features.get_row_count();
-  info.feature_count = features.get_column_count();
-  info.feature_name_hashes = hash_feature_names(features.get_names());
+  DatasetInfo info{.node_count = features.get_row_count(), .split_seed = split_seed};
+  append_feature_columns(features, info, notes);
+  describe_targets(labels, splits, info, notes);
+  return info;
+}
+
+void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
+                            std::vector<std::string>& notes) {
+  const uint32_t first_column = info.feature_count;
+  info.feature_count += features.get_column_count();
+  const bool has_names =
+      !features.get_names().empty() && (first_column == 0 || info.feature_name_hashes.has_names());
+  info.feature_name_hashes =
+      has_names ? hash_feature_names(features.get_names(), first_column, info.feature_name_hashes)
+                : FeatureNameHashes();
+  const std::vector<ColumnScaling> scalings = features.compute_scalings();
+  for (const ColumnScaling& scaling : scalings) {
+    info.standardization.features.push_back(
+        {first_column + scaling.begin, first_column + scaling.end, scaling.offset, scaling.scale});
+  }
+  if (info.feature_count > kMaxFeatureCount || info.standardization.features.size() > kMaxScalingCount) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the dataset would have {} features with {} scalings, expected at most {} and {}; --features "
+                "pools the scalings of all columns",
+                info.feature_count, info.standardization.features.size(), kMaxFeatureCount, kMaxScalingCount);
+  }
+  add_scaling_note("features", scalings, features.get_names(), notes);
+}
+
+void describe_targets(const LabelInput& labels, std::span<const Split> splits, DatasetInfo& info,
+                      std::vector<std::string>& notes) {
   info.task = labels.get_task();
   info.output_count = labels.get_output_count();
   info.label_names = labels.get_label_names();
   info.train_count = std::ranges::count(splits, Split::kTrain);
   info.validation_count = std::ranges::count(splits, Split::kValidation);
   info.test_count = std::ranges::count(splits, Split::kTest);
-  info.split_seed = split_seed;
-  info.standardization = {features.compute_scalings(), labels.compute_scalings(splits)};
-  add_scaling_note("features", info.standardization.features, features.get_names(), notes);
+  info.standardization.targets = labels.compute_scalings(splits);
   add_scaling_note("targets", info.standardization.targets, info.label_names, notes);
-  return info;
+}
+
+std::string describe_label_copies(std::span<const uint32_t> columns, std::span<const std::string> names) {
+  return fmt::format(
+      "the feature columns {} are a copy or a code of the labels, so the metrics would be too high",
+      describe_matrix_columns(columns, names));
 }
 
 }  // namespace halograph

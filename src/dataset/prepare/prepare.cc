@@ -1,15 +1,17 @@
 #include "dataset/prepare/prepare.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
-#include "common/checksum.h"
 #include "dataset/byte_source.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
 #include "dataset/partition/stored_maps.h"
+#include "dataset/prepare/auxiliary_file_writer.h"
+#include "dataset/prepare/derive.h"
+#include "dataset/prepare/import_context.h"
+#include "dataset/prepare/node_input.h"
+#include "dataset/prepare/node_writer.h"
 #include "dataset/prepare/shard_writer.h"
 #include "dataset/staging_directory.h"
 
@@ -20,7 +22,6 @@ namespace fs = std::filesystem;
 
 // The memory outside the buffers: the program, the arrays with an entry per node of any level, and the shard
 // graph with METIS's copies of it or with the halo sample.
-constexpr uint64_t kProgramBytes = uint64_t{32} << 20;
 constexpr uint64_t kBytesPerNode = 40;
 constexpr uint64_t kBytesPerShardGraphEdge = 100;
 
@@ -38,42 +39,6 @@ uint32_t count_nodes(const fs::path& directory) {
   }
   return FeatureInput(directory, {}, "refuse").get_row_count();
 }
-
-// Writes an auxiliary file in blocks and enters it in a manifest.
-class AuxiliaryFileWriter {
- public:
-  AuxiliaryFileWriter(const fs::path& directory, const std::string& name, DatasetManifest& manifest)
-      : file_(directory / name, O_WRONLY | O_CREAT | O_EXCL), entry_(manifest.auxiliary_files[name]) {}
-
-  void append_bytes(ByteView bytes) {
-    while (block_.size() + bytes.size() >= kAuxiliaryBlockBytes) {
-      const size_t byte_count = kAuxiliaryBlockBytes - block_.size();
-      block_ += bytes.substr(0, byte_count);
-      bytes.remove_prefix(byte_count);
-      write_block();
-    }
-    block_ += bytes;
-  }
-
-  void finish_file(ByteView last_bytes = {}) {
-    append_bytes(last_bytes);
-    if (!block_.empty()) {
-      write_block();
-    }
-  }
-
- private:
-  void write_block() {
-    file_.write_at(entry_.byte_count, block_);
-    entry_.byte_count += block_.size();
-    entry_.block_hashes.push_back(compute_hash(block_));
-    block_.clear();
-  }
-
-  File file_;
-  AuxiliaryFile& entry_;
-  Bytes block_;
-};
 
 void copy_node_ids(const fs::path& input_directory, const fs::path& directory, DatasetManifest& manifest) {
   const fs::path input_path = input_directory / kNodeIdsFileName;
@@ -97,9 +62,7 @@ void copy_node_ids(const fs::path& input_directory, const fs::path& directory, D
 
 void write_partition_files(const std::vector<ShardEntry>& shard_table, const ShardGraph& shard_graph,
                            const fs::path& directory, DatasetManifest& manifest, Workspace& workspace) {
-  Bytes table_bytes;
-  ByteWriter(table_bytes).write_sized(shard_table);
-  AuxiliaryFileWriter(directory, kShardTableFileName, manifest).finish_file(table_bytes);
+  write_shard_table(shard_table, directory, manifest);
   AuxiliaryFileWriter(directory, kShardGraphFileName, manifest)
       .finish_file(serialize_shard_graph(shard_graph));
   const Bytes map_bytes = compute_stored_maps(manifest.info, shard_table, shard_graph, workspace);
@@ -108,10 +71,44 @@ void write_partition_files(const std::vector<ShardEntry>& shard_table, const Sha
   }
 }
 
+// Opens edge_features.npy, if `directory` has it, and describes it in `info`.
+std::optional<FeatureInput> open_edge_features(const fs::path& directory, const EdgeInput& edges,
+                                               ImportFindings& findings, DatasetInfo& info) {
+  const fs::path path = directory / kEdgeFeatures.file_name;
+  if (!fs::exists(path)) {
+    return std::nullopt;
+  }
+  FeatureInput features(directory, findings.edge_feature_names, findings.missing_edge_feature_policy,
+                        kEdgeFeatures);
+  if (features.get_row_count() != edges.get_edge_count()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} edges",
+                path.native(), features.get_row_count(), edges.get_edge_count());
+  }
+  info.edge_feature_count = features.get_column_count();
+  info.edge_feature_name_hashes = hash_feature_names(features.get_names());
+  info.standardization.edge_features = features.compute_scalings();
+  add_scaling_note("edge features", info.standardization.edge_features, features.get_names(), findings.notes);
+  return features;
+}
+
+// Large features get a file of their own, so that deriving a dataset does not have to read them.
+void write_nodes(const PrepareOptions& options, const NodeInput& nodes, const NodeWriter& writer,
+                 std::span<ShardEntry> shard_table, DatasetManifest& manifest) {
+  const DatasetInfo& info = manifest.info;
+  const bool has_feature_file =
+      info.node_count * info.feature_count * sizeof(float) >= options.min_feature_file_bytes;
+  writer.write_node_file(nodes.labels, nodes.splits, has_feature_file ? nullptr : &nodes.features,
+                         shard_table);
+  if (has_feature_file) {
+    writer.add_feature_file(nodes.features, manifest);
+  }
+}
+
 // Writes the shards, the shard table and the shard graph, and completes `manifest` with the facts of the
 // edges.
 void write_shards(const PrepareOptions& options, const NodeInput& nodes, const EdgeInput& edges,
-                  const fs::path& directory, DatasetManifest& manifest, Workspace& workspace) {
+                  const FeatureInput* edge_features, const fs::path& directory, DatasetManifest& manifest,
+                  Workspace& workspace) {
   DatasetInfo& info = manifest.info;
   ProgressMeter& progress = workspace.get_progress();
   LargeVector<uint32_t> assignment;
@@ -130,10 +127,11 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
                        std::move(assignment), options.seed, workspace);
   std::vector<ShardEntry> shard_table(sharding.max_edge_counts.size());
   progress.begin_phase("writing nodes", 0.76, 2 * info.node_count);
-  write_node_blocks(directory, nodes, info, sharding, shard_table, workspace);
+  write_nodes(options, nodes, {directory, sharding.shard_offsets, sharding.global_ids, workspace},
+              shard_table, manifest);
   progress.begin_phase("writing edges", 0.88, (adds_reverse_edges ? 3 : 2) * edges.get_edge_count());
-  WrittenEdges written =
-      write_edge_blocks(directory, edges, adds_reverse_edges, sharding, shard_table, workspace);
+  WrittenEdges written = write_edge_blocks(directory, edges, edge_features, adds_reverse_edges, sharding,
+                                           shard_table, workspace);
 
   info.is_symmetric = written.is_symmetric;
   for (const ShardEntry& entry : shard_table) {
@@ -164,10 +162,6 @@ void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, Pr
   }
 }
 
-int get_thread_count(const PrepareOptions& options) {
-  return options.thread_count > 0 ? options.thread_count : get_core_count();
-}
-
 struct ConvertedInput {
   // Has the NumPy layout: the input itself, or the directory of the import.
   fs::path directory;
@@ -175,22 +169,10 @@ struct ConvertedInput {
 };
 
 ConvertedInput convert_input(const PrepareOptions& options, const fs::path& import_directory) {
-  fs::create_directory(import_directory);
   ThreadPool pool(get_thread_count(options));
-  ImportContext context{.output_directory = import_directory,
-                        .pool = pool,
-                        .memory_limit_bytes = options.memory_limit_bytes,
-                        .allows_negative_weights = options.allows_negative_weights,
-                        .report_progress = options.report_progress,
-                        .min_sparse_feature_count = options.min_sparse_feature_count,
-                        .model_class_names = options.model_class_names,
-                        .is_direction_stated = options.is_undirected.has_value(),
-                        .ignores_labels = options.import_options.ignores_labels};
+  ImportContext context = make_import_context(options, import_directory, pool);
   fs::path directory = import_input(options.input_path, options.import_options, context);
-  if (!options.import_options.missing_features.empty()) {
-    context.findings.missing_feature_policy = options.import_options.missing_features;
-  }
-  return {std::move(directory), std::move(context.findings)};
+  return {std::move(directory), finish_import(options, context)};
 }
 
 PrepareResult prepare_numpy_layout(const PrepareOptions& options, const ConvertedInput& input,
@@ -204,11 +186,17 @@ PrepareResult prepare_numpy_layout(const PrepareOptions& options, const Converte
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   ImportFindings findings = input.findings;
   const NodeInput nodes(input_directory, options, findings);
-  PrepareResult result{.notes = std::move(findings.notes)};
-  DatasetManifest manifest{nodes.describe_nodes(result.notes)};
+  DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
+  const std::optional<FeatureInput> edge_features =
+      open_edge_features(input_directory, edges, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
-  write_shards(options, nodes, edges, staging.get_path(), manifest, workspace);
+  write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(), manifest,
+               workspace);
+  PrepareResult result{.notes = std::move(findings.notes)};
   nodes.features.report_missing_values(result.notes);
+  if (edge_features) {
+    edge_features->report_missing_values(result.notes);
+  }
 
   workspace.get_progress().begin_phase("syncing to disk", 1, 1);
   write_file_atomically(staging.get_path() / kManifestFileName, format_dataset_manifest(manifest));
@@ -218,24 +206,38 @@ PrepareResult prepare_numpy_layout(const PrepareOptions& options, const Converte
   return result;
 }
 
+// The user never sees the imported files, so a message names what they came from.
+std::string replace_imported_paths(std::string message, const fs::path& import_directory,
+                                   const fs::path& input_path) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(import_directory)) {
+    if (entry.is_symlink()) {
+      boost::replace_all(message, entry.path().native(), fs::read_symlink(entry).native());
+    }
+  }
+  boost::replace_all(message, (import_directory / "").native(), input_path.native() + ", imported as ");
+  return boost::replace_all_copy(message, import_directory.native(), input_path.native());
+}
+
 }  // namespace
 
 PrepareResult prepare_dataset(const PrepareOptions& options) {
-  StagingDirectory staging(options.output_directory,
-                           {kManifestFileName, kEdgesFileName, kNodesFileName, kShardTableFileName,
-                            kShardGraphFileName, kStoredMapsFileName, kNodeIdsFileName});
+  StagingDirectory staging(options.output_directory, list_dataset_file_names());
   const fs::path import_directory = staging.get_scratch_path() / "import";
-  const ConvertedInput input = convert_input(options, import_directory);
+  fs::create_directory(import_directory);
+  const bool is_derived = is_prepared_dataset(options.input_path);
+  if (!is_derived && (!options.added_features_file.empty() || options.redraws_split)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is not a dataset, so --add-features and --redraw-split do not apply",
+                options.input_path.native());
+  }
   try {
-    return prepare_numpy_layout(options, input, staging);
+    return is_derived ? derive_dataset(options, import_directory, staging)
+                      : prepare_numpy_layout(options, convert_input(options, import_directory), staging);
   } catch (const Error& error) {
-    if (input.directory != import_directory || error.get_code() != ErrorCode::kInvalidArgument) {
+    if (error.get_code() != ErrorCode::kInvalidArgument) {
       throw;
     }
-    // The user never sees the imported files, so the message names the input instead of their directory.
-    throw Error(error.get_code(),
-                boost::replace_all_copy(std::string(error.what()), (import_directory / "").native(),
-                                        options.input_path.native() + ", imported as "));
+    throw Error(error.get_code(), replace_imported_paths(error.what(), import_directory, options.input_path));
   }
 }
 

@@ -15,7 +15,7 @@
 namespace halograph {
 
 struct PrepareOptions {
-  // A file or directory in any format of docs/importing.md, such as the NumPy layout of docs/datasets.md.
+  // A file or directory in any format of docs/importing.md, or a dataset to derive the output from.
   std::filesystem::path input_path;
   ImportOptions import_options;
   // Must be absent, an empty directory, or a dataset. An earlier dataset is replaced only on success.
@@ -41,7 +41,12 @@ struct PrepareOptions {
   bool draws_split = true;
   // Selects from masks that hold several splits.
   std::optional<uint32_t> split_index;
+  // Only for a derived dataset: columns that follow the input's features, and whether to draw a new split.
+  std::filesystem::path added_features_file;
+  bool redraws_split = false;
   uint64_t memory_limit_bytes = uint64_t{4} << 30;
+  // Features of at least this size are stored outside nodes.bin. Only tests change it.
+  uint64_t min_feature_file_bytes = uint64_t{4} << 30;
   // 0 uses every core. Neither this nor the memory limit changes the dataset.
   int thread_count = 0;
   ProgressCallback report_progress;

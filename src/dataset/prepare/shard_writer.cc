@@ -6,7 +6,6 @@
 #include <atomic>
 #include <bit>
 
-#include "common/arithmetic.h"
 #include "common/checksum.h"
 #include "common/random.h"
 #include "dataset/external/record_spool.h"
@@ -14,23 +13,37 @@
 namespace halograph {
 namespace {
 
-// An edge record is its source, shifted left by one bit, and then its weight if the graph has weights.
+// An edge record is its source, shifted left by one bit, and then its weight and features if it has any.
 // The low bit marks the reverse of an input edge.
 constexpr uint32_t kReverseFlag = 1;
 
 template <size_t WordCount>
 using EdgeRecord = std::array<uint32_t, WordCount>;
+// Records with features are sorted by reference.
+using EdgeRecordView = std::span<const uint32_t>;
+
+struct RecordOrder {
+  template <size_t WordCount>
+  bool operator()(const EdgeRecord<WordCount>& left, const EdgeRecord<WordCount>& right) const {
+    const auto get_key = [](const EdgeRecord<WordCount>& record) {
+      return WordCount == 1 ? record.front() : uint64_t{record.front()} << 32 | record.back();
+    };
+    return get_key(left) < get_key(right);
+  }
+
+  bool operator()(EdgeRecordView left, EdgeRecordView right) const {
+    return std::ranges::lexicographical_compare(left, right);
+  }
+};
 
 // Sorts one node's records and drops each reverse edge that an input edge matches. Returns the kept records.
-template <size_t WordCount>
-std::span<EdgeRecord<WordCount>> sort_node_edges(std::span<EdgeRecord<WordCount>> records) {
-  std::ranges::sort(records, {}, [](const EdgeRecord<WordCount>& record) {
-    return WordCount == 1 ? record.front() : uint64_t{record.front()} << 32 | record.back();
-  });
+template <typename Record>
+std::span<Record> sort_node_edges(std::span<Record> records) {
+  std::ranges::sort(records, RecordOrder());
   size_t kept_count = 0;
   uint32_t source = UINT32_MAX;
   size_t unmatched_count = 0;
-  for (const EdgeRecord<WordCount> record : records) {
+  for (const Record record : records) {
     unmatched_count = std::exchange(source, record[0] >> 1) == record[0] >> 1 ? unmatched_count : 0;
     if ((record[0] & kReverseFlag) == 0) {
       ++unmatched_count;
@@ -43,29 +56,55 @@ std::span<EdgeRecord<WordCount>> sort_node_edges(std::span<EdgeRecord<WordCount>
   return records.first(kept_count);
 }
 
-// Appends the degrees, sources and weights of one shard. Returns the sum of compute_asymmetry.
-template <size_t WordCount>
-uint64_t encode_edges(const BlockRecords& records, LargeVector<uint32_t>& output) {
-  auto* const all_records = reinterpret_cast<EdgeRecord<WordCount>*>(records.words);
+// Appends the degrees, sources, weights and features of one shard, whose records start at `first_record`.
+// Returns the sum of compute_asymmetry.
+template <typename Record>
+uint64_t encode_records(const BlockRecords& records, Record* first_record, bool has_weights,
+                        LargeVector<uint32_t>& output) {
+  const auto get_node_records = [&](uint32_t index) {
+    return first_record + (records.offsets[index] - records.offsets[0]);
+  };
   const size_t first_degree = output.size();
   output.resize(first_degree + records.get_node_count());
   uint64_t asymmetry = 0;
   for (uint32_t index = 0; index < records.get_node_count(); ++index) {
-    const auto edges = sort_node_edges<WordCount>(
-        {all_records + records.offsets[index], all_records + records.offsets[index + 1]});
+    const auto edges = sort_node_edges<Record>({get_node_records(index), get_node_records(index + 1)});
     output[first_degree + index] = edges.size();
-    for (const EdgeRecord<WordCount>& edge : edges) {
+    for (const Record& edge : edges) {
       output.push_back(edge[0] >> 1);
-      asymmetry += compute_asymmetry(
-          {edge[0] >> 1, records.first_node + index, WordCount == 1 ? 1 : std::bit_cast<float>(edge.back())});
+      asymmetry += compute_asymmetry({edge[0] >> 1, records.first_node + index,
+                                      has_weights && edge.size() > 1 ? std::bit_cast<float>(edge[1]) : 1});
     }
   }
-  for (uint32_t index = 0; WordCount > 1 && index < records.get_node_count(); ++index) {
-    for (uint32_t edge = 0; edge < output[first_degree + index]; ++edge) {
-      output.push_back(all_records[records.offsets[index] + edge].back());
+  const auto append_words = [&](size_t offset, size_t count) {
+    for (uint32_t index = 0; index < records.get_node_count(); ++index) {
+      for (const Record& edge : std::span(get_node_records(index), output[first_degree + index])) {
+        std::ranges::copy(EdgeRecordView(edge).subspan(offset, count), std::back_inserter(output));
+      }
     }
+  };
+  if (has_weights) {
+    append_words(1, 1);
+  }
+  if constexpr (std::is_same_v<Record, EdgeRecordView>) {
+    append_words(has_weights ? 2 : 1, std::dynamic_extent);
   }
   return asymmetry;
+}
+
+template <size_t WordCount>
+uint64_t encode_edges(const BlockRecords& records, LargeVector<uint32_t>& output) {
+  return encode_records(records, reinterpret_cast<EdgeRecord<WordCount>*>(records.words) + records.offsets[0],
+                        /*has_weights=*/WordCount > 1, output);
+}
+
+uint64_t encode_edges_with_features(const BlockRecords& records, size_t word_count, bool has_weights,
+                                    LargeVector<uint32_t>& output) {
+  std::vector<EdgeRecordView> views(records.offsets.back() - records.offsets[0]);
+  for (size_t index = 0; index < views.size(); ++index) {
+    views[index] = {records.words + (records.offsets[0] + index) * word_count, word_count};
+  }
+  return encode_records(records, views.data(), has_weights, output);
 }
 
 class HaloSampler {
@@ -125,65 +164,60 @@ class HaloSampler {
   std::vector<std::vector<Read>> shard_reads_;
 };
 
-void spool_edges(const EdgeInput& input, bool adds_reverse_edges, const Sharding& sharding,
-                 RecordSpool& spool, Workspace& workspace) {
-  input.scan_edges(workspace, [&](std::span<InputEdge> edges, int thread_index) {
-    const auto add_record = [&](GlobalNodeId destination, uint32_t first_word, float weight) {
-      uint32_t* record = spool.add_record(thread_index, destination);
-      record[0] = first_word;
-      if (input.has_weights()) {
-        record[1] = std::bit_cast<uint32_t>(weight);
-      }
-    };
+void spool_edges(const EdgeInput& input, const FeatureInput* features, bool adds_reverse_edges,
+                 const Sharding& sharding, RecordSpool& spool, Workspace& workspace) {
+  constexpr size_t kRowsPerRead = kInputBufferBytes / 2 / sizeof(float) / kMaxEdgeFeatureCount;
+  const size_t feature_count = features != nullptr ? features->get_column_count() : 0;
+  input.scan_numbered_edges(workspace, [&](std::span<InputEdge> edges, int thread_index,
+                                           uint64_t first_edge) {
     for (InputEdge& edge : edges) {
       edge.source = sharding.global_ids[edge.source];
       edge.destination = sharding.global_ids[edge.destination];
     }
-    for (const InputEdge& edge : edges) {
-      add_record(edge.destination, edge.source << 1, edge.weight);
+    std::vector<float> feature_rows;
+    const auto add_record = [&](GlobalNodeId destination, uint32_t first_word, size_t index) {
+      uint32_t* record = spool.add_record(thread_index, destination);
+      *record++ = first_word;
+      if (input.has_weights()) {
+        *record++ = std::bit_cast<uint32_t>(edges[index].weight);
+      }
+      if (features != nullptr) {
+        std::memcpy(record, &feature_rows[index % kRowsPerRead * feature_count],
+                    feature_count * sizeof(float));
+      }
+    };
+    for (size_t index = 0; index < edges.size(); ++index) {
+      if (features != nullptr && index % kRowsPerRead == 0) {
+        feature_rows = features->read_rows(first_edge + index, std::min(kRowsPerRead, edges.size() - index));
+      }
+      add_record(edges[index].destination, edges[index].source << 1, index);
       if (adds_reverse_edges) {
-        add_record(edge.source, edge.destination << 1 | kReverseFlag, edge.weight);
+        add_record(edges[index].source, edges[index].destination << 1 | kReverseFlag, index);
       }
     }
-  });
-}
-
-void spool_nodes(const NodeInput& input, const DatasetInfo& info, const Sharding& sharding,
-                 RecordSpool& spool, Workspace& workspace) {
-  const uint64_t target_word_count = get_target_word_count(info);
-  const uint64_t batch_size =
-      std::max<uint64_t>(kInputBufferBytes / 4 / sizeof(uint32_t) / get_node_word_count(info), 1);
-  const size_t batch_count = divide_rounding_up(info.node_count, batch_size);
-  workspace.run_tasks(batch_count, workspace.get_thread_count(), [&](size_t batch, int thread_index) {
-    const uint64_t first_row = batch * batch_size;
-    const uint64_t row_count = std::min(batch_size, info.node_count - first_row);
-    const std::vector<float> features = input.features.read_rows(first_row, row_count);
-    const std::vector<uint32_t> targets = input.labels.read_target_words(first_row, row_count);
-    for (uint64_t row = 0; row < row_count; ++row) {
-      uint32_t* record = spool.add_record(thread_index, sharding.global_ids[first_row + row]);
-      *record++ = first_row + row;
-      *record++ = static_cast<uint32_t>(input.splits[first_row + row]);
-      record = std::copy_n(&targets[row * target_word_count], target_word_count, record);
-      std::memcpy(record, &features[row * info.feature_count], info.feature_count * sizeof(float));
-    }
-    workspace.get_progress().add_work(row_count);
   });
 }
 
 }  // namespace
 
 WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const EdgeInput& input,
-                               bool adds_reverse_edges, const Sharding& sharding,
-                               std::span<ShardEntry> shard_table, Workspace& workspace) {
-  const size_t word_count = input.has_weights() ? 2 : 1;
+                               const FeatureInput* features, bool adds_reverse_edges,
+                               const Sharding& sharding, std::span<ShardEntry> shard_table,
+                               Workspace& workspace) {
+  const size_t word_count =
+      (input.has_weights() ? 2 : 1) + (features != nullptr ? features->get_column_count() : 0);
   RecordSpool spool(workspace, {sharding.shard_offsets, sharding.max_edge_counts}, word_count);
-  spool_edges(input, adds_reverse_edges, sharding, spool, workspace);
+  spool_edges(input, features, adds_reverse_edges, sharding, spool, workspace);
 
   HaloSampler halo_sampler(sharding);
   std::atomic<uint64_t> asymmetry = 0;
   const auto encode_shard = [&](const BlockRecords& records, LargeVector<uint32_t>& output) {
     const size_t block_begin = output.size();
-    asymmetry += input.has_weights() ? encode_edges<2>(records, output) : encode_edges<1>(records, output);
+    if (features != nullptr) {
+      asymmetry += encode_edges_with_features(records, word_count, input.has_weights(), output);
+    } else {
+      asymmetry += input.has_weights() ? encode_edges<2>(records, output) : encode_edges<1>(records, output);
+    }
     const auto block = std::span(output).subspan(block_begin);
     ShardEntry& entry = shard_table[records.block_index];
     entry.edge_count = (block.size() - records.get_node_count()) / word_count;
@@ -192,27 +226,6 @@ WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const Edg
   };
   spool.write_blocks(File(directory / kEdgesFileName, O_WRONLY | O_CREAT | O_EXCL), encode_shard);
   return {std::move(halo_sampler).build_sample(), asymmetry == 0};
-}
-
-void write_node_blocks(const std::filesystem::path& directory, const NodeInput& input,
-                       const DatasetInfo& info, const Sharding& sharding, std::span<ShardEntry> shard_table,
-                       Workspace& workspace) {
-  BlockLayout layout{sharding.shard_offsets};
-  for (ShardId shard = 0; shard < shard_table.size(); ++shard) {
-    shard_table[shard].node_count = sharding.shard_offsets[shard + 1] - sharding.shard_offsets[shard];
-    layout.max_record_counts.push_back(shard_table[shard].node_count);
-  }
-  const uint64_t word_count = get_node_word_count(info);
-  RecordSpool spool(workspace, std::move(layout), word_count);
-  spool_nodes(input, info, sharding, spool, workspace);
-
-  const auto encode_shard = [&](const BlockRecords& records, LargeVector<uint32_t>& output) {
-    const std::span block(records.words + records.offsets.front() * word_count,
-                          records.get_node_count() * word_count);
-    shard_table[records.block_index].node_block_hash = compute_hash(view_bytes(block));
-    output.insert(output.end(), block.begin(), block.end());
-  };
-  spool.write_blocks(File(directory / kNodesFileName, O_WRONLY | O_CREAT | O_EXCL), encode_shard);
 }
 
 }  // namespace halograph

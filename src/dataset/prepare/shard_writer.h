@@ -1,4 +1,4 @@
-// Writes the blocks of edges.bin and nodes.bin.
+// Writes the blocks of edges.bin.
 #pragma once
 
 #include <filesystem>
@@ -6,8 +6,8 @@
 
 #include "dataset/format.h"
 #include "dataset/input/edge_input.h"
+#include "dataset/input/feature_input.h"
 #include "dataset/partition/sharding.h"
-#include "dataset/prepare/node_input.h"
 
 namespace halograph {
 
@@ -20,15 +20,10 @@ struct WrittenEdges {
 };
 
 // Writes edges.bin and fills the edge members of `shard_table`. `adds_reverse_edges` gives each direction of
-// a pair of nodes as many edges as the more frequent one has.
+// a pair of nodes as many edges as the more frequent one has. `features` is null, or has one row per edge.
 WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const EdgeInput& input,
-                               bool adds_reverse_edges, const Sharding& sharding,
-                               std::span<ShardEntry> shard_table, Workspace& workspace);
-
-// Writes nodes.bin and fills the node members of `shard_table`. Throws kInvalidArgument for a feature that is
-// not finite.
-void write_node_blocks(const std::filesystem::path& directory, const NodeInput& input,
-                       const DatasetInfo& info, const Sharding& sharding, std::span<ShardEntry> shard_table,
-                       Workspace& workspace);
+                               const FeatureInput* features, bool adds_reverse_edges,
+                               const Sharding& sharding, std::span<ShardEntry> shard_table,
+                               Workspace& workspace);
 
 }  // namespace halograph

@@ -106,17 +106,20 @@ void InputSampler::set_aggregation(const CsrMatrix& edges, std::span<const float
 void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matrix& input,
                                 std::span<float> statistics) const {
   const Sample& sample = samples_[layer_index];
-  check_invariant(sample.aggregates.get_row_count() == sample.own_rows.get_row_count(),
-                  "the layer factory has called set_aggregation");
   for (const AffineMap& map : layout_.maps) {
     if (map.layer_index != layer_index || map.blocks[0].statistics_offset >= statistics.size()) {
       continue;
     }
-    if (map.dense_index) {
-      sample_map(map, std::array{&sample.destinations}, *layer.list_dense_inputs().at(*map.dense_index),
+    if (map.input == AffineInput::kFeatures) {
+      sample_map(map, std::array{&sample.own_rows}, context_.features, statistics);
+    } else if (map.input == AffineInput::kDenseInput) {
+      sample_map(map, std::array{&sample.destinations}, *layer.list_dense_inputs().at(map.dense_index),
                  statistics);
     } else {
-      sample_map(map, std::array{&sample.aggregates, &sample.own_rows}, input, statistics);
+      check_invariant(sample.aggregates.get_row_count() == sample.own_rows.get_row_count(),
+                      "the layer factory has called set_aggregation");
+      sample_map(map, std::array{&sample.aggregates, &sample.own_rows, &sample.own_rows},
+                 layer.get_aggregated_rows(input), statistics);
     }
   }
 }

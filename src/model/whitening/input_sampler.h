@@ -18,8 +18,8 @@ class InputSampler {
   // `context` must outlive the sampler.
   explicit InputSampler(const ModelContext& context);
 
-  // Every LayerFactory calls this once. Its layers' aggregate is diag(row_scales) * edges, where empty
-  // `row_scales` are ones.
+  // A LayerFactory with an AffineInput::kAggregate calls this once. Its layers' aggregate is diag(row_scales)
+  // * edges, where empty `row_scales` are ones.
   void set_aggregation(const CsrMatrix& edges, std::span<const float> row_scales);
 
   // Follows the forward pass of `layer`, whose input has all halo rows. Writes the sums of those of its maps

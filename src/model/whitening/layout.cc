@@ -40,15 +40,18 @@ std::vector<AffineMap> extract_maps(const ModelSpec& spec, std::vector<TensorLay
   };
   std::vector<AffineMap> maps;
   for (int layer_index = 0; layer_index < spec.config.layers; ++layer_index) {
-    std::optional<size_t> dense_index;
+    size_t dense_count = 0;
     for (const AffineKeys& keys : list_affine_keys(spec, layer_index)) {
-      AffineMap map{.layer_index = layer_index, .dense_index = dense_index, .bias = take_tensor(keys.bias)};
+      AffineMap map{.layer_index = layer_index,
+                    .input = keys.input,
+                    .dense_index = dense_count,
+                    .bias = take_tensor(keys.bias)};
       std::ranges::transform(keys.weights, std::back_inserter(map.weights), take_tensor);
       map.output_count = map.weights[0].shape[0];
       map.width = map.weights[0].shape[1];
       map.blocks = divide_inputs(map);
       maps.push_back(std::move(map));
-      dense_index = dense_index ? *dense_index + 1 : 0;
+      dense_count += keys.input == AffineInput::kDenseInput ? 1 : 0;
     }
   }
   return maps;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "model/model_spec.h"
+#include "model/architecture.h"
 
 namespace halograph {
 
@@ -33,11 +33,11 @@ struct AffineMap {
     return tensor.offset + size_t{output % static_cast<uint32_t>(tensor.shape[0])} * width +
            input / weights.size();
   }
-  bool reads_features() const { return layer_index == 0 && !dense_index; }
 
   int layer_index = 0;
-  // Its position in Layer::list_dense_inputs, unless it is the graph layer's own map.
-  std::optional<size_t> dense_index;
+  AffineInput input = AffineInput::kAggregate;
+  // For kDenseInput, its position in Layer::list_dense_inputs.
+  size_t dense_index = 0;
   // A graph layer has the weight of the aggregate, and may have that of the own row. Their columns alternate
   // in the map's inputs.
   std::vector<TensorLayout> weights;

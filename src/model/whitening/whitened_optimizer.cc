@@ -194,7 +194,8 @@ class WhitenedOptimizer final : public Optimizer {
       slope += share * direction(input, output) * state.first_moments[index];
     });
     const double rate = limit_rate(learning_rate, slope);
-    const auto step_size = static_cast<float>(map.reads_features() ? get_feature_rate_factor() * rate : rate);
+    const auto step_size =
+        static_cast<float>(&map == &layout_.maps.front() ? get_feature_rate_factor() * rate : rate);
     const auto decay = static_cast<float>(std::min(step_size * spec_.config.weight_decay, 1.0));
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       weights[index] -= share * (step_size * direction(input, output) + decay * weights[index]);

@@ -21,6 +21,7 @@ class Graph:
     valid_index: NDArray[Any]
     test_index: NDArray[Any] | None = None
     edge_weight: NDArray[Any] | None = None
+    edge_features: NDArray[Any] | None = None
 
     def write_files(self, directory: Path) -> Path:
         directory.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,231 @@
+#include "dataset/prepare/derive.h"
+
+#include <algorithm>
+#include <map>
+
+#include "dataset/input/label_copy.h"
+#include "dataset/input/node_sets.h"
+#include "dataset/prepare/auxiliary_file_writer.h"
+#include "dataset/prepare/derived_input.h"
+#include "dataset/prepare/import_context.h"
+#include "dataset/prepare/node_input.h"
+#include "dataset/prepare/node_writer.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The memory outside the buffers: a node's global ID, and its old and new split.
+constexpr uint64_t kBytesPerNode = 7;
+
+// A new target is often one of the features, and a new feature may be the target.
+void report_label_copies(const Dataset& dataset, const fs::path& scratch_directory,
+                         std::vector<std::string>& notes) {
+  constexpr uint64_t kSampleValueCount = 1 << 22;
+  constexpr uint64_t kMaxSampleNodeCount = 1 << 15;
+  const DatasetInfo& info = dataset.get_info();
+  const uint64_t values_per_node = info.feature_count + get_target_word_count(info) +
+                                   info.edge_count * get_edge_word_count(info) / info.node_count;
+  const uint64_t stride =
+      info.node_count / std::min(kSampleValueCount / values_per_node + 1, kMaxSampleNodeCount) + 1;
+  std::vector<ShardId> shards;
+  for (uint64_t shard = 0; shard + 1 < info.shard_offsets.size(); shard += stride) {
+    shards.push_back(shard);
+  }
+  ThreadPool pool(1);
+  const ShardData sample = dataset.read_shards(shards, pool);
+  const uint64_t row_count = sample.input_node_ids.size();
+  write_npy_file(scratch_directory / "features.npy", sample.features, {row_count, info.feature_count});
+  write_file_atomically(scratch_directory / "labels.npy",
+                        format_labels_header(info, row_count).append(view_targets(sample)));
+  const std::vector<uint32_t> columns =
+      find_label_copies(FeatureInput(scratch_directory, {}, "refuse"),
+                        LabelInput(scratch_directory, row_count, info.task, info.output_count));
+  if (!columns.empty()) {
+    notes.push_back("warning: " + describe_label_copies(columns, {}));
+  }
+}
+
+class Derivation {
+ public:
+  Derivation(const PrepareOptions& options, const fs::path& import_directory, StagingDirectory& staging)
+      : options_(options),
+        import_directory_(import_directory),
+        staging_(staging),
+        directory_(staging.get_path()),
+        parent_(options.input_path),
+        findings_(import_files()),
+        workspace_(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
+                   kProgramBytes + kBytesPerNode * parent_.get_info().node_count, options.report_progress),
+        manifest_(parent_.get_manifest()) {
+    for (const auto& [name, file] : manifest_.auxiliary_files) {
+      shared_files_[name] = name;
+    }
+    for (const std::string name : {kEdgesFileName, kNodesFileName}) {
+      shared_files_[name] = name;
+    }
+    for (size_t index = 0; index < manifest_.feature_files.size(); ++index) {
+      shared_files_.erase(format_feature_hashes_name(index));
+      manifest_.auxiliary_files.erase(format_feature_hashes_name(index));
+    }
+    manifest_.feature_files.clear();
+  }
+
+  PrepareResult write_dataset() && {
+    const uint64_t node_count = manifest_.info.node_count;
+    workspace_.get_progress().begin_phase("reading the node order", 0.3, node_count);
+    const ParentNodes nodes = parent_.read_nodes(workspace_);
+    const NodeWriter writer(directory_, parent_.get_info().shard_offsets, nodes.global_ids, workspace_);
+
+    // nodes.bin may hold features too, so it is replaced along with them.
+    const bool keeps_features = options_.import_options.tables.features_file.empty();
+    const bool keeps_node_file = keeps_features && !changes_targets(options_);
+    if (keeps_features) {
+      share_features(keeps_node_file);
+    }
+    if (!keeps_node_file) {
+      write_targets(nodes.splits, writer);
+    }
+    if (!keeps_features || !options_.added_features_file.empty()) {
+      write_features(keeps_features, writer);
+    }
+    for (const auto& [name, parent_name] : shared_files_) {
+      parent_.share_file(parent_name, directory_ / name, workspace_, findings_.notes);
+    }
+
+    workspace_.get_progress().begin_phase("syncing to disk", 1, 1);
+    write_file_atomically(directory_ / kManifestFileName, format_dataset_manifest(manifest_));
+    const std::unique_ptr<Dataset> dataset = open_dataset(directory_);
+    report_label_copies(*dataset, staging_.get_scratch_path(), findings_.notes);
+    staging_.publish_files();
+    return {dataset->get_info(), std::move(findings_.notes)};
+  }
+
+ private:
+  ImportFindings import_files() const {
+    ThreadPool pool(get_thread_count(options_));
+    ImportContext context = make_import_context(options_, import_directory_, pool);
+    import_derived_input(options_, parent_, context);
+    return finish_import(options_, context);
+  }
+
+  // Unless `keeps_node_file`, the parent's nodes.bin becomes the first feature file.
+  void share_features(bool keeps_node_file) {
+    const DatasetManifest& parent = parent_.get_manifest();
+    if (const FeatureFile node_file = describe_node_file(parent);
+        !keeps_node_file && node_file.feature_count > 0) {
+      std::vector<uint64_t> hashes;
+      std::ranges::transform(read_shard_table(parent_.get_dataset()), std::back_inserter(hashes),
+                             &ShardEntry::node_block_hash);
+      share_feature_file(kNodesFileName, node_file, view_bytes(hashes));
+    }
+    for (size_t index = 0; index < parent.feature_files.size(); ++index) {
+      share_feature_file(format_feature_file_name(index), parent.feature_files[index],
+                         parent_.get_dataset().read_auxiliary_file(format_feature_hashes_name(index)));
+    }
+  }
+
+  void share_feature_file(const std::string& parent_name, const FeatureFile& file, ByteView hashes) {
+    shared_files_[format_feature_file_name(manifest_.feature_files.size())] = parent_name;
+    register_feature_file(file, hashes, directory_, manifest_);
+  }
+
+  LabelInput read_labels() {
+    const DatasetInfo& parent = parent_.get_info();
+    if (!options_.import_options.tables.labels_file.empty()) {
+      return {import_directory_, static_cast<uint32_t>(parent.node_count), options_.task, /*output_count=*/0};
+    }
+    workspace_.get_progress().begin_phase("reading labels", 0.5, 2 * parent.node_count);
+    parent_.export_labels(import_directory_, workspace_);
+    return {import_directory_, static_cast<uint32_t>(parent.node_count), parent.task, parent.output_count};
+  }
+
+  // Without a new split, a drawn one is drawn again with its seed, and so covers newly labeled nodes too.
+  LargeVector<Split> choose_splits(const LabelInput& labels, std::span<const Split> parent_splits) {
+    std::optional<uint64_t>& seed = manifest_.info.split_seed;
+    LargeVector<Split> splits = read_splits(import_directory_, labels, options_.split_index, findings_.notes);
+    if (!splits.empty()) {
+      if (options_.redraws_split) {
+        throw_error(ErrorCode::kInvalidArgument, "the input has a split, so --redraw-split is not allowed");
+      }
+      seed.reset();
+      return splits;
+    }
+    if (options_.redraws_split ||
+        (!seed && parent_.get_info().train_count == 0 && changes_targets(options_))) {
+      seed = options_.seed;
+    }
+    if (!seed) {
+      return keep_splits(labels, parent_splits);
+    }
+    findings_.notes.push_back(
+        fmt::format("The labeled nodes were split about 60/20/20 by their IDs, with seed {}.", *seed));
+    return draw_splits(import_directory_, labels, seed);
+  }
+
+  LargeVector<Split> keep_splits(const LabelInput& labels, std::span<const Split> parent_splits) {
+    LargeVector<Split> splits(parent_splits.size());
+    uint64_t removed_count = 0;
+    uint64_t unused_count = 0;
+    for (uint32_t node = 0; node < splits.size(); ++node) {
+      splits[node] = labels.is_labeled(node) ? parent_splits[node] : Split::kNone;
+      removed_count += splits[node] != parent_splits[node] ? 1 : 0;
+      unused_count += labels.is_labeled(node) && splits[node] == Split::kNone ? 1 : 0;
+    }
+    if (removed_count + unused_count > 0) {
+      findings_.notes.push_back(
+          fmt::format("The split is that of {}, less {} nodes without a label. {} labeled nodes are in no "
+                      "split; to use them, pass --splits or --redraw-split.",
+                      parent_.get_directory().native(), removed_count, unused_count));
+    }
+    return splits;
+  }
+
+  void write_targets(std::span<const Split> parent_splits, const NodeWriter& writer) {
+    const LabelInput labels = read_labels();
+    const LargeVector<Split> splits = choose_splits(labels, parent_splits);
+    describe_targets(labels, splits, manifest_.info, findings_.notes);
+    workspace_.get_progress().begin_phase("writing labels", 0.7, 2 * splits.size());
+    std::vector<ShardEntry> shard_table = read_shard_table(parent_.get_dataset());
+    writer.write_node_file(labels, splits, /*features=*/nullptr, shard_table);
+    write_shard_table(shard_table, directory_, manifest_);
+    shared_files_.erase(kNodesFileName);
+    shared_files_.erase(kShardTableFileName);
+  }
+
+  void write_features(bool keeps_features, const NodeWriter& writer) {
+    DatasetInfo& info = manifest_.info;
+    if (!keeps_features) {
+      info.feature_count = 0;
+      info.feature_name_hashes = {};
+      info.standardization.features.clear();
+    }
+    const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy);
+    append_feature_columns(features, info, findings_.notes);
+    workspace_.get_progress().begin_phase("writing features", 0.9, 2 * info.node_count);
+    writer.add_feature_file(features, manifest_);
+    features.report_missing_values(findings_.notes);
+  }
+
+  const PrepareOptions& options_;
+  const fs::path& import_directory_;
+  StagingDirectory& staging_;
+  const fs::path directory_;
+  const ParentDataset parent_;
+  ImportFindings findings_;
+  Workspace workspace_;
+  DatasetManifest manifest_;
+  // The parent's file for each name in the new dataset.
+  std::map<std::string, std::string> shared_files_;
+};
+
+}  // namespace
+
+PrepareResult derive_dataset(const PrepareOptions& options, const fs::path& import_directory,
+                             StagingDirectory& staging) {
+  validate_derivation(options);
+  return Derivation(options, import_directory, staging).write_dataset();
+}
+
+}  // namespace halograph

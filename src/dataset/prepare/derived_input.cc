@@ -1,0 +1,166 @@
+#include "dataset/prepare/derived_input.h"
+
+#include "common/error.h"
+#include "dataset/byte_source.h"
+#include "dataset/import/array_files.h"
+#include "dataset/import/formats.h"
+#include "dataset/node_ids.h"
+#include "dataset/npy.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_target_file(const TableOptions& tables) {
+  return !tables.labels_file.empty() || !tables.splits_file.empty() || !tables.train_ids_file.empty() ||
+         !tables.validation_ids_file.empty() || !tables.test_ids_file.empty();
+}
+
+// A dictionary sorts integer IDs, so any others keep their rows only as text.
+bool has_sorted_integers(const Dataset& dataset) {
+  NodeIdReader ids(dataset);
+  std::optional<int64_t> previous;
+  for (uint64_t row = 0; row < dataset.get_info().node_count; ++row) {
+    const std::optional<int64_t> integer = parse_canonical_integer(ids.read_next_id());
+    if (!integer || integer <= std::exchange(previous, integer)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+NodeDictionary read_node_dictionary(const ParentDataset& parent, const ImportContext& context) {
+  constexpr uint64_t kRowsPerCheck = 1 << 16;
+  const uint64_t node_count = parent.get_info().node_count;
+  if (!parent.get_info().has_node_ids) {
+    return NodeDictionary::make_range(node_count);
+  }
+  const fs::path path = parent.get_directory() / kNodeIdsFileName;
+  const bool has_text_ids = !has_sorted_integers(parent.get_dataset());
+  NodeDictionary dictionary(has_text_ids);
+  NodeIdReader ids(parent.get_dataset());
+  for (uint64_t row = 0; row < node_count; ++row) {
+    if (row % kRowsPerCheck == 0) {
+      const uint64_t count = std::min(kRowsPerCheck, node_count - row);
+      if (dictionary.estimate_peak_memory_bytes(has_text_ids ? 0 : count, has_text_ids ? count : 0) +
+              Table::estimate_buffer_bytes(context) >
+          context.memory_limit_bytes) {
+        throw_error(
+            ErrorCode::kResourceExhausted,
+            "{}: {} of the {} node IDs fill the memory limit of {} MiB; raise --memory-limit, or pass arrays",
+            path.native(), row + count, node_count, context.memory_limit_bytes >> 20);
+      }
+      context.report_file_progress(path, static_cast<double>(row) / static_cast<double>(node_count));
+    }
+    const std::string id = ids.read_next_id();
+    if (id.empty() || !dictionary.add_key(has_text_ids ? NodeKey{.text = id}
+                                                       : NodeKey{parse_canonical_integer(id).value_or(0)})) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{}: line {} is empty or a duplicate, so no table can name its node; pass arrays",
+                  path.native(), row + 1);
+    }
+  }
+  dictionary.finish_insertion();
+  return dictionary;
+}
+
+// In a dataset with its own node IDs, an array's rows are not IDs.
+void check_array_rows(const ParentDataset& parent, ImportContext& context) {
+  for (const char* name : {"train_index.npy", "valid_index.npy", "test_index.npy"}) {
+    const fs::path path = context.output_directory / name;
+    if (fs::exists(path) && NpyReader(path).get_header().type.kind != NpyKind::kBool) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} may hold node IDs or rows; pass a bool mask, or text with one ID per line",
+                  path.native());
+    }
+  }
+  if (!fs::is_empty(context.output_directory)) {
+    context.findings.notes.push_back(fmt::format("The rows of an array are read in the order of {}.",
+                                                 (parent.get_directory() / kNodeIdsFileName).native()));
+  }
+}
+
+}  // namespace
+
+bool changes_targets(const PrepareOptions& options) {
+  return options.redraws_split || has_target_file(options.import_options.tables);
+}
+
+void validate_derivation(const PrepareOptions& options) {
+  const TableOptions& tables = options.import_options.tables;
+  const std::string& input = options.input_path.native();
+  if (is_http_url(input)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the input is a URL; derive a dataset from the directory that the server reads");
+  }
+  for (const auto& [flag, is_given] : std::initializer_list<std::pair<std::string_view, bool>>{
+           {"--edges", !tables.edges_file.empty()},
+           {"--nodes", !tables.nodes_file.empty()},
+           {"--source-column", !tables.source_column.empty()},
+           {"--destination-column", !tables.destination_column.empty()},
+           {"--weight-column", !tables.weight_column.empty()},
+           {"--edge-feature-columns", !tables.edge_feature_columns.empty()},
+           {"--skip-unknown-edges", tables.skips_unknown_edges},
+           {"--ogb-split", !options.import_options.ogb_split_name.empty()},
+           {"--undirected or --directed", options.is_undirected.has_value()},
+           {"--assignment", !options.assignment_file.empty()}}) {
+    if (is_given) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} is a dataset, whose nodes, edges and partitioning {} cannot change; pass --labels, "
+                  "--splits or --features, or prepare the original input",
+                  input, flag);
+    }
+  }
+  const bool changes_features = !tables.features_file.empty() || !options.added_features_file.empty();
+  if (!changes_targets(options) && !changes_features) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is already a dataset; to derive another from it, pass --labels, --splits, --train-ids, "
+                "--redraw-split, --features or --add-features",
+                input);
+  }
+  if (((options.task || !tables.label_columns.empty()) && tables.labels_file.empty()) ||
+      (!tables.feature_columns.empty() && !changes_features)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} is a dataset, so --task and --label-columns need --labels, and --feature-columns needs "
+                "--features or --add-features",
+                input);
+  }
+  if (!options.added_features_file.empty() && !tables.features_file.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "--features replaces the features, so --add-features is not allowed");
+  }
+}
+
+void import_derived_input(const PrepareOptions& options, const ParentDataset& parent,
+                          ImportContext& context) {
+  TableOptions tables = options.import_options.tables;
+  if (!options.added_features_file.empty()) {
+    tables.features_file = options.added_features_file;
+  }
+  // A table of labels does not replace the features with its other columns, nor the reverse.
+  if (tables.features_file.empty()) {
+    tables.feature_columns = {"none"};
+  }
+  if (tables.labels_file.empty()) {
+    tables.label_columns = {"none"};
+  }
+  if (!has_target_file(tables)) {
+    tables.split_column = "none";
+  }
+  import_array_files(tables, context, ArrayRows{parent.get_info().node_count, parent.get_directory()});
+  if (parent.get_info().has_node_ids) {
+    check_array_rows(parent, context);
+  }
+  if (has_target_file(tables) || !tables.features_file.empty()) {
+    import_node_tables(
+        tables, {read_node_dictionary(parent, context), "the dataset " + parent.get_directory().native()},
+        context);
+  }
+  if (parent.get_info().has_node_ids) {
+    fs::create_symlink(fs::absolute(parent.get_directory() / kNodeIdsFileName),
+                       context.output_directory / kNodeIdsFileName);
+  }
+}
+
+}  // namespace halograph

@@ -1,0 +1,39 @@
+// What preparing a dataset and deriving one share.
+#pragma once
+
+#include <filesystem>
+
+#include "dataset/prepare/prepare.h"
+
+namespace halograph {
+
+// The memory of the program itself.
+constexpr uint64_t kProgramBytes = uint64_t{32} << 20;
+
+inline int get_thread_count(const PrepareOptions& options) {
+  return options.thread_count > 0 ? options.thread_count : get_core_count();
+}
+
+inline ImportContext make_import_context(const PrepareOptions& options,
+                                         const std::filesystem::path& import_directory, ThreadPool& pool) {
+  return {.output_directory = import_directory,
+          .pool = pool,
+          .memory_limit_bytes = options.memory_limit_bytes,
+          .allows_negative_weights = options.allows_negative_weights,
+          .report_progress = options.report_progress,
+          .min_sparse_feature_count = options.min_sparse_feature_count,
+          .model_class_names = options.model_class_names,
+          .is_direction_stated = options.is_undirected.has_value(),
+          .ignores_labels = options.import_options.ignores_labels};
+}
+
+inline ImportFindings finish_import(const PrepareOptions& options, ImportContext& context) {
+  if (!options.import_options.missing_features.empty()) {
+    context.findings.missing_feature_policy = options.import_options.missing_features;
+    context.findings.missing_edge_feature_policy = options.import_options.missing_features;
+  }
+  context.findings.has_default_feature_columns |= options.import_options.refuses_label_copies;
+  return std::move(context.findings);
+}
+
+}  // namespace halograph

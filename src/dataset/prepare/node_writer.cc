@@ -1,0 +1,93 @@
+#include "dataset/prepare/node_writer.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/arithmetic.h"
+#include "dataset/external/record_spool.h"
+#include "dataset/prepare/auxiliary_file_writer.h"
+
+namespace halograph {
+
+std::vector<uint64_t> NodeWriter::write_records(const std::string& file_name, uint64_t word_count,
+                                                const AddRecords& add_records) const {
+  BlockLayout layout{shard_offsets_};
+  for (ShardId shard = 0; shard + 1 < shard_offsets_.size(); ++shard) {
+    layout.max_record_counts.push_back(shard_offsets_[shard + 1] - shard_offsets_[shard]);
+  }
+  RecordSpool spool(workspace_, std::move(layout), word_count);
+  const uint64_t batch_size = std::max<uint64_t>(kInputBufferBytes / 4 / sizeof(uint32_t) / word_count, 1);
+  const size_t batch_count = divide_rounding_up(global_ids_.size(), batch_size);
+  workspace_.run_tasks(batch_count, workspace_.get_thread_count(), [&](size_t batch, int thread_index) {
+    const uint64_t first_row = batch * batch_size;
+    const uint64_t row_count = std::min(batch_size, global_ids_.size() - first_row);
+    add_records(first_row, row_count,
+                [&](uint64_t row) { return spool.add_record(thread_index, global_ids_[row]); });
+    workspace_.get_progress().add_work(row_count);
+  });
+
+  std::vector<uint64_t> hashes(shard_offsets_.size() - 1);
+  const auto encode_shard = [&](const BlockRecords& records, LargeVector<uint32_t>& output) {
+    const std::span block(records.words + records.offsets.front() * word_count,
+                          records.get_node_count() * word_count);
+    hashes[records.block_index] = compute_hash(view_bytes(block));
+    output.insert(output.end(), block.begin(), block.end());
+  };
+  spool.write_blocks(File(directory_ / file_name, O_WRONLY | O_CREAT | O_EXCL), encode_shard);
+  return hashes;
+}
+
+void NodeWriter::write_node_file(const LabelInput& labels, std::span<const Split> splits,
+                                 const FeatureInput* features, std::span<ShardEntry> shard_table) const {
+  const uint64_t target_word_count =
+      get_target_word_count({.task = labels.get_task(), .output_count = labels.get_output_count()});
+  const uint64_t feature_count = features != nullptr ? features->get_column_count() : 0;
+  const auto add_records = [&](uint64_t first_row, uint64_t row_count, const AddRecord& add_record) {
+    const std::vector<float> values =
+        features != nullptr ? features->read_rows(first_row, row_count) : std::vector<float>();
+    const std::vector<uint32_t> targets = labels.read_target_words(first_row, row_count);
+    for (uint64_t row = 0; row < row_count; ++row) {
+      uint32_t* record = add_record(first_row + row);
+      *record++ = first_row + row;
+      *record++ = static_cast<uint32_t>(splits[first_row + row]);
+      record = std::copy_n(&targets[row * target_word_count], target_word_count, record);
+      if (features != nullptr) {
+        std::memcpy(record, &values[row * feature_count], feature_count * sizeof(float));
+      }
+    }
+  };
+  const std::vector<uint64_t> hashes =
+      write_records(kNodesFileName, 2 + target_word_count + feature_count, add_records);
+  for (ShardId shard = 0; shard < shard_table.size(); ++shard) {
+    shard_table[shard].node_count = shard_offsets_[shard + 1] - shard_offsets_[shard];
+    shard_table[shard].node_block_hash = hashes[shard];
+  }
+}
+
+void NodeWriter::add_feature_file(const FeatureInput& features, DatasetManifest& manifest) const {
+  const uint32_t feature_count = features.get_column_count();
+  const auto add_records = [&](uint64_t first_row, uint64_t row_count, const AddRecord& add_record) {
+    const std::vector<float> values = features.read_rows(first_row, row_count);
+    for (uint64_t row = 0; row < row_count; ++row) {
+      std::memcpy(add_record(first_row + row), &values[row * feature_count], feature_count * sizeof(float));
+    }
+  };
+  const size_t index = manifest.feature_files.size();
+  const std::vector<uint64_t> hashes =
+      write_records(format_feature_file_name(index), feature_count, add_records);
+  register_feature_file({.feature_count = feature_count}, view_bytes(hashes), directory_, manifest);
+}
+
+void register_feature_file(const FeatureFile& file, ByteView block_hashes,
+                           const std::filesystem::path& directory, DatasetManifest& manifest) {
+  const size_t index = manifest.feature_files.size();
+  if (index == kMaxFeatureFileCount) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "the dataset's features would be in more than {} files; pass all of them with --features",
+                kMaxFeatureFileCount);
+  }
+  AuxiliaryFileWriter(directory, format_feature_hashes_name(index), manifest).finish_file(block_hashes);
+  manifest.feature_files.push_back(file);
+}
+
+}  // namespace halograph

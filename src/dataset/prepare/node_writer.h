@@ -1,0 +1,54 @@
+// Writes nodes.bin and feature files from input in the user's node order.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "dataset/external/workspace.h"
+#include "dataset/format.h"
+#include "dataset/input/feature_input.h"
+#include "dataset/input/label_input.h"
+
+namespace halograph {
+
+// Each file reports two units of progress per node. A feature that is not finite is kInvalidArgument.
+class NodeWriter {
+ public:
+  // `global_ids` has the node of each input row. All arguments must outlive the writer.
+  NodeWriter(const std::filesystem::path& directory, const std::vector<GlobalNodeId>& shard_offsets,
+             std::span<const GlobalNodeId> global_ids, Workspace& workspace)
+      : directory_(directory),
+        shard_offsets_(shard_offsets),
+        global_ids_(global_ids),
+        workspace_(workspace) {}
+
+  // Writes nodes.bin, with `features` unless that is null, and fills the node members of `shard_table`.
+  void write_node_file(const LabelInput& labels, std::span<const Split> splits, const FeatureInput* features,
+                       std::span<ShardEntry> shard_table) const;
+
+  // Writes the next file of manifest.feature_files.
+  void add_feature_file(const FeatureInput& features, DatasetManifest& manifest) const;
+
+ private:
+  // Returns the record of an input row, for the caller to fill before the next call.
+  using AddRecord = std::function<uint32_t*(uint64_t row)>;
+  using AddRecords = std::function<void(uint64_t first_row, uint64_t row_count, const AddRecord& add_record)>;
+
+  // Returns the hash of each shard's block.
+  std::vector<uint64_t> write_records(const std::string& file_name, uint64_t word_count,
+                                      const AddRecords& add_records) const;
+
+  const std::filesystem::path& directory_;
+  const std::vector<GlobalNodeId>& shard_offsets_;
+  std::span<const GlobalNodeId> global_ids_;
+  Workspace& workspace_;
+};
+
+// Appends `file` to manifest.feature_files, and writes the hashes of its blocks to `directory`.
+void register_feature_file(const FeatureFile& file, ByteView block_hashes,
+                           const std::filesystem::path& directory, DatasetManifest& manifest);
+
+}  // namespace halograph

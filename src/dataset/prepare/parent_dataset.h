@@ -1,0 +1,57 @@
+// The dataset that another is derived from.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/large_vector.h"
+#include "dataset/external/workspace.h"
+#include "dataset/format.h"
+
+namespace halograph {
+
+// In input order.
+struct ParentNodes {
+  LargeVector<GlobalNodeId> global_ids;
+  LargeVector<Split> splits;
+};
+
+class ParentDataset {
+ public:
+  explicit ParentDataset(const std::filesystem::path& directory);
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+  const Dataset& get_dataset() const { return *dataset_; }
+  const DatasetInfo& get_info() const { return dataset_->get_info(); }
+  const DatasetManifest& get_manifest() const { return manifest_; }
+
+  // Reports one unit of progress per node.
+  ParentNodes read_nodes(Workspace& workspace) const;
+
+  // Writes labels.npy and label_names.txt of the NumPy layout. Reports two units of progress per node.
+  void export_labels(const std::filesystem::path& directory, Workspace& workspace) const;
+
+  // Makes `path` a hard link to the file `name`, so that deleting either dataset leaves the other whole. The
+  // kernel refuses a link to another file system or another user's file. That file is copied, with a note.
+  void share_file(const std::string& name, const std::filesystem::path& path, Workspace& workspace,
+                  std::vector<std::string>& notes) const;
+
+ private:
+  // Calls visit_shard(first_node, targets, thread_index) in parallel.
+  void scan_targets(Workspace& workspace,
+                    const std::function<void(GlobalNodeId, const ShardData&, int)>& visit_shard) const;
+
+  std::filesystem::path directory_;
+  DatasetManifest manifest_;
+  std::unique_ptr<Dataset> dataset_;
+};
+
+// The 32-bit words of the targets of all nodes of `shards`, and the header of labels.npy for `row_count`
+// nodes.
+ByteView view_targets(const ShardData& shards);
+Bytes format_labels_header(const DatasetInfo& info, uint64_t row_count);
+
+}  // namespace halograph

@@ -1,0 +1,190 @@
+#include "model/edge_convolution.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/error.h"
+#include "kernels/edge_messages.h"
+#include "kernels/rows.h"
+#include "model/architecture.h"
+#include "model/destinations.h"
+
+namespace halograph {
+namespace {
+
+constexpr ElementType kFloat32 = ElementType::kFloat32;
+
+// Some edges in another order, with their features in that order, so that a pass reads them sequentially.
+struct EdgeCopy {
+  CsrMatrix edges;
+  LargeVector<float> features;
+};
+
+// Stores each entry's index in the bits of its weight, which select_rows and transpose_matrix carry along.
+void number_entries(CsrMatrix& edges) {
+  if (edges.columns.size() > UINT32_MAX) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "a partition has {} edges, expected at most {} with edge features; use more workers",
+                edges.columns.size(), UINT32_MAX);
+  }
+  edges.weights.resize(edges.columns.size());
+  for (uint32_t entry = 0; entry < edges.weights.size(); ++entry) {
+    edges.weights[entry] = std::bit_cast<float>(entry);
+  }
+}
+
+// The weights of `edges` come from number_entries.
+EdgeCopy gather_features(const ModelContext& context, CsrMatrix edges) {
+  const size_t width = context.spec.edge_feature_count;
+  LargeVector<float> features(edges.columns.size() * width);
+  context.scheduler.run_tiles({0, edges.get_row_count()}, [&](const Tile& tile) {
+    const RowRange rows = tile.get_rows();
+    for (EdgeIndex entry = edges.offsets[rows.begin]; entry < edges.offsets[rows.end]; ++entry) {
+      std::copy_n(&context.edge_features[std::bit_cast<uint32_t>(edges.weights[entry]) * width], width,
+                  &features[entry * width]);
+    }
+  });
+  edges.weights = LargeVector<float>();
+  return {std::move(edges), std::move(features)};
+}
+
+struct LayerEdges {
+  const CsrMatrix& in_edges;
+  std::span<const float> in_edge_features;
+  const EdgeCopy& out_edges;
+};
+
+class EdgeConvolution final : public Layer {
+ public:
+  EdgeConvolution(const ModelContext& context, const EdgeConvolutionKeys& keys, const LayerOptions& options,
+                  const LayerEdges& edges)
+      : context_(context),
+        input_(*options.input),
+        edges_(edges),
+        destinations_(context, options.computes_training_rows),
+        edge_weight_(
+            context.parameters.get_transposed(format_layer_key(options.index, keys.edge_linear) + ".weight")),
+        edge_bias_(
+            context.parameters.get_vector(format_layer_key(options.index, keys.edge_linear) + ".bias")),
+        weight_(context.parameters.get_linear(format_layer_key(options.index, keys.output_linear) + ".weight",
+                                              /*needs_input_gradient=*/true)),
+        bias_(context.parameters.get_vector(format_layer_key(options.index, keys.output_linear) + ".bias")),
+        input_width_(get_input_width(context.spec, options.index)),
+        aggregates_(context.element_type, destinations_.get_count(), input_width_),
+        aggregate_gradients_(context.input_sampler != nullptr && options.computes_training_rows
+                                 ? Matrix(context.element_type, destinations_.get_count(), input_width_)
+                                 : aggregates_.share_memory(context.element_type)) {}
+
+  std::vector<const Matrix*> list_dense_inputs() const override { return {&aggregates_}; }
+
+  void compute_output(Tile tile, const MatrixView& output) override {
+    const MatrixView sums = tile.allocate_rows(kFloat32, input_width_);
+    copy_rows(destinations_.select_rows(tile, input_), sums);
+    add_edge_messages(get_operands(edges_.in_edges, edges_.in_edge_features), tile.get_rows(),
+                      input_.get_view(), sums);
+    const MatrixView aggregates = destinations_.get_saved_rows(tile, aggregates_);
+    copy_rows(sums, aggregates);
+    multiply_rows(aggregates, weight_.get_forward(tile), output, {.bias = bias_.values.data()});
+  }
+
+  void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
+    tile.prefetch_next_rows(aggregates_);
+    add_column_sums(gradient, bias_.get_gradient(tile));
+    const MatrixView aggregates = aggregates_.get_rows(tile.get_rows());
+    const MatrixView converted_gradient = tile.convert_rows(gradient, context_.element_type);
+    const PackedMatrix packed_gradient = tile.pack_operand(converted_gradient);
+    weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(aggregates));
+    const MatrixView aggregate_gradient = tile.allocate_rows(kFloat32, input_width_);
+    multiply_rows(converted_gradient, weight_.get_backward(tile), aggregate_gradient);
+    copy_rows(aggregate_gradient, aggregate_gradients_.get_rows(tile.get_rows()));
+  }
+
+  void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
+    const MatrixView input_gradient =
+        gradients.input ? *gradients.input : tile.allocate_rows(kFloat32, input_width_);
+    // One fp32 sum over all edges of a chunk would lose precision, so each tile has its own.
+    const uint32_t feature_count = context_.spec.edge_feature_count;
+    const uint32_t column_count = input_gradient.column_count;
+    const MatrixView weight_gradient =
+        view_matrix(tile.allocate_values<float>(size_t{feature_count} * column_count).data(), feature_count,
+                    column_count);
+    fill_with_zeros(weight_gradient);
+    propagate_edge_gradients(
+        get_operands(edges_.out_edges.edges, edges_.out_edges.features), tile.get_rows(),
+        tile.convert_rows(input_.get_rows(tile.get_rows()), kFloat32),
+        {.sums = aggregate_gradients_.get_view(), .sources = input_gradient, .weight = weight_gradient});
+    copy_rows(weight_gradient,
+              edge_weight_.gradient.get_sums(tile.get_chunk_index()).get_rows({0, feature_count}),
+              {.accumulate = true});
+    add_column_sums(input_gradient, edge_bias_.get_gradient(tile));
+    if (gradients.input) {
+      destinations_.add_rows_to_sources(tile, aggregate_gradients_, input_gradient);
+    }
+  }
+
+ private:
+  EdgeMessageOperands get_operands(const CsrMatrix& edges, std::span<const float> features) const {
+    return {edges, features.data(), edge_weight_.values.get_view(), edge_bias_.values.data()};
+  }
+
+  const ModelContext& context_;
+  const Matrix& input_;
+  LayerEdges edges_;
+  Destinations destinations_;
+  TransposedParameter& edge_weight_;
+  VectorParameter& edge_bias_;
+  LinearParameter& weight_;
+  VectorParameter& bias_;
+  uint32_t input_width_;
+  Matrix aggregates_;  // per destination
+  // Overwrites the aggregates, unless the input sampler reads them after pass 3.
+  Matrix aggregate_gradients_;
+};
+
+class EdgeConvolutionFactory final : public LayerFactory {
+ public:
+  EdgeConvolutionFactory(const ModelContext& context, EdgeConvolutionKeys keys, CsrMatrix in_edges)
+      : context_(context), keys_(keys), in_edges_(std::move(in_edges)) {
+    if (context.is_inference_only) {
+      return;
+    }
+    const auto make_out_edges = [&](const CsrMatrix& edges) {
+      return gather_features(context, transpose_matrix(edges, context.owned_count + context.halo_count,
+                                                       context.scheduler.get_pool()));
+    };
+    number_entries(in_edges_);
+    if (context.spec.config.layers > 1) {
+      out_edges_ = make_out_edges(in_edges_);
+    }
+    CsrMatrix training_edges = select_rows(in_edges_, context.training_rows);
+    in_edges_.weights = LargeVector<float>();
+    training_out_edges_ = make_out_edges(training_edges);
+    training_in_edges_ = gather_features(context, std::move(training_edges));
+  }
+
+  std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
+    return std::make_unique<EdgeConvolution>(
+        context_, keys_, options,
+        options.computes_training_rows
+            ? LayerEdges{training_in_edges_.edges, training_in_edges_.features, training_out_edges_}
+            : LayerEdges{in_edges_, context_.edge_features, out_edges_});
+  }
+
+ private:
+  const ModelContext& context_;
+  EdgeConvolutionKeys keys_;
+  CsrMatrix in_edges_;
+  EdgeCopy out_edges_;
+  // The edges into the training rows.
+  EdgeCopy training_in_edges_;
+  EdgeCopy training_out_edges_;
+};
+
+}  // namespace
+
+std::unique_ptr<LayerFactory> make_edge_convolution_factory(const ModelContext& context,
+                                                            EdgeConvolutionKeys keys, CsrMatrix in_edges) {
+  return std::make_unique<EdgeConvolutionFactory>(context, keys, std::move(in_edges));
+}
+
+}  // namespace halograph
