@@ -22,7 +22,7 @@ constexpr uint8_t kSetupTag = AllToAll::kTagCount;
 
 // The transport's tag of a round's direct messages. Those of its hops follow.
 uint8_t get_transport_tag(uint8_t tag) {
-  static_assert((kSetupTag + 1) * (kMaxHopCount + 1) <= 256);
+  static_assert((kSetupTag + 1) * (kMaxHopCount + 1) <= kTransportTagCount);
   check_invariant(tag <= kSetupTag, "tag < kTagCount");
   return tag * (kMaxHopCount + 1);
 }

@@ -42,7 +42,7 @@ double estimate_peer_count(uint32_t partition_count, const RoundSize& size, uint
 // Tags are below kTagCount.
 class AllToAll {
  public:
-  static constexpr uint8_t kTagCount = 63;
+  static constexpr uint8_t kTagCount = 31;
 
   // A collective call. The neighbor relation must be symmetric, and `neighbors` ascending without this
   // partition. `round_byte_count` is about what this partition sends in a typical round; the route depends

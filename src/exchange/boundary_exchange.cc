@@ -28,9 +28,9 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
   const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, const SlotGroups& received) {
     for (size_t point = 0; point < settings_.widths.size(); ++point) {
       const RowFormat format = {settings_.widths[point], settings_.wire_bits};
-      channels_.push_back(&channel_storage_.emplace_back(fmt::format("{}-{}", kind, point),
-                                                         RowSender(sent, format, has_state()),
-                                                         RowCache(received, format)));
+      channels_.push_back(
+          &channel_storage_.emplace_back(fmt::format("{}-{}", kind, settings_.first_point + point),
+                                         RowSender(sent, format, has_state()), RowCache(received, format)));
     }
   };
   add_channels("embeddings", layout.boundary_groups, layout.halo_groups);
@@ -38,7 +38,7 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
     add_channels("gradients", layout.halo_groups, layout.boundary_groups);
   }
   const int point_count = std::ssize(settings_.widths);
-  effects_.curvatures.resize(point_count);
+  effects_.curvatures.resize(settings_.first_point + point_count);
   for (int point = 0; point < point_count && settings_.staleness_bound > 0; ++point) {
     Channel& embeddings = get_embedding_channel(point);
     probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache);
@@ -49,7 +49,7 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
 }
 
 StalenessEffects BoundaryExchange::take_effects() {
-  return std::exchange(effects_, {.curvatures = std::vector<double>(settings_.widths.size())});
+  return std::exchange(effects_, {.curvatures = std::vector<double>(effects_.curvatures.size())});
 }
 
 void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
@@ -86,14 +86,16 @@ void BoundaryExchange::admit_passes(Step step, std::span<const JoinedPass> passe
           .first->second[found.begin() - neighbors.begin()] = pass.phases;
     }
   }
-  const size_t point_count = settings_.widths.size();
+  const size_t split_index = has_single_round(/*is_quorum_round=*/true) ? 0 : settings_.widths.size();
   for (const auto& [version, neighbor_phases] : version_phases) {
     const PassPlan plan = {.step = version, .is_immediate = false, .wire_bits = settings_.wire_bits};
     const bool is_measured = version == step && plan_.step == step;
+    if (split_index > 0) {
+      pending_rounds_.push_back(
+          {kStaleEmbeddingsTag, std::span(channels_).first(split_index), plan, is_measured, neighbor_phases});
+    }
     pending_rounds_.push_back(
-        {kStaleEmbeddingsTag, std::span(channels_).first(point_count), plan, is_measured, neighbor_phases});
-    pending_rounds_.push_back(
-        {kStaleGradientsTag, std::span(channels_).last(point_count), plan, is_measured, neighbor_phases});
+        {kStaleGradientsTag, std::span(channels_).subspan(split_index), plan, is_measured, neighbor_phases});
   }
 }
 
@@ -136,13 +138,12 @@ void BoundaryExchange::write_embeddings(int point, const RowTile& owned_tile) {
   }
 }
 
-// Stale rows are not needed before the next step, so the channels of one direction share a round, and both
-// directions do where rounds are relayed.
+// Stale rows are not needed before the next step, so the channels of one direction share a round.
 void BoundaryExchange::send_embeddings(int point) {
   const size_t point_count = settings_.widths.size();
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
-  } else if (point + 1 == std::ssize(settings_.widths) && !is_pass_relayed()) {
+  } else if (point + 1 == std::ssize(settings_.widths) && !has_single_round(is_quorum_pass_)) {
     start_round(kStaleEmbeddingsTag, std::span(channels_).first(point_count));
   }
 }
@@ -152,7 +153,8 @@ void BoundaryExchange::send_gradients(int point) {
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point_count + point, 1));
   } else if (point == 0) {
-    start_round(kStaleGradientsTag, std::span(channels_).subspan(is_pass_relayed() ? 0 : point_count));
+    start_round(kStaleGradientsTag,
+                std::span(channels_).subspan(has_single_round(is_quorum_pass_) ? 0 : point_count));
   }
 }
 
@@ -278,7 +280,7 @@ void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> f
     predictors_[point].score_forecasts(round.plan.step, effects_.cache_errors);
   }
   for (size_t point = 0; point < probe_count; ++point) {
-    effects_.curvatures[point] +=
+    effects_.curvatures[settings_.first_point + point] +=
         probes_[point].measure_curvature(round.plan.step, get_scheduled_version(round.plan.step));
   }
 }

@@ -18,13 +18,14 @@ namespace halograph {
 
 struct ExchangeSettings {
   RowForm form = RowForm::kTransformed;
-  std::vector<uint32_t> widths;  // by exchange point
+  std::vector<uint32_t> widths;  // by exchange point, from first_point on
   uint32_t wire_bits = 32;
   // With 0, every pass is fresh. Otherwise this is at least the phase count; see schedule.h.
   int64_t staleness_bound = 0;
   bool corrects_drift = false;
   // Without gradients the exchange serves forward passes only, and counts as evaluation traffic.
   bool has_gradients = true;
+  int first_point = 0;
   // Passes before this step are fresh, and the start-up passes follow them.
   Step warm_up_step_count = 0;
 };
@@ -86,6 +87,7 @@ class BoundaryExchange : public Boundary {
   Channel& get_embedding_channel(int point) const { return *channels_[point]; }
 
   RowForm get_row_form() const override { return settings_.form; }
+  int get_first_point() const override { return settings_.first_point; }
   void write_embeddings(int point, const RowTile& owned_tile) override;
   void send_embeddings(int point) override;
   void wait_for_embeddings(int point) override;
@@ -126,7 +128,11 @@ class BoundaryExchange : public Boundary {
   }
 
   Step get_scheduled_version(Step step) const { return sent_versions_[step % sent_versions_.size()]; }
-  bool is_pass_relayed() const { return all_to_all_.is_relayed() && !is_quorum_pass_; }
+  // Whether the stale rows of both directions share a round. After a later first point, enough of the pass
+  // remains for all of them to travel.
+  bool has_single_round(bool is_quorum_round) const {
+    return settings_.first_point > 0 || (all_to_all_.is_relayed() && !is_quorum_round);
+  }
 
   void start_planned_pass(const PassPlan& plan, const RowTrace* trace);
   void start_round(uint8_t tag, std::span<Channel* const> channels);

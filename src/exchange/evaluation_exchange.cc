@@ -2,11 +2,11 @@
 
 namespace halograph {
 
-// Only the first point qualifies: later caches hold the noise of dropout, or wider rows.
+// Only point 0 qualifies: later caches hold the noise of dropout, or wider rows.
 bool EvaluationExchange::can_build_on(const BoundaryExchange& training) const {
   const ExchangeSettings& training_settings = training.get_settings();
-  return has_state() && training.has_rows() && training_settings.staleness_bound > 0 &&
-         training_settings.wire_bits < get_plan().wire_bits &&
+  return has_state() && get_first_point() == 0 && training.has_rows() &&
+         training_settings.staleness_bound > 0 && training_settings.wire_bits < get_plan().wire_bits &&
          training_settings.widths[0] == get_settings().widths[0];
 }
 

@@ -52,6 +52,10 @@ class Boundary {
 
   virtual RowForm get_row_form() const = 0;
 
+  // 0, or Model::get_first_exchange_point. The model computes the halo rows of earlier points itself, and the
+  // argument `point` of the methods below counts from this one.
+  virtual int get_first_point() const { return 0; }
+
   virtual void write_embeddings(int point, const RowTile& owned_tile) = 0;
   virtual void send_embeddings(int point) = 0;
   virtual void wait_for_embeddings(int point) = 0;

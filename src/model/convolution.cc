@@ -14,6 +14,7 @@
 #include "model/aggregation.h"
 #include "model/architecture.h"
 #include "model/edges.h"
+#include "model/halo_inputs.h"
 #include "model/quantized_features.h"
 #include "model/sparse_convolution.h"
 #include "model/whitening/input_sampler.h"
@@ -28,6 +29,7 @@ struct ConvolutionContext {
   bool is_quantized = false;
   // If so, the factor by which an aggregate can exceed the largest of its sources.
   float max_gain = 1;
+  bool has_halo_outputs = false;
 };
 
 // The stochastic roundings of one layer, each with its own random numbers.
@@ -123,7 +125,9 @@ class InputConvolution final : public Convolution {
  public:
   InputConvolution(const ConvolutionContext& context, const LayerOptions& options,
                    const Aggregation& aggregation, const Matrix& aggregate)
-      : Convolution(context, options, aggregation), aggregate_(aggregate) {}
+      : Convolution(context, options, aggregation),
+        aggregate_(aggregate),
+        has_halo_outputs_(context.has_halo_outputs) {}
 
   // For quantized inputs. The scales must outlive the layer.
   void set_column_scales(std::span<const float> aggregate_scales, std::span<const float> feature_scales) {
@@ -134,6 +138,7 @@ class InputConvolution final : public Convolution {
   }
 
   bool is_input_precomputed() const override { return true; }
+  bool has_halo_outputs() const override { return has_halo_outputs_; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
     prefetch_inputs(tile);
@@ -166,6 +171,7 @@ class InputConvolution final : public Convolution {
   }
 
   const Matrix& aggregate_;
+  bool has_halo_outputs_;
 };
 
 // Stores only the output gradient G, and derives all other gradients from G and A'G on the source side.
@@ -430,7 +436,7 @@ std::optional<float> find_max_gain(const CsrMatrix& edges, const LargeVector<flo
 class ConvolutionFactory final : public LayerFactory {
  public:
   ConvolutionFactory(const ModelContext& context, ConvolutionKeys keys, CsrMatrix edges,
-                     LargeVector<float> row_scales, std::optional<float> max_gain)
+                     LargeVector<float> row_scales, std::optional<float> max_gain, StaticExchange* exchange)
       : context_(context),
         layer_context_{context, keys},
         training_aggregation_(make_training_aggregation(context, edges, row_scales)),
@@ -440,11 +446,19 @@ class ConvolutionFactory final : public LayerFactory {
     if (!precomputes_aggregate()) {
       return;
     }
-    feature_aggregate_ = Matrix(context.element_type, context.owned_count, context.spec.feature_count);
+    layer_context_.has_halo_outputs = exchange != nullptr && agree_on_halo_outputs(context, *exchange);
+    feature_aggregate_ =
+        Matrix(context.element_type,
+               context.owned_count + (layer_context_.has_halo_outputs ? context.halo_count : 0),
+               context.spec.feature_count);
     context.scheduler.run_tiles({0, context.owned_count}, [&](const Tile& tile) {
       aggregation_.aggregate_rows(tile, context.features, feature_aggregate_.get_rows(tile.get_rows()));
     });
-    sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
+    if (layer_context_.has_halo_outputs) {
+      fetch_halo_inputs(context, *exchange, feature_aggregate_);
+    } else {
+      sparse_inputs_ = compress_convolution_inputs(context, keys, feature_aggregate_);
+    }
     if (max_gain && !sparse_inputs_) {
       quantize_inputs(*max_gain);
     }
@@ -479,7 +493,8 @@ class ConvolutionFactory final : public LayerFactory {
 
   // Outliers among the features would also be outliers among the activations, so they exclude every layer.
   void quantize_inputs(float max_gain) {
-    const LocalRowId own_row_count = layer_context_.keys.self_weight.empty() ? 0 : context_.owned_count;
+    const LocalRowId own_row_count =
+        layer_context_.keys.self_weight.empty() ? 0 : feature_aggregate_.get_view().row_count;
     auto features = quantize_features(context_.features.get_rows({0, own_row_count}), context_.scheduler);
     auto aggregate =
         features ? quantize_features(feature_aggregate_.get_view(), context_.scheduler) : std::nullopt;
@@ -533,7 +548,8 @@ class ConvolutionFactory final : public LayerFactory {
 }  // namespace
 
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
-                                                       CsrMatrix edges, LargeVector<float> row_scales) {
+                                                       CsrMatrix edges, LargeVector<float> row_scales,
+                                                       StaticExchange* exchange) {
   if (context.input_sampler != nullptr) {
     context.input_sampler->set_aggregation(edges, row_scales);
   }
@@ -541,7 +557,7 @@ std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& conte
                                             ? find_max_gain(edges, row_scales)
                                             : std::nullopt;
   return std::make_unique<ConvolutionFactory>(context, keys, std::move(edges), std::move(row_scales),
-                                              max_gain);
+                                              max_gain, exchange);
 }
 
 }  // namespace halograph

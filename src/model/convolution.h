@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "kernels/sparse_matrix.h"
+#include "model/boundary.h"
 #include "model/layer.h"
 
 namespace halograph {
@@ -18,7 +19,9 @@ struct ConvolutionKeys {
 };
 
 // A is diag(row_scales) * edges, with one row per owned row. `row_scales` are nonzero, or empty for 1.
+// With an `exchange`, this is a collective call, and the first layer may have halo outputs.
 std::unique_ptr<LayerFactory> make_convolution_factory(const ModelContext& context, ConvolutionKeys keys,
-                                                       CsrMatrix edges, LargeVector<float> row_scales);
+                                                       CsrMatrix edges, LargeVector<float> row_scales,
+                                                       StaticExchange* exchange = nullptr);
 
 }  // namespace halograph

@@ -36,7 +36,7 @@ HiddenRows::HiddenRows(const ModelContext& context, ElementType type)
 ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId interior_begin,
                              Boundary& boundary, Layer& producer, Layer& consumer, HiddenRows& hidden_rows)
     : context_(context),
-      point_(point),
+      point_(point - boundary.get_first_point()),
       boundary_(boundary),
       producer_(producer),
       consumer_(consumer),
@@ -46,7 +46,7 @@ ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId 
                                      : Dropout()),
       hidden_width_(context.spec.config.hidden),
       message_width_(get_exchanged_message_width(context.spec, consumer, boundary.get_row_form())),
-      boundary_rows_(align_to_tiles({0, context.owned_count}, {0, interior_begin})),
+      boundary_rows_(align_to_tiles({0, context.owned_count}, {0, is_exchanged() ? interior_begin : 0})),
       interior_rows_{boundary_rows_.end, context.owned_count},
       halo_rows_{context.owned_count, context.owned_count + context.halo_count} {}
 
@@ -78,18 +78,24 @@ uint8_t* ExchangePoint::get_active_mask(const Tile& tile) const {
 }
 
 void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
-  const auto compute_tile = [&](const Tile& tile) { compute_owned_tile(tile, embeddings); };
+  const auto compute_rows = [&](const Tile& tile) { compute_tile(tile, embeddings); };
+  if (!is_exchanged()) {
+    context_.scheduler.run_tiles(interior_rows_, compute_rows);
+    context_.scheduler.run_tiles(halo_rows_, compute_rows);
+    activations_.finish_pass();
+    return;
+  }
   context_.partial_means.clear_sums();
-  context_.scheduler.run_tiles(boundary_rows_, compute_tile);
+  context_.scheduler.run_tiles(boundary_rows_, compute_rows);
   context_.partial_means.write_means(boundary_, point_, get_exchanged_width());
   boundary_.send_embeddings(point_);
-  context_.scheduler.run_tiles(interior_rows_, compute_tile);
+  context_.scheduler.run_tiles(interior_rows_, compute_rows);
   boundary_.wait_for_embeddings(point_);
   context_.scheduler.run_tiles(halo_rows_, [&](const Tile& tile) { read_halo_tile(tile); });
   activations_.finish_pass();
 }
 
-void ExchangePoint::compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const {
+void ExchangePoint::compute_tile(Tile tile, LargeVector<float>* embeddings) const {
   const RowRange rows = tile.get_rows();
   const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
   tile.prefetch_next_rows(activations_.get_matrix());
@@ -141,6 +147,12 @@ void ExchangePoint::read_halo_tile(Tile tile) const {
 void ExchangePoint::run_backward_pass() const {
   TileScheduler& scheduler = context_.scheduler;
   consumer_.finish_output_gradient();
+  const auto propagate_rows = [&](const Tile& tile) { propagate_tile(tile); };
+  if (!is_exchanged()) {
+    scheduler.run_tiles(interior_rows_, propagate_rows);
+    scheduler.run_tiles(halo_rows_, propagate_rows);
+    return;
+  }
   const std::vector<RowRange> required_rows = boundary_.get_required_gradient_rows(point_);
   std::vector<RowRange> other_tiles = {halo_rows_};
   for (const RowRange rows : required_rows) {
@@ -160,11 +172,10 @@ void ExchangePoint::run_backward_pass() const {
       scheduler.run_tiles(tiles, add_weight_gradients);
     }
   }
-  const auto propagate_tile = [&](const Tile& tile) { propagate_owned_tile(tile); };
-  scheduler.run_tiles(interior_rows_, propagate_tile);
+  scheduler.run_tiles(interior_rows_, propagate_rows);
   boundary_.wait_for_gradients(point_);
   context_.partial_means.read_gradients(boundary_, point_, get_exchanged_width());
-  scheduler.run_tiles(boundary_rows_, propagate_tile);
+  scheduler.run_tiles(boundary_rows_, propagate_rows);
 }
 
 void ExchangePoint::apply_halo_dropout(RowRange rows, const MatrixView& gradient) const {
@@ -200,7 +211,7 @@ void ExchangePoint::write_halo_gradient(Tile tile, std::span<const RowRange> req
   }
 }
 
-void ExchangePoint::propagate_owned_tile(Tile tile) const {
+void ExchangePoint::propagate_tile(Tile tile) const {
   const RowRange rows = tile.get_rows();
   const bool has_remote_readers = rows.begin < boundary_rows_.end;
   const MatrixView activations = activations_.get_matrix().get_rows(rows);

@@ -52,15 +52,16 @@ class ExchangePoint {
   uint8_t* get_active_mask(const Tile& tile) const;
   MatrixView allocate_exchanged_rows(Tile& tile) const;
 
-  void compute_owned_tile(Tile tile, LargeVector<float>* embeddings) const;
+  void compute_tile(Tile tile, LargeVector<float>* embeddings) const;
+  bool is_exchanged() const { return point_ >= 0; }
   void read_halo_tile(Tile tile) const;
   // Skips the partial means.
   void apply_halo_dropout(RowRange rows, const MatrixView& gradient) const;
   void write_halo_gradient(Tile tile, std::span<const RowRange> required_rows) const;
-  void propagate_owned_tile(Tile tile) const;
+  void propagate_tile(Tile tile) const;
 
   const ModelContext& context_;
-  int point_;
+  int point_;  // as the Boundary counts; negative if the producer computes the halo rows
   Boundary& boundary_;
   Layer& producer_;
   Layer& consumer_;

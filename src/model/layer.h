@@ -62,6 +62,10 @@ class Layer {
   // Whether passes 1 and 4 do nothing if this is the first layer.
   virtual bool is_input_precomputed() const { return false; }
 
+  // Whether passes 2 and 3 of this first layer also accept halo tiles, so that its output need not be
+  // exchanged. All partitions agree on it.
+  virtual bool has_halo_outputs() const { return false; }
+
   // A layer may offer messages for exchange: rows narrower than its input that are all that its destinations
   // need of a halo row. For halo tiles, the driver then replaces pass 1 by writing get_messages(), and pass 4
   // by compute_message_gradient. The width is 0 for no offer, and otherwise a function of the ModelSpec.

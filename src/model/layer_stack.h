@@ -40,6 +40,7 @@ class LayerStack {
   LayerStack& operator=(const LayerStack&) = delete;
 
   ElementType get_element_type() const { return context_.element_type; }
+  int get_first_exchange_point() const { return get_layer(0, RowForm::kHidden).has_halo_outputs() ? 1 : 0; }
   uint32_t get_exchange_width(int point, RowForm form) const;
 
   // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without

@@ -71,8 +71,10 @@ class TiledModel final : public Model {
     if (!spec.config.edge_weights) {
       in_edges_.weights = LargeVector<float>();
     }
-    select_layers(training_type_);
+    first_exchange_point_ = select_layers(training_type_).get_first_exchange_point();
   }
+
+  int get_first_exchange_point() const override { return first_exchange_point_; }
 
   uint32_t get_exchange_width(int point, RowForm form) const override {
     return layers_->get_exchange_width(point, form);
@@ -156,6 +158,7 @@ class TiledModel final : public Model {
   std::vector<double> chunk_losses_;
   RecordedExchange exchange_;
   std::optional<LayerStack> layers_;
+  int first_exchange_point_ = 0;
 };
 
 }  // namespace

@@ -27,6 +27,10 @@ class Model {
  public:
   virtual ~Model() = default;
 
+  // 1 if the model can compute the first layer's halo rows itself, which it cannot in a pass with
+  // NodeOutputs.
+  virtual int get_first_exchange_point() const = 0;
+
   // The row width at an exchange point.
   virtual uint32_t get_exchange_width(int point, RowForm form) const = 0;
 

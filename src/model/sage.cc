@@ -21,9 +21,9 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
 }
 
 std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatrix in_edges,
-                                           StaticExchange& /*exchange*/) {
+                                           StaticExchange& exchange) {
   LargeVector<float> inverse_degrees = compute_inverse_degrees(in_edges);
-  return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(inverse_degrees));
+  return make_convolution_factory(context, kKeys, std::move(in_edges), std::move(inverse_degrees), &exchange);
 }
 
 }  // namespace

@@ -20,6 +20,19 @@ constexpr size_t kRoundTripSampleCount = 32;
 
 using LinkId = std::pair<PartitionId, Lane>;
 
+LinkId get_link_id(QueueId queue) {
+  return {queue.peer, queue.lane == Lane::kQuorum ? Lane::kRows : queue.lane};
+}
+
+uint8_t get_link_tag(QueueId queue) {
+  return queue.tag + (queue.lane == Lane::kQuorum ? kTransportTagCount : 0);
+}
+
+QueueId get_queue_id(LinkId id, uint8_t link_tag) {
+  return {id.first, link_tag < kTransportTagCount ? id.second : Lane::kQuorum,
+          static_cast<uint8_t>(link_tag % kTransportTagCount)};
+}
+
 bool is_loopback_address(const std::string& address) { return is_loopback_host(parse_address(address).host); }
 
 // What a TCP connection adds to `frame_byte_count` bytes: the length prefix and TLS 1.3 records.
@@ -62,15 +75,19 @@ class LinkTable final : public ConnectionPool::User {
     connect_if_due(id, link, now);
   }
 
-  void set_awaited(LinkId id, bool is_awaited) {
+  void set_awaited(QueueId queue, bool is_awaited) {
+    const LinkId id = get_link_id(queue);
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
     if (id.first != membership_.partition) {
       Link& link = get_link(id, now);
-      link.stream.set_awaited(is_awaited, now);
+      link.waiter_count += is_awaited ? 1 : -1;
+      if (link.waiter_count == (is_awaited ? 1 : 0)) {
+        link.stream.set_awaited(is_awaited, now);
+      }
       connect_if_due(id, link, now);
     }
-    if (id.second != Lane::kQuorum) {
+    if (queue.lane != Lane::kQuorum) {
       finished_wait_time_ += now - wait_start_.value_or(now);
       wait_start_ = is_awaited ? std::optional(now) : std::nullopt;
     }
@@ -122,8 +139,8 @@ class LinkTable final : public ConnectionPool::User {
     }
     lock.unlock();
     if (auto& tagged = delivery.tagged_message) {
-      mailboxes_.get_mailbox(id.second).push_message({id.first, id.second, tagged->first},
-                                                     std::move(tagged->second));
+      const QueueId queue = get_queue_id(id, tagged->first);
+      mailboxes_.get_mailbox(queue.lane).push_message(queue, std::move(tagged->second));
     }
   }
 
@@ -209,6 +226,7 @@ class LinkTable final : public ConnectionPool::User {
   struct Link {
     PeerLink stream;
     bool uses_tls;
+    int waiter_count = 0;
   };
 
   Duration get_pause(Instant now) const {
@@ -287,13 +305,13 @@ class NetworkMesh final : public PeerMesh {
     if (peer == get_partition()) {
       links_.get_mailboxes().get_mailbox(lane).push_message({peer, lane, tag}, std::move(message));
     } else {
-      links_.send_message({peer, lane}, tag, message, traffic);
+      links_.send_message(get_link_id({peer, lane}), get_link_tag({peer, lane, tag}), message, traffic);
     }
   }
 
   void post_receive(QueueId queue, ReceiveHandler handler) override {
     if (queue.peer != get_partition()) {
-      links_.request_connection({queue.peer, queue.lane});
+      links_.request_connection(get_link_id(queue));
     }
     links_.get_mailboxes().get_mailbox(queue.lane).post_receive(queue, std::move(handler));
   }
@@ -301,9 +319,9 @@ class NetworkMesh final : public PeerMesh {
   void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
     Mailbox& mailbox = links_.get_mailboxes().get_mailbox(queue.lane);
     if (!mailbox.run_handlers(queue.peer, is_done, std::nullopt)) {
-      links_.set_awaited({queue.peer, queue.lane}, true);
+      links_.set_awaited(queue, true);
       mailbox.run_handlers(queue.peer, is_done, deadline);
-      links_.set_awaited({queue.peer, queue.lane}, false);
+      links_.set_awaited(queue, false);
     }
   }
 

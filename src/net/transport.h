@@ -13,10 +13,14 @@
 
 namespace halograph {
 
-// Lanes have separate connections, so reductions never queue behind rows. kQuorum has its own receiving
+// kReduction has its own connections, so an all-reduce never queues behind rows. kQuorum uses those of kRows,
+// because its peers change during a job and a handshake would delay an update. It has its own receiving
 // thread: its handlers run in the waits for its queues and in no others.
 enum class Lane : uint8_t { kRows, kReduction, kQuorum };
-constexpr size_t kLaneCount = 3;
+constexpr size_t kLaneCount = 2;  // with connections
+
+// Every tag is below this.
+constexpr uint8_t kTransportTagCount = 128;
 
 // The counter to which a message's bytes are added.
 enum class TrafficClass : uint8_t { kBoundary, kAllReduce, kEvaluation, kCheckpoint, kSetup };

@@ -8,7 +8,8 @@ namespace halograph {
 
 ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose) {
   const JobConfig& config = spec.config;
-  ExchangeSettings settings = {.wire_bits = static_cast<uint32_t>(config.wire_bits)};
+  ExchangeSettings settings = {.wire_bits = static_cast<uint32_t>(config.wire_bits),
+                               .first_point = model.get_first_exchange_point()};
   switch (purpose) {
     case ExchangePurpose::kStaleTraining:
       settings.form = RowForm::kHidden;
@@ -25,9 +26,10 @@ ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& mode
     case ExchangePurpose::kExactEvaluation:
       settings.has_gradients = false;
       settings.wire_bits = 32;
+      settings.first_point = 0;
       break;
   }
-  for (int point = 0; point + 1 < config.layers; ++point) {
+  for (int point = settings.first_point; point + 1 < config.layers; ++point) {
     settings.widths.push_back(model.get_exchange_width(point, settings.form));
   }
   return settings;

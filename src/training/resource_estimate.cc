@@ -11,6 +11,7 @@
 #include "exchange/schedule.h"
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
+#include "model/halo_inputs.h"
 #include "training/setup_log.h"
 
 namespace halograph {
@@ -46,6 +47,7 @@ struct JobShape {
         outputs(pad_column_count(spec.output_count)),
         message_width(std::min<double>(spec.config.hidden, spec.output_count)),
         points(static_cast<double>(spec.config.layers - 1)),
+        exchanged_points(points - (can_compute_halo_outputs(spec) ? 1 : 0)),
         value_bytes(spec.config.precision == "bf16" || spec.config.precision == "int8" ? 2 : 4),
         computed_value_bytes(spec.config.precision == "int8" && spec.config.model == "sage" ? 1
                                                                                             : value_bytes),
@@ -55,9 +57,9 @@ struct JobShape {
 
   // Columns per halo row and direction, over all exchange points.
   double get_fresh_columns() const {
-    return points > 0 ? (points - 1) * hidden + std::min(hidden, outputs) : 0;
+    return points > 0 ? (exchanged_points - 1) * hidden + std::min(hidden, outputs) : 0;
   }
-  double get_training_columns() const { return is_stale ? points * hidden : get_fresh_columns(); }
+  double get_training_columns() const { return is_stale ? exchanged_points * hidden : get_fresh_columns(); }
 
   // A worker sends and receives each of them once: a halo row and its gradient, or a boundary slot and its.
   double get_slot_count() const { return halo_rows + boundary_slots; }
@@ -70,7 +72,7 @@ struct JobShape {
   double get_saved_cache_bytes() const { return is_stale || format.is_delta_coded() ? get_cache_bytes() : 0; }
 
   double get_step_bytes_per_slot() const {
-    const double scale_bytes = format.is_delta_coded() ? points : 0;
+    const double scale_bytes = format.is_delta_coded() ? exchanged_points : 0;
     const bool omits_padding = !format.is_delta_coded() && !is_stale && points > 0;
     const double columns =
         get_training_columns() - (omits_padding ? std::min(hidden, outputs) - message_width : 0);
@@ -88,6 +90,7 @@ struct JobShape {
   double outputs;
   double message_width;  // of the last point in a fresh pass, without padding
   double points;
+  double exchanged_points;
   double value_bytes;           // for memory, where an int8 job needs room to use bf16
   double computed_value_bytes;  // for time
   bool is_stale;
@@ -129,7 +132,7 @@ double estimate_predictor_state_bytes(const JobConfig& config, const JobShape& j
   const double sample_rows =
       std::min<double>(get_predictor_sample_count(static_cast<uint32_t>(job.hidden)), job.owned_rows);
   return job.is_stale && config.correction && job.halo_rows > 0
-             ? 2 * job.points * job.phases * sample_rows * job.hidden
+             ? 2 * job.exchanged_points * job.phases * sample_rows * job.hidden
              : 0;
 }
 

@@ -81,6 +81,7 @@ void add_quorum(Scenario& scenario, Random& random) {
   for (JobScenario& job : scenario.jobs) {
     job.config.quorum = random.draw_element<std::string>({"0.5", "0.7"});
     job.config.staleness = random.draw_element<int>({4, 5, 8, 8});
+    job.config.precision = random.draw_chance(0.5) ? "int8" : job.config.precision;
   }
 }
 

@@ -276,12 +276,14 @@ TEST(PassCollectorTest, WaitsForAShareOfTheTrainingNodesAndForADeadline) {
   });
 }
 
-TEST(SliceOwnersTest, ASlowOwnerIsReplacedByTheMemberThatWasNotSlowForLongest) {
+TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {
   SliceOwners owners(24, 100);
   EXPECT_THAT(std::vector(owners.get_owners(0).begin(), owners.get_owners(0).end()),
               testing::ElementsAre(0, 8, 16));
-  owners.replace_slow_owners({.step = 1, .late_partitions = {9}});
-  owners.replace_slow_owners({.step = 10, .late_partitions = {8}, .delaying_partitions = {16}});
+  owners.replace_slow_owners({.late_partitions = {0, 9}});
+  for (Step step = 1; step <= 3; ++step) {
+    owners.replace_slow_owners({.step = step, .late_partitions = {8}, .delaying_partitions = {16}});
+  }
   EXPECT_THAT(std::vector(owners.get_owners(0).begin(), owners.get_owners(0).end()),
               testing::ElementsAre(0, 10, 17));
 }

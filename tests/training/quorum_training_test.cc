@@ -96,6 +96,7 @@ TEST_F(QuorumTrainingTest, LatePassesCostLittleAccuracy) {
 TEST_F(QuorumTrainingTest, AReplayHasTheSameWeightsAcrossARestore) {
   for (const int64_t staleness : {4, 5, 8, 20}) {
     config_.staleness = staleness;
+    config_.precision = staleness % 5 == 0 ? "int8" : "bf16";
     const proto::ModelState original = parse_state(run_generation({}, make_timing()));
     const GenerationInput checkpoint = run_generation(make_replay(original), nullptr, 30);
     EXPECT_LE(parse_state(checkpoint).step(), 40);

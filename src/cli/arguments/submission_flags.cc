@@ -118,10 +118,16 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(PrepareOptions options) co
 
 void SubmissionFlags::attach_dataset(Submission& submission, const std::string& dataset_location) const {
   submission.dataset_location = dataset_location;
-  if (initial_weights_path_.empty()) {
-    return;
+  if (!initial_weights_path_.empty()) {
+    attach_initial_weights(submission);
   }
-  const DatasetInfo graph = open_dataset(dataset_location)->get_info();
+  if (submission.replay) {
+    attach_replay_record(submission);
+  }
+}
+
+void SubmissionFlags::attach_initial_weights(Submission& submission) const {
+  const DatasetInfo graph = open_dataset(submission.dataset_location)->get_info();
   const ModelSpec spec = make_model_spec(submission.config, graph);
   validate_model_spec(spec);
   submission.initial_model_state = make_initial_model_state(
@@ -150,9 +156,6 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
     print_notice(
         "warning: the dataset has badly scaled columns, but --initial-weights were trained without a "
         "standardization, so the job uses none; --standardize on applies the dataset's");
-  }
-  if (submission.replay) {
-    attach_replay_record(submission);
   }
 }
 

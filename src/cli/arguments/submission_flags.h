@@ -26,6 +26,8 @@ class SubmissionFlags {
   void attach_dataset(Submission& submission, const std::string& dataset_location) const;
 
  private:
+  void attach_initial_weights(Submission& submission) const;
+
   JobFlags job_flags_;
   int worker_count_ = 0;
   std::string name_;

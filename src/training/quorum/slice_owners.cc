@@ -1,5 +1,6 @@
 #include "training/quorum/slice_owners.h"
 
+#include <limits>
 #include <numeric>
 
 #include "collective/all_reduce.h"
@@ -9,13 +10,15 @@ namespace {
 
 // Each further slice puts one more machine and one more message on an update's critical path.
 constexpr size_t kMinSliceBytes = size_t{64} << 10;
-// A member that was slow within this many steps is no better than the owner that it would replace.
-constexpr Step kMinStepsWithoutSlowness = 4;
+constexpr float kSlownessDecay = 0.875F;
+// A move costs a message of all predictions, and a machine that is late in one step is seldom late in the
+// next.
+constexpr float kMinSlownessDifference = 0.3F;
 
 }  // namespace
 
 SliceOwners::SliceOwners(uint32_t partition_count, size_t value_count)
-    : partitions_(partition_count), last_slow_steps_(partition_count, -kMinStepsWithoutSlowness) {
+    : partitions_(partition_count), slowness_(partition_count) {
   std::iota(partitions_.begin(), partitions_.end(), 0);
   const size_t group_count = choose_group_count(partition_count);
   owners_.resize(
@@ -41,23 +44,24 @@ std::span<const PartitionId> SliceOwners::get_group(size_t group_index) const {
 }
 
 void SliceOwners::replace_slow_owners(const Participation& participation) {
+  for (float& slowness : slowness_) {
+    slowness *= kSlownessDecay;
+  }
   for (const auto* partitions : {&participation.late_partitions, &participation.delaying_partitions}) {
     for (const PartitionId partition : *partitions) {
-      last_slow_steps_[partition] = participation.step;
+      slowness_[partition] += 1 - kSlownessDecay;
     }
   }
   for (size_t group_index = 0; group_index < owners_.front().size(); ++group_index) {
     const auto get_rank = [&](PartitionId member) {
       const bool is_owner =
           std::ranges::any_of(owners_, [&](const auto& owners) { return owners[group_index] == member; });
-      return is_owner ? participation.step : last_slow_steps_[member];
+      return is_owner ? std::numeric_limits<float>::infinity() : slowness_[member];
     };
     for (std::vector<PartitionId>& owners : owners_) {
-      if (last_slow_steps_[owners[group_index]] == participation.step) {
-        const PartitionId candidate = std::ranges::min(get_group(group_index), {}, get_rank);
-        if (get_rank(candidate) + kMinStepsWithoutSlowness <= participation.step) {
-          owners[group_index] = candidate;
-        }
+      const PartitionId candidate = std::ranges::min(get_group(group_index), {}, get_rank);
+      if (get_rank(candidate) + kMinSlownessDifference <= slowness_[owners[group_index]]) {
+        owners[group_index] = candidate;
       }
     }
   }

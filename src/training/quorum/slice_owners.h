@@ -20,14 +20,13 @@ class SliceOwners {
   // By group.
   std::span<const PartitionId> get_owners(size_t slice_index) const { return owners_[slice_index]; }
 
-  // Replaces each owner that was slow in that update with the member that has not been slow for the longest
-  // time.
+  // Replaces each owner that has recently been slow much more often than another member of its group.
   void replace_slow_owners(const Participation& participation);
 
  private:
   std::vector<PartitionId> partitions_;
   std::vector<std::vector<PartitionId>> owners_;  // by slice, then by group
-  std::vector<Step> last_slow_steps_;             // by partition
+  std::vector<float> slowness_;  // by partition: a running average of being late or delaying an update
 };
 
 }  // namespace halograph

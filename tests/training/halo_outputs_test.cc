@@ -1,0 +1,41 @@
+#include <gmock/gmock.h>
+
+#include "tests/training/training_job.h"
+
+namespace halograph {
+namespace {
+
+std::vector<float> get_first_moments(const JobOutcome& outcome) {
+  std::vector<float> moments(outcome.state.first_moments().size() / sizeof(float));
+  outcome.state.first_moments().copy(reinterpret_cast<char*>(moments.data()), moments.size() * sizeof(float));
+  return moments;
+}
+
+// Adam's first moment after one step is a tenth of the gradient.
+TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
+  const MemoryGraph graph = make_memory_graph(20'000);
+  JobConfig config = {
+      .hidden = 32, .dropout = 0.2, .steps = 1, .wire_bits = 16, .precision = "int8", .trace_rows = true};
+  const JobOutcome outcome = run_job(graph, config, 4);
+  EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
+  EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
+
+  config.precision = "fp32";
+  const std::vector<float> expected = get_first_moments(run_job(graph, config, 1));
+  const std::vector<float> moments = get_first_moments(outcome);
+  size_t checked_tensor_count = 0;
+  for (const TensorLayout& tensor : get_tensor_layouts(make_model_spec(config, graph.get_info()))) {
+    double squared_error = 0;
+    double squared_norm = 0;
+    for (size_t index = tensor.offset; index < tensor.offset + tensor.element_count; ++index) {
+      squared_error += std::pow(moments[index] - expected[index], 2);
+      squared_norm += std::pow(expected[index], 2);
+    }
+    EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.05) << tensor.key;
+    ++checked_tensor_count;
+  }
+  EXPECT_EQ(checked_tensor_count, 9);
+}
+
+}  // namespace
+}  // namespace halograph
