@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/checksum.h"
+#include "common/error.h"
 
 namespace halograph {
 namespace {
@@ -47,7 +48,14 @@ class SystemRuntime final : public Runtime {
   void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
 
   std::unique_ptr<Thread> start_thread(const std::string& name, std::function<void()> body) override {
-    return std::make_unique<SystemThread>(name, std::move(body));
+    try {
+      return std::make_unique<SystemThread>(name, std::move(body));
+    } catch (const std::system_error& error) {
+      throw_error(
+          ErrorCode::kResourceExhausted,
+          "pthread_create of thread {}: {}; raise the limit on memory (ulimit -v) or processes (ulimit -u)",
+          name, error.what());
+    }
   }
 
   std::unique_ptr<ConditionVariable> make_condition_variable() override {

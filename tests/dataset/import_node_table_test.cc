@@ -94,7 +94,7 @@ TEST_F(NodeTableImportTest, ReadsTablesWithoutIds) {
   EXPECT_THAT(read_values("labels.npy"), ElementsAre(1, 0, 1));
 
   write_input("labels.csv", "1\n\n1\n");
-  expect_error("has 2 rows without node IDs, expected one for each of the 3 nodes");
+  expect_error("has 2 rows, expected one for each of the 3 nodes");
 }
 
 TEST_F(NodeTableImportTest, MergesSparseFeaturesAndRefusesContradictions) {

@@ -111,7 +111,7 @@ def test_small_whole_numbers_in_a_third_column_are_weights(graph):
         (EDGES.T, "transposed edge list"),
         (np.eye(NODE_COUNT, dtype=int)[ORDER], "adjacency matrix"),
         ([(NODE_COUNT, len(EDGES)), *EDGES], "the numbers of nodes and edges"),
-        ([("from", "to"), ("a", "b"), ("b", "NULL")], "may be a node ID, or a missing value"),
+        ([("from", "to"), ("a", "b"), ("b", "NULL")], "may be a missing value"),
     ],
     ids=["transposed", "matrix", "counts", "null"],
 )

@@ -136,6 +136,11 @@ class BeastServer final : public HttpServer {
         handler_(std::move(handler)),
         tls_context_(make_tls_context(options_)),
         handler_pool_(options_.handler_thread_count) {
+    // The constructor of asio::thread_pool would block forever if it could not start a thread.
+    while (std::ssize(handler_threads_) < options_.handler_thread_count) {
+      handler_threads_.push_back(
+          get_system_runtime().start_thread("http-handler", [this] { handler_pool_.run(); }));
+    }
     open_acceptor();
     asio::co_spawn(io_context_, accept_connections(), asio::detached);
     io_thread_ = std::thread([this] { io_context_.run(); });
@@ -144,7 +149,8 @@ class BeastServer final : public HttpServer {
   ~BeastServer() override {
     io_context_.stop();
     io_thread_.join();
-    handler_pool_.join();
+    handler_work_.reset();
+    handler_threads_.clear();
   }
 
   uint16_t get_port() const override { return port_; }
@@ -310,7 +316,9 @@ class BeastServer final : public HttpServer {
   const HttpHandler handler_;
   std::optional<asio::ssl::context> tls_context_;
   // Precedes io_context_, whose pending operations refer to it.
-  asio::thread_pool handler_pool_;
+  asio::io_context handler_pool_;
+  std::vector<std::unique_ptr<Thread>> handler_threads_;
+  asio::executor_work_guard<asio::io_context::executor_type> handler_work_{handler_pool_.get_executor()};
   asio::io_context io_context_{1};
   tcp::acceptor acceptor_{io_context_};
   uint16_t port_ = 0;

@@ -65,16 +65,8 @@ void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportC
   const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
                             columns.get_width());
   const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
-  uint64_t row_count = 0;
   read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
-                        [&](std::span<const NodeRow> rows, std::span<const float> values) {
-                          file.write_rows(rows, values);
-                          row_count += rows.size();
-                        });
-  if (row_count != nodes.dictionary.get_node_count()) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has features for {} nodes, expected all {} in {}",
-                table.table.get_path().native(), row_count, nodes.dictionary.get_node_count(), nodes.source);
-  }
+                        std::bind_front(&NodeMatrixFile::write_rows, &file));
   context.findings.feature_names = columns.get_names();
   context.findings.missing_feature_policy = "mean";
 }

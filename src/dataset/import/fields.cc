@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 #include <unicase.h>
+#include <unistr.h>
 
 #include <algorithm>
 #include <array>
-#include <boost/locale/utf.hpp>
 #include <cctype>
 #include <charconv>
 #include <cstdlib>
@@ -152,13 +152,8 @@ std::string fold_spelling(std::string_view text) {
 }
 
 bool is_utf8_line(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  for (const char* position = text.begin(); position != text.end();) {
-    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) {
-      return false;
-    }
-  }
-  return text.find_first_of("\r\n") == std::string_view::npos;
+  return u8_check(reinterpret_cast<const uint8_t*>(text.data()), text.size()) == nullptr &&
+         text.find('\n') == std::string_view::npos && text.find('\r') == std::string_view::npos;
 }
 
 std::string quote_text(std::string_view text) {

@@ -1,7 +1,6 @@
 #include "dataset/import/node_collector.h"
 
 #include <algorithm>
-#include <cctype>
 
 #include "common/checksum.h"
 #include "common/error.h"
@@ -18,25 +17,12 @@ struct NewIds {
   std::vector<std::pair<std::string, uint64_t>> texts;
 };
 
-bool is_formatted_number(std::string_view text) {
-  const auto is_digit = [](unsigned char character) { return std::isdigit(character) != 0; };
-  const auto is_letter = [](unsigned char character) { return std::isalpha(character) != 0; };
-  return is_digit(text.front()) && is_digit(text.back()) && !std::ranges::all_of(text, is_digit) &&
-         std::ranges::none_of(text, is_letter);
-}
-
 }  // namespace
 
 void NodeCollector::check_text_id(const Row& row, size_t column) const {
   const std::string_view text = row.fields[column];
   if (!is_utf8_line(text)) {
     row.throw_field_error(column, "has a line break or is not valid UTF-8");
-  }
-  const std::string name = text.size() <= 12 ? normalize_name(text) : "";
-  if (!has_text_ids_ && (is_missing_value(text) || name == "total" || name == "totals" ||
-                         name == "grandtotal" || name == "sum")) {
-    row.throw_field_error(
-        column, "may be a node ID, or a missing value or a total; remove the row, or pass --text-ids");
   }
   if (!has_text_ids_ && text.find_first_of(" \t,;|") != std::string_view::npos &&
       text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos) {
@@ -101,10 +87,17 @@ void NodeCollector::add_text_id(const Table& table, const std::string& text, uin
     return fmt::format("{}, line {}: the node ID {}", table.get_path().native(), line_number,
                        quote_text(text));
   };
+  const std::string name = normalize_name(text.substr(0, 12));
+  if (!has_text_ids_ && (is_missing_value(text) || name == "total" || name == "totals" ||
+                         name == "grandtotal" || name == "sum")) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} may be a missing value or a total; remove the row, or pass --text-ids", describe_id());
+  }
   if (first_text_id_.empty()) {
     first_text_id_ = describe_id();
   }
-  if (first_formatted_number_.empty() && is_formatted_number(text)) {
+  if (first_formatted_number_.empty() && text.find_first_not_of("0123456789") != std::string::npos &&
+      text.find_first_not_of("0123456789.,'-/: \u00a0\u202f") == std::string::npos) {
     first_formatted_number_ = describe_id();
   }
 }

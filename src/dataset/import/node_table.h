@@ -56,7 +56,7 @@ class NodeRowResolver {
   // Takes the rows in file order and numbers those without an ID column. Throws for a duplicate node.
   void accept_rows(std::span<NodeRow> rows);
 
-  // Throws if a table without an ID column has fewer rows than the graph has nodes.
+  // Throws if a table of dense features, or without an ID column, has fewer rows than the graph has nodes.
   void check_row_count() const;
 
  private:

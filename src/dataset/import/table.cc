@@ -19,16 +19,6 @@ bool are_all_empty(std::span<const std::string_view> fields) {
   return std::ranges::all_of(fields, &std::string_view::empty);
 }
 
-template <typename Body>
-std::exception_ptr capture_exception(const Body& body) {
-  try {
-    body();
-    return nullptr;
-  } catch (...) {
-    return std::current_exception();
-  }
-}
-
 }  // namespace
 
 void Row::throw_field_error(size_t column, std::string_view cause) const {
@@ -38,14 +28,12 @@ void Row::throw_field_error(size_t column, std::string_view cause) const {
 
 float Row::parse_finite_value(size_t column) const {
   const std::optional<double> value = parse_number_or_boolean(fields[column]);
-  if (value && std::abs(*value) <= std::numeric_limits<float>::max()) {
-    return static_cast<float>(*value);
+  if (!value || !(std::abs(*value) <= std::numeric_limits<float>::max())) {
+    throw_field_error(column, is_missing_value(fields[column]) ? "is NaN or missing; expected a finite number"
+                              : value                          ? "is not finite as a 32-bit float"
+                                      : "is not a number; expected a form such as -1234.5 or 1.2e-3");
   }
-  if (is_missing_value(fields[column])) {
-    throw_field_error(column, "is NaN or missing; expected a finite number");
-  }
-  throw_field_error(column, value ? "is not finite as a 32-bit float"
-                                  : "is not a number; expected a form such as -1234.5 or 1.2e-3");
+  return static_cast<float>(*value);
 }
 
 float Row::parse_optional_value(size_t column) const {
@@ -219,10 +207,12 @@ void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& 
     // Task 0 reads and decompresses the next round while the others parse this one.
     std::vector<std::exception_ptr> errors(block_count + 1);
     context.pool.run_tasks(block_count + 1, [&](size_t task, int /*thread_index*/) {
-      errors[task] = capture_exception([&] {
+      try {
         task == 0 ? read_next_blocks()
                   : parse_block(blocks[task - 1], line_offsets[task - 1], task - 1, parse_row);
-      });
+      } catch (...) {
+        errors[task] = std::current_exception();
+      }
     });
     for (size_t task = 0; task <= block_count; ++task) {
       if (errors[task]) {

@@ -103,11 +103,7 @@ char detect_delimiter(const std::filesystem::path& path, const Sample& sample, b
 
 // The field count without trailing empty fields.
 size_t count_used_fields(const Fields& row) {
-  size_t count = row.size();
-  while (count > 0 && row[count - 1].empty()) {
-    --count;
-  }
-  return count;
+  return row.rend() - std::find_if_not(row.rbegin(), row.rend(), std::mem_fn(&std::string::empty));
 }
 
 // The used field count of the rows that have the most frequent field count.

@@ -83,7 +83,7 @@ double TextFile::get_completed_share() const {
 }
 
 bool has_comment_prefix(std::string_view line) {
-  constexpr auto kErrors =
+  static constexpr auto kErrors =
       std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});
   line.remove_prefix(std::ranges::find_if(line, [](char byte) { return byte != ' ' && byte != '\t'; }) -
                      line.begin());
@@ -93,13 +93,15 @@ bool has_comment_prefix(std::string_view line) {
 
 size_t skip_quoted_field(std::string_view record, size_t position) {
   const size_t previous = record.substr(0, position).find_last_not_of(' ');
-  if (previous != std::string_view::npos &&
-      (std::string_view(",;|\t").find(record[previous]) == std::string_view::npos ||
-       has_comment_prefix(record))) {
+  const auto is_delimiter = [](char byte) {
+    return byte == ',' || byte == ';' || byte == '|' || byte == '\t';
+  };
+  if (previous != std::string_view::npos && (!is_delimiter(record[previous]) || has_comment_prefix(record))) {
     return position;
   }
   do {
-    position = std::min(record.find('"', position + 1), record.size() - 1) + 1;
+    position = std::min(std::find(record.begin() + position + 1, record.end(), '"'), record.end() - 1) + 1 -
+               record.begin();
   } while (record.substr(position).starts_with('"'));
   return position - 1;
 }

@@ -14,21 +14,21 @@ namespace halograph {
 namespace {
 
 constexpr double kMaxRootMeanSquare = 10;
-constexpr double kMaxMeanInDeviations = 20;
 
 double round_to_digits(double value, int digit_count) {
   return std::stod(fmt::format("{:.{}g}", value, digit_count));
 }
 
-std::optional<ColumnScaling> find_scaling(const ColumnMoments& moments, double min_deviation) {
+std::optional<ColumnScaling> find_scaling(const ColumnMoments& moments, const ScalingLimits& limits) {
   const double mean = moments.get_mean();
   const double deviation = moments.get_deviation();
   const bool is_large = std::hypot(mean, deviation) > kMaxRootMeanSquare;
   // Dividing by the deviation of a constant column would magnify its rounding errors.
   const bool is_constant = deviation <= std::abs(mean) * std::numeric_limits<float>::epsilon();
-  const bool is_shifted = std::abs(mean) > std::max(1.0, kMaxMeanInDeviations * deviation);
-  const bool is_small =
-      deviation * std::sqrt(moments.get_count()) < min_deviation * std::sqrt(moments.get_nonzero_count());
+  const bool is_shifted = moments.get_nonzero_count() == moments.get_count() &&
+                          std::abs(mean) > limits.max_mean_in_deviations * deviation;
+  const bool is_small = deviation * std::sqrt(moments.get_count()) <
+                        limits.min_deviation * std::sqrt(moments.get_nonzero_count());
   if (!is_large && (is_constant || (!is_shifted && !is_small))) {
     return std::nullopt;
   }
@@ -57,7 +57,7 @@ double ColumnMoments::get_deviation() const {
   return std::sqrt(std::max((square_sum_ - sum_ * sum_ / count) / count, 0.0));
 }
 
-std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, double min_deviation,
+std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, const ScalingLimits& limits,
                                                    const std::function<void(const VisitRows&)>& scan_rows) {
   for (uint32_t pool_width = 1;; pool_width = divide_rounding_up(column_count, kMaxScalingCount)) {
     std::vector<ColumnMoments> pools(divide_rounding_up(column_count, pool_width));
@@ -70,8 +70,7 @@ std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, double
     });
     std::vector<ColumnScaling> scalings;
     for (uint32_t begin = 0; begin < column_count; begin += pool_width) {
-      if (const std::optional<ColumnScaling> scaling =
-              find_scaling(pools[begin / pool_width], min_deviation)) {
+      if (const std::optional<ColumnScaling> scaling = find_scaling(pools[begin / pool_width], limits)) {
         scalings.push_back(
             {begin, std::min(begin + pool_width, column_count), scaling->offset, scaling->scale});
       }

@@ -11,17 +11,23 @@
 
 namespace halograph {
 
-constexpr double kMinFeatureDeviation = 0.005;
-constexpr double kMinTargetDeviation = 0.1;
+struct ScalingLimits {
+  // Of the deviation without its dilution by zeros.
+  double min_deviation = 0;
+  // Applies to a column without zeros.
+  double max_mean_in_deviations = 0;
+};
+
+constexpr ScalingLimits kFeatureLimits = {.min_deviation = 0.005, .max_mean_in_deviations = 12};
+constexpr ScalingLimits kTargetLimits = {.min_deviation = 0.1, .max_mean_in_deviations = 4};
 
 // Receives whole rows.
 using VisitRows = std::function<void(std::span<const float> values)>;
 
 // Returns the rounded mean and standard deviation of each badly scaled column, NaN aside. A column is badly
-// scaled if its root mean square exceeds 10, its mean exceeds both 1 and 20 deviations, or its deviation,
-// without the dilution by zeros, is below `min_deviation`. If there are more than kMaxScalingCount,
-// neighboring columns are pooled. `scan_rows` is called once or twice.
-std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, double min_deviation,
+// scaled if its root mean square exceeds 10, or if it is not constant and outside `limits`. If there are more
+// than kMaxScalingCount, neighboring columns are pooled. `scan_rows` is called once or twice.
+std::vector<ColumnScaling> compute_column_scalings(uint32_t column_count, const ScalingLimits& limits,
                                                    const std::function<void(const VisitRows&)>& scan_rows);
 
 // The moments of a column, NaN aside.

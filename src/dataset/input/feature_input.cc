@@ -74,7 +74,7 @@ void FeatureInput::scan_sample(
 }
 
 std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
-  return compute_column_scalings(get_column_count(), kMinFeatureDeviation, [&](const VisitRows& visit_rows) {
+  return compute_column_scalings(get_column_count(), kFeatureLimits, [&](const VisitRows& visit_rows) {
     scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { visit_rows(values); });
   });
 }

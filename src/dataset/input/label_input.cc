@@ -233,7 +233,7 @@ std::vector<ColumnScaling> LabelInput::compute_scalings(std::span<const Split> s
     return {};
   }
   std::vector<float> targets;
-  return compute_column_scalings(output_count_, kMinTargetDeviation, [&](const VisitRows& visit_rows) {
+  return compute_column_scalings(output_count_, kTargetLimits, [&](const VisitRows& visit_rows) {
     scan_rows(0, splits.size(), [&](uint64_t row, std::span<const double> values) {
       if (splits[row] == Split::kTrain) {
         targets.assign(values.begin(), values.end());
