@@ -25,17 +25,22 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
       all_to_all_(all_to_all),
       pool_(pool),
       sent_versions_(layout.halo_groups.phase_count) {
-  const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, const SlotGroups& received) {
+  const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, SlotMask sent_mask,
+                                const SlotGroups& received, SlotMask received_mask) {
     for (size_t point = 0; point < settings_.widths.size(); ++point) {
       const RowFormat format = {settings_.widths[point], settings_.wire_bits};
-      channels_.push_back(
-          &channel_storage_.emplace_back(fmt::format("{}-{}", kind, settings_.first_point + point),
-                                         RowSender(sent, format, has_state()), RowCache(received, format)));
+      const bool has_mask = settings_.omits_unread_rows && point + 1 == settings_.widths.size();
+      channels_.push_back(&channel_storage_.emplace_back(
+          fmt::format("{}-{}", kind, settings_.first_point + point),
+          RowSender(sent, format, has_state(), has_mask ? sent_mask : SlotMask()),
+          RowCache(received, format, has_mask ? received_mask : SlotMask())));
     }
   };
-  add_channels("embeddings", layout.boundary_groups, layout.halo_groups);
+  add_channels("embeddings", layout.boundary_groups, layout.boundary_training_mask, layout.halo_groups,
+               layout.halo_training_mask);
   if (settings_.has_gradients) {
-    add_channels("gradients", layout.halo_groups, layout.boundary_groups);
+    add_channels("gradients", layout.halo_groups, layout.halo_training_mask, layout.boundary_groups,
+                 layout.boundary_training_mask);
   }
   const int point_count = std::ssize(settings_.widths);
   effects_.curvatures.resize(settings_.first_point + point_count);

@@ -26,6 +26,8 @@ struct ExchangeSettings {
   // Without gradients the exchange serves forward passes only, and counts as evaluation traffic.
   bool has_gradients = true;
   int first_point = 0;
+  // Whether the last point has only the rows that a training node reads.
+  bool omits_unread_rows = false;
   // Passes before this step are fresh, and the start-up passes follow them.
   Step warm_up_step_count = 0;
 };

@@ -9,12 +9,29 @@ namespace {
 // The version of a group before its first frame. It is older than any bound allows.
 constexpr Step kNoVersion = std::numeric_limits<int32_t>::min();
 
+// Calls visit_run(RowRange) for each maximal range of `slots` whose rows travel.
+template <typename Visitor>
+void visit_slot_runs(SlotMask mask, RowRange slots, const Visitor& visit_run) {
+  if (mask.empty()) {
+    visit_run(slots);
+    return;
+  }
+  const auto find_slot = [&](SlotId first_slot, uint8_t value) -> SlotId {
+    return std::find(mask.begin() + first_slot, mask.begin() + slots.end, value) - mask.begin();
+  };
+  for (RowRange run = {slots.begin, slots.begin}; (run.begin = find_slot(run.end, 1)) < slots.end;) {
+    run.end = find_slot(run.begin, 0);
+    visit_run(run);
+  }
+}
+
 }  // namespace
 
-RowSender::RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references)
+RowSender::RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references, SlotMask mask)
     : groups_(groups),
       format_(format),
       keeps_references_(keeps_references),
+      mask_(mask),
       references_(groups, keeps_references ? format : RowFormat{}) {}
 
 void RowSender::start_pass(const PassPlan& plan) {
@@ -52,6 +69,16 @@ SlotId RowSender::count_unsent_slots(SlotId sent_slot) const {
 }
 
 void RowSender::encode_slots(const RowTile& tile, std::span<const SlotEntry> entries) {
+  thread_local std::vector<SlotEntry> sent_entries;
+  if (!mask_.empty()) {
+    sent_entries.resize(entries.size());
+    size_t sent_count = 0;
+    for (const SlotEntry entry : entries) {
+      sent_entries[sent_count] = entry;
+      sent_count += mask_[entry.slot] != 0 ? 1 : 0;
+    }
+    entries = std::span(sent_entries).first(sent_count);
+  }
   if (!entries.empty()) {
     encode_rows(format_, tile, entries,
                 {keeps_references_ ? references_.get_row(0) : nullptr,
@@ -65,24 +92,34 @@ size_t RowSender::get_max_section_bytes(uint32_t neighbor) const {
 }
 
 void RowSender::write_section(uint32_t neighbor, Bytes& frame) const {
+  thread_local std::vector<ScaleCode> scales;
   for (const uint32_t phase : phases_) {
     const RowRange slots = groups_.get_group_slots(phase, neighbor);
     if (slots.get_row_count() == 0) {
       continue;
     }
-    const size_t first_index = slots.begin - count_unsent_slots(slots.begin);
+    const SlotId unsent_count = count_unsent_slots(slots.begin);
+    const size_t row_bytes = format_.get_wire_bytes();
     if (format_.is_delta_coded()) {
-      write_scales(std::span(scales_).subspan(first_index, slots.get_row_count()), frame);
+      scales.clear();
+      visit_slot_runs(mask_, slots, [&](RowRange run) {
+        scales.insert(scales.end(), scales_.data() + (run.begin - unsent_count),
+                      scales_.data() + (run.end - unsent_count));
+      });
+      write_scales(scales, frame);
     }
-    frame.append(view_bytes(std::span(wire_rows_)
-                                .subspan(first_index * format_.get_wire_bytes(),
-                                         slots.get_row_count() * format_.get_wire_bytes())));
+    visit_slot_runs(mask_, slots, [&](RowRange run) {
+      frame.append(
+          view_bytes(std::span(wire_rows_)
+                         .subspan((run.begin - unsent_count) * row_bytes, run.get_row_count() * row_bytes)));
+    });
   }
 }
 
-RowCache::RowCache(const SlotGroups& groups, RowFormat format)
+RowCache::RowCache(const SlotGroups& groups, RowFormat format, SlotMask mask)
     : groups_(groups),
       format_(format),
+      mask_(mask),
       rows_(groups, format),
       versions_(groups.offsets.size() - 1, kNoVersion) {}
 
@@ -94,13 +131,19 @@ void RowCache::apply_section(uint32_t neighbor, const PassPlan& plan, Step versi
     if (slots.get_row_count() == 0) {
       continue;
     }
+    scales.resize(
+        slots.get_row_count() -
+        (mask_.empty() ? 0 : std::ranges::count(mask_.subspan(slots.begin, slots.get_row_count()), 0)));
     if (format.is_delta_coded()) {
-      scales.resize(slots.get_row_count());
       read_scales(reader, scales);
     }
-    const ByteView wire = reader.read_bytes(slots.get_row_count() * format.get_wire_bytes());
-    decode_rows(format, reinterpret_cast<const std::byte*>(wire.data()), scales.data(), slots.get_row_count(),
-                rows_.get_row(slots.begin));
+    const ScaleCode* run_scales = scales.data();
+    visit_slot_runs(mask_, slots, [&](RowRange run) {
+      const ByteView wire = reader.read_bytes(run.get_row_count() * format.get_wire_bytes());
+      decode_rows(format, reinterpret_cast<const std::byte*>(wire.data()), run_scales, run.get_row_count(),
+                  rows_.get_row(run.begin));
+      run_scales += run.get_row_count();
+    });
     versions_[groups_.get_group_index(phase, neighbor)] = version;
   }
 }

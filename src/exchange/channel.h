@@ -22,11 +22,15 @@ struct PassPlan {
   uint32_t wire_bits = 32;
 };
 
+// By slot, 1 for a row that travels and 0 for one that keeps its value. Empty if all rows travel. It must
+// outlive its users.
+using SlotMask = std::span<const uint8_t>;
+
 // Encodes rows against its copy of each receiver's cache. `groups` must outlive it.
 class RowSender {
  public:
   // A delta-coded format requires `keeps_references`.
-  RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references);
+  RowSender(const SlotGroups& groups, RowFormat format, bool keeps_references, SlotMask mask = {});
 
   // plan.wire_bits has the same stored format as the constructor's.
   void start_pass(const PassPlan& plan);
@@ -60,6 +64,7 @@ class RowSender {
   const SlotGroups& groups_;
   RowFormat format_;
   bool keeps_references_;
+  SlotMask mask_;
   SlotRows references_;
   PhaseSet phases_;
   std::vector<RowRange> sent_slots_;
@@ -70,7 +75,9 @@ class RowSender {
 // Holds the latest rows that arrived, with the step at which their sender computed them.
 class RowCache {
  public:
-  RowCache(const SlotGroups& groups, RowFormat format);
+  RowCache(const SlotGroups& groups, RowFormat format, SlotMask mask = {});
+
+  bool is_slot_refreshed(SlotId slot) const { return mask_.empty() || mask_[slot] != 0; }
 
   const SlotGroups& get_groups() const { return groups_; }
   const SlotRows& get_rows() const { return rows_; }
@@ -97,6 +104,7 @@ class RowCache {
  private:
   const SlotGroups& groups_;
   RowFormat format_;
+  SlotMask mask_;
   SlotRows rows_;
   std::vector<Step> versions_;  // by group
 };

@@ -170,7 +170,8 @@ void DriftPredictor::score_forecasts(Step step, CacheErrorSums& error_sums) {
   Scores scores;
   for (size_t row = 0; row < rows.row_count; ++row) {
     // An owner that is late or sends early has not followed the forecast's schedule.
-    if (versions[row] != step || held_versions_[row] > std::max<Step>(step - groups_.phase_count, 0)) {
+    if (!cache_.is_slot_refreshed(sample.get_slot(row)) || versions[row] != step ||
+        held_versions_[row] > std::max<Step>(step - groups_.phase_count, 0)) {
       continue;
     }
     for (size_t index = row * rows.column_count; index < (row + 1) * rows.column_count; ++index) {

@@ -108,7 +108,9 @@ class PartitionBuilder {
     }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
     const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), phase_count);
-    const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count);
+    mark_training_sources(sources.size());
+    std::vector<Bytes> training_masks;
+    const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count, training_masks);
     for (PartitionId partition = 0; partition < map_.partition_count; ++partition) {
       if (!halo_lists[partition].empty() || !boundary_lists[partition].empty()) {
         layout_.neighbors.push_back(partition);
@@ -123,6 +125,7 @@ class PartitionBuilder {
       layout_.fingerprint = compute_hash(bytes, layout_.fingerprint);
     }
     graph_.halo_count = halo_nodes.size();
+    arrange_training_masks(halo_nodes, training_masks);
     relabel_sources(sources, halo_nodes);
     hub_splitter_.attach_edges(halo_nodes, graph_);
     layout_.mean_halo_rows = graph_.mean_halo_rows;
@@ -226,14 +229,67 @@ class PartitionBuilder {
     return lists;
   }
 
-  std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count) {
+  void mark_training_sources(size_t foreign_source_count) {
+    is_training_source_.resize(foreign_source_count);
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      const RowRange rows = {shard_rows_[index], shard_rows_[index + 1]};
+      const GlobalNodeId first_node = dataset_.shard_offsets[shards_[index]];
+      for (LocalRowId row = rows.begin; row < rows.end; ++row) {
+        const EdgeIndex end_edge =
+            graph_.targets.splits[row] == Split::kTrain ? graph_.edge_offsets[row + 1] : 0;
+        for (EdgeIndex edge = graph_.edge_offsets[row]; edge < end_edge; ++edge) {
+          if (const GlobalNodeId source = graph_.edge_sources[edge];
+              source - first_node >= rows.get_row_count()) {
+            is_training_source_[foreign_sources_.get_rank(source)] = true;
+          }
+        }
+      }
+    }
+  }
+
+  Bytes make_training_mask(std::span<const GlobalNodeId> halo_nodes) const {
+    Bytes mask;
+    for (const GlobalNodeId node : halo_nodes) {
+      mask.push_back(
+          hub_splitter_.is_partial_mean(node) || is_training_source_[foreign_sources_.get_rank(node)] ? 1
+                                                                                                      : 0);
+    }
+    return mask;
+  }
+
+  // `reader_masks` is indexed by partition.
+  void arrange_training_masks(std::span<const GlobalNodeId> halo_nodes, std::span<const Bytes> reader_masks) {
+    std::ranges::copy(make_training_mask(halo_nodes), std::back_inserter(layout_.halo_training_mask));
+    std::vector<ByteReader> readers;
+    readers.reserve(layout_.neighbors.size());
+    for (const PartitionId neighbor : layout_.neighbors) {
+      readers.emplace_back(reader_masks[neighbor], "training mask of a halo request");
+    }
+    const SlotGroups& groups = layout_.boundary_groups;
+    for (uint32_t phase = 0; phase < groups.phase_count; ++phase) {
+      for (uint32_t neighbor = 0; neighbor < groups.neighbor_count; ++neighbor) {
+        std::ranges::copy(
+            readers[neighbor].read_bytes(groups.get_group_slots(phase, neighbor).get_row_count()),
+            std::back_inserter(layout_.boundary_training_mask));
+      }
+    }
+  }
+
+  std::vector<PhaseLists> exchange_requests(const std::vector<PhaseLists>& halo_lists, uint32_t phase_count,
+                                            std::vector<Bytes>& training_masks) {
     std::vector<Bytes> requests(halo_lists.size());
     for (PartitionId owner = 0; owner < requests.size(); ++owner) {
-      requests[owner] = encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
+      Bytes mask;
+      for (const std::vector<GlobalNodeId>& nodes : halo_lists[owner]) {
+        mask += make_training_mask(nodes);
+      }
+      ByteWriter(requests[owner]).write_sized(mask);
+      requests[owner] += encode_request(halo_lists[owner]) + hub_splitter_.get_request(owner).terms;
     }
     std::vector<PhaseLists> boundary_lists;
     for (const Bytes& request : exchange_with_all(transport_, std::move(requests), TrafficClass::kSetup)) {
       ByteReader reader(request, "halo request");
+      training_masks.emplace_back(reader.read_sized());
       boundary_lists.push_back(decode_request(reader, phase_count));
       hub_splitter_.accept_request(boundary_lists.size() - 1, reader, graph_);
     }
@@ -332,6 +388,7 @@ class PartitionBuilder {
   std::vector<ShardId> shards_;
   std::vector<LocalRowId> shard_rows_ = {0};  // the first row of each of shards_, then owned_count
   NodeSet foreign_sources_;
+  std::vector<bool> is_training_source_;  // by rank in foreign_sources_
   HubSplitter hub_splitter_;
   LocalGraph graph_;
   HaloLayout layout_;

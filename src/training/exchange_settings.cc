@@ -29,6 +29,8 @@ ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& mode
       settings.first_point = 0;
       break;
   }
+  // The whitened optimizer samples the inputs of all nodes.
+  settings.omits_unread_rows = settings.has_gradients && !is_whitened(config);
   for (int point = settings.first_point; point + 1 < config.layers; ++point) {
     settings.widths.push_back(model.get_exchange_width(point, settings.form));
   }

@@ -12,6 +12,7 @@
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/halo_inputs.h"
+#include "model/optimizer.h"
 #include "training/setup_log.h"
 
 namespace halograph {
@@ -40,6 +41,12 @@ struct JobShape {
         halo_rows(static_cast<double>(partition.halo_row_count)),
         boundary_slots(static_cast<double>(partition.boundary_slot_count.value_or(partition.halo_row_count))),
         training_share(layout.training_share),
+        unread_share(
+            is_whitened(spec.config)
+                ? 0
+                : std::pow(1 - training_share,
+                           std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0),
+                                    1.0))),
         edges(static_cast<double>(partition.edge_count)),
         weights(static_cast<double>(get_weight_count(spec))),
         features(pad_column_count(spec.feature_count)),
@@ -76,13 +83,18 @@ struct JobShape {
     const bool omits_padding = !format.is_delta_coded() && !is_stale && points > 0;
     const double columns =
         get_training_columns() - (omits_padding ? std::min(hidden, outputs) - message_width : 0);
-    return (columns * format.wire_bits / 8 + scale_bytes) / phases;
+    const double row_bytes = columns * format.wire_bits / 8 + scale_bytes;
+    const double last_point_bytes =
+        row_bytes - std::max(exchanged_points - 1, 0.0) *
+                        (hidden * format.wire_bits / 8 + (format.is_delta_coded() ? 1 : 0));
+    return (row_bytes - unread_share * last_point_bytes) / phases;
   }
 
   double owned_rows;
   double halo_rows;
   double boundary_slots;
   double training_share;
+  double unread_share;  // of the last point's rows, which training does not exchange
   double edges;
   double weights;
   double features;

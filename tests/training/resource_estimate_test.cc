@@ -14,9 +14,11 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
   const MemoryGraph graph = make_memory_graph(40'000);
   const PartitionMap map = graph.make_partition_map(2);
   std::set<GlobalNodeId> halo_nodes;
+  uint64_t cut_edge_count = 0;
   for (const GlobalNodeId source : graph.read_partition(map, 0).edge_sources) {
     if (map.shard_partitions[source / MemoryGraph::kShardNodes] != 0) {
       halo_nodes.insert(source);
+      ++cut_edge_count;
     }
   }
   for (const int64_t staleness : {0, 1, 8}) {
@@ -25,7 +27,8 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
         1);
     const ResourceEstimate estimate = estimate_resources(
         make_model_spec(config, graph.get_info()),
-        {.node_count = 20'000, .halo_row_count = halo_nodes.size()}, {.partition_count = 2});
+        {.node_count = 20'000, .cut_edge_count = cut_edge_count, .halo_row_count = halo_nodes.size()},
+        {.partition_count = 2, .training_share = get_training_share(graph.get_info())});
     run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
       const auto get_boundary_bytes = [&] {
         return static_cast<double>(
