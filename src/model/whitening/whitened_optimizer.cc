@@ -26,6 +26,8 @@ constexpr double kFeatureRateNodeCount = 20000;
 // To first order, an update lowers the loss by at most this share, which the maps divide equally.
 // That shortens the steps of a map whose outputs the later maps amplify.
 constexpr double kMaxLossDecrease = 0.15;
+// A few hundred labels are fitted in a few steps, so the share rises by this count over theirs, up to 1.
+constexpr double kLossDecreaseNodeCount = 120;
 // Below this loss, the gradient is rounding error.
 constexpr double kMinLoss = 1e-12;
 // The root mean square of the update of a tensor outside the affine maps, relative to the learning rate.
@@ -157,7 +159,9 @@ class WhitenedOptimizer final : public Optimizer {
 
   // `slope` is the relative decrease of the loss per unit of `rate`.
   double limit_rate(double rate, double slope) const {
-    const double max_decrease = kMaxLossDecrease / static_cast<double>(layout_.maps.size());
+    const double share =
+        std::min(kMaxLossDecrease + divide_by_train_count(kLossDecreaseNodeCount, spec_), 1.0);
+    const double max_decrease = share / static_cast<double>(layout_.maps.size());
     return rate * slope > max_decrease ? max_decrease / slope : rate;
   }
 
