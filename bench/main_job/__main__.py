@@ -19,6 +19,7 @@ from bench.binary import add_binary_flag
 from bench.main_job.accuracy import AccuracyChecker
 from bench.main_job.cluster import Cluster, start_cluster
 from bench.main_job.gloo_peer import run_gloo_peer
+from bench.main_job.graph import prepare_road_sensor, run_halograph
 from bench.main_job.namespaces import Topology, create_topology
 from bench.peers.split_graph import split_graph
 
@@ -80,17 +81,15 @@ def parse_arguments() -> argparse.Namespace:
 class Benchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
-        directory = arguments.directory / f"road-{arguments.nodes}-{arguments.features}-{arguments.seed}"
+        directory = prepare_road_sensor(
+            arguments.binary, arguments.directory, arguments.nodes, arguments.features, arguments.seed
+        )
         self.graph, self.dataset = directory / "graph", directory / "dataset"
         self.peer_partitions = directory / f"peer-{arguments.workers}"
-        if not self.dataset.exists():
-            directory.mkdir(parents=True, exist_ok=True)
-            sizes = ["--nodes", arguments.nodes, "--features", arguments.features, "--seed", arguments.seed]
-            self.run_command("generate", "road-sensor", *sizes, "--output", self.graph)
-            self.run_command("prepare", self.graph, "--output", self.dataset)
         last_partition_file = self.peer_partitions / f"partition-{arguments.workers - 1}.npz"
         if set(arguments.variants) & set(GLOO_VARIANTS) and not last_partition_file.exists():
-            self.run_command(
+            run_halograph(
+                arguments.binary,
                 "plan",
                 self.dataset,
                 "--workers",
@@ -100,9 +99,6 @@ class Benchmark:
             )
             split_graph(self.graph, self.peer_partitions, self.peer_partitions)
         self.checker = AccuracyChecker(self.graph)
-
-    def run_command(self, *arguments: object) -> None:
-        subprocess.run([self.arguments.binary, *map(str, arguments)], check=True, stdout=sys.stderr)
 
     def time_kernels(self) -> Summary:
         """Runs the same partitions as threads of one process, without codec, predictor or network."""

@@ -25,7 +25,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 VALIDATION_SAMPLE_SIZE = 32_000
-EVALUATION_INTERVAL = 50
+WARM_UP_STEP_COUNT = 10
 
 
 class Model(nn.Module):
@@ -57,7 +57,7 @@ class Job:
     step_count: Tensor
 
     def make_model(self) -> Model:
-        torch.manual_seed(0)
+        torch.manual_seed(self.arguments.seed)
         return Model(self.inputs.shape[1], self.arguments.hidden, int(self.labels.max()) + 1)
 
 
@@ -76,11 +76,12 @@ def train_rank(rank: int, job: Job, rendezvous: str) -> None:
     torch.set_num_threads(1)
     distributed.init_process_group("gloo", rendezvous, rank=rank, world_size=arguments.processes)
     deadline = time.perf_counter() + arguments.timeout
-    model = job.make_model()
+    model, averaged_model = job.make_model(), job.make_model()
     parameters = list(model.parameters())
-    optimizer = torch.optim.Adam(parameters, lr=arguments.learning_rate)
-    torch.manual_seed(1 + rank)
-    dgl.seed(1 + rank)
+    optimizer = torch.optim.Adam(parameters, betas=(0.9, arguments.beta2))
+    rank_seed = (arguments.seed + 1) * arguments.processes + rank
+    torch.manual_seed(rank_seed)
+    dgl.seed(rank_seed)
     sampler = dgl.dataloading.NeighborSampler(arguments.fanouts)
     sample = job.validation_sample[rank :: arguments.processes]
     sample_nodes, _, sample_blocks = dgl.dataloading.MultiLayerFullNeighborSampler(2).sample(
@@ -89,7 +90,7 @@ def train_rank(rank: int, job: Job, rendezvous: str) -> None:
     sample_inputs = job.inputs[sample_nodes]
     step_count, accuracy, late_share = 0, 0.0, 0.0
     while accuracy < arguments.target_accuracy and late_share == 0:
-        for _ in range(EVALUATION_INTERVAL):
+        for _ in range(arguments.evaluation_interval):
             seeds = torch.unique(
                 job.train_index[torch.randint(len(job.train_index), (arguments.batch_size,))]
             )
@@ -100,14 +101,19 @@ def train_rank(rank: int, job: Job, rendezvous: str) -> None:
             parts = torch.split(mean, [parameter.numel() for parameter in parameters])
             for parameter, part in zip(parameters, parts, strict=True):
                 parameter.grad = part.view_as(parameter)
+            step_count += 1
+            optimizer.param_groups[0]["lr"] = arguments.learning_rate * min(
+                step_count / WARM_UP_STEP_COUNT, 1
+            )
             optimizer.step()
-        step_count += EVALUATION_INTERVAL
+            for average, parameter in zip(averaged_model.parameters(), parameters, strict=True):
+                average.data.lerp_(parameter.data, arguments.averaging_rate)
         with torch.no_grad():
-            is_correct = model(sample_blocks, sample_inputs, 0).argmax(1) == job.labels[sample]
+            is_correct = averaged_model(sample_blocks, sample_inputs, 0).argmax(1) == job.labels[sample]
         status = torch.tensor([is_correct.float().mean(), float(time.perf_counter() > deadline)])
         accuracy, late_share = average_over_ranks(status).tolist()
     if rank == 0:
-        job.weights.copy_(nn.utils.parameters_to_vector(parameters).detach())
+        job.weights.copy_(nn.utils.parameters_to_vector(averaged_model.parameters()).detach())
         job.step_count.fill_(step_count)
     distributed.barrier()
 
@@ -122,6 +128,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--hidden", type=int, default=32)
     parser.add_argument("--dropout", type=float, default=0.1)
     parser.add_argument("--learning-rate", type=float, default=0.01)
+    parser.add_argument("--beta2", type=float, default=0.95)
+    parser.add_argument("--averaging-rate", type=float, default=0.1, help="of the evaluated weights")
+    parser.add_argument("--evaluation-interval", type=int, default=20)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--batch-size", type=int, default=256, help="per process")
     parser.add_argument("--fanouts", type=int, nargs=2, default=[25, 25])
     return parser.parse_args()
