@@ -7,23 +7,20 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.accuracy.cells import list_cells
+from bench.accuracy.cells import Cell, list_cells
 from bench.accuracy.report import describe_variant, format_report, plot_gaps
 from bench.accuracy.runner import Runner
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="bench/accuracy.sh", description=__doc__)
+def make_parser(program: str, description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog=program, description=description)
     parser.add_argument("--output", type=Path, default=Path("build/accuracy"), help="keeps finished jobs")
     parser.add_argument(
         "--graphs", type=Path, help="external graphs: NAME/ in the NumPy layout, with partition.npy"
     )
     parser.add_argument("--build", type=Path, default=Path("build/release"), help="directory of the programs")
     parser.add_argument("--cells", default="", help="regular expression for 'SECTION GRAPH CHANGE'")
-    parser.add_argument(
-        "--report-only", action="store_true", help="summarize the finished cells and run nothing"
-    )
-    return parser.parse_args()
+    return parser
 
 
 def run_jobs(runner: Runner, jobs: list[str]) -> None:
@@ -36,18 +33,25 @@ def run_jobs(runner: Runner, jobs: list[str]) -> None:
             print(f"{index + 1}/{len(jobs)} {outcome['job']}", file=sys.stderr)
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    runner = Runner(arguments.build, arguments.output, arguments.graphs)
+def select_cells(runner: Runner, cells: list[Cell], pattern: str) -> list[Cell]:
+    """Prepares the graphs of the cells that match `pattern`, and returns the cells whose graph exists."""
     cells = [
-        cell
-        for cell in list_cells()
-        if re.search(arguments.cells, f"{cell.section} {cell.graph} {describe_variant(cell)}")
+        cell for cell in cells if re.search(pattern, f"{cell.section} {cell.graph} {describe_variant(cell)}")
     ]
     for name in dict.fromkeys(cell.graph for cell in cells):
         if not runner.prepare_graph(name):
             print(f"Skipping graph {name}, which is not in --graphs.", file=sys.stderr)
-    cells = [cell for cell in cells if cell.graph in runner.graphs]
+    return [cell for cell in cells if cell.graph in runner.graphs]
+
+
+def main() -> int:
+    parser = make_parser("bench/accuracy.sh", __doc__)
+    parser.add_argument(
+        "--report-only", action="store_true", help="summarize the finished cells and run nothing"
+    )
+    arguments = parser.parse_args()
+    runner = Runner(arguments.build, arguments.output, arguments.graphs)
+    cells = select_cells(runner, list_cells(), arguments.cells)
     while not arguments.report_only and (jobs := runner.list_pending_jobs(cells)):
         run_jobs(runner, jobs)
     results = [result for cell in cells if (result := runner.summarize_cell(cell)) is not None]

@@ -3,7 +3,7 @@
 Each graph has a partition.npy with the assignment that it is meant to be trained under.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -306,9 +306,13 @@ GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
 }
 
 
-def write_graph(name: str, output_directory: Path) -> None:
+def write_graph(
+    name: str,
+    output_directory: Path,
+    generators: Mapping[str, Callable[[np.random.Generator], Graph]] = GENERATORS,
+) -> None:
     random = np.random.default_rng(list(name.encode()))
-    graph = GENERATORS[name](random)
+    graph = generators[name](random)
     train_nodes, validation_nodes = np.array_split(random.permutation(graph.labeled_nodes), 2)
     arrays: dict[str, NDArray[np.generic]] = {
         "edge_index": np.stack([graph.sources, graph.destinations]),

@@ -12,9 +12,12 @@ import numpy as np
 
 from bench.accuracy.cells import ROAD_SENSOR_FLAGS, Cell
 from bench.accuracy.graphs import GENERATORS, write_graph
+from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
 from bench.accuracy.results import CellResult, Comparison
+from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
 
 Outcome = dict[str, Any]
+ALL_GENERATORS = GENERATORS | SENSOR_GENERATORS | HELD_OUT_GENERATORS
 MIN_SEED_COUNT = 3
 MAX_SEED_COUNT = 10
 # For a graph without its own assignment.
@@ -29,9 +32,11 @@ class PreparedGraph:
     target_variance: float | None
 
     def get_score(self, metrics: dict[str, float]) -> float:
-        """Returns validation accuracy in percent, or 100 times R squared for a regression."""
+        """Returns 100 times the validation accuracy, the micro F1 of a multilabel task, or R squared."""
         if self.target_variance is None:
-            return 100 * metrics["validation_accuracy"]
+            return (
+                100 * metrics["validation_f1" if "validation_macro_f1" in metrics else "validation_accuracy"]
+            )
         return 100 * (1 - metrics["validation_rmse"] ** 2 / self.target_variance)
 
     def list_scores(self, outcome: Outcome, first_step: int) -> list[float]:
@@ -68,7 +73,7 @@ class Runner:
 
     def _find_input(self, name: str) -> Path | None:
         path = self._output_directory / "graphs" / name
-        if name not in ROAD_SENSOR_FLAGS and name not in GENERATORS:
+        if name not in ROAD_SENSOR_FLAGS and name not in ALL_GENERATORS:
             exists = self._graph_directory is not None and (self._graph_directory / name).is_dir()
             return self._graph_directory / name if self._graph_directory and exists else None
         if path.exists():
@@ -78,7 +83,7 @@ class Runner:
             program = self._build_directory / "halograph"
             run_command(program, "generate", "road-sensor", *ROAD_SENSOR_FLAGS[name], "--output", path)
         else:
-            write_graph(name, path)
+            write_graph(name, path, ALL_GENERATORS)
         return path
 
     def prepare_graph(self, name: str) -> bool:
@@ -89,7 +94,8 @@ class Runner:
         labels = np.load(path / "labels.npy")
         is_regression = labels.dtype.kind == "f"
         variance = float(labels[np.load(path / "valid_index.npy")].var()) if is_regression else None
-        flags: list[object] = ["--task", "regression" if is_regression else "multiclass"]
+        classification_task = "multilabel" if labels.ndim == 2 else "multiclass"
+        flags: list[object] = ["--task", "regression" if is_regression else classification_task]
         partition_count = 0
         if (assignment := path / "partition.npy").exists():
             flags += ["--assignment", assignment]

@@ -5,7 +5,7 @@ from functools import partial
 
 import numpy as np
 
-from bench.accuracy.graphs import Graph, Indices, Values
+from bench.accuracy.graphs import Graph, Indices, Targets, Values
 
 
 def link_nearby_nodes(random: np.random.Generator, node_count: int, degree: int) -> Indices:
@@ -13,6 +13,22 @@ def link_nearby_nodes(random: np.random.Generator, node_count: int, degree: int)
     sources = (np.arange(node_count)[:, None] + random.integers(-200, 201, (node_count, degree))) % node_count
     hubs = random.permutation(node_count)[(node_count * random.random(sources.shape) ** 6).astype(np.int64)]
     return np.where(random.random(sources.shape) < 0.05, hubs, sources)
+
+
+def make_ring_graph(
+    random: np.random.Generator,
+    sources: Indices,
+    features: Values,
+    labels: Indices | Targets,
+    labeled_count: int,
+) -> Graph:
+    """Row i of `sources` has the in-neighbors of node i. Each of 8 partitions has consecutive nodes."""
+    node_count, degree = sources.shape
+    nodes = np.arange(node_count)
+    labeled_nodes = random.choice(node_count, labeled_count, replace=False)
+    return Graph(
+        sources.ravel(), np.repeat(nodes, degree), features, labels, labeled_nodes, nodes * 8 // node_count
+    )
 
 
 def standardize_columns(values: Values) -> Values:
@@ -51,14 +67,8 @@ def generate_sensor_array(
         "multilabel": (scores > 0.5).astype(np.int64),
         "regression": (5_000 + 300 * scores[:, 0]).astype(np.float32),
     }[task]
-    return Graph(
-        sources.ravel(),
-        np.repeat(np.arange(node_count), degree),
-        standardize_columns(signal / signal.std() + noise * errors / errors.std()),
-        labels,
-        random.choice(node_count, labeled_count, replace=False),
-        np.arange(node_count) * 8 // node_count,
-    )
+    features = standardize_columns(signal / signal.std() + noise * errors / errors.std())
+    return make_ring_graph(random, sources, features, labels, labeled_count)
 
 
 SENSOR_GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
