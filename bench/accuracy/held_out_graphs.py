@@ -9,7 +9,7 @@ from bench.accuracy.sensor_graphs import link_nearby_nodes, make_ring_graph, sta
 
 
 def generate_vibration_spectra(random: np.random.Generator) -> Graph:
-    """Smooth, positive spectra with a random gain per node. The label is the neighbors' strongest resonance."""
+    """Smooth, positive spectra with random gains. The label is the neighbors' strongest resonance."""
     node_count, bin_count, class_count = 20_000, 128, 5
     sources = link_nearby_nodes(random, node_count, 4)
     bins = np.linspace(0, 1, bin_count)
@@ -92,7 +92,7 @@ def generate_gene_functions(random: np.random.Generator) -> Graph:
 
 
 def generate_weather_stations(random: np.random.Generator) -> Graph:
-    """Few labels, and the opposite of a sensor array: the strong directions are nuisances, the signal is weak."""
+    """Few labels. Unlike in a sensor array, the strong directions are noise and the signal is weak."""
     node_count, width = 20_000, 80
     sources = link_nearby_nodes(random, node_count, 6)
     anomalies = random.standard_normal((node_count, 3))
@@ -105,7 +105,7 @@ def generate_weather_stations(random: np.random.Generator) -> Graph:
 
 
 def generate_checkerboard(random: np.random.Generator) -> Graph:
-    """The label is the color of the neighbors' mean position on a checkerboard, so a linear model is useless."""
+    """The label is the color of the neighbors' mean position on a checkerboard."""
     node_count = 60_000
     sources = link_nearby_nodes(random, node_count, 2)
     features = random.uniform(-2, 2, (node_count, 6))

@@ -1,7 +1,7 @@
 """Compares the whitened optimizer's defaults with Adam's, and with its own synchronous runs.
 
-Run it from the repository's root as `python -m bench.accuracy.optimizers`. Exits with status 1 if a cell misses
-a limit.
+Run it from the repository's root as `python -m bench.accuracy.optimizers`. Exits with status 1 if a cell
+misses a limit.
 """
 
 import json
@@ -98,8 +98,10 @@ def report_cell(cell: Cell, runs: list[Comparison]) -> bool:
     gap_to_synchronous = min(run.gap_to_synchronous for run in runs)
     meets_limits = gap_to_adam >= -MAX_GAP_TO_ADAM and gap_to_synchronous >= -MAX_GAP_TO_SYNCHRONOUS
     print(
-        f"| {cell.section} {cell.graph} {describe_variant(cell)} | {statistics.mean(run.adam_score for run in runs):.1f}",
-        f"{statistics.mean(run.gap_to_adam for run in runs):+.1f} | {gap_to_adam:+.1f} | {gap_to_synchronous:+.1f}",
+        f"| {cell.section} {cell.graph} {describe_variant(cell)}",
+        f"{statistics.mean(run.adam_score for run in runs):.1f}",
+        f"{statistics.mean(run.gap_to_adam for run in runs):+.1f}",
+        f"{gap_to_adam:+.1f} | {gap_to_synchronous:+.1f}",
         f"{statistics.median(run.adam_step_count for run in runs):.0f}",
         f"{statistics.median(run.step_count for run in runs):.0f} | {'' if meets_limits else 'miss'} |",
         sep=" | ",
