@@ -26,7 +26,7 @@ struct HttpClientOptions {
   std::filesystem::path ca_file;
   std::filesystem::path client_certificate_file;
   std::filesystem::path client_key_file;
-  // The name that https:// servers must prove instead of the URL's host: kNodeCertificateName in a cluster.
+  // The name that https:// servers must prove instead of the URL's host.
   std::string server_name;
   // Honors http_proxy, https_proxy and no_proxy. Cluster traffic never does.
   bool use_environment_proxy = false;

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
-#include "coordinator/api/handlers.h"
+#include <unistd.h>
+#include "checkpoint/transfer_server.h"
+#include "common/checksum.h"
+#include "common/scope_exit.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/etcd/member_process.h"
 #include "net/address.h"
@@ -18,9 +21,9 @@ const std::string kForwardedHeader = "halograph-forwarded";
 
 constexpr size_t kMaxAnonymousBodyBytes = size_t{64} << 10;
 constexpr size_t kMaxJsonBodyBytes = size_t{1} << 20;
+constexpr size_t kMaxManifestUploadBytes = size_t{2} << 20;
 constexpr size_t kMaxModelUploadBytes = size_t{1} << 30;
-// Long polls occupy a thread each.
-constexpr size_t kHandlerThreadCount = 192;
+constexpr size_t kMaxConnectionCount = 2048;
 constexpr Duration kForwardTimeout = std::chrono::minutes(5);
 
 std::string get_header(const HttpServerRequest& request, const std::string& name) {
@@ -34,13 +37,18 @@ std::string get_bearer_token(const HttpServerRequest& request) {
   return strncasecmp(value.c_str(), kScheme.data(), kScheme.size()) == 0 ? value.substr(kScheme.size()) : "";
 }
 
-ApiRequest make_api_request(const HttpServerRequest& request) {
+// Leaves most descriptors for the connections of workers.
+size_t compute_connection_limit() {
+  return std::min<size_t>(kMaxConnectionCount, ::sysconf(_SC_OPEN_MAX) / 4);
+}
+
+ApiRequest make_api_request(HttpServerRequest& request) {
   return {.method = request.method,
           .path = fmt::format("/{}", fmt::join(request.path_segments, "/")),
           .query = request.query,
           .token = get_bearer_token(request),
           .idempotency_key = get_header(request, "idempotency-key"),
-          .body = request.body};
+          .body = std::move(request.body)};
 }
 
 HttpResponse make_http_response(int status, const std::string& content_type, Bytes body) {
@@ -54,7 +62,7 @@ HttpResponse make_http_response(int status, const std::string& content_type, Byt
 
 HttpClientOptions make_client_options(const ClusterConfig& cluster) {
   return {.ca_file = get_credential_paths(cluster.credentials_directory).authority_certificate,
-          .server_name = kNodeCertificateName,
+          .server_name = kCoordinatorCertificateName,
           .connect_timeout = std::chrono::seconds(2)};
 }
 
@@ -66,42 +74,66 @@ ApiGateway::ApiGateway(const CoordinatorOptions& options, const std::string& nam
       coordinator_(coordinator),
       store_(store),
       dashboard_(options.cluster.coordinator_urls),
-      client_(make_client_options(options.cluster)) {
+      client_(make_client_options(options.cluster)),
+      max_connection_count_(compute_connection_limit()) {
   const CoordinatorConfig& self = get_coordinator_config(options.cluster, name);
   HttpServerOptions server_options{
       .host = get_listen_host(self.host),
       .port = self.http_port,
       .get_body_limit = [this](const HttpServerRequest& request) { return get_body_limit(request); },
-      .handler_thread_count = kHandlerThreadCount};
+      .max_connection_count = max_connection_count_};
   if (!is_loopback_host(self.host)) {
     const CredentialPaths credentials = get_credential_paths(options.cluster.credentials_directory);
     server_options.certificate_file = credentials.node_certificate;
     server_options.key_file = credentials.node_key;
   }
-  server_ = start_http_server(std::move(server_options),
-                              [this](const HttpServerRequest& request) { return handle_request(request); });
+  server_ = start_http_server(std::move(server_options), [this](HttpServerRequest request) {
+    return handle_request(std::move(request));
+  });
 }
 
 ApiGateway::~ApiGateway() { client_.abort_requests(); }
 
-HttpResponse ApiGateway::handle_request(const HttpServerRequest& request) {
+HttpResponse ApiGateway::handle_request(HttpServerRequest request) {
   std::optional<HttpResponse> response = dashboard_.handle_request(request);
   if (!response) {
-    response = handle_api_request(request);
+    response = handle_within_user_limit(request);
   }
   dashboard_.add_origin_header(request, *response);
   return std::move(*response);
 }
 
-HttpResponse ApiGateway::handle_api_request(const HttpServerRequest& request) {
+HttpResponse ApiGateway::handle_within_user_limit(HttpServerRequest& request) {
+  const size_t max_request_count = max_connection_count_ / 2;
+  const Bytes token_hash = compute_sha256(get_bearer_token(request));
+  std::unique_lock lock(mutex_);
+  if (active_request_counts_[token_hash] == max_request_count) {
+    return make_error_response(
+        503,
+        fmt::format("{} requests with this token are in progress, which is the limit", max_request_count));
+  }
+  ++active_request_counts_[token_hash];
+  lock.unlock();
+  const ScopeExit finish_request([&] {
+    lock.lock();
+    if (--active_request_counts_[token_hash] == 0) {
+      active_request_counts_.erase(token_hash);
+    }
+  });
+  return handle_api_request(request);
+}
+
+HttpResponse ApiGateway::handle_api_request(HttpServerRequest& request) {
   const std::optional<Leadership> leadership = store_.get_leadership();
-  ApiResponse response = coordinator_.handle_request(make_api_request(request));
+  ApiRequest api_request = make_api_request(request);
+  ApiResponse response = coordinator_.handle_request(api_request);
   if (response.status != 503 || (leadership && leadership->is_self)) {
     return make_http_response(response.status, response.content_type, std::move(response.body));
   }
   if (!leadership || request.headers.contains(kForwardedHeader)) {
     return make_error_response(503, "no leader is elected: " + store_.get_unavailability_reason());
   }
+  request.body = std::move(api_request.body);
   return forward_request(request, *leadership);
 }
 
@@ -112,17 +144,22 @@ size_t ApiGateway::get_body_limit(const HttpServerRequest& request) const {
   if (request.path_segments.size() < 2 || request.path_segments[1] != "uploads") {
     return kMaxJsonBodyBytes;
   }
-  return request.method == "PUT" ? kMaxPieceChunkBytes : kMaxModelUploadBytes;
+  if (request.method == "PUT") {
+    return kMaxPieceChunkBytes;
+  }
+  const auto kind = request.query.find("kind");
+  return kind == request.query.end() || kind->second == "model" ? kMaxModelUploadBytes
+                                                                : kMaxManifestUploadBytes;
 }
 
-HttpResponse ApiGateway::forward_request(const HttpServerRequest& request, const Leadership& leadership) {
+HttpResponse ApiGateway::forward_request(HttpServerRequest& request, const Leadership& leadership) {
   try {
     const CoordinatorConfig& leader = get_coordinator_config(options_.cluster, leadership.leader_name);
     HttpRequest forwarded{.method = request.method,
                           .url = fmt::format("{}://{}{}", is_loopback_host(leader.host) ? "http" : "https",
                                              format_address({leader.host, leader.http_port}), request.target),
                           .headers = {{kForwardedHeader, "1"}},
-                          .body = request.body,
+                          .body = std::move(request.body),
                           .timeout = kForwardTimeout};
     for (const char* name : {"authorization", "idempotency-key", "content-type"}) {
       if (request.headers.contains(name)) {

@@ -4,11 +4,13 @@
 #include <memory>
 #include <string>
 
+#include <map>
+#include <mutex>
 #include "common/http_client.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/etcd/etcd_store.h"
 #include "coordinator/http/dashboard.h"
-#include "coordinator/http/http_server.h"
+#include "net/http_server.h"
 
 namespace halograph {
 
@@ -22,18 +24,24 @@ class ApiGateway {
   ApiGateway& operator=(const ApiGateway&) = delete;
   ~ApiGateway();
 
-  HttpResponse handle_request(const HttpServerRequest& request);
+  HttpResponse handle_request(HttpServerRequest request);
 
  private:
-  HttpResponse handle_api_request(const HttpServerRequest& request);
+  // Keeps the long polls of one user from occupying every connection.
+  HttpResponse handle_within_user_limit(HttpServerRequest& request);
+  // Both consume the request's body.
+  HttpResponse handle_api_request(HttpServerRequest& request);
+  HttpResponse forward_request(HttpServerRequest& request, const Leadership& leadership);
   size_t get_body_limit(const HttpServerRequest& request) const;
-  HttpResponse forward_request(const HttpServerRequest& request, const Leadership& leadership);
 
   const CoordinatorOptions& options_;
   Coordinator& coordinator_;
   EtcdStore& store_;
   Dashboard dashboard_;
   HttpClient client_;
+  const size_t max_connection_count_;
+  std::mutex mutex_;
+  std::map<Bytes, size_t> active_request_counts_;  // by the hash of the token
   std::unique_ptr<HttpServer> server_;
 };
 

@@ -9,6 +9,7 @@
 #include <cctype>
 #include <memory>
 
+#include <fmt/ranges.h>
 #include "common/checksum.h"
 #include "common/files.h"
 
@@ -21,6 +22,7 @@ using Extensions = std::vector<std::pair<int, std::string>>;
 
 constexpr mode_t kPrivateMode = 0600;
 constexpr mode_t kPublicMode = 0644;
+constexpr int kMaxClockErrorDays = 30;
 
 void check_openssl_result(bool succeeded, std::string_view operation) {
   if (!succeeded) {
@@ -34,9 +36,19 @@ Key generate_key() {
   return key;
 }
 
-// Self-signed if `issuer` is null. The validity is unlimited, so that a wrong clock cannot stop a cluster.
+bool set_validity(X509* certificate, std::optional<std::chrono::days> validity) {
+  if (!validity) {
+    return ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") &&
+           ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
+  }
+  return X509_time_adj_ex(X509_getm_notBefore(certificate), -kMaxClockErrorDays, 0, nullptr) &&
+         X509_time_adj_ex(X509_getm_notAfter(certificate), static_cast<int>(validity->count()), 0, nullptr);
+}
+
+// Self-signed if `issuer` is null.
 Certificate make_certificate(const std::string& common_name, EVP_PKEY* key, X509* issuer,
-                             EVP_PKEY* issuer_key, const Extensions& extensions) {
+                             EVP_PKEY* issuer_key, std::optional<std::chrono::days> validity,
+                             const Extensions& extensions) {
   Certificate certificate(X509_new(), X509_free);
   X509* subject = certificate.get();
   if (issuer == nullptr) {
@@ -45,8 +57,7 @@ Certificate make_certificate(const std::string& common_name, EVP_PKEY* key, X509
   check_openssl_result(
       X509_set_version(subject, X509_VERSION_3) &&
           ASN1_INTEGER_set_uint64(X509_get_serialNumber(subject), compute_hash(generate_random_bytes(8))) &&
-          ASN1_TIME_set_string_X509(X509_getm_notBefore(subject), "19700101000000Z") &&
-          ASN1_TIME_set_string_X509(X509_getm_notAfter(subject), "99991231235959Z") &&
+          set_validity(subject, validity) &&
           X509_NAME_add_entry_by_NID(X509_get_subject_name(subject), NID_commonName, MBSTRING_UTF8,
                                      reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1,
                                      0) &&
@@ -73,10 +84,14 @@ void write_pem_file(const std::filesystem::path& path, mode_t mode, const WriteP
   write_file_atomically(path, {text, text_size}, mode);
 }
 
+void write_certificate(X509* certificate, const std::filesystem::path& path) {
+  std::filesystem::create_directories(path.parent_path());
+  write_pem_file(path, kPublicMode, [&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
+
 void write_identity(X509* certificate, const std::filesystem::path& certificate_path, EVP_PKEY* key,
                     const std::filesystem::path& key_path) {
-  write_pem_file(certificate_path, kPublicMode,
-                 [&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+  write_certificate(certificate, certificate_path);
   write_pem_file(key_path, kPrivateMode, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key, nullptr, nullptr, 0, nullptr, nullptr);
   });
@@ -96,6 +111,16 @@ std::string format_alternative_name(const std::string& host) {
   return "DNS:" + host;
 }
 
+std::string format_name_constraints(const std::vector<std::string>& alternative_names) {
+  std::string constraints = "critical";
+  for (const std::string& name : alternative_names) {
+    const bool is_ipv6 = std::ranges::count(name, ':') > 1;
+    const char* mask = is_ipv6 ? "/ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff" : "/255.255.255.255";
+    constraints += fmt::format(",permitted;{}{}", name, name.starts_with("IP:") ? mask : "");
+  }
+  return constraints;
+}
+
 }  // namespace
 
 CredentialPaths get_credential_paths(const std::filesystem::path& directory) {
@@ -106,38 +131,73 @@ CredentialPaths get_credential_paths(const std::filesystem::path& directory) {
           .secret = directory / "secret"};
 }
 
-void create_credentials(const std::filesystem::path& directory, const std::vector<std::string>& host_names) {
-  const CredentialPaths paths = get_credential_paths(directory);
-  if (std::filesystem::exists(paths.secret)) {
+void create_credentials(const std::filesystem::path& directory, const CredentialOptions& options) {
+  if (std::filesystem::exists(get_credential_paths(directory).secret)) {
     throw_error(ErrorCode::kConflict, "{} already holds credentials; choose a new directory",
                 directory.native());
   }
-  std::string alternative_names =
-      fmt::format("DNS:{},DNS:localhost,IP:127.0.0.1,IP:::1", kNodeCertificateName);
-  for (const std::string& host : host_names) {
-    alternative_names += "," + format_alternative_name(host);
-  }
+  replace_certificates(directory, options);
+  // Written last, so that its presence marks a complete set.
+  replace_secret(directory);
+}
+
+void replace_certificates(const std::filesystem::path& directory, const CredentialOptions& options) {
+  std::vector<std::string> names = {kCoordinatorCertificateName, kWorkerCertificateName, "localhost",
+                                    "127.0.0.1", "::1"};
+  names.insert(names.end(), options.host_names.begin(), options.host_names.end());
+  std::ranges::transform(names, names.begin(), format_alternative_name);
 
   const Key authority_key = generate_key();
-  const Certificate authority = make_certificate("Halograph cluster " + encode_hex(generate_random_bytes(8)),
-                                                 authority_key.get(), nullptr, authority_key.get(),
-                                                 {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                                  {NID_key_usage, "critical,keyCertSign"},
-                                                  {NID_subject_key_identifier, "hash"}});
-  const Key node_key = generate_key();
-  const Certificate node =
-      make_certificate(kNodeCertificateName, node_key.get(), authority.get(), authority_key.get(),
-                       {{NID_basic_constraints, "critical,CA:FALSE"},
-                        {NID_key_usage, "critical,digitalSignature"},
+  const Certificate authority =
+      make_certificate("Halograph cluster " + encode_hex(generate_random_bytes(8)), authority_key.get(),
+                       nullptr, authority_key.get(), options.validity,
+                       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                        {NID_key_usage, "critical,keyCertSign"},
                         {NID_ext_key_usage, "serverAuth,clientAuth"},
-                        {NID_authority_key_identifier, "keyid"},
-                        {NID_subject_alt_name, alternative_names}});
+                        {NID_name_constraints, format_name_constraints(names)},
+                        {NID_subject_key_identifier, "hash"}});
+  const auto write_node_identity = [&](const CredentialPaths& paths, const char* name, const char* usage,
+                                       const std::string& alternative_names) {
+    const Key key = generate_key();
+    const Certificate certificate =
+        make_certificate(name, key.get(), authority.get(), authority_key.get(), options.validity,
+                         {{NID_basic_constraints, "critical,CA:FALSE"},
+                          {NID_key_usage, "critical,digitalSignature"},
+                          {NID_ext_key_usage, usage},
+                          {NID_authority_key_identifier, "keyid"},
+                          {NID_subject_alt_name, alternative_names}});
+    write_identity(certificate.get(), paths.node_certificate, key.get(), paths.node_key);
+  };
 
-  std::filesystem::create_directories(directory);
+  const CredentialPaths paths = get_credential_paths(directory);
   write_identity(authority.get(), paths.authority_certificate, authority_key.get(), paths.authority_key);
-  write_identity(node.get(), paths.node_certificate, node_key.get(), paths.node_key);
-  // Written last, so that its presence marks a complete set.
-  write_file_atomically(paths.secret, encode_hex(generate_random_bytes(32)), kPrivateMode);
+  write_node_identity(paths, kCoordinatorCertificateName, "serverAuth,clientAuth",
+                      fmt::format("{}", fmt::join(names, ",")));
+  if (!options.worker_directory.empty()) {
+    const CredentialPaths worker_paths = get_credential_paths(options.worker_directory);
+    write_certificate(authority.get(), worker_paths.authority_certificate);
+    write_node_identity(worker_paths, kWorkerCertificateName, "serverAuth",
+                        format_alternative_name(kWorkerCertificateName));
+  }
+}
+
+void replace_secret(const std::filesystem::path& directory) {
+  write_file_atomically(get_credential_paths(directory).secret, encode_hex(generate_random_bytes(32)),
+                        kPrivateMode);
+}
+
+std::chrono::seconds read_remaining_validity(const std::filesystem::path& path) {
+  const Bytes text = read_file(path);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
+      BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
+  const Certificate certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  int day_count = 0;
+  int second_count = 0;
+  if (!certificate ||
+      !ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate.get()))) {
+    throw_error(ErrorCode::kInvalidArgument, "{} holds no certificate in PEM format", path.native());
+  }
+  return std::chrono::days(day_count) + std::chrono::seconds(second_count);
 }
 
 }  // namespace halograph

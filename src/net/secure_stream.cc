@@ -1,13 +1,13 @@
 #include "net/secure_stream.h"
 
 #include <netinet/tcp.h>
-#include <openssl/hmac.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
 #include "common/checksum.h"
 #include "common/files.h"
+#include "common/hmac.h"
 #include "net/credentials.h"
 
 namespace halograph {
@@ -61,7 +61,10 @@ asio::ssl::context& StreamCredentials::get_tls_context() {
     }
     context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
     SSL_CTX* handle = context.native_handle();
-    X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(handle), kNodeCertificateName, 0);
+    // A worker's certificate is for servers only, which keeps it out of etcd.
+    SSL_CTX_set_purpose(handle, X509_PURPOSE_SSL_SERVER);
+    // A wrong clock must not exclude a worker.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_NO_CHECK_TIME);
     SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256");
     // Both ends have the authority's certificate, and decoding a second copy would slow each handshake.
     SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
@@ -140,13 +143,8 @@ asio::awaitable<Bytes> SecureStream::read_field(size_t byte_count) {
 
 Bytes SecureStream::compute_proof(const StreamCredentials& credentials, ByteView role,
                                   ByteView transcript) const {
-  const Bytes message = fmt::format("{} {} {}", role, bound_server_port_, transcript);
-  Bytes proof(kProofBytes, '\0');
-  const bool succeeded = HMAC(EVP_sha256(), credentials.get_secret().data(), credentials.get_secret().size(),
-                              reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                              reinterpret_cast<unsigned char*>(proof.data()), nullptr) != nullptr;
-  check_invariant(succeeded, "HMAC succeeds");
-  return proof;
+  return compute_hmac(credentials.get_secret(),
+                      fmt::format("{} {} {}", role, bound_server_port_, transcript));
 }
 
 }  // namespace halograph

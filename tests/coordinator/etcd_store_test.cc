@@ -147,7 +147,7 @@ TEST(EtcdStoreTest, EveryPortNeedsAClientCertificate) {
   const CoordinatorConfig& coordinator = cluster.get_config().coordinators[0];
   HttpClient anonymous_client(
       {.ca_file = get_credential_paths(cluster.get_config().credentials_directory).authority_certificate,
-       .server_name = kNodeCertificateName});
+       .server_name = kCoordinatorCertificateName});
 
   for (const int port :
        {coordinator.etcd_client_port, coordinator.etcd_peer_port, coordinator.etcd_supervisor_port}) {

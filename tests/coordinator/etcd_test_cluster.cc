@@ -30,7 +30,7 @@ std::string get_private_loopback_host() {
 EtcdTestCluster::EtcdTestCluster(int coordinator_count) : stores_(coordinator_count) {
   config_.cluster_id = "test";
   config_.credentials_directory = root_.get_path() / "credentials";
-  create_credentials(config_.credentials_directory, {get_private_loopback_host()});
+  create_credentials(config_.credentials_directory, {.host_names = {get_private_loopback_host()}});
   for (int index = 0; index < coordinator_count; ++index) {
     config_.coordinators.push_back({.name = fmt::format("coordinator-{}", index),
                                     .host = get_private_loopback_host(),

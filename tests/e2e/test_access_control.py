@@ -180,3 +180,30 @@ def test_malformed_requests_are_refused_and_harm_no_job(start_cluster, small_dat
     after = cluster.wait_for_progress(job_id, lambda progress: progress["step"] > step)
     assert after["generation"] == before["generation"]
     assert len(cluster.get_json("/v1/jobs")["jobs"]) == 1
+
+
+def test_long_polls_hold_up_no_other_request(start_cluster, small_dataset):
+    cluster = start_cluster()
+    job_id = cluster.submit_job(small_dataset, 3)  # It never starts.
+    request = (
+        f"GET /v1/jobs/{job_id}/progress?wait_seconds=20 HTTP/1.0\r\nAuthorization: Bearer {cluster.token}"
+    )
+    with contextlib.ExitStack() as stack:
+        polls = [stack.enter_context(connect_to(cluster.config["coordinator_urls"][0])) for _ in range(240)]
+        for poll in polls:
+            poll.sendall(f"{request}\r\n\r\n".encode())
+        cluster.run_command("cancel", job_id)
+        # A poll that had delayed the cancellation would have ended before it.
+        assert all(b'"state":"cancelled"' in read_until_closed(poll) for poll in polls)
+
+
+def test_an_upload_that_parsing_would_expand_is_refused(shared_cluster):
+    weights, unknown_field, empty_step_record = b"\x12\x04\0\0\0\0", b"  ", b"\x32\0"
+    for extra_bytes, expected in [
+        (b"", 200),
+        (unknown_field * 100_000, 400),
+        (empty_step_record * 100_000, 400),
+    ]:
+        assert (
+            shared_cluster.send_request("POST", "/v1/uploads", body=weights + extra_bytes).status == expected
+        )

@@ -1,12 +1,11 @@
 """`export`, `predict` and `compare`, and carrying a job to another cluster."""
 
-import http.server
 import json
-import threading
 
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, find_processes_using, run_halograph, train_graph
+from e2e_support.proxy import run_proxy
 
 # A high learning rate makes the best step differ from the last.
 JOB = ("--steps", 40, "--hidden", 16, "--evaluation-interval", 1, "--learning-rate", 0.05, "--threads", 1)
@@ -85,25 +84,17 @@ def test_a_job_that_diverges_keeps_its_last_good_checkpoint(shared_cluster, smal
 
 
 @pytest.mark.parametrize("piece", ["model", "results-1"])
-def test_bytes_damaged_in_transit_are_never_exported(piece, shared_cluster, finished_job, tmp_path):
-    class DamagingProxy(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            reply = shared_cluster.send_request("GET", self.path)
-            body = bytearray(reply.body)
-            if f"/pieces/{piece}?" in self.path:
-                body[-1] ^= 1
-            self.send_response(reply.status)
-            self.end_headers()
-            self.wfile.write(body)
+@pytest.mark.parametrize("source", ["worker", "coordinator"])
+def test_bytes_damaged_in_transit_are_never_exported(piece, source, shared_cluster, finished_job, tmp_path):
+    def damage_piece(path, body):
+        if source == "coordinator" and "/urls?" in path:
+            return b'{"urls": []}'
+        is_damaged = f"/pieces/{piece}?" in path or f"/{piece}.step-" in path
+        return body[:-1] + bytes([body[-1] ^ 1]) if is_damaged else body
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), DamagingProxy) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        cluster_file = tmp_path / "cluster.json"
-        urls = [f"http://127.0.0.1:{proxy.server_port}"]
-        cluster_file.write_text(json.dumps({**shared_cluster.config, "coordinator_urls": urls}))
+    with run_proxy(shared_cluster, tmp_path, damage_piece, proxies_workers=True) as cluster_file:
         export = ("export", finished_job, "--cluster", cluster_file, "--output", tmp_path / "run")
         result = run_halograph(*export, exit_status=1)
-        proxy.shutdown()
 
     assert f"piece {piece} " in result.stderr
     assert list(tmp_path.glob("run/*")) == []

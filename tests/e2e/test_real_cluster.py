@@ -16,9 +16,19 @@ HANDSHAKE = """
 import socket, ssl, sys
 context = ssl.create_default_context(cafile=sys.argv[1] + "/ca.pem")
 context.load_cert_chain(sys.argv[1] + "/node.pem", sys.argv[1] + "/node-key.pem")
+context.check_hostname = False
 for address in sys.argv[2:]:
     connection = socket.create_connection(address.split(":"), timeout=60)
-    context.wrap_socket(connection, server_hostname="halograph").close()
+    names = context.wrap_socket(connection).getpeercert()["subjectAltName"]
+    assert ("DNS", "worker.halograph") in names
+"""
+SEND_REQUEST = """
+import http.client, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1] + "/ca.pem")
+context.load_cert_chain(sys.argv[1] + "/node.pem", sys.argv[1] + "/node-key.pem")
+connection = http.client.HTTPSConnection(sys.argv[2], context=context, timeout=60)
+connection.request("GET", "/version")
+assert connection.getresponse().status == 200
 """
 LIST_JOBS = "import halograph, sys; print(halograph.Cluster(sys.argv[1]).list_jobs())"
 
@@ -52,6 +62,9 @@ def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_da
     run_halograph(*init, tmp_path / "foreign")
     directory = shutil.move(tmp_path / "initial", tmp_path / "copied")
     (directory / "credentials/ca-key.pem").unlink()
+    shutil.copytree(directory / "worker-credentials", tmp_path / "worker/credentials")
+    shutil.copy(directory / "cluster.json", tmp_path / "worker")
+    cluster_files = {"coordinator": directory / "cluster.json", "worker": tmp_path / "worker/cluster.json"}
 
     def run_client(*arguments, cluster_directory=directory):
         command = [BINARY, *arguments, "--cluster", cluster_directory / "cluster.json"]
@@ -73,9 +86,7 @@ def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_da
     with contextlib.ExitStack() as stack:
         for index, host in enumerate(topology.machines):
             for role in ("coordinator", "worker"):
-                stack.enter_context(
-                    start_node(host, role, f"{role}-{index}", directory / "cluster.json", tmp_path)
-                )
+                stack.enter_context(start_node(host, role, f"{role}-{index}", cluster_files[role], tmp_path))
         foreign_file = tmp_path / "foreign/cluster.json"
         stack.enter_context(start_node(topology.switch, "worker", "foreign-worker", foreign_file, tmp_path))
         wait_until(lambda: len(list_workers()) >= 3, "the workers to join")
@@ -104,6 +115,13 @@ def test_a_cluster_off_loopback_trains_with_tls_on_every_port(topology, small_da
         subprocess.run(
             topology.switch.wrap_command(probe + [f"{machine.address}:{port}" for port in ports]), check=True
         )
+        for role, cluster_file in cluster_files.items():
+            for etcd_port in (7402, 7403, 7404):
+                command = [sys.executable, "-c", SEND_REQUEST, cluster_file.parent / "credentials"]
+                result = subprocess.run(
+                    topology.switch.wrap_command([*command, f"{machine.address}:{etcd_port}"])
+                )
+                assert (result.returncode == 0) == (role == "coordinator"), (role, etcd_port)
 
 
 def test_a_worker_advertises_its_host_name_if_that_resolves_to_loopback(topology, tmp_path):

@@ -4,6 +4,7 @@
 #include <cctype>
 #include <sstream>
 
+#include "cli/certificate_validity.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/terminal_text.h"
@@ -99,7 +100,11 @@ ApiClient::ApiClient(ClientOptions options)
       cluster_(read_client_config(options_)),
       token_(read_token(cluster_.token_file)),
       http_client_({.ca_file = cluster_.ca_file,
-                    .server_name = cluster_.ca_file.empty() ? "" : kNodeCertificateName}) {}
+                    .server_name = cluster_.ca_file.empty() ? "" : kCoordinatorCertificateName}) {
+  if (!cluster_.ca_file.empty()) {
+    check_certificate_validity(cluster_.ca_file);
+  }
+}
 
 ApiClient::Round ApiClient::try_each_coordinator(const HttpRequest& request) {
   Round round;

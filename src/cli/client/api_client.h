@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "cli/client/worker_client.h"
 #include "common/cluster_config.h"
 #include "common/http_client.h"
 
@@ -37,6 +38,7 @@ class ApiClient {
                            const nlohmann::json& body = nlohmann::json::object(), HttpHeaders headers = {});
 
   const ClusterConfig& get_cluster_config() const { return cluster_; }
+  WorkerClient& get_worker_client() { return worker_client_; }
 
  private:
   struct Round;
@@ -47,6 +49,7 @@ class ApiClient {
   const ClusterConfig cluster_;
   const std::string token_;
   HttpClient http_client_;
+  WorkerClient worker_client_{cluster_.ca_file};
   std::atomic<size_t> preferred_index_ = 0;
   std::atomic<bool> has_reached_cluster_ = false;
 };

@@ -20,7 +20,23 @@ PieceDownload::PieceDownload(ApiClient& client, std::string job_id, proto::Piece
     : client_(client),
       job_id_(std::move(job_id)),
       piece_(std::move(piece)),
-      report_bytes_(std::move(report_bytes)) {}
+      report_bytes_(std::move(report_bytes)),
+      worker_urls_(client.get_json(get_piece_url("/urls")).at("urls").get<std::vector<std::string>>()) {}
+
+std::string PieceDownload::get_piece_url(std::string_view suffix) const {
+  return get_job_path(job_id_, fmt::format("/pieces/{}{}?step={}&generation={}", piece_.name(), suffix,
+                                           piece_.step(), piece_.generation()));
+}
+
+Bytes PieceDownload::download_range(HttpByteRange range) {
+  for (; !worker_urls_.empty(); worker_urls_.erase(worker_urls_.begin())) {
+    if (auto bytes = client_.get_worker_client().send_request("GET", worker_urls_.front(), range)) {
+      return std::move(*bytes);
+    }
+  }
+  return client_.send_request(
+      {.url = fmt::format("{}&offset={}&length={}", get_piece_url(""), range.offset, range.byte_count)});
+}
 
 Bytes PieceDownload::read_bytes(uint64_t byte_count) {
   if (byte_count > get_remaining_size()) {
@@ -44,10 +60,7 @@ Bytes PieceDownload::read_bytes(uint64_t byte_count) {
 
 void PieceDownload::download_chunk() {
   const uint64_t byte_count = std::min(kTransferChunkBytes, get_remaining_size());
-  chunk_ = client_.send_request(
-      {.url = get_job_path(job_id_,
-                           fmt::format("/pieces/{}?step={}&generation={}&offset={}&length={}", piece_.name(),
-                                       piece_.step(), piece_.generation(), read_byte_count_, byte_count))});
+  chunk_ = download_range({read_byte_count_, byte_count});
   chunk_offset_ = 0;
   if (chunk_.size() != byte_count) {
     throw_error(ErrorCode::kCorruption, "piece {} of job {} gave {} bytes at offset {}, expected {}",
@@ -55,6 +68,9 @@ void PieceDownload::download_chunk() {
   }
   checksum_.add_bytes(chunk_);
   if (byte_count == get_remaining_size() && checksum_.get_checksum() != piece_.checksum()) {
+    if (!worker_urls_.empty()) {
+      client_.get_worker_client().exclude_worker(worker_urls_.front());
+    }
     throw_error(ErrorCode::kCorruption, "piece {} of job {} arrived with checksum {}, expected {}",
                 piece_.name(), job_id_, checksum_.get_checksum(), piece_.checksum());
   }

@@ -16,7 +16,8 @@ constexpr uint64_t kTransferChunkBytes = uint64_t{8} << 20;
 
 using ReportBytes = std::function<void(uint64_t byte_count)>;
 
-// Reads one piece file of a job from its start to its end. `client` must outlive it.
+// Reads one piece file of a job from its start to its end, from the workers that hold it or else through a
+// coordinator. `client` must outlive it.
 class PieceDownload {
  public:
   PieceDownload(ApiClient& client, std::string job_id, proto::Piece piece, ReportBytes report_bytes = {});
@@ -29,11 +30,14 @@ class PieceDownload {
 
  private:
   void download_chunk();
+  Bytes download_range(HttpByteRange range);
+  std::string get_piece_url(std::string_view suffix) const;
 
   ApiClient& client_;
   std::string job_id_;
   proto::Piece piece_;
   ReportBytes report_bytes_;
+  std::vector<std::string> worker_urls_;  // the first is in use
   ChecksumStream checksum_;
   Bytes chunk_;
   size_t chunk_offset_ = 0;

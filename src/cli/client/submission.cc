@@ -17,21 +17,58 @@ std::string create_upload(ApiClient& client, const std::string& path, Bytes body
   return nlohmann::json::parse(reply).at("upload_id");
 }
 
+// Sends one piece file to the two workers that store it, by the first of three ways that succeeds: they read
+// the file themselves, they receive it from this process, or a coordinator relays it.
+void upload_piece(ApiClient& client, const std::string& upload_id, const std::filesystem::path& directory,
+                  const proto::Piece& piece, const ReportBytes& report_bytes) {
+  const std::string path =
+      fmt::format("/v1/uploads/{}/pieces/{}", encode_url_component(upload_id), piece.name());
+  const nlohmann::json targets = client.get_json(fmt::format(
+      "{}/urls?directory={}", path, encode_url_component(std::filesystem::absolute(directory).native())));
+  const std::vector<std::string> urls = targets.at("urls");
+  const auto read_range = [&](HttpByteRange range) {
+    return get_system_file_system().read_range(directory / get_piece_file_name(piece), range.offset,
+                                               range.byte_count);
+  };
+  const auto send_to_workers = [&](HttpByteRange range, const Bytes& body) {
+    return urls.size() == 2 && std::ranges::all_of(urls, [&](const std::string& url) {
+             return client.get_worker_client().send_request("PUT", url, range, body).has_value();
+           });
+  };
+  uint64_t reported_byte_count = 0;
+  const auto send_ranges = [&](const std::function<bool(HttpByteRange)>& send_range) {
+    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kTransferChunkBytes) {
+      const uint64_t byte_count = std::min(kTransferChunkBytes, piece.byte_count() - offset);
+      if (!send_range({offset, byte_count})) {
+        return false;
+      }
+      if (offset == reported_byte_count) {
+        reported_byte_count += byte_count;
+        report_bytes(byte_count);
+      }
+    }
+    return true;
+  };
+  if ((targets.at("may_read_directory") &&
+       send_ranges([&](HttpByteRange range) { return send_to_workers(range, {}); })) ||
+      send_ranges([&](HttpByteRange range) { return send_to_workers(range, read_range(range)); })) {
+    return;
+  }
+  send_ranges([&](HttpByteRange range) {
+    client.send_request({.method = "PUT",
+                         .url = fmt::format("{}?offset={}", path, range.offset),
+                         .headers = kBinaryHeaders,
+                         .body = read_range(range)});
+    return true;
+  });
+}
+
 std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpoint) {
   std::string upload_id =
       create_upload(client, "/v1/uploads?kind=checkpoint", checkpoint.manifest.SerializeAsString());
   const std::vector<proto::Piece> pieces = get_restorable_pieces(checkpoint.manifest);
   transfer_pieces(pieces, "uploading", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
-    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kTransferChunkBytes) {
-      const uint64_t byte_count = std::min(kTransferChunkBytes, piece.byte_count() - offset);
-      client.send_request({.method = "PUT",
-                           .url = fmt::format("/v1/uploads/{}/pieces/{}?offset={}",
-                                              encode_url_component(upload_id), piece.name(), offset),
-                           .headers = kBinaryHeaders,
-                           .body = get_system_file_system().read_range(
-                               checkpoint.directory / get_piece_file_name(piece), offset, byte_count)});
-      report_bytes(byte_count);
-    }
+    upload_piece(client, upload_id, checkpoint.directory, piece, report_bytes);
   });
   return upload_id;
 }

@@ -10,12 +10,37 @@ namespace halograph {
 namespace {
 
 constexpr const char* kCredentialsDirectoryName = "credentials";
+constexpr const char* kTokenHashFileName = "admin-token.sha256";
+// Release 0.1.0 kept the token itself in the credentials.
+constexpr const char* kPlainTokenFileName = "admin-token";
+// With the tolerance for wrong clocks, this is below the 825 days that Apple's systems accept.
+constexpr std::chrono::days kCertificateValidity{730};
+
+CredentialOptions make_credential_options(const std::filesystem::path& directory,
+                                          const ClusterConfig& config) {
+  CredentialOptions options;
+  for (const CoordinatorConfig& coordinator : config.coordinators) {
+    options.host_names.push_back(coordinator.host);
+    // No client trusts the authority of a loopback cluster, which may be started again after years.
+    if (!is_loopback_host(coordinator.host)) {
+      options.validity = kCertificateValidity;
+      options.worker_directory = directory / kWorkerDirectoryName;
+    }
+  }
+  return options;
+}
+
+std::string read_line(const std::filesystem::path& path) {
+  const std::string text = read_file(path);
+  return text.substr(0, text.find_last_not_of(" \r\n") + 1);
+}
 
 }  // namespace
 
 ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
                                        std::vector<CoordinatorConfig> coordinators) {
-  for (const char* name : {kClusterFileName, kTokenFileName, kCredentialsDirectoryName}) {
+  for (const char* name :
+       {kClusterFileName, kTokenFileName, kCredentialsDirectoryName, kWorkerDirectoryName}) {
     check_path_is_unused(directory / name);
   }
   ClusterConfig config;
@@ -24,17 +49,38 @@ ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
   config.credentials_directory = kCredentialsDirectoryName;
   config.coordinators = std::move(coordinators);
   update_coordinator_urls(config);
-
-  std::vector<std::string> host_names;
-  host_names.reserve(config.coordinators.size());
-  for (const CoordinatorConfig& coordinator : config.coordinators) {
-    host_names.push_back(coordinator.host);
-  }
-  create_credentials(directory / kCredentialsDirectoryName, host_names);
-  const std::string token = encode_hex(generate_random_bytes(32));
-  write_file_atomically(directory / kCredentialsDirectoryName / "admin-token", token, kSecretFileMode);
-  write_file_atomically(directory / kTokenFileName, token, kSecretFileMode);
+  rotate_credentials(directory, config, {.has_token = true, .has_certificates = true, .has_secret = true});
   return config;
+}
+
+void rotate_credentials(const std::filesystem::path& directory, const ClusterConfig& config,
+                        CredentialParts parts) {
+  const std::filesystem::path credentials_directory = directory / config.credentials_directory;
+  const CredentialOptions options = make_credential_options(directory, config);
+  if (parts.has_certificates) {
+    replace_certificates(credentials_directory, options);
+  }
+  if (parts.has_secret) {
+    replace_secret(credentials_directory);
+  }
+  if (std::filesystem::exists(options.worker_directory)) {
+    write_file_atomically(get_credential_paths(options.worker_directory).secret,
+                          read_file(get_credential_paths(credentials_directory).secret), kSecretFileMode);
+  }
+  if (parts.has_token) {
+    const std::string token = encode_hex(generate_random_bytes(32));
+    write_file_atomically(directory / kTokenFileName, token, kSecretFileMode);
+    write_file_atomically(credentials_directory / kTokenHashFileName, encode_hex(compute_sha256(token)));
+    std::filesystem::remove(credentials_directory / kPlainTokenFileName);
+  }
+}
+
+std::string read_administrator_token_hash(const std::filesystem::path& credentials_directory) {
+  const std::filesystem::path hash_path = credentials_directory / kTokenHashFileName;
+  const std::filesystem::path token_path = credentials_directory / kPlainTokenFileName;
+  return !std::filesystem::exists(hash_path) && std::filesystem::exists(token_path)
+             ? encode_hex(compute_sha256(read_line(token_path)))
+             : read_line(hash_path);
 }
 
 void update_coordinator_urls(ClusterConfig& config) {

@@ -28,6 +28,7 @@ struct ClusterFlags {
   int coordinator_count = 3;
 
   double stop_timeout_seconds = 60;
+  CredentialParts rotated_parts;
 };
 
 std::vector<std::string> resolve_dataset_roots(std::vector<std::string> roots) {
@@ -63,14 +64,32 @@ void initialize_cluster(const ClusterFlags& flags) {
   const std::string cluster_file = directory / kClusterFileName;
   write_json_file(cluster_file, format_cluster_config(config));
 
-  fmt::print("Wrote {}. Make that directory readable by the nodes on every machine, then run\n",
-             cluster_file);
+  fmt::print(
+      "Wrote {}. Copy it to every machine. Beside it, a coordinator's machine needs credentials/ "
+      "without\nca-key.pem, and any other needs {}/ under the name credentials/. Then run\n",
+      cluster_file, kWorkerDirectoryName);
   for (const CoordinatorConfig& coordinator : config.coordinators) {
     fmt::print("on {}:\n  halograph coordinator --cluster {} --name {} --directory STATE_DIRECTORY\n",
                coordinator.host, cluster_file, coordinator.name);
   }
   fmt::print("and on every worker machine:\n  halograph worker --cluster {} --directory STATE_DIRECTORY\n",
              cluster_file);
+}
+
+void rotate_from_flags(const ClusterFlags& flags) {
+  const std::filesystem::path directory = resolve_location(flags.directory);
+  const CredentialParts parts = flags.rotated_parts;
+  rotate_credentials(directory, read_cluster_config(directory / kClusterFileName), parts);
+  fmt::print("Replaced the files in {}. {}\n", directory.native(),
+             parts.has_certificates || parts.has_secret
+                 ? "Stop all nodes, copy the files to every machine, and start the nodes."
+                 : "Copy them to the coordinators, and restart those one at a time.");
+  if (parts.has_secret) {
+    fmt::print("Every user needs a new token from `halograph user add`.\n");
+  }
+  if (parts.has_certificates) {
+    fmt::print("Every user and browser needs the new credentials/ca.pem.\n");
+  }
 }
 
 void start_local_cluster(const ClusterFlags& flags) {
@@ -151,6 +170,16 @@ void add_cluster_commands(CLI::App& app) {
       ->check(make_range_validator(1, 65535 - 3 * kPortsPerCoordinator));
   add_dataset_root_flag(*init, *flags, "")->required();
   add_failure_timeout_flag(*init, *flags);
+
+  CLI::App* parts =
+      add_command("rotate", "Replace credentials in the directory of `cluster init`", rotate_from_flags)
+          ->add_option_group("Credentials")
+          ->require_option(1, 0);
+  parts->add_flag("--token", flags->rotated_parts.has_token, "The administrator's token");
+  parts->add_flag("--certificates", flags->rotated_parts.has_certificates,
+                  "The authority and the nodes' certificates and keys");
+  parts->add_flag("--secret", flags->rotated_parts.has_secret,
+                  "The nodes' secret, which revokes every user's token");
 
   CLI::App* up =
       add_command("up", "Start a cluster of simulated machines on this host, or a stopped one again",

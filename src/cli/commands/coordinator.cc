@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/certificate_validity.h"
+#include "cli/cluster/cluster_directory.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
 #include "common/directory_lock.h"
@@ -40,9 +42,9 @@ struct CoordinatorArguments {
 CoordinatorOptions read_coordinator_options(const std::filesystem::path& cluster_file) {
   CoordinatorOptions options{read_cluster_config(cluster_file)};
   const std::filesystem::path& credentials = options.cluster.credentials_directory;
-  options.administrator_token = read_file(credentials / "admin-token");
-  options.administrator_token.erase(options.administrator_token.find_last_not_of(" \r\n") + 1);
+  options.administrator_token_hash = read_administrator_token_hash(credentials);
   options.token_signing_key = read_file(get_credential_paths(credentials).secret);
+  check_certificate_validity(get_credential_paths(credentials).node_certificate);
   return options;
 }
 

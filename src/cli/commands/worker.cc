@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "checkpoint/transfer_server.h"
 #include "cli/commands.h"
 #include "cli/interruption.h"
 #include "common/cluster_config.h"
@@ -23,6 +24,7 @@ struct WorkerArguments {
   std::string name;
   std::string machine;
   std::string listen_address;
+  uint16_t transfer_port = 0;
   double shutdown_timeout_seconds = convert_to_seconds(WorkerOptions{}.shutdown_timeout);
 };
 
@@ -81,12 +83,18 @@ void run_worker(const WorkerArguments& arguments) {
   TcpNetworkOptions network_options = make_network_options(arguments, cluster);
   network_options.thread_count = choose_network_thread_count(network_options.listen_address);
   const std::unique_ptr<Network> network = make_tcp_network(network_options);
+  const std::string listen_host = parse_address(network_options.listen_address).host;
+  const std::unique_ptr<HttpServer> transfer_server =
+      start_transfer_server(*network, cluster.credentials_directory, {listen_host, arguments.transfer_port});
   WorkerEnvironment environment =
       make_worker_environment(get_system_runtime(), *network, get_system_file_system());
   environment.get_peak_memory_bytes = get_process_peak_memory_bytes;
   environment.release_memory = release_process_memory;
   environment.get_thread_times = read_thread_times;
-  const WorkerOptions options = make_worker_options(arguments, cluster);
+  WorkerOptions options = make_worker_options(arguments, cluster);
+  options.info.set_transfer_url(
+      fmt::format("{}://{}", is_loopback_host(listen_host) ? "http" : "https",
+                  format_address({parse_address(network->get_address()).host, transfer_server->get_port()})));
   spdlog::info("worker {} of machine {} listens at {}", options.info.name(), options.info.machine(),
                network->get_address());
   Worker worker(options, std::move(environment));
@@ -114,6 +122,8 @@ void add_worker_command(CLI::App& app) {
   command->add_option("--machine", arguments->machine, "The failure domain (default: the host name)");
   command->add_option("--listen", arguments->listen_address,
                       "HOST:PORT (default: a free port of the interface that reaches the first coordinator)");
+  command->add_option("--transfer-port", arguments->transfer_port,
+                      "The port at which clients download and upload checkpoints (default: a free port)");
   command
       ->add_option("--shutdown-timeout", arguments->shutdown_timeout_seconds,
                    "Seconds that the checkpoint after SIGTERM may take")

@@ -15,7 +15,7 @@
 namespace halograph {
 namespace {
 
-// A running job may replace its checkpoint during the download, and a replica may be damaged.
+// A replica may be damaged, and a lease expires while this process is paused.
 constexpr int kMaxAttemptCount = 3;
 
 nlohmann::json read_existing_summary(const std::filesystem::path& directory) {
@@ -164,7 +164,8 @@ nlohmann::json export_job(ApiClient& client, const std::string& job_id, const Ex
   }
   for (int attempt = 1;; ++attempt) {
     try {
-      SavedJob job = download_saved_job(client, job_id);
+      const CheckpointLease lease(client, job_id);
+      SavedJob job = download_saved_job(client, lease);
       if (options.has_only_recent_history) {
         auto& pieces = *job.manifest.mutable_pieces();
         pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_history_piece), pieces.end());

@@ -24,17 +24,9 @@ DatasetInfo parse_dataset_info(const nlohmann::json& object) {
   return info;
 }
 
-SavedJob download_saved_job(ApiClient& client, const std::string& job_id) {
-  const nlohmann::json progress = client.get_json(get_job_path(job_id, "/progress"));
-  if (progress.at("saved_step").is_null()) {
-    throw_error(
-        ErrorCode::kConflict,
-        "job {} is {} and has no saved checkpoint; `halograph checkpoint {}` saves one of a running job",
-        job_id, progress.at("state").get<std::string>(), job_id);
-  }
-  SavedJob job{.job_id = job_id};
-  job.manifest = parse_manifest(client.send_request({.url = get_job_path(job_id, "/manifest")}),
-                                fmt::format("the manifest of job {}", job_id));
+SavedJob download_saved_job(ApiClient& client, const CheckpointLease& lease) {
+  const std::string& job_id = lease.get_manifest().job_id();
+  SavedJob job{.job_id = job_id, .manifest = lease.get_manifest()};
   // Fetched after the manifest, so that it covers at least the manifest's steps.
   job.description = client.get_json(get_job_path(job_id));
   job.dataset_location = job.description.at("dataset");
@@ -45,6 +37,10 @@ SavedJob download_saved_job(ApiClient& client, const std::string& job_id) {
   job.state = parse_model_state(job.spec,
                                 download_payload(client, job_id, *find_piece(job.manifest, kModelPieceName)));
   return job;
+}
+
+SavedJob download_saved_job(ApiClient& client, const std::string& job_id) {
+  return download_saved_job(client, CheckpointLease(client, job_id));
 }
 
 std::vector<float> decode_weights(const ModelSpec& spec, ByteView bytes) {

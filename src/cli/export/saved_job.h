@@ -6,7 +6,7 @@
 #include <string>
 
 #include "checkpoint.pb.h"
-#include "cli/client/api_client.h"
+#include "cli/client/checkpoint_lease.h"
 #include "dataset/dataset.h"
 #include "model/model_spec.h"
 #include "training.pb.h"
@@ -23,7 +23,9 @@ struct SavedJob {
   ModelSpec spec;
 };
 
-// Throws kConflict if the job has no saved checkpoint.
+SavedJob download_saved_job(ApiClient& client, const CheckpointLease& lease);
+
+// Holds a lease only during the call. Throws kConflict if the job has no saved checkpoint.
 SavedJob download_saved_job(ApiClient& client, const std::string& job_id);
 
 // Reads the "dataset_info" of a job's description or of a summary.json.

@@ -57,7 +57,7 @@ void ApiCall::authorize_caller(const ClusterState& state) {
   if (access_ == Access::kPublic) {
     return;
   }
-  if (!request_.token.empty() && is_equal_secret(request_.token, options_.administrator_token)) {
+  if (is_administrator_token(options_, request_.token)) {
     caller_.set_name(std::string(kAdministratorName));
     caller_.set_is_administrator(true);
     return;

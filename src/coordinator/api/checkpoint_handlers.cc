@@ -4,8 +4,10 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/replica_client.h"
+#include "checkpoint/transfer_server.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/leader/download_leases.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -18,7 +20,7 @@ constexpr uint64_t kMaxHistoryPieceBytes = uint64_t{256} << 20;
 
 struct PieceSources {
   proto::Piece piece;
-  std::vector<proto::Member> holders;
+  std::vector<proto::WorkerInfo> holders;
 };
 
 proto::Manifest read_saved_manifest(ApiCall& call) {
@@ -48,8 +50,9 @@ std::optional<proto::Piece> find_retained_piece(const ClusterState& state, const
       piece != nullptr && is_selected(*piece)) {
     return *piece;
   }
-  const auto checkpoint = std::ranges::find_if(job.record.saved_checkpoints(), is_selected);
-  if (!step || checkpoint == job.record.saved_checkpoints().end()) {
+  const std::vector<proto::CheckpointId> checkpoints = list_retained_checkpoints(state, job);
+  const auto checkpoint = std::ranges::find_if(checkpoints, is_selected);
+  if (!step || checkpoint == checkpoints.end()) {
     return std::nullopt;
   }
   for (const auto& [worker, machine] : state.replicas.get_job_holders(job.record.job_id())) {
@@ -66,7 +69,31 @@ std::optional<proto::Piece> find_retained_piece(const ClusterState& state, const
 PieceSources locate_piece(const ClusterState& state, const Job& job, proto::Piece piece) {
   piece.clear_replicas();
   const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
-  return {std::move(piece), list_source_members(state, holders, 0)};
+  PieceSources sources{std::move(piece)};
+  for (const proto::Member& member : list_source_members(state, holders, 0)) {
+    sources.holders.push_back(state.workers.at(member.worker()).info);
+  }
+  return sources;
+}
+
+// The piece that the path and the query name.
+PieceSources locate_requested_piece(ApiCall& call) {
+  const std::optional<int64_t> step = call.get_query_number<int64_t>("step", 0, INT64_MAX);
+  const std::optional<int64_t> generation = call.get_query_number<int64_t>("generation", 0, INT64_MAX);
+  PieceSources sources;
+  call.access_state([&](ClusterState& state) {
+    const Job& job = call.get_job(state);
+    require_confirmed_progress(state, job);
+    const std::optional<proto::Piece> piece =
+        find_retained_piece(state, job, call.get_path_parameter(1), step, generation);
+    if (!piece) {
+      throw_error(ErrorCode::kNotFound, "job {} retains no piece '{}' of step {}; its saved step is now {}",
+                  job.record.job_id(), call.get_path_parameter(1), step.value_or(get_saved_step(job)),
+                  get_saved_step(job));
+    }
+    sources = locate_piece(state, job, *piece);
+  });
+  return sources;
 }
 
 Bytes read_piece_range(const ApiCall& call, const PieceSources& sources, uint64_t offset,
@@ -75,12 +102,12 @@ Bytes read_piece_range(const ApiCall& call, const PieceSources& sources, uint64_
   ReplicaClient client(environment.network, environment.runtime,
                        convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
   std::string failure = "no live worker holds it";
-  for (const proto::Member& holder : sources.holders) {
+  for (const proto::WorkerInfo& holder : sources.holders) {
     try {
       return client.read_range({holder.address(), call.get_path_parameter(0), sources.piece}, offset,
                                byte_count);
     } catch (const Error& error) {
-      failure = fmt::format("worker {}: {}", holder.worker(), error.what());
+      failure = fmt::format("worker {}: {}", holder.name(), error.what());
     }
   }
   throw_error(ErrorCode::kUnavailable, "cannot read piece {} of step {}: {}", sources.piece.name(),
@@ -182,30 +209,23 @@ ApiResponse handle_get_manifest(ApiCall& call) {
 }
 
 ApiResponse handle_get_piece(ApiCall& call) {
-  const std::optional<int64_t> step = call.get_query_number<int64_t>("step", 0, INT64_MAX);
-  const std::optional<int64_t> generation = call.get_query_number<int64_t>("generation", 0, INT64_MAX);
   const int64_t offset = call.get_query_number<int64_t>("offset", 0, INT64_MAX).value_or(0);
   const int64_t byte_count =
       call.get_query_number<int64_t>("length", 0, kMaxPieceChunkBytes).value_or(kMaxPieceChunkBytes);
-  PieceSources sources;
-  call.access_state([&](ClusterState& state) {
-    const Job& job = call.get_job(state);
-    require_confirmed_progress(state, job);
-    const std::optional<proto::Piece> piece =
-        find_retained_piece(state, job, call.get_path_parameter(1), step, generation);
-    if (!piece) {
-      throw_error(ErrorCode::kNotFound, "job {} retains no piece '{}' of step {}; its saved step is now {}",
-                  job.record.job_id(), call.get_path_parameter(1), step.value_or(get_saved_step(job)),
-                  get_saved_step(job));
-    }
-    sources = locate_piece(state, job, *piece);
-  });
+  const PieceSources sources = locate_requested_piece(call);
   if (std::cmp_greater(offset, sources.piece.byte_count())) {
     throw_error(ErrorCode::kInvalidArgument, "offset is {}, but piece {} has {} bytes", offset,
                 sources.piece.name(), sources.piece.byte_count());
   }
   return {.content_type = "application/octet-stream",
           .body = read_piece_range(call, sources, offset, byte_count)};
+}
+
+ApiResponse handle_get_piece_urls(ApiCall& call) {
+  const PieceSources sources = locate_requested_piece(call);
+  const TransferGrant grant{"GET", call.get_path_parameter(0), sources.piece};
+  return make_json_response(
+      {{"urls", sign_transfer_urls(call.get_options().token_signing_key, grant, sources.holders)}});
 }
 
 ApiResponse handle_get_history(ApiCall& call) {

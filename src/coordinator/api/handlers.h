@@ -22,11 +22,18 @@ ApiResponse handle_request_checkpoint(ApiCall& call);
 ApiResponse handle_get_checkpoint(ApiCall& call);
 ApiResponse handle_get_manifest(ApiCall& call);
 ApiResponse handle_get_piece(ApiCall& call);
+ApiResponse handle_get_piece_urls(ApiCall& call);
 ApiResponse handle_get_history(ApiCall& call);
+
+// download_handlers.cc
+ApiResponse handle_begin_download(ApiCall& call);
+ApiResponse handle_renew_download(ApiCall& call);
+ApiResponse handle_end_download(ApiCall& call);
 
 // upload_handlers.cc
 ApiResponse handle_create_upload(ApiCall& call);
 ApiResponse handle_put_upload_piece(ApiCall& call);
+ApiResponse handle_get_upload_urls(ApiCall& call);
 
 // cluster_handlers.cc
 ApiResponse handle_get_health(ApiCall& call);
@@ -41,8 +48,5 @@ ApiResponse handle_delete_user(ApiCall& call);
 
 // metrics_handler.cc
 ApiResponse handle_get_metrics(ApiCall& call);
-
-// The most bytes of a piece that one request reads or writes.
-constexpr int64_t kMaxPieceChunkBytes = int64_t{8} << 20;
 
 }  // namespace halograph

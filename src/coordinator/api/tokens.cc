@@ -1,9 +1,7 @@
 #include "coordinator/api/tokens.h"
 
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-
 #include "common/checksum.h"
+#include "common/hmac.h"
 
 namespace halograph {
 namespace {
@@ -11,13 +9,8 @@ namespace {
 constexpr size_t kValueBytes = 16;
 
 std::string append_signature(const CoordinatorOptions& options, std::string_view value) {
-  Bytes signature(EVP_MAX_MD_SIZE, '\0');
-  const unsigned char* result =
-      HMAC(EVP_sha256(), options.token_signing_key.data(), static_cast<int>(options.token_signing_key.size()),
-           reinterpret_cast<const unsigned char*>(value.data()), value.size(),
-           reinterpret_cast<unsigned char*>(signature.data()), nullptr);
-  check_invariant(result != nullptr, "HMAC-SHA-256 succeeds");
-  return std::string(value) + encode_hex(signature.substr(0, kValueBytes));
+  return std::string(value) +
+         encode_hex(compute_hmac(options.token_signing_key, value).substr(0, kValueBytes));
 }
 
 }  // namespace
@@ -26,10 +19,14 @@ std::string generate_user_token(const CoordinatorOptions& options) {
   return append_signature(options, encode_hex(generate_random_bytes(kValueBytes)));
 }
 
-bool is_issued_token(const CoordinatorOptions& options, std::string_view token) {
+bool is_administrator_token(const CoordinatorOptions& options, std::string_view token) {
   return !token.empty() &&
-         (is_equal_secret(token, options.administrator_token) ||
-          is_equal_secret(token, append_signature(options, token.substr(0, 2 * kValueBytes))));
+         is_equal_secret(encode_hex(compute_sha256(token)), options.administrator_token_hash);
+}
+
+bool is_issued_token(const CoordinatorOptions& options, std::string_view token) {
+  return is_administrator_token(options, token) ||
+         is_equal_secret(token, append_signature(options, token.substr(0, 2 * kValueBytes)));
 }
 
 }  // namespace halograph

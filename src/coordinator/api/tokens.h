@@ -8,8 +8,10 @@
 
 namespace halograph {
 
-// The user of CoordinatorOptions::administrator_token.
+// The user of the token that `cluster init` writes.
 constexpr std::string_view kAdministratorName = "admin";
+
+bool is_administrator_token(const CoordinatorOptions& options, std::string_view token);
 
 // A random value followed by its signature. The store keeps only the token's SHA-256.
 std::string generate_user_token(const CoordinatorOptions& options);

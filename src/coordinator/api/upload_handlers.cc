@@ -2,8 +2,11 @@
 // will have, so the job starts from them as from any checkpoint.
 #include <nlohmann/json.hpp>
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 #include "checkpoint/manifest.h"
 #include "checkpoint/replica_client.h"
+#include "checkpoint/transfer_server.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/checkpoint_commit.h"
@@ -17,6 +20,7 @@ namespace {
 constexpr size_t kMaxManifestBytes = size_t{384} << 10;
 // The model, 1,000 caches, and the history of the longest job.
 constexpr int kMaxPieceCount = 1200;
+constexpr int kMaxNonTensorBytes = 64 << 10;
 constexpr Generation kMaxGeneration = Generation{1} << 48;
 
 // Keeps what a job restores: its results are computed again.
@@ -49,9 +53,31 @@ proto::Manifest parse_uploaded_manifest(const Bytes& body) {
   return manifest;
 }
 
+// Whether `body` has few bytes outside of its tensors. Parsing expands those bytes up to a hundredfold.
+bool consists_of_tensors(const Bytes& body) {
+  using google::protobuf::FieldDescriptor;
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                               static_cast<int>(body.size()));
+  for (int other_byte_count = 0; other_byte_count <= kMaxNonTensorBytes;) {
+    const int offset = input.CurrentPosition();
+    const uint32_t tag = input.ReadTag();
+    if (tag == 0 || !WireFormatLite::SkipField(&input, tag)) {
+      return std::cmp_equal(offset, body.size());
+    }
+    const FieldDescriptor* field =
+        proto::ModelState::descriptor()->FindFieldByNumber(WireFormatLite::GetTagFieldNumber(tag));
+    const bool is_tensor = field != nullptr && field->type() == FieldDescriptor::TYPE_BYTES &&
+                           WireFormatLite::GetTagWireType(tag) == WireFormatLite::WIRETYPE_LENGTH_DELIMITED;
+    other_byte_count += is_tensor ? 1 : input.CurrentPosition() - offset;
+  }
+  return false;
+}
+
 uint64_t get_uploaded_weight_bytes(const Bytes& body) {
   proto::ModelState model;
-  if (!model.ParseFromString(body) || model.step() != 0 || model.weights().empty()) {
+  if (!consists_of_tensors(body) || !model.ParseFromString(body) || model.step() != 0 ||
+      model.weights().empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the body is not a serialized ModelState with weights at step 0");
   }
@@ -85,9 +111,14 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t we
   return upload_id;
 }
 
-void write_upload_range(ApiCall& call, const std::string& upload_id, const std::string& piece_name,
-                        uint64_t offset, ByteView bytes) {
-  std::vector<PieceTransfer> transfers;
+struct UploadTargets {
+  proto::Piece piece;
+  std::vector<proto::WorkerInfo> workers;
+};
+
+UploadTargets find_upload_targets(ApiCall& call, const std::string& upload_id,
+                                  const std::string& piece_name) {
+  UploadTargets targets;
   call.access_state([&](ClusterState& state) {
     Job& upload = get_upload(state, upload_id, call.get_caller().name());
     upload.queue_time = state.now;
@@ -95,25 +126,25 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const std::
     if (piece == nullptr) {
       throw_error(ErrorCode::kNotFound, "upload {} has no piece '{}'", upload_id, piece_name);
     }
-    if (bytes.empty() || offset > piece->byte_count() || bytes.size() > piece->byte_count() - offset) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{} bytes at offset={} are not a part of piece {}, which has {}", bytes.size(), offset,
-                  piece_name, piece->byte_count());
-    }
     for (const proto::Replica& replica : piece->replicas()) {
       const Worker* worker = find_worker(state, replica.worker());
       if (worker == nullptr || worker->status == WorkerStatus::kLost) {
         throw_error(ErrorCode::kConflict, "worker {} was lost during upload {}; start the upload again",
                     replica.worker(), upload_id);
       }
-      transfers.push_back({worker->info.address(), upload_id, *piece});
-      transfers.back().piece.clear_replicas();
+      targets.workers.push_back(worker->info);
     }
+    targets.piece = *piece;
   });
+  return targets;
+}
+
+void write_upload_range(ApiCall& call, const std::string& upload_id, const UploadTargets& targets,
+                        uint64_t offset, std::initializer_list<ByteView> segments) {
   ReplicaClient client(call.get_environment().network, call.get_environment().runtime);
-  for (const PieceTransfer& transfer : transfers) {
+  for (const proto::WorkerInfo& worker : targets.workers) {
     try {
-      client.write_range(transfer, offset, {&bytes, 1});
+      client.write_range({worker.address(), upload_id, targets.piece}, offset, segments);
     } catch (const Error& error) {
       // A worker's refusal, as for a wrong checksum or a full disk, would only be repeated.
       throw Error(error.get_code() == ErrorCode::kIo ? ErrorCode::kConflict : error.get_code(), error.what());
@@ -124,12 +155,27 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const std::
 std::string upload_model_state(ApiCall& call) {
   const Bytes& body = call.get_request().body;
   const uint64_t weight_bytes = get_uploaded_weight_bytes(body);
-  const EncodedPiece encoded = encode_piece(kModelPieceName, /*step=*/0, /*generation=*/0, body);
+  const EncodedPiece encoded = describe_payload(kModelPieceName, /*step=*/0, /*generation=*/0, body);
   proto::Manifest manifest;
   *manifest.add_pieces() = encoded.piece;
   std::string upload_id = register_upload(call, std::move(manifest), weight_bytes);
-  write_upload_range(call, upload_id, encoded.piece.name(), 0, encoded.header + encoded.payload);
+  write_upload_range(call, upload_id, find_upload_targets(call, upload_id, encoded.piece.name()), 0,
+                     {encoded.header, body});
   return upload_id;
+}
+
+// Empty unless the query names a directory that workers may read.
+std::string resolve_source_directory(const ApiCall& call) {
+  const auto entry = call.get_request().query.find("directory");
+  try {
+    return entry == call.get_request().query.end() || !entry->second.starts_with('/') ||
+                   entry->second.find('\0') != std::string::npos
+               ? ""
+               : resolve_allowed_location("directory", entry->second,
+                                          call.get_options().cluster.dataset_roots);
+  } catch (const Error&) {
+    return "";
+  }
 }
 
 }  // namespace
@@ -149,8 +195,23 @@ ApiResponse handle_create_upload(ApiCall& call) {
 ApiResponse handle_put_upload_piece(ApiCall& call) {
   const int64_t offset = call.get_query_number<int64_t>("offset", 0, INT64_MAX).value_or(0);
   const Bytes& body = call.get_request().body;
-  write_upload_range(call, call.get_path_parameter(0), call.get_path_parameter(1), offset, body);
+  const UploadTargets targets =
+      find_upload_targets(call, call.get_path_parameter(0), call.get_path_parameter(1));
+  if (body.empty() || offset + body.size() > targets.piece.byte_count()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} bytes at offset={} are not a part of piece {}, which has {}",
+                body.size(), offset, targets.piece.name(), targets.piece.byte_count());
+  }
+  write_upload_range(call, call.get_path_parameter(0), targets, offset, {body});
   return make_json_response({{"offset", offset + body.size()}});
+}
+
+ApiResponse handle_get_upload_urls(ApiCall& call) {
+  const UploadTargets targets =
+      find_upload_targets(call, call.get_path_parameter(0), call.get_path_parameter(1));
+  const TransferGrant grant{"PUT", call.get_path_parameter(0), targets.piece, resolve_source_directory(call)};
+  return make_json_response(
+      {{"urls", sign_transfer_urls(call.get_options().token_signing_key, grant, targets.workers)},
+       {"may_read_directory", !grant.source_directory.empty()}});
 }
 
 }  // namespace halograph

@@ -121,7 +121,7 @@ HttpClientOptions make_member_client_options(const ClusterConfig& cluster) {
   return {.ca_file = credentials.authority_certificate,
           .client_certificate_file = credentials.node_certificate,
           .client_key_file = credentials.node_key,
-          .server_name = kNodeCertificateName,
+          .server_name = kCoordinatorCertificateName,
           // The timeout of each request bounds it.
           .connect_timeout = std::chrono::seconds(30)};
 }

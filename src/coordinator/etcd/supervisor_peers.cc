@@ -53,8 +53,7 @@ std::unique_ptr<HttpServer> serve_supervisor_status(const ClusterConfig& cluster
                             .certificate_file = credentials.node_certificate,
                             .key_file = credentials.node_key,
                             .client_ca_file = credentials.authority_certificate,
-                            .max_connection_count = 64,
-                            .handler_thread_count = 1},
+                            .max_connection_count = 64},
                            [get_status = std::move(get_status)](const HttpServerRequest&) {
                              return HttpResponse{.body = json(get_status()).dump()};
                            });

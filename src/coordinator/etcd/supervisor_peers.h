@@ -10,7 +10,7 @@
 #include "common/cluster_config.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/etcd/restart_rules.h"
-#include "coordinator/http/http_server.h"
+#include "net/http_server.h"
 
 namespace halograph {
 

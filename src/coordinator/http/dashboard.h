@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/http/http_server.h"
+#include "net/http_server.h"
 
 namespace halograph {
 

@@ -18,8 +18,8 @@ struct CoordinatorOptions {
   // Of this, the coordinator reads cluster_id, the coordinators' addresses, dataset_roots,
   // failure_timeout_seconds and is_simulated.
   ClusterConfig cluster;
-  std::string administrator_token;
-  // A secret that all coordinators share. Users' tokens are signed with it.
+  std::string administrator_token_hash;  // SHA-256, in hexadecimal
+  // The secret that all nodes share. It signs users' tokens and the URLs of pieces on workers.
   std::string token_signing_key;
 };
 

@@ -103,7 +103,8 @@ struct ClusterState {
   std::map<std::string, Worker> workers;
   std::map<std::string, Job> jobs;
   std::map<std::string, proto::UserRecord> users;
-  std::map<std::string, uint64_t> tombstones;  // the sequence number of each deleted job
+  std::map<std::string, uint64_t> tombstones;         // the sequence number of each deleted job
+  std::map<std::string, Instant> download_deadlines;  // see download_leases.h
   ReplicaIndex replicas;
   RollbackGuard guard;
   // The latest one of this term, and when it may be replaced.

@@ -5,6 +5,7 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
+#include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
@@ -128,14 +129,16 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
   }
 }
 
-proto::Retention make_retention(const Job& job) {
+proto::Retention make_retention(const ClusterState& state, const Job& job) {
   proto::Retention retention;
   retention.set_job_id(job.record.job_id());
   const auto& saved = job.record.saved_checkpoints();
   retention.set_saved_step(saved.empty() ? -1 : saved.rbegin()->step());
   retention.set_generation(job.record.generation() + (job.record.is_generation_running() ? 0 : 1));
   retention.set_min_pending_step(job.generation.min_pending_step);
-  *retention.mutable_retained() = saved;
+  for (const proto::CheckpointId& checkpoint : list_retained_checkpoints(state, job)) {
+    *retention.add_retained() = checkpoint;
+  }
   if (job.manifest && !is_manifest_saved(job)) {
     proto::CheckpointId& committed = *retention.add_retained();
     committed.set_step(job.manifest->step());
@@ -175,7 +178,7 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
       retention.set_job_id(job_id);
       retention.set_is_deleted(true);
     } else if (job != state.jobs.end() && job->second.record.state() != proto::JobRecord::UPLOADING) {
-      proto::Retention retention = make_retention(job->second);
+      proto::Retention retention = make_retention(state, job->second);
       if (find_obsolete_files(job->second, stored_job, retention) || job_id == worker.job_id) {
         *directive.add_retentions() = std::move(retention);
       }

@@ -1,6 +1,7 @@
 #include "coordinator/leader/reconciler.h"
 
 #include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_supervisor.h"
 #include "coordinator/leader/rebalancer.h"
 #include "coordinator/leader/replica_repair.h"
@@ -97,6 +98,7 @@ void run_periodic_checks(ClusterState& state) {
   forget_expired_workers(state);
   update_machine_list(state);
   delete_expired_uploads(state);
+  remove_expired_download_leases(state);
 }
 
 }  // namespace halograph

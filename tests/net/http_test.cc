@@ -11,8 +11,8 @@
 #include "common/files.h"
 #include "common/http_client.h"
 #include "common/scope_exit.h"
-#include "coordinator/http/http_server.h"
 #include "net/credentials.h"
+#include "net/http_server.h"
 #include "tests/support/error_matchers.h"
 
 namespace halograph {
@@ -147,6 +147,32 @@ TEST_F(HttpTest, RunsBlockingHandlersConcurrentlyUpToTheConnectionLimit) {
   released.count_down();
 }
 
+TEST_F(HttpTest, BoundsTheTotalSizeOfLargeBodies) {
+  std::latch started(1);
+  std::latch released(1);
+  start_server(
+      {.get_body_limit = [](const HttpServerRequest&) { return 2 << 20; }, .max_total_body_bytes = 3 << 20},
+      [&](const HttpServerRequest& request) {
+        if (request.target == "/blocking") {
+          started.count_down();
+          released.wait();
+        }
+        return HttpResponse{};
+      });
+  const auto send_body = [&](const char* path, size_t byte_count) {
+    return client_.send_request({.method = "PUT", .url = url_ + path, .body = Bytes(byte_count, 'x')}).status;
+  };
+  std::unique_ptr<Thread> thread =
+      get_system_runtime().start_thread("client", [&] { EXPECT_EQ(send_body("/blocking", 2 << 20), 200); });
+  started.wait();
+  EXPECT_THAT(exchange_bytes("PUT / HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n"),
+              StartsWith("HTTP/1.1 503"));
+  EXPECT_EQ(send_body("/", 1 << 20), 200);
+  released.count_down();
+  thread.reset();
+  EXPECT_EQ(send_body("/", 2 << 20), 200);
+}
+
 TEST_F(HttpTest, FollowsRedirectsOnlyWithinTheOrigin) {
   start_server();
   const auto other_server = start_http_server({}, echo_request);
@@ -221,9 +247,9 @@ TEST_F(HttpTest, VerifiesTheServerAgainstTheAuthorityAndName) {
     return client.send_request({.url = url_ + "/?redirect=/moved"}).status;
   };
 
-  EXPECT_EQ(get_status(own, kNodeCertificateName), 200);
+  EXPECT_EQ(get_status(own, kCoordinatorCertificateName), 200);
   EXPECT_THAT([&] { get_status(own, "other-name"); }, throws_error(ErrorCode::kPermissionDenied, ""));
-  EXPECT_THAT([&] { get_status(other, kNodeCertificateName); },
+  EXPECT_THAT([&] { get_status(other, kCoordinatorCertificateName); },
               throws_error(ErrorCode::kPermissionDenied, ""));
 }
 

@@ -24,8 +24,9 @@ struct HttpServerRequest {
   Bytes body;
 };
 
-// Runs on a pool thread and may block. An exception gives status 500.
-using HttpHandler = std::function<HttpResponse(const HttpServerRequest&)>;
+// Runs on a thread of the request's connection, so it may block without delaying any other connection. An
+// exception gives status 500.
+using HttpHandler = std::function<HttpResponse(HttpServerRequest)>;
 
 struct HttpServerOptions {
   // An IP address or a name. Port 0 selects a free port.
@@ -42,9 +43,10 @@ struct HttpServerOptions {
   std::function<size_t(const HttpServerRequest&)> get_body_limit = [](const HttpServerRequest&) {
     return size_t{1} << 20;
   };
+  // Of all requests at once whose body may exceed 1 MiB. A further one gets status 503 without being read.
+  size_t max_total_body_bytes = size_t{2} << 30;
   // At the limit the longest-idle connection is closed or, if none is idle, the new one.
   size_t max_connection_count = 512;
-  size_t handler_thread_count = 32;
   // For the TLS handshake, for a request's headers, and for each MiB of a body in either direction.
   Duration transfer_timeout = std::chrono::seconds(5);
   // Between the requests of a connection.

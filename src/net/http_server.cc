@@ -1,4 +1,4 @@
-#include "coordinator/http/http_server.h"
+#include "net/http_server.h"
 
 #include <spdlog/spdlog.h>
 
@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "common/scope_exit.h"
 #include "net/address.h"
 
 namespace halograph {
@@ -27,6 +28,7 @@ using RequestParser = http::request_parser<http::string_body>;
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr size_t kReadBufferBytes = 64 << 10;
 constexpr size_t kBytesPerTransferTimeout = 1 << 20;
+constexpr size_t kMaxUncountedBodyBytes = 1 << 20;
 constexpr auto kDrainTimeout = std::chrono::seconds(1);
 constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(50);
 
@@ -86,6 +88,9 @@ std::optional<HttpResponse> make_refusal(beast::error_code error, size_t body_li
   if (error == http::error::body_limit) {
     return make_error_response(413, fmt::format("the request body exceeds {} bytes", body_limit));
   }
+  if (error == asio::error::no_buffer_space) {
+    return make_error_response(503, "other uploads use all of the server's buffers; retry the request");
+  }
   if (error == http::error::header_limit) {
     return make_error_response(431, fmt::format("the request headers exceed {} bytes", kMaxHeaderBytes));
   }
@@ -122,25 +127,38 @@ std::optional<asio::ssl::context> make_tls_context(const HttpServerOptions& opti
   }
 }
 
+// Unlike that of asio::thread_pool, the constructor throws instead of blocking if it cannot start the thread.
+class HandlerThread {
+ public:
+  ~HandlerThread() { join_thread(); }
+
+  asio::io_context& get_context() { return context_; }
+
+  void join_thread() {
+    work_.reset();
+    thread_.reset();
+  }
+
+ private:
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
+  std::unique_ptr<Thread> thread_ =
+      get_system_runtime().start_thread("http-handler", [this] { context_.run(); });
+};
+
 struct ClientConnection {
   beast::tcp_stream socket;
   beast::flat_buffer buffer;
   // Set until the headers of the next request have arrived.
   std::optional<Instant> idle_since;
+  // Starts with the first complete request.
+  std::shared_ptr<HandlerThread> handler_thread;
 };
 
 class BeastServer final : public HttpServer {
  public:
   BeastServer(HttpServerOptions options, HttpHandler handler)
-      : options_(std::move(options)),
-        handler_(std::move(handler)),
-        tls_context_(make_tls_context(options_)),
-        handler_pool_(options_.handler_thread_count) {
-    // The constructor of asio::thread_pool would block forever if it could not start a thread.
-    while (std::ssize(handler_threads_) < options_.handler_thread_count) {
-      handler_threads_.push_back(
-          get_system_runtime().start_thread("http-handler", [this] { handler_pool_.run(); }));
-    }
+      : options_(std::move(options)), handler_(std::move(handler)), tls_context_(make_tls_context(options_)) {
     open_acceptor();
     asio::co_spawn(io_context_, accept_connections(), asio::detached);
     io_thread_ = std::thread([this] { io_context_.run(); });
@@ -149,8 +167,12 @@ class BeastServer final : public HttpServer {
   ~BeastServer() override {
     io_context_.stop();
     io_thread_.join();
-    handler_work_.reset();
-    handler_threads_.clear();
+    for (const auto& entry : connections_) {
+      if (const auto connection = entry.lock(); connection && connection->handler_thread) {
+        connection->handler_thread->join_thread();
+        joined_threads_.push_back(connection->handler_thread);
+      }
+    }
   }
 
   uint16_t get_port() const override { return port_; }
@@ -241,6 +263,8 @@ class BeastServer final : public HttpServer {
     parser.body_limit(std::numeric_limits<uint64_t>::max());
     HttpServerRequest request;
     size_t body_limit = 0;
+    size_t counted_byte_count = 0;
+    const ScopeExit release_body([&] { total_body_bytes_ -= counted_byte_count; });
     std::optional<HttpResponse> response;
     try {
       connection.socket.expires_after(options_.transfer_timeout);
@@ -248,6 +272,7 @@ class BeastServer final : public HttpServer {
       connection.idle_since.reset();
       request = convert_header(parser.get());
       body_limit = options_.get_body_limit(request);
+      counted_byte_count = reserve_body_bytes(parser.content_length().value_or(body_limit), body_limit);
       request.body = co_await read_body(stream, connection, parser, body_limit);
     } catch (const boost::system::system_error& error) {
       response = make_refusal(error.code(), body_limit);
@@ -256,23 +281,40 @@ class BeastServer final : public HttpServer {
       }
     }
     const bool keep_alive = !response && parser.keep_alive();
+    const bool has_response_body = request.method != "HEAD";
     if (!response) {
-      response = co_await asio::co_spawn(handler_pool_, call_handler(request), use_awaitable);
+      if (!connection.handler_thread) {
+        connection.handler_thread = std::make_shared<HandlerThread>();
+      }
+      response = co_await asio::co_spawn(connection.handler_thread->get_context(), call_handler(request),
+                                         use_awaitable);
     }
     auto message = convert_response(std::move(*response), keep_alive);
-    if (request.method == "HEAD") {
+    if (!has_response_body) {
       message.body().clear();
     }
     co_await write_response(stream, connection, message);
     co_return keep_alive;
   }
 
+  // Returns the bytes that it added to total_body_bytes_.
+  size_t reserve_body_bytes(size_t byte_count, size_t body_limit) {
+    if (byte_count > body_limit) {
+      throw boost::system::system_error(http::error::body_limit);
+    }
+    if (byte_count <= kMaxUncountedBodyBytes) {
+      return 0;
+    }
+    if (total_body_bytes_ + byte_count > options_.max_total_body_bytes) {
+      throw boost::system::system_error(asio::error::no_buffer_space);
+    }
+    total_body_bytes_ += byte_count;
+    return byte_count;
+  }
+
   template <typename Stream>
   awaitable<Bytes> read_body(Stream& stream, ClientConnection& connection, RequestParser& parser,
                              size_t body_limit) {
-    if (parser.content_length().value_or(0) > body_limit) {
-      throw boost::system::system_error(http::error::body_limit);
-    }
     parser.body_limit(body_limit);
     if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
       const http::response<http::string_body> message(http::status::continue_, 11);
@@ -300,14 +342,15 @@ class BeastServer final : public HttpServer {
     }
   }
 
-  awaitable<HttpResponse> call_handler(const HttpServerRequest& request) {
+  awaitable<HttpResponse> call_handler(HttpServerRequest& request) {
     if (io_context_.stopped()) {
       co_return make_error_response(503, "the server is shutting down");
     }
+    const std::string request_line = request.method + " " + request.target;
     try {
-      co_return handler_(request);
+      co_return handler_(std::move(request));
     } catch (const std::exception& error) {
-      spdlog::error("{} {} failed: {}", request.method, request.target, error.what());
+      spdlog::error("{} failed: {}", request_line, error.what());
       co_return make_error_response(500, error.what());
     }
   }
@@ -315,10 +358,9 @@ class BeastServer final : public HttpServer {
   const HttpServerOptions options_;
   const HttpHandler handler_;
   std::optional<asio::ssl::context> tls_context_;
-  // Precedes io_context_, whose pending operations refer to it.
-  asio::io_context handler_pool_;
-  std::vector<std::unique_ptr<Thread>> handler_threads_;
-  asio::executor_work_guard<asio::io_context::executor_type> handler_work_{handler_pool_.get_executor()};
+  // These precede io_context_, whose pending operations refer to them.
+  std::vector<std::shared_ptr<HandlerThread>> joined_threads_;
+  size_t total_body_bytes_ = 0;
   asio::io_context io_context_{1};
   tcp::acceptor acceptor_{io_context_};
   uint16_t port_ = 0;

@@ -1,0 +1,85 @@
+#include "coordinator/leader/download_leases.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace halograph {
+namespace {
+
+// They bound the size of the cluster's record, and the disk space that readers of one job can occupy.
+constexpr int kMaxLeaseCount = 256;
+constexpr size_t kMaxLeasedStepCount = 4;
+
+std::string get_lease_key(const proto::Download& download) {
+  return fmt::format("{}/{}/{}", download.job_id(), download.download_id(), download.owner());
+}
+
+auto find_lease(const ClusterState& state, const proto::Download& download) {
+  return std::ranges::find(state.record.downloads(), get_lease_key(download), get_lease_key);
+}
+
+}  // namespace
+
+Duration get_lease_duration(const ClusterState& state) { return 6 * get_failure_timeout(state); }
+
+void add_download_lease(ClusterState& state, const proto::Download& download) {
+  remove_download_lease(state, download);
+  std::set<Step> steps = {download.checkpoint().step()};
+  for (const proto::Download& other : state.record.downloads()) {
+    if (other.job_id() == download.job_id()) {
+      steps.insert(other.checkpoint().step());
+    }
+  }
+  if (state.record.downloads_size() >= kMaxLeaseCount || steps.size() > kMaxLeasedStepCount) {
+    throw_error(
+        ErrorCode::kUnavailable,
+        "{} downloads are in progress (limit {}), of {} other steps of job {} (limit {}); retry later",
+        state.record.downloads_size(), kMaxLeaseCount, steps.size() - 1, download.job_id(),
+        kMaxLeasedStepCount);
+  }
+  *state.record.add_downloads() = download;
+  state.pending.is_cluster_record_changed = true;
+}
+
+bool renew_download_lease(ClusterState& state, const proto::Download& download) {
+  // The next check for expired leases sets the new deadline.
+  state.download_deadlines.erase(get_lease_key(download));
+  return find_lease(state, download) != state.record.downloads().end();
+}
+
+void remove_download_lease(ClusterState& state, const proto::Download& download) {
+  const auto lease = find_lease(state, download);
+  if (lease == state.record.downloads().end()) {
+    return;
+  }
+  for (const auto& [worker, machine] : state.replicas.get_job_holders(download.job_id())) {
+    state.pending.outdated_workers.insert(worker);
+  }
+  state.download_deadlines.erase(get_lease_key(download));
+  state.record.mutable_downloads()->erase(lease);
+  state.pending.is_cluster_record_changed = true;
+}
+
+void remove_expired_download_leases(ClusterState& state) {
+  for (int index = state.record.downloads_size() - 1; index >= 0; --index) {
+    const proto::Download& download = state.record.downloads(index);
+    const auto entry =
+        state.download_deadlines.try_emplace(get_lease_key(download), state.now + get_lease_duration(state));
+    if (entry.first->second <= state.now) {
+      remove_download_lease(state, download);
+    }
+  }
+}
+
+std::vector<proto::CheckpointId> list_retained_checkpoints(const ClusterState& state, const Job& job) {
+  std::vector checkpoints(job.record.saved_checkpoints().begin(), job.record.saved_checkpoints().end());
+  for (const proto::Download& download : state.record.downloads()) {
+    if (download.job_id() == job.record.job_id()) {
+      checkpoints.push_back(download.checkpoint());
+    }
+  }
+  return checkpoints;
+}
+
+}  // namespace halograph
