@@ -1,10 +1,11 @@
-// The client of the HTTP API: the token, timeouts, and failover between coordinators.
+// The client of the HTTP API: timeouts, and failover between coordinators.
+import { getToken } from "./token.js";
 
-const TOKEN_KEY = "halograph-token";
-const TIMEOUT_MILLISECONDS = 15_000;
+// Behind a proxy, the page's URL may have a path prefix.
+const OWN_URL = new URL(".", location).href.slice(0, -1);
 
-let origins = [location.origin];
-let originIndex = 0;
+let urls = [OWN_URL];
+let urlIndex = 0;
 
 export class ApiError extends Error {
   // `status` is 0 if no reply arrived.
@@ -14,37 +15,37 @@ export class ApiError extends Error {
   }
 }
 
-export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
-export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
-
 // Behind a tunnel or proxy the coordinators' URLs may name other servers, which must not get the token.
-export function setCoordinatorUrls(urls) {
-  if (urls.includes(location.origin)) origins = [...new Set([location.origin, ...urls])];
+export function setCoordinatorUrls(coordinatorUrls) {
+  if (coordinatorUrls.includes(OWN_URL)) urls = [...new Set([OWN_URL, ...coordinatorUrls])];
 }
 
-async function fetchJson(origin, method, path) {
+async function fetchJson(url, method, path, { body, timeoutSeconds }) {
   try {
-    const response = await fetch(origin + path, {
+    const response = await fetch(url + path, {
       method,
       headers: { Authorization: `Bearer ${getToken()}` },
-      signal: AbortSignal.timeout(TIMEOUT_MILLISECONDS),
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(1000 * timeoutSeconds),
     });
+    if (!response.headers.get("content-type")?.startsWith("application/json")) {
+      throw new Error(`a proxy reports status ${response.status}`);
+    }
     return { status: response.status, body: await response.json() };
   } catch (error) {
-    return { status: 0, body: { error: `${origin} did not answer (${error.message})` } };
+    return { status: 0, body: { error: `${url} did not answer (${error.message})` } };
   }
 }
 
-// Returns the parsed reply, or throws ApiError. Tries each coordinator once, starting with the last one that
-// answered, so the request must be safe to repeat.
-export async function sendRequest(method, path) {
-  const firstIndex = originIndex;
+// Returns the parsed reply, or throws ApiError. `options` has timeoutSeconds and optionally a body. Tries each
+// coordinator once, starting with the last one that answered, so the request must be safe to repeat.
+export async function sendRequest(method, path, options) {
+  const firstIndex = urlIndex;
   let failure = null;
-  for (let attempt = 0; attempt < origins.length; attempt += 1) {
-    const index = (firstIndex + attempt) % origins.length;
-    const { status, body } = await fetchJson(origins[index], method, path);
-    if (status !== 0) originIndex = index;
+  for (let attempt = 0; attempt < urls.length; attempt += 1) {
+    const index = (firstIndex + attempt) % urls.length;
+    const { status, body } = await fetchJson(urls[index], method, path, options);
+    if (status !== 0) urlIndex = index;
     if (status === 200) return body;
     // A coordinator's own explanation says more than a connection error.
     if (failure === null || status !== 0) failure = new ApiError(status, body.error);

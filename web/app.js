@@ -1,11 +1,13 @@
 // The entry point: signing in and out, and the choice of a view from the URL fragment.
-import { clearToken, getToken, setCoordinatorUrls, setToken } from "./api.js";
+import { setCoordinatorUrls } from "./api.js";
 import { closeCancelDialog } from "./cancel_dialog.js";
 import { createClusterView } from "./cluster_view.js";
+import { createComparisonView } from "./comparison_view.js";
 import { renderConnectionStatus } from "./connection_status.js";
 import { getElement, updateChildren } from "./dom.js";
 import { createJobView } from "./job_view.js";
 import { Poller } from "./poller.js";
+import { followOtherTabs, getToken, setToken } from "./token.js";
 
 const COMMON_RESOURCES = {
   coordinatorUrls: { path: "/web/coordinators.json", intervalSeconds: 3600, isOptional: true },
@@ -37,6 +39,8 @@ function handleUpdate(error) {
 
 function createView() {
   const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
+  const comparedIds = location.hash.match(/^#\/compare\/(job-\w+(,job-\w+)*)$/)?.[1];
+  if (comparedIds) return createComparisonView(comparedIds.split(","));
   return jobId ? createJobView(jobId) : createClusterView();
 }
 
@@ -46,7 +50,7 @@ function showView() {
   view = getToken() ? createView() : null;
   poller = view && new Poller({ ...COMMON_RESOURCES, ...view.resources }, handleUpdate);
   const visibleId = view?.elementId ?? "sign-in-view";
-  for (const id of ["sign-in-view", "cluster-view", "job-view"]) getElement(id).hidden = id !== visibleId;
+  for (const element of document.querySelectorAll("[id$=-view]")) element.hidden = element.id !== visibleId;
   getElement("session").hidden = !view;
   document.title = "Halograph";
   renderPage();
@@ -56,7 +60,7 @@ function showView() {
 }
 
 function signOut(message) {
-  clearToken();
+  setToken(null);
   updateChildren(getElement("user-name"));
   updateChildren(getElement("sign-in-error"), message);
   showView();
@@ -72,5 +76,6 @@ getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("filter").addEventListener("input", renderPage);
 window.addEventListener("resize", renderPage);
 window.addEventListener("hashchange", showView);
-setInterval(() => renderConnectionStatus(poller), 1000);
+setInterval(() => renderConnectionStatus(poller), 500);
+followOtherTabs(showView);
 showView();

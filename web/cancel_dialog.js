@@ -1,26 +1,51 @@
-// Asks for confirmation and cancels a job.
+// Says what a cancellation keeps and loses, asks for confirmation, and cancels the job.
 import { sendRequest } from "./api.js";
+import { getDisplayedState } from "./components.js";
 import { getElement, updateChildren } from "./dom.js";
+import { formatCount } from "./format.js";
 
 const dialog = getElement("cancel-dialog");
-const confirmButton = getElement("confirm-cancel");
+const saveButton = getElement("confirm-cancel");
+const discardButton = getElement("cancel-without-saving");
 
-async function cancelJob(jobId) {
-  confirmButton.disabled = true;
+async function cancelJob(jobId, save) {
+  saveButton.disabled = discardButton.disabled = true;
   try {
-    await sendRequest("POST", `/v1/jobs/${jobId}/cancel`);
+    await sendRequest("POST", `/v1/jobs/${jobId}/cancel?wait_seconds=0`, {
+      body: { save },
+      timeoutSeconds: 5,
+    });
     dialog.close();
   } catch (error) {
     updateChildren(getElement("cancel-error"), `The cancellation is not confirmed: ${error.message}`);
   } finally {
-    confirmButton.disabled = false;
+    saveButton.disabled = discardButton.disabled = false;
   }
 }
 
-export function openCancelDialog(job) {
+function describeConsequences(job, canSave) {
+  const unsavedCount = job.step - (job.saved_step ?? 0);
+  const checkpoint =
+    job.saved_step === null ? "It has no checkpoint" : `Step ${formatCount(job.saved_step)} is saved`;
+  const loss = `${checkpoint}, so ${formatCount(unsavedCount)} computed steps would be lost`;
+  if (canSave)
+    return `The job can save its current step first, from which it can be resumed. ${loss} without saving, or if saving fails.`;
+  return `The job is ${getDisplayedState(job)}, so it cannot save now. ${loss}.`;
+}
+
+// Called with each new progress, so the figures in an open dialog stay current.
+export function renderCancelDialog(job) {
+  const canSave = getDisplayedState(job) === "running";
   updateChildren(getElement("cancel-question"), `Cancel ${job.name || job.job_id}, owned by ${job.owner}?`);
+  updateChildren(getElement("cancel-consequences"), describeConsequences(job, canSave));
+  updateChildren(saveButton, canSave ? "Save and cancel" : "Cancel job");
+  discardButton.hidden = !canSave;
+  saveButton.onclick = () => cancelJob(job.job_id, true);
+  discardButton.onclick = () => cancelJob(job.job_id, false);
+}
+
+export function openCancelDialog() {
   updateChildren(getElement("cancel-error"));
-  confirmButton.onclick = () => cancelJob(job.job_id);
   dialog.showModal();
 }
 

@@ -1,87 +1,137 @@
 // The overview: the queue, the workers and the ended jobs.
-import {
-  createFacts,
-  createNote,
-  createStateBadge,
-  createStepProgress,
-  createTable,
-  hasJobEnded,
-} from "./components.js";
+import { MAX_COMPARED_COUNT } from "./comparison_view.js";
+import { createFacts, createNote, createStateBadge, getDisplayedState, hasJobEnded } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatByteCount, formatCount, formatNumber, formatTime } from "./format.js";
+import { formatByteCount, formatCount } from "./format.js";
+import { JOB_COLUMNS, createJobLink, formatSetting, getJobName } from "./job_columns.js";
+import { Table, compareValues, createColumn } from "./table.js";
 
-const createJobLink = (jobId, text) => createElement("a", { href: `#/jobs/${jobId}` }, text);
-
-const JOB_COLUMNS = {
-  Job: (job) => createJobLink(job.job_id, job.name || job.job_id),
-  Owner: (job) => job.owner,
-  State: (job) => [createStateBadge(job.state), createNote(job.reason)],
-  Step: createStepProgress,
-  Saved: (job) => formatCount(job.saved_step),
-  Loss: (job) => formatNumber(job.loss),
-  Workers: (job) => formatCount(job.workers || job.requested_workers),
-  Submitted: (job) => formatTime(job.submission_time),
-};
+const JOBS_PER_PAGE = 200;
+const MAX_SETTING_COUNT = 3;
 
 const WORKER_COLUMNS = {
-  Worker: (worker) => worker.name,
-  Machine: (worker) => worker.machine,
-  State: (worker) => createStateBadge(worker.state),
-  Job: (worker) => (worker.job_id ? createJobLink(worker.job_id, worker.job_id) : ""),
-  Partition: (worker) => worker.partition,
-  Cores: (worker) => formatCount(worker.core_count),
-  Memory: (worker) => formatByteCount(worker.memory_bytes),
+  Worker: createColumn("name"),
+  Machine: createColumn("machine"),
+  State: {
+    getValue: (worker) => worker.state,
+    createCell: (worker) => [createStateBadge(worker.state), createNote(worker.exclusion_reason ?? "")],
+  },
+  Job: createColumn("job_id", (jobId) => jobId && createJobLink(jobId, jobId)),
+  Partition: createColumn("partition"),
+  Cores: createColumn("core_count", formatCount),
+  Memory: createColumn("memory_bytes", formatByteCount),
 };
 
-const collator = new Intl.Collator("en", { numeric: true });
+const unfinishedTable = new Table("unfinished-jobs");
+const endedTable = new Table("ended-jobs");
+const workerTable = new Table("workers");
+const selectedJobIds = new Set();
+let endedJobLimit = JOBS_PER_PAGE;
+let displayedData = {};
 
-const countInState = (items, ...states) => items.filter((item) => states.includes(item.state)).length;
+const countInState = (items, ...states) =>
+  items.filter((item) => states.includes(getDisplayedState(item))).length;
 
-// Workers that need attention come first.
-function compareWorkers(first, second) {
-  const isHealthy = (worker) => ["idle", "busy"].includes(worker.state);
-  return isHealthy(first) - isHealthy(second) || collator.compare(first.name, second.name);
+const sortByKey = (items, getKey) =>
+  items?.toSorted((first, second) => compareValues(getKey(first), getKey(second)));
+
+function createCheckbox(job) {
+  const attributes = { type: "checkbox", value: job.job_id, "aria-label": `Compare ${getJobName(job)}` };
+  return createElement("input", attributes);
 }
 
-function renderTable(elementId, columns, items) {
+// `names` are the settings in which the listed jobs differ.
+function createJobColumns(names = []) {
+  const { Job, State, Step, ...otherColumns } = JOB_COLUMNS;
+  const shownNames = names.filter((name) => name !== "steps").slice(0, MAX_SETTING_COUNT);
+  const Settings = {
+    getValue: (job) => shownNames.map((name) => job.settings[name]),
+    createCell: (job) => shownNames.map((name) => createNote(`${name} ${formatSetting(job.settings[name])}`)),
+  };
+  return {
+    Job: { ...Job, createCell: (job) => [createCheckbox(job), Job.createCell(job)] },
+    State,
+    Step,
+    ...(shownNames.length > 0 && { Settings }),
+    ...otherColumns,
+  };
+}
+
+function applyFilter(items) {
   const filter = getElement("filter").value.trim().toLowerCase();
-  const matchesFilter = (item) =>
-    [item.name, item.job_id, item.owner, item.machine, item.state].some((text) =>
+  return items?.filter((item) =>
+    [item.name, item.job_id, item.owner, item.machine, getDisplayedState(item)].some((text) =>
       text?.toLowerCase().includes(filter),
-    );
-  updateChildren(
-    getElement(elementId),
-    items ? createTable(columns, items.filter(matchesFilter)) : createNote("Loading…"),
+    ),
   );
 }
 
-function renderData(data) {
-  const jobs = data.jobs?.jobs;
-  const workers = data.workers?.workers;
+// A refresh or a new order reuses a row's elements for another job.
+function renderSelection() {
+  for (const checkbox of getElement("cluster-view").querySelectorAll("[type=checkbox]")) {
+    checkbox.checked = selectedJobIds.has(checkbox.value);
+    checkbox.disabled = !checkbox.checked && selectedJobIds.size === MAX_COMPARED_COUNT;
+  }
+  getElement("compare").hidden = selectedJobIds.size === 0;
+  getElement("compare").href = `#/compare/${[...selectedJobIds].join(",")}`;
+  updateChildren(getElement("compare"), `Compare the selected jobs (${selectedJobIds.size})`);
+}
+
+function renderFacts(jobs, workers) {
   const facts = {
     "Running jobs": jobs && countInState(jobs, "starting", "running"),
-    "Recovering or stalled": jobs && countInState(jobs, "recovering", "stalled"),
+    "Interrupted jobs": jobs && countInState(jobs, "waiting", "recovering", "stalled"),
     "Queued jobs": jobs && countInState(jobs, "queued"),
     Machines: workers && new Set(workers.map((worker) => worker.machine)).size,
     "Busy workers": workers && countInState(workers, "busy"),
     "Idle workers": workers && countInState(workers, "idle"),
-    "Lost workers": workers && countInState(workers, "lost"),
+    "Lost or excluded": workers && countInState(workers, "lost", "excluded"),
   };
   for (const label of Object.keys(facts)) facts[label] = formatCount(facts[label]);
   updateChildren(getElement("cluster-facts"), createFacts(facts));
-  const compareJobs = (first, second) => (first.state === "queued") - (second.state === "queued");
-  renderTable("unfinished-jobs", JOB_COLUMNS, jobs?.filter((job) => !hasJobEnded(job)).sort(compareJobs));
-  renderTable("workers", WORKER_COLUMNS, workers?.sort(compareWorkers));
-  renderTable("ended-jobs", JOB_COLUMNS, jobs?.filter(hasJobEnded).reverse());
+}
+
+function renderData(data) {
+  displayedData = data;
+  const { unfinished, latest } = data;
+  const workers = data.workers?.workers;
+  renderFacts(unfinished?.jobs, workers);
+  unfinishedTable.renderItems(
+    createJobColumns(unfinished?.differing_settings),
+    sortByKey(applyFilter(unfinished?.jobs), (job) => job.queue_position ?? 0),
+  );
+  // Workers that need attention come first.
+  workerTable.renderItems(
+    WORKER_COLUMNS,
+    sortByKey(applyFilter(workers), (worker) => [["idle", "busy"].includes(worker.state), worker.name]),
+  );
+  endedTable.renderItems(
+    createJobColumns(latest?.differing_settings),
+    applyFilter(latest?.jobs.filter(hasJobEnded).reverse()),
+  );
+  getElement("load-older").hidden = !latest?.next_before;
+  renderSelection();
 }
 
 export function createClusterView() {
   return {
     elementId: "cluster-view",
     resources: {
-      jobs: { path: "/v1/jobs", intervalSeconds: 2 },
+      unfinished: { path: "/v1/jobs?state=unfinished", intervalSeconds: 2 },
+      latest: {
+        get path() {
+          return `/v1/jobs?limit=${endedJobLimit + (displayedData.unfinished?.jobs.length ?? 0)}`;
+        },
+        intervalSeconds: 2,
+      },
       workers: { path: "/v1/workers", intervalSeconds: 2 },
     },
     renderData,
   };
 }
+
+getElement("cluster-view").addEventListener("click", ({ target }) => {
+  if (target.id === "load-older") endedJobLimit += JOBS_PER_PAGE;
+  if (target.type === "checkbox" && !selectedJobIds.delete(target.value)) selectedJobIds.add(target.value);
+  renderSelection();
+});

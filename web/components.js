@@ -2,9 +2,11 @@
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 
-const MAX_ROW_COUNT = 100;
-
 export const hasJobEnded = (job) => ["succeeded", "failed", "cancelled"].includes(job.state);
+
+// A running job computes nothing while one of its workers is unresponsive.
+export const getDisplayedState = (job) =>
+  job.state === "running" && job.unresponsive_worker_count > 0 ? "waiting" : job.state;
 
 export const createNote = (text) => createElement("p", { class: "secondary" }, text);
 
@@ -23,34 +25,4 @@ export function createFacts(facts) {
   return Object.entries(facts).map(([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)),
   );
-}
-
-// `columns` maps a heading to the function that returns an item's cell contents.
-export function createTable(columns, items) {
-  if (items.length === 0) return [createNote("None.")];
-  const headings = Object.keys(columns);
-  const createRow = (item) =>
-    createElement(
-      "tr",
-      {},
-      headings.map((key) => createElement("td", { "data-label": key }, columns[key](item))),
-    );
-  const headingRow = createElement(
-    "tr",
-    {},
-    headings.map((key) => createElement("th", { scope: "col" }, key)),
-  );
-  return [
-    createElement(
-      "table",
-      {},
-      createElement("thead", {}, headingRow),
-      createElement("tbody", {}, items.slice(0, MAX_ROW_COUNT).map(createRow)),
-    ),
-    items.length > MAX_ROW_COUNT
-      ? createNote(
-          `The first ${MAX_ROW_COUNT} of ${formatCount(items.length)}. Use the filter to find the others.`,
-        )
-      : null,
-  ];
 }

@@ -2,11 +2,11 @@
 import { getElement, updateChildren } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 
-const MAX_AGE_SECONDS = 15;
+const MAX_REPLY_SECONDS = 1.5;
 
-function formatWarning({ requestTime, hasReply }, ageSeconds, error) {
+function formatWarning({ requestTime, hasReply }, pendingSeconds, error) {
   if (error?.status === 404) return `Not found: ${error.message}`;
-  if (!error && ageSeconds <= MAX_AGE_SECONDS) return "";
+  if (!error && pendingSeconds <= MAX_REPLY_SECONDS) return "";
   const summary = hasReply ? `This data is out of date (from ${formatTime(requestTime)})` : "Data is missing";
   return `${summary}: ${error?.message ?? "waiting for a reply"}. Retrying.`;
 }
@@ -19,7 +19,7 @@ export function renderConnectionStatus(poller) {
   }
   const status = poller.getOldestStatus();
   const ageSeconds = Date.now() / 1000 - status.requestTime;
-  const warning = formatWarning(status, ageSeconds, poller.getError());
+  const warning = formatWarning(status, Date.now() / 1000 - poller.getOldestPendingTime(), poller.getError());
   const age = warning ? `Updated ${formatDuration(ageSeconds)} ago` : "Live";
   updateChildren(getElement("data-age"), status.hasReply ? age : "Loading");
   updateChildren(getElement("connection-warning"), warning);

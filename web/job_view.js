@@ -1,23 +1,20 @@
 // One job: its state, curves, partitions, exchange mode and events.
-import { openCancelDialog } from "./cancel_dialog.js";
-import { createFacts, createNote, createStateBadge, createStepProgress, hasJobEnded } from "./components.js";
+import { openCancelDialog, renderCancelDialog } from "./cancel_dialog.js";
+import {
+  createFacts,
+  createNote,
+  createStateBadge,
+  createStepProgress,
+  getDisplayedState,
+  hasJobEnded,
+} from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
 import { renderLineChart } from "./line_chart.js";
+import { formatEarlyStopping, getJobMetric } from "./metrics.js";
 import { renderPartitions, resetPartitionSelection } from "./partition_panel.js";
 
 const GUARD_PREFIX = "guard: ";
-const LOSS_CHART = { title: "Loss", keys: ["loss", "validation_loss"], formatValue: formatNumber };
-const ACCURACY_CHART = {
-  title: "Accuracy",
-  keys: ["train_accuracy", "validation_accuracy"],
-  formatValue: formatPercent,
-};
-const ERROR_CHART = {
-  title: "Mean absolute error",
-  keys: ["train_mae", "validation_mae"],
-  formatValue: formatNumber,
-};
 
 function formatDescription({ job_id, owner, dataset, dataset_info, config }) {
   const graph = `${formatCount(dataset_info.node_count)} nodes, ${formatCount(dataset_info.edge_count)} edges`;
@@ -29,24 +26,28 @@ function renderHeading(jobId, { progress, job, user }) {
   const name = progress?.name || jobId;
   document.title = `${name} · Halograph`;
   updateChildren(getElement("job-name"), name);
-  updateChildren(getElement("job-state"), progress ? createStateBadge(progress.state) : null);
+  updateChildren(getElement("job-state"), progress ? createStateBadge(getDisplayedState(progress)) : null);
   const archiveWarning = progress?.archive_error && `Not archived: ${progress.archive_error}`;
   updateChildren(getElement("job-reason"), progress?.reason || archiveWarning || "");
   updateChildren(getElement("job-description"), job ? formatDescription(job) : "");
   const canCancel =
     progress && user && !hasJobEnded(progress) && (user.is_administrator || user.name === progress.owner);
   getElement("cancel").hidden = !canCancel;
-  getElement("cancel").onclick = () => openCancelDialog(progress);
+  getElement("cancel").onclick = openCancelDialog;
+  if (progress) renderCancelDialog(progress);
 }
 
-function renderFacts(progress, summary, metricChart) {
+function renderFacts(progress, summary, metric) {
   const facts = {
     Step: createStepProgress(progress),
     "Saved step": formatCount(progress.saved_step),
     Loss: formatNumber(progress.loss),
-    [metricChart === ERROR_CHART ? "Validation MAE" : "Validation accuracy"]: metricChart.formatValue(
-      progress.metrics[metricChart.keys[1]],
-    ),
+    [`Validation ${metric.label}`]: metric.formatValue(progress.metrics[metric.key]),
+    [`Best ${metric.label}`]: metric.formatValue(progress.best_metric),
+    "Best step": formatCount(progress.best_step),
+    "Early stopping": formatEarlyStopping(progress),
+    Elapsed: formatDuration(progress.elapsed_seconds),
+    Remaining: formatDuration(progress.remaining_seconds),
     "Median step time": formatDuration(summary?.step_seconds_median || null),
     Exchange: progress.exchange_mode,
     Recoveries: formatCount(progress.recovery_count),
@@ -94,10 +95,18 @@ function renderEvents(progress, events) {
 function renderDetails({ progress, job, history, logs }) {
   getElement("job-details").hidden = !progress;
   if (!progress) return;
-  const metricChart = job?.dataset_info.task === "regression" ? ERROR_CHART : ACCURACY_CHART;
-  renderFacts(progress, job?.summary, metricChart);
-  renderLineChart(getElement("loss-chart"), LOSS_CHART, history?.history ?? [], progress.saved_step);
-  renderLineChart(getElement("metric-chart"), metricChart, history?.history ?? [], progress.saved_step);
+  const metric = getJobMetric(progress);
+  renderFacts(progress, job?.summary, metric);
+  const markers = { history: history?.history ?? [], savedStep: progress.saved_step };
+  const renderChart = (elementId, title, formatValue, trainingKey, validationKey) => {
+    const sources = [
+      { label: "training", history: markers.history, key: trainingKey },
+      { label: "validation", history: markers.history, key: validationKey },
+    ];
+    renderLineChart(getElement(elementId), title, formatValue, sources, markers);
+  };
+  renderChart("loss-chart", "loss", formatNumber, "loss", "validation_loss");
+  renderChart("metric-chart", metric.label, metric.formatValue, metric.trainingKey, metric.key);
   renderPartitions(progress);
   renderEvents(progress, logs?.events);
 }

@@ -1,4 +1,4 @@
-// Draws metrics of a job's history against the step.
+// Draws metrics of jobs' histories against the step.
 import { createNote } from "./components.js";
 import { createElement, createSvgElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
@@ -96,27 +96,27 @@ function createLegend(seriesList, formatValue, history) {
   return createElement("div", { class: "legend" }, entries);
 }
 
-function extractSeries(history, key, index) {
+function extractSeries({ label, history, key }, index) {
   const points = history.filter((point) => Number.isFinite(point[key]));
   return {
     className: `series-${index}`,
-    label: ["training", "validation"][index],
+    label,
     points: points.map((point) => ({ step: point.step, value: point[key] })),
   };
 }
 
-// `keys` names the training and the validation metric in the points of `history`. Neither is negative.
-export function renderLineChart(container, { title, keys, formatValue }, history, savedStep) {
-  const heading = createElement("h2", {}, `${title} by step`);
-  const seriesList = keys
-    .map((key, index) => extractSeries(history, key, index))
-    .filter(({ points }) => points.length);
+// Each of `sources` has a label, a history and the key of a metric, which is never negative. The chart of one
+// job also marks the fresh steps of its `history` and its `savedStep`.
+export function renderLineChart(container, title, formatValue, sources, { history = [], savedStep } = {}) {
+  const heading = createElement("h2", {}, `${title[0].toUpperCase()}${title.slice(1)} by step`);
+  const seriesList = sources.map(extractSeries).filter(({ points }) => points.length);
   if (seriesList.length === 0) {
     updateChildren(container, heading, createNote("No values yet."));
     return;
   }
   const width = container.firstElementChild?.clientWidth || container.clientWidth;
-  const lastStep = Math.max(history.at(-1).step, savedStep ?? 0, 1);
+  const lastPoints = [history.at(-1), ...seriesList.map(({ points }) => points.at(-1))];
+  const lastStep = Math.max(...lastPoints.map((point) => point?.step ?? 0), savedStep ?? 0, 1);
   const xScale = createScale(0, lastStep, MARGIN.left, width - MARGIN.right, 1);
   const yScale = createValueScale(seriesList.flatMap(({ points }) => points.map(({ value }) => value)));
   const chart = createSvgElement(

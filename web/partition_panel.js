@@ -1,12 +1,26 @@
 // The partitions of a job: which are stragglers, three heat maps, and the figures of the selected one.
-import { createNote, hasJobEnded } from "./components.js";
+import { createNote, createStateBadge, hasJobEnded } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatPercent } from "./format.js";
 import { computeColumnCount, createHeatMap } from "./heat_map.js";
+import { Table, compareValues, createColumn } from "./table.js";
 
-const MAX_REPORT_AGE_SECONDS = 10;
 const MAX_LISTED_COUNT = 5;
 
+const PARTITION_COLUMNS = {
+  Partition: createColumn("partition"),
+  Worker: createColumn("worker"),
+  Machine: createColumn("machine"),
+  Condition: { getValue: getCondition, createCell: (partition) => createStateBadge(getCondition(partition)) },
+  Step: createColumn("step", formatCount),
+  Busy: createColumn("busy_seconds", formatDuration),
+  Waiting: createColumn("wait_seconds", formatDuration),
+  "Late passes": createColumn("late_pass_share", formatPercent),
+  Staleness: createColumn("max_staleness"),
+  "Work share": createColumn("work_share", formatPercent),
+};
+
+const table = new Table("partition-table");
 let displayedProgress = null;
 // Null selects the slowest partition.
 let chosenIndex = null;
@@ -14,15 +28,20 @@ let chosenIndex = null;
 const hasTimings = (partition) => partition.busy_seconds > 0;
 const formatIdentity = ({ partition, worker, machine }) => `partition ${partition} (${worker} on ${machine})`;
 
-function isReportOverdue(partition) {
-  return !hasJobEnded(displayedProgress) && partition.report_age_seconds > MAX_REPORT_AGE_SECONDS;
+function getCondition(partition) {
+  if (partition.is_unresponsive) return "unresponsive";
+  if (partition.straggler) return "straggler";
+  return partition.late_pass_share > 0 ? "late" : "on time";
 }
 
-// Stragglers first, then by decreasing busy time.
 function sortBySlowness(partitions) {
-  return [...partitions].sort(
-    (first, second) => second.straggler - first.straggler || second.busy_seconds - first.busy_seconds,
-  );
+  const getKey = (entry) => [
+    entry.is_unresponsive,
+    entry.straggler,
+    entry.late_pass_share,
+    entry.busy_seconds,
+  ];
+  return partitions.toSorted((first, second) => compareValues(getKey(second), getKey(first)));
 }
 
 function computeMedianBusySeconds(partitions) {
@@ -34,7 +53,7 @@ function computeMedianBusySeconds(partitions) {
 function listHeatMaps({ partitions, staleness_bound }, medianSeconds) {
   const computeShares = (computeShare) =>
     partitions.map((partition) =>
-      hasTimings(partition) && !isReportOverdue(partition) ? computeShare(partition) : null,
+      hasTimings(partition) && !partition.is_unresponsive ? computeShare(partition) : null,
     );
   return [
     {
@@ -75,11 +94,19 @@ function renderNotices(partitions, stragglers, medianSeconds) {
       ? `slow network, round trip ${formatDuration(partition.round_trip_seconds)}`
       : `slow computation, ${(partition.busy_seconds / medianSeconds).toFixed(1)}× the median`;
   const formatAge = (partition) => `for ${formatDuration(partition.report_age_seconds)}`;
+  const unresponsive = partitions.filter((partition) => partition.is_unresponsive);
+  const lateCount = partitions.filter((partition) => partition.late_pass_share > 0).length;
+  // The straggler detector has no current timings unless the job is stepping.
+  const isClear = displayedProgress.state === "running" && unresponsive.length + stragglers.length === 0;
   updateChildren(
     getElement("stragglers"),
-    createNotice("Straggler (red ring)", stragglers, formatCause) ??
-      createNote(`No straggler detected. Partition count: ${formatCount(partitions.length)}.`),
-    createNotice("No report (amber)", partitions.filter(isReportOverdue), formatAge),
+    createNotice("Unresponsive (amber)", unresponsive, formatAge),
+    createNotice("Straggler (red ring)", stragglers, formatCause),
+    createNote([
+      isClear ? "No straggler detected. " : "",
+      `Partition count: ${formatCount(partitions.length)}.`,
+      lateCount > 0 ? ` Recently late for an update: ${formatCount(lateCount)}.` : "",
+    ]),
   );
 }
 
@@ -121,6 +148,12 @@ export function renderPartitions(progress) {
     ),
   );
   updateChildren(getElement("selected-partition"), formatPartition(partitions[selectedIndex]));
+  // Healthy partitions keep their order, so that their rows do not move at each refresh.
+  const isHealthy = (partition) => getCondition(partition) === "on time";
+  table.renderItems(PARTITION_COLUMNS, [
+    ...sortBySlowness(partitions.filter((partition) => !isHealthy(partition))),
+    ...partitions.filter(isHealthy),
+  ]);
 }
 
 function selectPartition(index) {

@@ -68,6 +68,15 @@ void RunState::set_mesh(PeerMesh* mesh) {
 void RunState::update_report(const std::function<void(proto::RunReport&, StepStatistics&)>& update_progress) {
   const std::lock_guard lock(mutex_);
   update_progress(report_, statistics_);
+  if (report_.has_summary()) {
+    history_.erase(history_.begin(), history_.upper_bound(controls_.saved_step));
+    add_history_points(history_, report_, controls_.saved_step);
+  }
+}
+
+HistorySample RunState::get_history() const {
+  const std::lock_guard lock(mutex_);
+  return history_;
 }
 
 proto::RunReport::Phase RunState::get_phase() const {

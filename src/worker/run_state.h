@@ -7,6 +7,7 @@
 #include "common/runtime.h"
 #include "control.pb.h"
 #include "net/peer_mesh.h"
+#include "training/history_sample.h"
 #include "worker/step_statistics.h"
 
 namespace halograph {
@@ -52,6 +53,8 @@ class RunState {
 
   // Includes the statistics and the mesh's view, but nothing about checkpoints.
   proto::RunReport get_report(Duration unreachable_timeout) const;
+  // The unsaved steps of partition 0; empty on the others.
+  HistorySample get_history() const;
 
  private:
   void throw_if_aborted_locked() const;
@@ -64,6 +67,7 @@ class RunState {
   PeerMesh* mesh_ = nullptr;
   proto::RunReport report_;
   StepStatistics statistics_;
+  HistorySample history_;
 };
 
 }  // namespace halograph

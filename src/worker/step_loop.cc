@@ -25,6 +25,13 @@ void update_summary(proto::StepSummary& summary, const proto::StepRecord& record
   }
 }
 
+void update_best_model(proto::StepSummary& summary, const proto::ModelState& state) {
+  summary.set_best_step(state.best_step());
+  *summary.mutable_best_metrics() = state.best_metrics();
+  summary.set_evaluations_since_best(state.evaluations_since_best());
+  summary.set_stopped_early(state.stopped_early());
+}
+
 const proto::StepRecord& get_last_record(const proto::ModelState& state) {
   check_invariant(!state.history().empty(), "a step appends to the history");
   return *state.history().rbegin();
@@ -208,6 +215,7 @@ void StepLoop::save_final_checkpoint() {
     report.set_phase(proto::RunReport::FINISHED);
     if (const auto& state = context_.trainer.get_model_state(); partition == 0 && !state.history().empty()) {
       update_summary(*report.mutable_summary(), get_last_record(state));
+      update_best_model(*report.mutable_summary(), state);
     }
     statistics.add_phase_time("snapshot", results_start_time - start_time);
     statistics.add_phase_time("results", context_.runtime.get_time() - results_start_time);
@@ -222,6 +230,7 @@ void StepLoop::report_step(const StepMeasurement& measurement) {
     if (report.partition() == 0) {
       report.mutable_summary()->set_depends_on_timing(context_.trainer.get_model_state().depends_on_timing());
       update_summary(*report.mutable_summary(), get_last_record(context_.trainer.get_model_state()));
+      update_best_model(*report.mutable_summary(), context_.trainer.get_model_state());
     }
     statistics.add_step(measurement);
   });

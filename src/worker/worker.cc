@@ -217,6 +217,11 @@ class Worker::Implementation {
     }
     report.set_begun_checkpoint_step(status.begun_step);
     report.set_checkpoint_cost_seconds(status.cost_seconds.value_or(0));
+    if (link_.has_leader() &&
+        std::exchange(history_term_, directive_.leader_term()) != directive_.leader_term()) {
+      const HistorySample history = run_->get_history();
+      report.mutable_history()->insert(history.begin(), history.end());
+    }
     report.set_checkpoint_error(status.error);
     report.set_failed_replica_target(status.failed_replica_target);
     report.set_archive_error(status.archive_error);
@@ -280,6 +285,7 @@ class Worker::Implementation {
   proto::Directive directive_;  // the latest full one
   std::shared_ptr<RunState> run_;
   Instant last_heartbeat_time_{};
+  uint64_t history_term_ = 0;  // of the latest leader that was sent the history
   Instant archive_exit_time_ = kNoDeadline;
   std::optional<google::protobuf::RepeatedPtrField<std::string>> requested_manifest_job_ids_;
 };

@@ -402,12 +402,14 @@ TEST(JobAdmissionTest, UrlMustBeBelowARootSegmentBySegment) {
 }
 
 TEST(JobHistoryTest, StaysBoundedAndCoversTheWholeJob) {
-  std::map<Step, HistoryPoint> history;
+  HistorySample history;
   for (Step step = 1; step <= 100'000; ++step) {
-    history[step].metrics =
-        step % 25 == 0 ? std::map<std::string, double>{{"validation_loss", 1}} : history[step].metrics;
-    thin_history(history, kMaxHistoryPointCount);
-    ASSERT_LE(history.size(), kMaxHistoryPointCount);
+    proto::HistoryPoint& point = history[step];
+    if (step % 25 == 0) {
+      (*point.mutable_metrics())["validation_loss"] = 1;
+    }
+    thin_history(history);
+    ASSERT_LE(history.size(), 1000);
   }
   EXPECT_EQ(history.begin()->first, 1);
   EXPECT_EQ(history.rbegin()->first, 100'000);

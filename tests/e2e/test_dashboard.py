@@ -53,6 +53,10 @@ def get_displayed_step(browser):
     return wait_until(lambda: browser.map_elements("#job-facts progress", "element.value"), "the step")[0]
 
 
+def get_column(browser, table, heading):
+    return browser.get_texts(f"{table} td[data-label='{heading}']")
+
+
 def get_cell_classes(browser, map_number):
     return browser.map_elements(f"figure:nth-child({map_number}) [data-partition]", "element.classList[0]")
 
@@ -173,6 +177,77 @@ def test_page_survives_the_loss_of_the_leader_that_served_it(browser, start_clus
     browser.wait_for_text("#job-state", "cancelled")
 
 
+def test_a_new_tab_gets_the_token_of_an_open_one(shared_browser, shared_cluster, tmp_path):
+    with run_browser(tmp_path) as browser:
+        sign_in(browser, get_url(shared_cluster), shared_cluster.token)
+        browser.wait_for_text("#user-name", "admin")
+        browser.open_tab()
+        browser.open_url(get_url(shared_cluster))
+        browser.wait_for_text("#user-name", "admin")
+
+
+def test_pauses_are_shown_and_a_cancellation_loses_no_step(browser, start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 600)
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.advance_steps(10)
+    sign_in(browser, get_url(cluster), cluster.token, job.job_id)
+    wait_until(lambda: get_fact(browser, "Remaining") not in (None, "\N{EN DASH}"), "the remaining time")
+
+    cluster.pause_process("worker-1")
+    browser.wait_for_text("#job-state", "waiting")
+    browser.wait_for_text("#job-reason", "unresponsive worker worker-1")
+    assert "No straggler" not in browser.get_texts("#stragglers")[0]
+    assert "state waiting" in " ".join(cluster.run_command("status", job.job_id).stdout.split())
+    browser.click_element("#cancel")
+    browser.wait_for_text("#cancel-consequences", "cannot save now. It has no checkpoint")
+    cluster.resume_process("worker-1")
+
+    cluster.pause_process("coordinator-0")
+    browser.wait_for_text("#data-age", "Updated")
+    cluster.resume_process("coordinator-0")
+    browser.wait_for_text("#data-age", "Live")
+    step = job.advance_steps(10)["step"]
+    browser.wait_for_text("#confirm-cancel", "Save and cancel")
+    browser.click_element("#confirm-cancel")
+    progress = job.wait_for_fields(state="cancelled")
+    assert progress["saved_step"] == progress["step"] >= step
+
+
+def test_a_sweep_is_sorted_and_compared(browser, start_cluster, small_dataset):
+    cluster = start_cluster()
+    rates = ["0.0001", "0.02", "0.001"]
+    flags = ("--steps", 30, "--evaluation-interval", 5, "--metric", "f1", "--threads", 1)
+    job_ids = [cluster.submit_job(small_dataset, 2, "--learning-rate", rate, *flags) for rate in rates]
+    cluster.run_command("wait", job_ids[-1])
+    sign_in(browser, get_url(cluster), cluster.token)
+    browser.click_element("#ended-jobs [data-sort='Best validation']")
+    expected = [f"learning_rate {rate}" for rate in sorted(rates, reverse=True)]
+    assert get_column(browser, "#ended-jobs", "Settings") == expected
+
+    for job_id in job_ids:
+        browser.click_element(f"input[value='{job_id}']")
+    browser.click_element("#compare")
+    wait_until(lambda: len(browser.get_texts("#compared-metrics .curve")) == 3, "a curve for each job")
+    assert get_column(browser, "#compared-jobs", "learning_rate") == rates
+    browser.click_element("#compared-jobs a")
+    browser.wait_for_text("#metric-chart h2", "F1")
+    progress = cluster.get_progress(job_ids[0])
+    assert float(get_fact(browser, "Best F1")) == pytest.approx(progress["best_metric"], rel=1e-3)
+    assert get_fact(browser, "Best step") == str(progress["best_step"])
+
+
+def test_queued_jobs_are_listed_in_their_starting_order(browser, start_cluster, small_dataset):
+    cluster = start_cluster()
+    EndlessJob(cluster, small_dataset, 2, "--name", "running").wait_for_fields(state="running")
+    cluster.submit_job(small_dataset, 2, "--name", "second")
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    body = {"dataset": str(small_dataset), "workers": 2, "name": "first"}
+    cluster.send_request("POST", "/v1/jobs", body=body, token=token)
+    sign_in(browser, get_url(cluster), token)
+    browser.wait_for_text("#unfinished-jobs a")
+    assert get_column(browser, "#unfinished-jobs", "Job") == ["running", "first", "second"]
+
+
 def test_one_straggler_among_1000_partitions_is_marked(browser, mock_coordinator):
     sign_in(browser, mock_coordinator.url, "token", JOB_ID)
     browser.wait_for_text("#stragglers", "No straggler")
@@ -194,17 +269,24 @@ def test_one_straggler_among_1000_partitions_is_marked(browser, mock_coordinator
     browser.click_element("[data-partition='100']")
     browser.press_keys(ARROW_RIGHT + ARROW_DOWN)
     browser.wait_for_text("#selected-partition", "Selected: partition 141 ")
-    partitions[5]["report_age_seconds"] = 60
+    partitions[5].update(report_age_seconds=60, is_unresponsive=True)
+    partitions[900]["late_pass_share"] = 0.25
     browser.wait_for_text("#stragglers", "partition 5 (worker-5 on machine-0), for 60 s")
     assert get_cell_classes(browser, 1)[5] == "unreported"
     assert browser.evaluate_expression("document.activeElement.id") == "heat-maps"
+    browser.wait_for_text("#partition-table", "25.0%")
+    assert get_column(browser, "#partition-table", "Partition")[:4] == ["5", "617", "900", "0"]
+    assert get_column(browser, "#partition-table", "Condition")[:3] == ["unresponsive", "straggler", "late"]
+    for _ in range(2):
+        browser.click_element("#partition-table [data-sort='Worker']")
+    assert get_column(browser, "#partition-table", "Partition")[:2] == ["999", "998"]
 
 
 def test_regression_job_shows_its_error_and_guard_decisions(browser, mock_coordinator):
     job_path = f"/v1/jobs/{JOB_ID}"
     decision = "switches to fresh: the cache error is high"
     mock_coordinator.progress.update(exchange_mode="fresh", metrics={"validation_mae": 2.5})
-    mock_coordinator.replies[job_path]["dataset_info"]["task"] = "regression"
+    mock_coordinator.progress["selection_metric"] = "validation_mae"
     mock_coordinator.replies[f"{job_path}/logs"]["events"] = [{"time": 1e9, "message": f"guard: {decision}"}]
     mock_coordinator.replies[f"{job_path}/history"]["history"] = [
         {"step": 200, "loss": None, "validation_mae": 2.5, "exchange_mode": "fresh"}

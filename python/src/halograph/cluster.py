@@ -131,9 +131,9 @@ class Job:
         """Returns once a checkpoint of the current step or a later one is on two machines."""
         self._cluster._run_command("checkpoint", self.job_id, {})
 
-    def cancel_job(self) -> None:
-        """Stops the job. Steps after its saved checkpoint are lost."""
-        self._cluster._run_command("cancel", self.job_id, {})
+    def cancel_job(self, *, save: bool = True) -> None:
+        """Saves a checkpoint and stops the job. Without `save`, the steps after the saved one are lost."""
+        self._cluster._run_command("cancel", self.job_id, {"no_save": not save})
 
     def resume_job(self, **options: object) -> None:
         """Continues a cancelled or failed job, or extends a finished one to `steps` in all.

@@ -23,6 +23,9 @@ class Progress:
     saved_step: int | None
     loss: float | None
     validation_accuracy: float | None
+    selection_metric: str | None
+    best_metric: float | None
+    best_step: int | None
     details: Mapping[str, Any] = dataclasses.field(compare=False, repr=False)
 
     @classmethod

@@ -13,11 +13,15 @@ namespace {
 constexpr double kPollSeconds = 0.2;
 
 std::string describe_validation(const nlohmann::json& progress) {
-  if (progress.at("validation_accuracy").is_number()) {
-    return fmt::format(" val_acc {:.1f}%", 100 * progress.at("validation_accuracy").get<double>());
+  const nlohmann::json& metrics = progress.at("metrics");
+  const nlohmann::json& selection_metric = progress.at("selection_metric");
+  const std::string key = selection_metric.is_null() ? "validation_accuracy" : selection_metric;
+  if (!metrics.value(key, nlohmann::json()).is_number()) {
+    return "";
   }
-  const nlohmann::json rmse = progress.value("/metrics/validation_rmse"_json_pointer, nlohmann::json());
-  return rmse.is_number() ? fmt::format(" val_rmse {:.4g}", rmse.get<double>()) : "";
+  const double value = metrics.at(key);
+  return key == "validation_accuracy" ? fmt::format(" val_acc {:.1f}%", 100 * value)
+                                      : fmt::format(" val{} {:.4g}", key.substr(key.find('_')), value);
 }
 
 void throw_unless_succeeded(const std::string& job_id, const nlohmann::json& progress) {
@@ -35,6 +39,11 @@ void throw_unless_succeeded(const std::string& job_id, const nlohmann::json& pro
 bool has_job_ended(const nlohmann::json& progress) {
   const nlohmann::json& state = progress.at("state");
   return state == "succeeded" || state == "failed" || state == "cancelled";
+}
+
+std::string get_displayed_state(const nlohmann::json& progress) {
+  const std::string state = progress.at("state");
+  return state == "running" && progress.at("unresponsive_worker_count") > 0 ? "waiting" : state;
 }
 
 std::string describe_progress(const nlohmann::json& progress) {
@@ -63,7 +72,7 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
   bool had_archive_error = false;
   while (true) {
     const nlohmann::json progress = client.get_json(path);
-    const std::string state = progress.at("state");
+    const std::string state = get_displayed_state(progress);
     const std::string reason = has_job_ended(progress) ? "" : progress.value("reason", "");
     if (options.shows_progress) {
       progress_bar.show_progress(state, progress.at("step"), progress.at("total_steps"),

@@ -20,6 +20,9 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
 // Whether the state in a reply of the progress endpoint is succeeded, failed or cancelled.
 bool has_job_ended(const nlohmann::json& progress);
 
+// The state of such a reply, or "waiting" while an unresponsive worker blocks a running job.
+std::string get_displayed_state(const nlohmann::json& progress);
+
 // The step, loss, validation metric, staleness and saved step of such a reply, in one line.
 std::string describe_progress(const nlohmann::json& progress);
 

@@ -1,38 +1,31 @@
-// submit, status, wait, logs, list, checkpoint, cancel, resume, delete and export.
+// submit, wait, logs, checkpoint, cancel, resume, delete and export.
 #include <fmt/chrono.h>
-
-#include <algorithm>
 
 #include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/client_command.h"
+#include "cli/export/best_model.h"
 #include "cli/export/job_report.h"
 #include "cli/interruption.h"
-#include "cli/json_files.h"
+#include "cli/notice.h"
 #include "cli/table.h"
 
 namespace halograph {
 namespace {
 
-constexpr size_t kMaxListedPartitionCount = 32;
 // Long enough for every coordinator's machine to reboot.
 constexpr double kWaitRetrySeconds = 900;
 
 struct JobCommandFlags {
   std::string job_id;
-  bool prints_json = false;
+  bool skips_save = false;
   bool follows = false;
   bool is_quiet = false;
   std::optional<double> timeout_seconds;
   std::optional<int64_t> step_count;
   std::optional<double> learning_rate;
   int worker_count = 0;
-
-  int64_t list_limit = INT64_MAX;
-  int64_t list_before = INT64_MAX;
-  std::string list_owner;
-  std::string list_state;
 
   std::string dataset;
   SubmissionFlags submission;
@@ -43,41 +36,6 @@ void submit_from_flags(ApiClient& client, const JobCommandFlags& flags) {
   Submission submission = flags.submission.read_submission();
   flags.submission.attach_dataset(submission, resolve_location(flags.dataset));
   fmt::print("{}\n", submit_job(client, submission));
-}
-
-void print_partitions(nlohmann::json partitions) {
-  if (partitions.size() > kMaxListedPartitionCount) {
-    fmt::print("The {} busiest of {} partitions; --json lists all:\n", kMaxListedPartitionCount,
-               partitions.size());
-    std::sort(partitions.begin(), partitions.end(), [](const auto& left, const auto& right) {
-      return right.at("busy_seconds") < left.at("busy_seconds");
-    });
-    partitions.erase(partitions.begin() + kMaxListedPartitionCount, partitions.end());
-  }
-  print_table(partitions, {"partition", "worker", "machine", "step", "max_staleness", "busy_seconds",
-                           "wait_seconds", "straggler", "report_age_seconds"});
-}
-
-void print_status(ApiClient& client, const JobCommandFlags& flags) {
-  const nlohmann::json progress = client.get_json(get_job_path(flags.job_id, "/progress"));
-  if (flags.prints_json) {
-    fmt::print("{}", format_json(progress));
-    return;
-  }
-  for (const char* key : {"job_id", "state", "reason", "generation", "exchange_mode", "staleness_bound"}) {
-    fmt::print("{:<17}{}\n", key, format_cell(progress.at(key)));
-  }
-  fmt::print("{:<17}{}\n", "progress", describe_progress(progress));
-  if (const std::string archive_error = progress.value("archive_error", ""); !archive_error.empty()) {
-    fmt::print("{:<17}{}\n", "archive_error", format_cell(archive_error));
-  }
-  if (client.get_cluster_config().is_simulated) {
-    fmt::print("{:<17}simulated on one host\n", "machines");
-  }
-  if (!progress.at("partitions").empty()) {
-    fmt::print("\n");
-    print_partitions(progress.at("partitions"));
-  }
 }
 
 void wait_from_flags(ApiClient& client, const JobCommandFlags& flags) {
@@ -101,22 +59,6 @@ void print_events(ApiClient& client, const JobCommandFlags& flags) {
   }
 }
 
-void list_jobs(ApiClient& client, const JobCommandFlags& flags) {
-  const nlohmann::json reply = client.get_json(
-      fmt::format("/v1/jobs?limit={}&before={}&owner={}&state={}", flags.list_limit, flags.list_before,
-                  encode_url_component(flags.list_owner), encode_url_component(flags.list_state)));
-  if (flags.prints_json) {
-    fmt::print("{}", format_json(reply));
-    return;
-  }
-  print_table(reply.at("jobs"),
-              {"job_id", "owner", "state", "workers", "step", "total_steps", "saved_step", "name"});
-  if (!reply.at("next_before").is_null()) {
-    fmt::print(stderr, "{} of {} jobs; add --before {} for the earlier ones\n", reply.at("jobs").size(),
-               reply.at("job_count").dump(), reply.at("next_before").dump());
-  }
-}
-
 void request_checkpoint(ApiClient& client, const JobCommandFlags& flags) {
   const nlohmann::json step = client.get_json(get_job_path(flags.job_id, "/progress")).at("step");
   while (true) {
@@ -131,7 +73,23 @@ void request_checkpoint(ApiClient& client, const JobCommandFlags& flags) {
 }
 
 void cancel_job(ApiClient& client, const JobCommandFlags& flags) {
-  client.send_json("POST", get_job_path(flags.job_id, "/cancel"));
+  const auto send_cancellation = [&] {
+    return client.send_json("POST", get_job_path(flags.job_id, "/cancel?wait_seconds=2"),
+                            {{"save", !flags.skips_save}});
+  };
+  nlohmann::json progress = send_cancellation();
+  if (!has_job_ended(progress)) {
+    print_notice("Saving a checkpoint first; `halograph cancel {} --no-save` stops the job at once.",
+                 flags.job_id);
+  }
+  while (!has_job_ended(progress)) {
+    progress = send_cancellation();
+  }
+  const nlohmann::json& saved_step = progress.at("saved_step");
+  fmt::print(
+      "Job {}: {}. {}\n", flags.job_id,
+      format_cell(progress.at(progress.at("reason") == "" ? "state" : "reason")),
+      saved_step.is_null() ? "It has no checkpoint." : fmt::format("Step {} is saved.", saved_step.dump()));
 }
 
 void resume_job(ApiClient& client, const JobCommandFlags& flags) {
@@ -159,6 +117,9 @@ void export_from_flags(ApiClient& client, const JobCommandFlags& flags) {
   fmt::print("Exported step {} of {}job {} to {}: {}\n", summary.at(is_best ? "best_step" : "steps").dump(),
              summary.at("is_finished") ? "" : "the unfinished ", flags.job_id,
              flags.export_options.output_directory.native(), describe_metrics(summary));
+  if (const std::string better_step = describe_better_step(summary); !better_step.empty()) {
+    fmt::print("{}\nAdd --model best to export that model\n", better_step);
+  }
 }
 
 void add_export_flags(CLI::App& command, ExportOptions& options) {
@@ -190,9 +151,6 @@ void add_job_commands(CLI::App& app) {
       ->required();
   flags->submission.add_to_command(*submit);
 
-  add_command("status", "Show the progress of a job and of each partition", print_status)
-      ->add_flag("--json", flags->prints_json, "Print the reply of the progress endpoint");
-
   CLI::App* wait = add_command("wait", "Wait for a job to end; exit with 0 only if it succeeded",
                                wait_from_flags, {.retry_timeout_seconds = kWaitRetrySeconds});
   wait->add_option("--timeout", flags->timeout_seconds, "Give up after this many seconds; the job continues")
@@ -205,15 +163,9 @@ void add_job_commands(CLI::App& app) {
       flags->export_options);
   add_command("logs", "Show a job's events: starts, checkpoints, recoveries and errors", print_events)
       ->add_flag("--follow", flags->follows, "Keep printing until the job ends");
-  CLI::App* list = add_client_command(app, "list", "List the jobs of a cluster", flags, list_jobs);
-  list->add_flag("--json", flags->prints_json, "Print JSON");
-  list->add_option("--limit", flags->list_limit, "Only the latest jobs, this many")
-      ->check(make_range_validator(1, 1e9));
-  list->add_option("--before", flags->list_before, "Continue with the jobs before an earlier page");
-  list->add_option("--owner", flags->list_owner, "Only this user's jobs");
-  list->add_option("--state", flags->list_state, "Only jobs in this state, or the unfinished ones");
   add_command("checkpoint", "Save a checkpoint of a running job now", request_checkpoint);
-  add_command("cancel", "Stop a job and keep its saved checkpoint", cancel_job);
+  add_command("cancel", "Save a checkpoint of a job and stop it", cancel_job)
+      ->add_flag("--no-save", flags->skips_save, "Stop at once, and lose the steps after the saved one");
 
   CLI::App* resume =
       add_command("resume", "Continue a cancelled or failed job, or extend a finished one", resume_job);

@@ -8,6 +8,7 @@
 #include "cli/cluster/temporary_cluster.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
+#include "cli/export/best_model.h"
 #include "cli/export/job_report.h"
 #include "cli/export/staged_results.h"
 #include "cli/interruption.h"
@@ -23,6 +24,7 @@ struct TrainFlags {
   GraphInput input;
   SubmissionFlags submission;
   ExportOptions export_options;
+  bool exports_best = false;
 };
 
 // What must be equal for a second run to continue the first, by the name that a refusal shows. It omits
@@ -82,12 +84,15 @@ class TrainingRun {
       print_notice("This run has already finished; pass --overwrite to repeat it.");
     } else {
       std::filesystem::remove(get_finished_path());
-      if (!continues) {
+      if (!continues || is_finished) {
         remove_cluster();
         write_json_file(get_settings_path(), settings);
       }
       run_job(submission);
       write_file_atomically(get_finished_path(), "");
+    }
+    if (flags_.exports_best) {
+      export_best_results(submission);
     }
     remove_working_files();
     print_result();
@@ -199,10 +204,33 @@ class TrainingRun {
     export_job(cluster.get_client(), job_id, options);
   }
 
+  void export_best_results(const Submission& submission) const {
+    if (!flags_.export_options.overwrites) {
+      check_no_other_results(run_directory_ / kBestDirectoryName,
+                             read_json_file(run_directory_ / kSummaryFileName).at("job_id"));
+    }
+    remove_cluster();
+    TemporaryCluster cluster(get_cluster_directory(), submission.worker_count, submission.dataset_location);
+    export_best_model(cluster.get_client(), run_directory_, submission.dataset_location);
+  }
+
   void print_result() const {
     const nlohmann::json summary = read_json_file(run_directory_ / kSummaryFileName);
     fmt::print("Trained {} steps in {:.1f} s: {}\nThe results are in {}\n", summary.at("steps").dump(),
                summary.at("job_seconds").get<double>(), describe_metrics(summary), run_directory_.native());
+    const std::string better_step = describe_better_step(summary);
+    if (!better_step.empty()) {
+      fmt::print("{}\n", better_step);
+    }
+    const std::string best_directory = run_directory_ / kBestDirectoryName;
+    if (flags_.exports_best) {
+      fmt::print("The results of the best model are in {}\n", best_directory);
+    } else if (!better_step.empty()) {
+      fmt::print(
+          "Repeat this command with --export-best{} to write that model's results to {}; it does not train "
+          "again\n",
+          flags_.export_options.overwrites ? " and without --overwrite" : "", best_directory);
+    }
   }
 
   const TrainFlags& flags_;
@@ -230,6 +258,8 @@ void add_train_command(CLI::App& app) {
       app.add_subcommand("train", "Train on this host; run it again after an interruption to resume")
           ->callback([flags] { run_train_command(*flags); });
   add_output_flags(*command, flags->export_options);
+  command->add_flag("--export-best", flags->exports_best,
+                    "Also write RUN_DIR/best, the results of the weights with the best validation metric");
   flags->submission.add_to_command(*command);
   flags->input.add_to_command(*command);
 }

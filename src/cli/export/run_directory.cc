@@ -3,6 +3,7 @@
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/piece_writer.h"
 #include "cli/client/piece_transfer.h"
+#include "cli/export/best_model.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
 #include "cli/export/model_input.h"
@@ -84,21 +85,11 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
   return metrics;
 }
 
-// The top-level metrics and the digest always describe model.safetensors.
-void describe_best_model(const SavedJob& job, std::span<const float> weights, nlohmann::json& summary) {
-  summary["final_metrics"] = get_saved_metrics(job.state);
-  for (const auto& item : summary["final_metrics"].items()) {
-    summary[item.key()] = nullptr;
-  }
-  summary.update(nlohmann::json(summary.at("best_metrics")));
-  summary["exported_model"] = "best";
-  summary["weights_digest"] = encode_hex(compute_weights_digest(weights));
-}
-
-// An earlier export's per-node files stay if they belong to the same weights, and its checkpoint if it
-// belongs to the same job.
-std::vector<std::string_view> list_outdated_names(const nlohmann::json& previous,
+// An earlier export's per-node files stay if they belong to the same weights, and its checkpoint and best
+// model if they belong to the same job.
+std::vector<std::string_view> list_outdated_names(const std::filesystem::path& directory,
                                                   const nlohmann::json& summary) {
+  const nlohmann::json previous = read_existing_summary(directory);
   const auto has_changed = [&](const char* key) {
     return previous.value(key, nlohmann::json()) != summary.at(key);
   };
@@ -108,6 +99,9 @@ std::vector<std::string_view> list_outdated_names(const nlohmann::json& previous
   }
   if (has_changed("job_id") && previous.contains("job_id")) {
     names.push_back(kExportedCheckpointName);
+    if (read_existing_summary(directory / kBestDirectoryName)["job_id"] == previous.at("job_id")) {
+      names.emplace_back(kBestDirectoryName);
+    }
   }
   return names;
 }
@@ -131,12 +125,12 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
 
   nlohmann::json summary = make_summary(job);
   if (options.selection.model == "best" && !has_best_model_as_result(job.spec.config, job.state)) {
-    describe_best_model(job, weights, summary);
+    describe_best_model(weights, summary);
   }
   summary.update(write_node_files(client, job, weights, options, directory));
   write_json_file(directory / kSummaryFileName, summary);
 
-  staging.publish_files(list_outdated_names(read_existing_summary(options.output_directory), summary));
+  staging.publish_files(list_outdated_names(options.output_directory, summary));
   print_model_warnings(summary);
   return summary;
 }

@@ -133,8 +133,8 @@ std::vector<PieceSources> locate_unread_history(const ClusterState& state, const
 }
 
 // Returns nothing if a piece cannot be read now.
-std::map<Step, HistoryPoint> download_history(const ApiCall& call, const std::vector<PieceSources>& pieces) {
-  std::map<Step, HistoryPoint> history;
+HistorySample download_history(const ApiCall& call, const std::vector<PieceSources>& pieces) {
+  HistorySample history;
   for (const PieceSources& sources : pieces) {
     const uint64_t byte_count = sources.piece.byte_count();
     proto::ModelState model;
@@ -148,12 +148,13 @@ std::map<Step, HistoryPoint> download_history(const ApiCall& call, const std::ve
       return {};
     }
     for (const proto::StepRecord& record : model.history()) {
-      history[record.step()] = {record.loss(),
-                                record.max_staleness(),
-                                record.is_fresh(),
-                                {record.metrics().begin(), record.metrics().end()}};
+      proto::HistoryPoint& point = history[record.step()];
+      point.set_loss(record.loss());
+      point.set_max_staleness(record.max_staleness());
+      point.set_is_fresh(record.is_fresh());
+      *point.mutable_metrics() = record.metrics();
     }
-    thin_history(history, kMaxHistoryPointCount);
+    thin_history(history);
   }
   return history;
 }
@@ -172,15 +173,15 @@ json format_piece(const std::string& job_id, const proto::Piece& piece) {
           {"replicas", std::move(replicas)}};
 }
 
-json format_history(const std::map<Step, HistoryPoint>& history, Step from_step) {
+json format_history(const HistorySample& history, Step from_step) {
   json points = json::array();
   for (auto entry = history.lower_bound(from_step); entry != history.end(); ++entry) {
     const auto& [step, point] = *entry;
-    json object = point.metrics;
+    json object = format_number_map(point.metrics());
     object.update({{"step", step},
-                   {"loss", point.loss},
-                   {"max_staleness", point.max_staleness},
-                   {"exchange_mode", point.is_fresh ? "fresh" : "stale"}});
+                   {"loss", point.loss()},
+                   {"max_staleness", point.max_staleness()},
+                   {"exchange_mode", point.is_fresh() ? "fresh" : "stale"}});
     points.push_back(std::move(object));
   }
   return points;
@@ -234,10 +235,11 @@ ApiResponse handle_get_history(ApiCall& call) {
   Step known_step = 0;
   call.access_state([&](ClusterState& state) {
     const Job& job = call.get_job(state);
+    require_confirmed_progress(state, job);
     sources = locate_unread_history(state, job);
     known_step = job.history_step;
   });
-  std::map<Step, HistoryPoint> saved_history = download_history(call, sources);
+  HistorySample saved_history = download_history(call, sources);
   json points;
   call.access_state([&](ClusterState& state) {
     Job& job = call.get_job(state);
@@ -246,7 +248,7 @@ ApiResponse handle_get_history(ApiCall& call) {
       job.history.erase(job.history.lower_bound(saved_history.begin()->first),
                         job.history.upper_bound(job.history_step));
       job.history.merge(saved_history);
-      thin_history(job.history, kMaxHistoryPointCount);
+      thin_history(job.history);
     }
     points = format_history(job.history, from_step);
   });

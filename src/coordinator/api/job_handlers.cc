@@ -3,6 +3,7 @@
 
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/state_persistence.h"
 
@@ -12,6 +13,22 @@ namespace {
 using nlohmann::json;
 
 constexpr double kMaxWaitSeconds = 20;
+
+// Replies when the job ends, or after `wait_seconds`.
+ApiResponse wait_for_progress(ApiCall& call, double wait_seconds) {
+  json progress;
+  call.access_state(
+      [&](ClusterState& state) {
+        Job& job = call.get_job(state);
+        progress = report_job_progress(state, job);
+        progress["partitions"] = format_partitions(state, job);
+      },
+      [&](const ClusterState& state) {
+        return !state.unfinished_job_ids.contains(call.get_path_parameter(0));
+      },
+      call.get_environment().runtime.get_time() + convert_to_duration(wait_seconds));
+  return make_json_response(progress);
+}
 
 }  // namespace
 
@@ -30,18 +47,7 @@ ApiResponse handle_get_job(ApiCall& call) {
 
 ApiResponse handle_get_progress(ApiCall& call) {
   const double wait_seconds = call.get_query_number("wait_seconds", 0.0, kMaxWaitSeconds).value_or(0);
-  json progress;
-  call.access_state(
-      [&](ClusterState& state) {
-        Job& job = call.get_job(state);
-        progress = report_job_progress(state, job);
-        progress["partitions"] = format_partitions(state, job);
-      },
-      [&](const ClusterState& state) {
-        return !state.unfinished_job_ids.contains(call.get_path_parameter(0));
-      },
-      call.get_environment().runtime.get_time() + convert_to_duration(wait_seconds));
-  return make_json_response(progress);
+  return wait_for_progress(call, wait_seconds);
 }
 
 ApiResponse handle_get_logs(ApiCall& call) {
@@ -58,16 +64,22 @@ ApiResponse handle_get_logs(ApiCall& call) {
 }
 
 ApiResponse handle_cancel_job(ApiCall& call) {
+  const json saves_first = call.parse_json_body({"save"}).value("save", json(true));
+  if (!saves_first.is_boolean()) {
+    throw_error(ErrorCode::kInvalidArgument, "save is {}, expected true or false", saves_first.dump());
+  }
+  const double wait_seconds =
+      call.get_query_number("wait_seconds", 0.0, kMaxWaitSeconds).value_or(kMaxWaitSeconds);
   call.access_state([&](ClusterState& state) {
     Job& job = call.get_owned_job(state);
     if (is_job_unfinished(job)) {
-      finish_job(state, job, proto::JobRecord::CANCELLED, "cancelled by " + call.get_caller().name());
+      cancel_job(state, job, call.get_caller().name(), saves_first);
     } else if (job.record.state() != proto::JobRecord::CANCELLED) {
       throw_error(ErrorCode::kConflict, "job {} has already {}", job.record.job_id(),
                   get_job_state_name(job));
     }
   });
-  return make_json_response({{"job_id", call.get_path_parameter(0)}, {"state", "cancelled"}});
+  return wait_for_progress(call, wait_seconds);
 }
 
 ApiResponse handle_delete_job(ApiCall& call) {
@@ -93,9 +105,8 @@ ApiResponse handle_request_checkpoint(ApiCall& call) {
       throw_error(ErrorCode::kConflict, "job {} is {}, so it takes no checkpoint", job.record.job_id(),
                   get_job_state_name(job));
     }
-    // A move pauses the job at the requested step, so it could never reach a later one.
-    const bool is_pausing = job.generation.move && job.generation.move->phase == Move::Phase::kSaving;
-    step = is_pausing ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
+    // A job that pauses at the requested step could never reach a later one.
+    step = is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
   });
   return make_json_response({{"requested_step", step}});
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include <ranges>
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 
@@ -22,9 +23,11 @@ using ListEntry = std::pair<uint64_t, std::string>;
 struct JobFilter {
   std::string owner;
   std::string state;
+  std::set<std::string> job_ids;
 
   bool matches_job(const Job& job) const {
     return job.record.state() != proto::JobRecord::UPLOADING &&
+           (job_ids.empty() || job_ids.contains(job.record.job_id())) &&
            (owner.empty() || owner == job.record.owner()) &&
            (state.empty() || state == get_job_state_name(job) ||
             (state == kUnfinishedFilter && is_job_unfinished(job)));
@@ -33,6 +36,9 @@ struct JobFilter {
 
 JobFilter parse_job_filter(std::map<std::string, std::string> query) {
   JobFilter filter{query["owner"], query["state"]};
+  for (const auto job_id : std::views::split(query["job_ids"], ',')) {
+    filter.job_ids.emplace(job_id.begin(), job_id.end());
+  }
   if (!filter.state.empty() && filter.state != kUnfinishedFilter &&
       std::ranges::count(kJobStateNames, filter.state) == 0) {
     throw_error(ErrorCode::kInvalidArgument, "state is {:?}, expected {} or one of {}",
@@ -47,6 +53,40 @@ std::span<const ListEntry> select_page(std::span<const ListEntry> entries, uint6
   const auto end = std::ranges::lower_bound(entries, before, {}, &ListEntry::first);
   const uint64_t first_number = end - entries.begin() > limit ? (end - limit)->first : 0;
   return {std::ranges::lower_bound(entries, first_number, {}, &ListEntry::first), end};
+}
+
+// A setting that the job's first start will choose is left out.
+json format_settings(const Job& job) {
+  json settings = format_job_config(job.config);
+  for (const char* key : {"precision", "threads", "wire_bits"}) {
+    if (settings.at(key) == 0 || settings.at(key) == "auto") {
+      settings.erase(key);
+    }
+  }
+  settings["dataset"] = job.record.dataset_location();
+  return settings;
+}
+
+// Removes the settings that all `jobs` share. Returns the others' names, those with the most values first.
+std::vector<std::string> keep_differing_settings(json& jobs) {
+  std::map<std::string, std::set<json>> values;
+  for (const json& job : jobs) {
+    for (const auto& [key, value] : job.at("settings").items()) {
+      values[key].insert(value);
+    }
+  }
+  std::vector<std::string> names;
+  for (const auto& [key, distinct_values] : values) {
+    if (distinct_values.size() > 1) {
+      names.push_back(key);
+      continue;
+    }
+    for (json& job : jobs) {
+      job.at("settings").erase(key);
+    }
+  }
+  std::ranges::stable_sort(names, std::greater(), [&](const std::string& key) { return values[key].size(); });
+  return names;
 }
 
 }  // namespace
@@ -71,12 +111,15 @@ ApiResponse handle_list_jobs(ApiCall& call) {
       for (const ListEntry& entry : page.subspan(offset, std::min(kBatchJobCount, page.size() - offset))) {
         if (const auto job = state.jobs.find(entry.second); job != state.jobs.end()) {
           jobs.push_back(report_job_progress(state, job->second));
+          jobs.back()["settings"] = format_settings(job->second);
         }
       }
     });
   }
   const bool has_older_jobs = !page.empty() && page.front() != entries.front();
+  const std::vector<std::string> differing_settings = keep_differing_settings(jobs);
   return make_json_response({{"jobs", std::move(jobs)},
+                             {"differing_settings", differing_settings},
                              {"job_count", entries.size()},
                              {"next_before", has_older_jobs ? json(page.front().first) : json()}});
 }

@@ -19,11 +19,70 @@ json make_nullable(bool is_present, const Value& value) {
   return is_present ? json(value) : json();
 }
 
-json format_number_map(const google::protobuf::Map<std::string, double>& numbers) {
-  return std::map<std::string, double>(numbers.begin(), numbers.end());
+Duration get_report_age(const ClusterState& state, const Job& job, const PartitionStatus& status) {
+  return state.now - (status.report ? status.report_time : job.generation.start_time);
 }
 
-std::string get_job_reason(const Job& job) {
+// Long before the leader gives such a worker up, the job's steps have stopped.
+bool is_partition_unresponsive(const ClusterState& state, const Job& job, const PartitionStatus& status) {
+  constexpr Duration kMaxReportAge = std::chrono::seconds(2);
+  return job.record.is_generation_running() && get_report_age(state, job, status) > kMaxReportAge;
+}
+
+std::vector<std::string> list_unresponsive_workers(const ClusterState& state, const Job& job) {
+  std::vector<std::string> names;
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    if (is_partition_unresponsive(state, job, job.generation.partitions[partition])) {
+      names.push_back(get_member_name(job, partition));
+    }
+  }
+  return names;
+}
+
+std::string describe_unresponsive_workers(const ClusterState& state, const Job& job) {
+  const std::vector<std::string> names = list_unresponsive_workers(state, job);
+  if (names.empty()) {
+    return "";
+  }
+  return fmt::format(
+      "waiting for the unresponsive worker {}{}; after {:g} s without a report, the job returns to step {}",
+      names.front(), names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
+      state.config.failure_timeout_seconds, get_committed_step(job));
+}
+
+double compute_job_seconds(const ClusterState& state, const Job& job) {
+  return job.record.totals().job_seconds() +
+         (is_job_unfinished(job) ? convert_to_seconds(state.now - job.queue_time) : 0);
+}
+
+// From partition 0's median step, and the time that evaluations, the guard and snapshots have added so far.
+json estimate_remaining_seconds(const Job& job, Step step) {
+  if (!is_generation_training(job) || !job.generation.partitions.front().report) {
+    return nullptr;
+  }
+  const proto::RunStatistics& statistics = job.generation.partitions.front().report->statistics();
+  auto seconds = statistics.phase_seconds();
+  const double added_share =
+      (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"];
+  return make_nullable(
+      statistics.step_seconds_median() > 0,
+      statistics.step_seconds_median() * (1 + added_share) * static_cast<double>(job.config.steps - step));
+}
+
+json format_model_selection(const Job& job) {
+  const std::string& key = job.record.selection_metric();
+  const proto::StepSummary& summary = job.record.summary();
+  const bool has_best = summary.best_metrics().contains(key);
+  return {{"selection_metric", make_nullable(!key.empty(), key)},
+          {"is_higher_metric_better", job.record.is_higher_metric_better()},
+          {"best_metric", has_best ? json(summary.best_metrics().at(key)) : json()},
+          {"best_step", make_nullable(has_best, summary.best_step())},
+          {"evaluations_since_best", summary.evaluations_since_best()},
+          {"early_stopping_evaluations", job.config.early_stopping_evaluations},
+          {"stopped_early", summary.stopped_early()}};
+}
+
+std::string get_job_reason(const ClusterState& state, const Job& job) {
   if (!is_job_unfinished(job)) {
     return job.record.reason();
   }
@@ -33,6 +92,9 @@ std::string get_job_reason(const Job& job) {
   if (job.record.state() == proto::JobRecord::QUEUED) {
     return job.queue_reason;
   }
+  if (job.record.has_cancellation()) {
+    return fmt::format("saving a checkpoint, because {} cancelled the job", job.record.cancellation().user());
+  }
   if (job.generation.move) {
     return "moving: " + job.generation.move->cause;
   }
@@ -40,7 +102,7 @@ std::string get_job_reason(const Job& job) {
     return job.generation.outage->cause;
   }
   if (get_job_state_name(job) != "recovering") {
-    return "";
+    return describe_unresponsive_workers(state, job);
   }
   const std::string& cause = job.generation.start_cause;
   return fmt::format("{}{}generation {} is starting from step {}", cause, cause.empty() ? "" : "; ",
@@ -123,29 +185,35 @@ json report_job_progress(ClusterState& state, Job& job) {
   const json metrics = format_number_map(summary.metrics());
   const bool has_loss = summary.loss() != 0;
   const bool is_fresh = has_loss ? summary.is_fresh() : job.config.staleness == 0;
-  return {{"job_id", record.job_id()},
-          {"name", record.name()},
-          {"owner", record.owner()},
-          {"submission_time", record.submission_time()},
-          {"state", get_job_state_name(job)},
-          {"reason", get_job_reason(job)},
-          {"generation", record.generation()},
-          {"step", step},
-          {"total_steps", job.config.steps},
-          {"saved_step", make_nullable(get_saved_step(job) >= 0, get_saved_step(job))},
-          {"archive_error", record.archive_error()},
-          {"staleness_bound", job.config.staleness},
-          {"exchange_mode", is_fresh ? "fresh" : "stale"},
-          {"guard_decision", summary.guard_decision()},
-          {"loss", make_nullable(has_loss, summary.loss())},
-          {"validation_accuracy", metrics.value("validation_accuracy", json())},
-          {"metrics", metrics},
-          {"cache_error_before_correction", summary.cache_error_before_correction()},
-          {"cache_error_after_correction", summary.cache_error_after_correction()},
-          {"workers", record.layout().partition_map().partition_count()},
-          {"requested_workers", record.requested_worker_count()},
-          {"recovery_count", record.totals().recovery_count()},
-          {"rebalance_count", record.totals().rebalance_count()}};
+  json progress = {{"job_id", record.job_id()},
+                   {"name", record.name()},
+                   {"owner", record.owner()},
+                   {"submission_time", record.submission_time()},
+                   {"state", get_job_state_name(job)},
+                   {"reason", get_job_reason(state, job)},
+                   {"generation", record.generation()},
+                   {"step", step},
+                   {"total_steps", job.config.steps},
+                   {"saved_step", make_nullable(get_saved_step(job) >= 0, get_saved_step(job))},
+                   {"archive_error", record.archive_error()},
+                   {"staleness_bound", job.config.staleness},
+                   {"exchange_mode", is_fresh ? "fresh" : "stale"},
+                   {"guard_decision", summary.guard_decision()},
+                   {"loss", make_nullable(has_loss, summary.loss())},
+                   {"validation_accuracy", metrics.value("validation_accuracy", json())},
+                   {"metrics", metrics},
+                   {"cache_error_before_correction", summary.cache_error_before_correction()},
+                   {"cache_error_after_correction", summary.cache_error_after_correction()},
+                   {"workers", record.layout().partition_map().partition_count()},
+                   {"requested_workers", record.requested_worker_count()},
+                   {"recovery_count", record.totals().recovery_count()},
+                   {"rebalance_count", record.totals().rebalance_count()}};
+  progress.update(format_model_selection(job));
+  progress["queue_position"] = make_nullable(progress["state"] == "queued", job.queue_position);
+  progress["unresponsive_worker_count"] = list_unresponsive_workers(state, job).size();
+  progress["elapsed_seconds"] = compute_job_seconds(state, job);
+  progress["remaining_seconds"] = progress["reason"] == "" ? estimate_remaining_seconds(job, step) : json();
+  return progress;
 }
 
 json format_partitions(const ClusterState& state, const Job& job) {
@@ -159,7 +227,6 @@ json format_partitions(const ClusterState& state, const Job& job) {
     const proto::RunReport& report = status.report ? *status.report : proto::RunReport::default_instance();
     const proto::Member& member = job.record.members(static_cast<int>(partition)).member();
     const StragglerCause cause = job.generation.straggler_detector.get_cause(partition);
-    const Instant report_time = status.report ? status.report_time : job.generation.start_time;
     partitions.push_back(
         {{"partition", partition},
          {"worker", member.worker()},
@@ -174,7 +241,8 @@ json format_partitions(const ClusterState& state, const Job& job) {
          {"straggler_cause", make_nullable(cause != StragglerCause::kNone,
                                            cause == StragglerCause::kCompute ? "compute" : "network")},
          {"work_share", job.record.layout().relative_speeds(static_cast<int>(partition))},
-         {"report_age_seconds", convert_to_seconds(state.now - report_time)}});
+         {"is_unresponsive", is_partition_unresponsive(state, job, status)},
+         {"report_age_seconds", convert_to_seconds(get_report_age(state, job, status))}});
   }
   return partitions;
 }
@@ -182,8 +250,7 @@ json format_partitions(const ClusterState& state, const Job& job) {
 json format_job_summary(const ClusterState& state, const Job& job) {
   const proto::JobTotals& totals = job.record.totals();
   const proto::RunStatistics statistics = compute_job_statistics(job);
-  const double running_seconds = is_job_unfinished(job) ? convert_to_seconds(state.now - job.queue_time) : 0;
-  return {{"job_seconds", totals.job_seconds() + running_seconds},
+  return {{"job_seconds", compute_job_seconds(state, job)},
           {"step_seconds_median", statistics.step_seconds_median()},
           {"step_seconds_p99", statistics.step_seconds_p99()},
           {"recovery_count", totals.recovery_count()},
@@ -199,6 +266,10 @@ json format_job_summary(const ClusterState& state, const Job& job) {
           {"boundary_bytes_per_fresh_step",
            format_bytes_per_step(statistics.fresh_step_boundary_bytes(), statistics.fresh_step_count())},
           {"phase_seconds", format_number_map(statistics.phase_seconds())}};
+}
+
+json format_number_map(const google::protobuf::Map<std::string, double>& numbers) {
+  return std::map<std::string, double>(numbers.begin(), numbers.end());
 }
 
 json format_dataset_info(const DatasetInfo& info) {

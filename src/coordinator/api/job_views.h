@@ -31,6 +31,8 @@ nlohmann::json format_partitions(const ClusterState& state, const Job& job);
 // The fields of summary.json that the model state does not give.
 nlohmann::json format_job_summary(const ClusterState& state, const Job& job);
 
+nlohmann::json format_number_map(const google::protobuf::Map<std::string, double>& numbers);
+
 nlohmann::json format_dataset_info(const DatasetInfo& info);
 
 }  // namespace halograph

@@ -14,6 +14,7 @@
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "model/architecture.h"
+#include "model/metrics.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -44,6 +45,7 @@ struct Submission {
   // From the dataset.
   std::string dataset_checksum;
   std::string dataset_info_json;
+  SelectionMetric selection_metric;
   proto::Layout layout;
   std::vector<proto::ReplaySegment> later_segments;
   std::vector<std::string> notes;
@@ -136,6 +138,7 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
     submission.notes = describe_unused_settings(make_model_spec(submission.config, info));
   }
   submission.dataset_checksum = info.checksum;
+  submission.selection_metric = get_selection_metric(make_model_spec(submission.config, info));
   json description = format_dataset_info(info);
   submission.dataset_info_json = description.dump(-1, ' ', false, json::error_handler_t::replace);
   if (submission.dataset_info_json.size() > kMaxDatasetInfoBytes) {
@@ -184,6 +187,8 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
   record.set_dataset_info_json(submission.dataset_info_json);
+  record.set_selection_metric(submission.selection_metric.key);
+  record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);
   record.set_requested_worker_count(submission.worker_count);
   *record.mutable_layout() = submission.layout;
   record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());

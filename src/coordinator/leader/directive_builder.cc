@@ -5,6 +5,7 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
+#include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
@@ -76,8 +77,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   directive.set_saved_step(get_saved_step(job));
   directive.set_requested_checkpoint_step(job.record.requested_checkpoint_step());
   directive.set_checkpoint_cost_seconds(job.checkpoint_cost_seconds);
-  directive.set_pause_at_checkpoint(job.generation.move &&
-                                    job.generation.move->phase == Move::Phase::kSaving);
+  directive.set_pause_at_checkpoint(is_job_pausing(job));
   if (const Worker* target = find_worker(state, job.generation.partitions[partition].replica_target)) {
     *directive.mutable_replica_target() = make_member(*target);
   }

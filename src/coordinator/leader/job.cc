@@ -81,18 +81,4 @@ bool is_same_partition_map(const proto::PartitionMap& left, const proto::Partiti
          std::ranges::equal(left.shard_partitions(), right.shard_partitions());
 }
 
-void thin_history(std::map<Step, HistoryPoint>& history, size_t max_point_count) {
-  if (history.size() <= max_point_count) {
-    return;
-  }
-  // Each interval of steps keeps one evaluation and one other step.
-  const Step last_step = history.rbegin()->first;
-  const Step interval = 4 * last_step / static_cast<Step>(max_point_count) + 1;
-  std::set<std::pair<Step, bool>> filled_intervals;
-  std::erase_if(history, [&](const auto& item) {
-    const bool is_first = filled_intervals.emplace(item.first / interval, item.second.metrics.empty()).second;
-    return !is_first && item.first != last_step;
-  });
-}
-
 }  // namespace halograph

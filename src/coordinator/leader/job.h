@@ -14,6 +14,7 @@
 #include "coordinator/policy/straggler_detector.h"
 #include "dataset/partition/partition_map.h"
 #include "metadata.pb.h"
+#include "training/history_sample.h"
 
 namespace halograph {
 
@@ -99,6 +100,7 @@ struct GenerationStatus {
   Step min_pending_step = 0;  // as in proto::Retention
   // The ClusterState::membership_version for which the replica targets were chosen.
   uint64_t replica_plan_version = 0;
+  Instant cancellation_deadline = kNoDeadline;
   std::optional<Outage> outage;
   std::optional<Move> move;
   StragglerDetector straggler_detector;
@@ -112,13 +114,6 @@ struct RepairStatus {
   Instant start_time;
   std::set<std::string> manifest_targets;
   std::map<std::string, std::vector<proto::Piece>> piece_copies;  // by target worker
-};
-
-struct HistoryPoint {
-  double loss = 0;
-  int64_t max_staleness = 0;
-  bool is_fresh = false;
-  std::map<std::string, double> metrics;
 };
 
 struct Job {
@@ -137,6 +132,7 @@ struct Job {
   Instant queue_time;
   uint32_t overtake_count = 0;
   std::string queue_reason;
+  size_t queue_position = 0;  // from 1
   std::string stall_reason;
   StallLog stall_log;
   // No new generation starts before it.
@@ -153,7 +149,7 @@ struct Job {
   GenerationStatus generation;
   RepairStatus repair;
   // A bounded sample of the steps, from heartbeats and from the checkpoint of history_step.
-  std::map<Step, HistoryPoint> history;
+  HistorySample history;
   Step history_step = -1;
 };
 
@@ -189,10 +185,6 @@ const std::string& get_member_name(const Job& job, PartitionId partition);
 
 bool is_same_partition_map(const proto::PartitionMap& left, const proto::PartitionMap& right);
 
-// Keeps an even sample of the steps and of the evaluations if there are more than `max_point_count` points.
-void thin_history(std::map<Step, HistoryPoint>& history, size_t max_point_count);
-
-constexpr size_t kMaxHistoryPointCount = 1000;
 constexpr size_t kMaxReasonBytes = 2000;
 
 }  // namespace halograph

@@ -243,6 +243,7 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
                 const std::string& reason) {
   end_generation(state, job);
   job.record.set_state(final_state);
+  job.record.clear_cancellation();
   job.record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_job_seconds(totals.job_seconds() + convert_to_seconds(state.now - job.queue_time));

@@ -1,5 +1,6 @@
 #include "coordinator/leader/reconciler.h"
 
+#include "coordinator/leader/cancellation.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_supervisor.h"
@@ -28,6 +29,7 @@ void reconcile_job(ClusterState& state, Job& job) {
     job.repair.start_time = state.now;
   }
   advance_checkpoints(state, job);
+  advance_cancellation(state, job);
   if (job.record.state() == proto::JobRecord::ACTIVE) {
     supervise_job(state, job);
   }

@@ -20,19 +20,12 @@ void record_summary(ClusterState& state, Job& job, const proto::RunReport& repor
     add_job_event(state, job, "guard: " + summary.guard_decision());
   }
   *job.record.mutable_summary() = summary;
-  if (report.step() <= std::max<Step>(job.history_step, 0)) {
-    return;
+  for (const auto& [step, point] : report.history()) {
+    if (step > job.history_step) {
+      job.history[step] = point;
+    }
   }
-  HistoryPoint& point = job.history[report.step()];
-  point.loss = summary.loss();
-  point.max_staleness = report.max_staleness();
-  point.is_fresh = summary.is_fresh();
-  if (!summary.metrics().empty() && summary.metrics_step() > job.history_step) {
-    // Heartbeats sample the steps, so the evaluated one may be missing. It takes the nearest loss.
-    HistoryPoint& evaluated = job.history.try_emplace(summary.metrics_step(), point).first->second;
-    evaluated.metrics = {summary.metrics().begin(), summary.metrics().end()};
-  }
-  thin_history(job.history, kMaxHistoryPointCount);
+  add_history_points(job.history, report, job.history_step);
 }
 
 void record_cache_rebuild(ClusterState& state, Job& job) {
@@ -103,6 +96,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
   report.clear_receipt();
   if (report.has_summary()) {
     record_summary(state, job, report);
+    report.clear_history();
   }
   if (report.rebuilt_caches()) {
     record_cache_rebuild(state, job);

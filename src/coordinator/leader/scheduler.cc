@@ -132,8 +132,9 @@ void schedule_queued_jobs(ClusterState& state) {
   for (size_t index = 0; index < waiting.size(); ++index) {
     Job& job = state.jobs.at(waiting[index].job_id);
     job.overtake_count = waiting[index].overtake_count;
+    job.queue_position = index + 1;
     job.queue_reason = fmt::format("waiting for {} workers at position {} of the queue; {} are idle",
-                                   get_planned_partition_count(job), index + 1, idle_count);
+                                   get_planned_partition_count(job), job.queue_position, idle_count);
   }
 }
 

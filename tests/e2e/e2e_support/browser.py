@@ -59,6 +59,10 @@ class Browser:
     def open_url(self, url: str) -> None:
         self._send_command("/url", url=url)
 
+    def open_tab(self) -> None:
+        """Later commands go to the new tab, which shares no sessionStorage with the old one."""
+        self._send_command("/window", handle=self._send_command("/window/new", type="tab")["handle"])
+
     def set_viewport(self, width: int, height: int) -> None:
         self._send_devtools_command(
             "Emulation.setDeviceMetricsOverride",

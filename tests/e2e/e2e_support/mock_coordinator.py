@@ -31,6 +31,8 @@ def make_partitions(partition_count: int) -> list[dict[str, Any]]:
             "straggler_cause": None,
             "work_share": 1,
             "report_age_seconds": 0.2,
+            "is_unresponsive": False,
+            "late_pass_share": 0,
         }
         for index in range(partition_count)
     ]
@@ -98,8 +100,8 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.send_reply(200, path.read_bytes(), str(mimetypes.guess_type(path)[0]))
         elif self.server.outage_reason:
             self.send_reply(503, json.dumps({"error": self.server.outage_reason}).encode())
-        elif self.path in self.server.replies:
-            self.send_reply(200, json.dumps(self.server.replies[self.path]).encode())
+        elif (route := self.path.partition("?")[0]) in self.server.replies:
+            self.send_reply(200, json.dumps(self.server.replies[route]).encode())
         else:
             self.send_reply(404, b'{"error": "no such route"}')
 

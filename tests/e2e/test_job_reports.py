@@ -1,0 +1,135 @@
+"""What `train`, `status`, `list`, `cancel` and the history tell about jobs."""
+
+import json
+
+import numpy as np
+import pytest
+from e2e_support import EndlessJob, RunDirectory, run_halograph, wait_until
+
+
+def test_list_shows_the_differing_settings_and_sorts_by_the_best_metric(
+    shared_cluster, small_dataset, tmp_path
+):
+    flags = ("--steps", 30, "--evaluation-interval", 5, "--threads", 1)
+    job_ids = {
+        rate: shared_cluster.submit_job(small_dataset, 2, "--learning-rate", rate, *flags)
+        for rate in ("0.0001", "0.02", "0.001")
+    }
+    summaries = {
+        rate: shared_cluster.finish_job(job_ids[rate], tmp_path / rate).read_summary() for rate in job_ids
+    }
+
+    def list_jobs(*flags, **options):
+        return shared_cluster.run_command("list", *job_ids.values(), *flags, **options)
+
+    headings, *lines = (line.split() for line in list_jobs("--sort", "best_metric").stdout.splitlines())
+    rows = [dict(zip(headings, line, strict=True)) for line in lines]
+    assert [row["LEARNING_RATE"] for row in rows] == ["0.02", "0.001", "0.0001"]
+    for row in rows:
+        summary = summaries[row["LEARNING_RATE"]]
+        assert float(row["BEST_METRIC"]) == pytest.approx(
+            summary["best_metrics"]["validation_accuracy"], rel=1e-3
+        )
+        assert int(row["BEST_STEP"]) == summary["best_step"]
+    assert json.loads(list_jobs("--json").stdout)["differing_settings"] == ["learning_rate"]
+    assert "expected a column" in list_jobs("--sort", "speed", exit_status=None).stderr
+
+
+def test_status_shows_the_selection_metric_and_early_stopping(shared_cluster, small_dataset):
+    flags = ("--metric", "f1", "--early-stopping-evaluations", 2, "--evaluation-interval", 5, "--threads", 1)
+    job_id = shared_cluster.submit_job(small_dataset, 2, "--steps", 10_000, *flags)
+    shared_cluster.run_command("wait", job_id)
+    step = shared_cluster.get_progress(job_id)["step"]
+    status = shared_cluster.run_command("status", job_id).stdout
+    for expected in ("val_f1 ", f" at step {step - 10}\n", f"stopped at step {step}, after 2 evaluations"):
+        assert expected in status
+
+
+def test_cancel_saves_first_or_names_the_lost_steps(shared_cluster, small_dataset):
+    job = EndlessJob(shared_cluster, small_dataset, 2)
+    step = job.advance_steps(10)["step"]
+    output = shared_cluster.run_command("cancel", job.job_id).stdout
+    progress = shared_cluster.get_progress(job.job_id)
+    assert progress["saved_step"] == progress["step"] >= step
+    assert f"cancelled by admin. Step {progress['step']} is saved." in output
+
+    shared_cluster.run_command("resume", job.job_id)
+    job.advance_steps(10)
+    output = shared_cluster.run_command("cancel", job.job_id, "--no-save").stdout
+    last_step = shared_cluster.get_progress(job.job_id)["step"]
+    assert f"steps {progress['step'] + 1} to {last_step} were not saved" in output
+
+
+@pytest.mark.parametrize("victim", ["coordinator-0", "worker-1"])
+def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
+    victim, start_cluster, small_dataset
+):
+    cluster = start_cluster("--failure-timeout", 600, machines=3)
+    job = EndlessJob(cluster, small_dataset, 3)
+    job.advance_steps(10)
+    cluster.pause_process("worker-1")
+    reply = cluster.send_request("POST", f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0").parse_json()
+    assert (reply["state"], reply["reason"]) == (
+        "running",
+        "saving a checkpoint, because admin cancelled the job",
+    )
+    cluster.kill_process(victim)
+    cluster.restart_process(victim)
+    cluster.resume_process("worker-1")
+    progress = job.wait_for_fields(state="cancelled")
+    # Workers do not pause while they have no leader, so they may run steps that nobody needs any more.
+    assert progress["saved_step"] is None if victim == "worker-1" else progress["saved_step"] > reply["step"]
+
+
+def test_a_new_leader_has_the_evaluations_since_the_last_checkpoint(start_cluster, small_dataset):
+    cluster = start_cluster()
+    job = EndlessJob(cluster, small_dataset, 2, "--evaluation-interval", 100)
+    job.advance_steps(450)
+    cluster.kill_process("coordinator-0")
+    cluster.restart_process("coordinator-0")
+
+    def list_evaluated_steps():
+        history = cluster.get_json(f"/v1/jobs/{job.job_id}/history")["history"]
+        return [point["step"] for point in history if "validation_accuracy" in point]
+
+    wait_until(lambda: list_evaluated_steps()[:4] == [100, 200, 300, 400], "the earlier evaluations")
+
+
+def test_train_names_a_better_step_and_exports_it_without_training_again(tmp_path):
+    # The labels are random, so the last step is no better than the others.
+    generator = np.random.default_rng(0)
+    (tmp_path / "graph").mkdir()
+    np.save(tmp_path / "graph/edges.npy", generator.integers(1000, size=(3000, 2)))
+    np.save(tmp_path / "graph/features.npy", generator.normal(size=(1000, 8)).astype(np.float32))
+    np.save(tmp_path / "graph/labels.npy", generator.integers(4, size=1000))
+    run, best = RunDirectory(tmp_path / "run"), RunDirectory(tmp_path / "run/best")
+    command = ("train", tmp_path / "graph", "--output", run.path, "--workers", 2, "--threads", 1)
+    command += ("--steps", 100, "--evaluation-interval", 2)
+
+    output = run_halograph(*command).stdout
+    summary = run.read_summary()
+    accuracy = summary["best_metrics"]["validation_accuracy"]
+    assert f"Step {summary['best_step']} was better: validation_accuracy {accuracy:.4f}" in output
+    assert "--export-best" in output
+
+    run_halograph(*command, "--export-best")
+    run_halograph(
+        "predict",
+        run.path,
+        tmp_path / "graph",
+        "--model",
+        "best",
+        "--workers",
+        2,
+        "--output",
+        tmp_path / "expected",
+    )
+    expected = RunDirectory(tmp_path / "expected")
+    assert run.read_summary() == summary
+    assert best.read_summary()["validation_accuracy"] == pytest.approx(accuracy, abs=0.011)
+    assert best.read_summary()["final_metrics"]["validation_accuracy"] == summary["validation_accuracy"]
+    assert best.read_digest() == expected.read_summary()["weights_digest"] != run.read_digest()
+    np.testing.assert_array_equal(best.read_array(), expected.read_array())
+
+    run_halograph(*command, "--overwrite")
+    assert not best.path.exists()

@@ -1,0 +1,45 @@
+// Several jobs side by side: the settings in which they differ, their results and their curves.
+import { getElement } from "./dom.js";
+import { formatNumber } from "./format.js";
+import { JOB_COLUMNS, formatSetting, getJobName } from "./job_columns.js";
+import { renderLineChart } from "./line_chart.js";
+import { getJobMetric } from "./metrics.js";
+import { Table } from "./table.js";
+
+// charts.css has this many colors.
+export const MAX_COMPARED_COUNT = 8;
+
+const table = new Table("compared-jobs");
+
+function formatLabel(job, settingNames) {
+  const settings = settingNames.slice(0, 2).map((name) => `${name} ${formatSetting(job.settings[name])}`);
+  return settings.length > 0 ? `${getJobName(job)} (${settings.join(", ")})` : getJobName(job);
+}
+
+function renderData(data) {
+  const names = data.list?.differing_settings ?? [];
+  const { Job, ...otherColumns } = JOB_COLUMNS;
+  const settingColumns = names.map((name) => [
+    name,
+    { getValue: (job) => job.settings[name], createCell: (job) => formatSetting(job.settings[name]) },
+  ]);
+  table.renderItems({ Job, ...Object.fromEntries(settingColumns), ...otherColumns }, data.list?.jobs);
+
+  const jobs = data.list?.jobs ?? [];
+  const listSeries = (key) =>
+    jobs.map((job) => ({
+      label: `${formatLabel(job, names)}:`,
+      history: data[job.job_id]?.history ?? [],
+      key,
+    }));
+  const { key, label, formatValue } = getJobMetric(jobs[0] ?? {});
+  renderLineChart(getElement("compared-losses"), "Training loss", formatNumber, listSeries("loss"));
+  renderLineChart(getElement("compared-metrics"), `Validation ${label}`, formatValue, listSeries(key));
+}
+
+export function createComparisonView(allJobIds) {
+  const jobIds = allJobIds.slice(0, MAX_COMPARED_COUNT);
+  const resources = { list: { path: `/v1/jobs?job_ids=${jobIds.join(",")}`, intervalSeconds: 2 } };
+  for (const jobId of jobIds) resources[jobId] = { path: `/v1/jobs/${jobId}/history`, intervalSeconds: 5 };
+  return { elementId: "comparison-view", resources, renderData };
+}
