@@ -47,7 +47,7 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"1,2,1\n2,3,-2\n", "line 2: \"-2\" in column 3 is a negative edge weight"},
            {"1,2,NaN\n2,3,1\n", "line 1: \"NaN\" in column 3 is NaN or missing"},
            {"1,2,about 1\n2,3,1\n3,1,1\n", "line 1: \"about 1\" in column 3 is not a number"},
-           {"1,2,1e39\n2,1,1\n", "is not finite as a 32-bit float"},
+           {"1,2,1e39\n2,1,0.5\n", "is not finite as a 32-bit float"},
            {"1,2\n2,3\nTotal,5\n", "line 3: the node ID \"Total\" may be a missing value or a total"},
            {"1,2\n#DIV/0!,3\n", "line 2: the node ID \"#DIV/0!\" is not a plain integer"},
            {"src;dst\n6.194;255\n6.195;1.001\n", "line 2: the node ID \"6.194\" is not a plain integer"},

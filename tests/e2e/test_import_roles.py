@@ -49,11 +49,26 @@ def add_row_index(rows, first_index=0):
 
 
 @pytest.mark.parametrize(
-    "names", [",sensor_id", '"",id', "Unnamed: 0,SensorID", "index,node", "row_id,sensor_id", "X,id"]
+    "names",
+    [",sensor_id", '"",id', "Unnamed: 0,SensorID", "index,node", "row_id,sensor_id", "X,id", "...1,id"],
 )
 def test_a_row_index_is_neither_the_id_nor_a_feature(graph, names):
     write_rows(graph / "nodes.csv", f"{names},speed,flow,label", add_row_index(SHUFFLED_ROWS))
     write_rows(graph / "edges.csv", ",Unnamed: 0.1,a,b", add_row_index(add_row_index(EDGES)))
+    assert_graph(prepare_input(graph))
+
+
+def test_the_row_index_is_the_id_if_no_other_column_can_be(graph):
+    write_rows(
+        graph / "nodes.csv",
+        ",zone_id,speed,flow,label",
+        [(node, node % 5, *row) for node, *row in SHUFFLED_ROWS],
+    )
+    assert_graph(prepare_input(graph, "--ignore-columns", "zone_id"))
+
+
+def test_an_empty_weight_column_gives_no_weights(graph):
+    write_rows(graph / "edges.csv", "source,target,weight", [(*edge, "") for edge in EDGES])
     assert_graph(prepare_input(graph))
 
 
@@ -89,8 +104,9 @@ def test_a_row_index_before_unnamed_endpoints_needs_a_flag(graph, indices):
         20240101 + EDGES[:, 0] % 28,
         1990 + EDGES[:, 0] % 30,
         np.arange(len(EDGES)) // 9,
+        EDGES[:, 0] * 86_400,
     ],
-    ids=["unix", "date", "year", "counter"],
+    ids=["unix", "date", "year", "counter", "seconds"],
 )
 def test_times_become_weights_only_on_request(graph, times):
     write_rows(graph / "edges.csv", None, zip(*EDGES.T, times, strict=True), " ")
@@ -112,8 +128,10 @@ def test_small_whole_numbers_in_a_third_column_are_weights(graph):
         (np.eye(NODE_COUNT, dtype=int)[ORDER], "adjacency matrix"),
         ([(NODE_COUNT, len(EDGES)), *EDGES], "the numbers of nodes and edges"),
         ([("from", "to"), ("a", "b"), ("b", "NULL")], "may be a missing value"),
+        ([("from", "to"), ("---", "---"), ("a", "b")], "may be a missing value"),
+        ([(f"n{source}", "cites", f"n{target}") for source, target in EDGES], "destination or its type"),
     ],
-    ids=["transposed", "matrix", "counts", "null"],
+    ids=["transposed", "matrix", "counts", "null", "rule", "triples"],
 )
 def test_lines_that_are_not_edges_are_refused(tmp_path, rows, message):
     assert message in read_messages(write_rows(tmp_path / "edges.csv", None, rows), "--weight-column", "none")
@@ -129,7 +147,7 @@ def test_a_line_of_counts_is_skipped_as_a_header(tmp_path):
     [
         {name: (name == SPLIT_NAMES).astype(int) for name in ("train", "val", "test")},
         {"in_train": SPLITS == 1, "Validation Set": SPLITS == 2, "is_test": SPLITS == 3},
-        {"partition": SPLIT_NAMES},
+        {"partition": SPLIT_NAMES, "split_id": SPLITS},
         {"split": np.where(SPLITS == 3, "", SPLIT_NAMES), "test_mask": SPLITS == 3},
     ],
     ids=["bare", "affixed", "by_values", "both"],

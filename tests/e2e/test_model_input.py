@@ -53,13 +53,13 @@ def test_only_badly_scaled_columns_are_standardized(tmp_path):
         "rare_word": 0.05 * (NODE_IDS == 7),
         "bias": np.ones(NODE_COUNT),
         "meters": 325_000 + 1500 * noise,
-        "acidity": 7.4 + 0.05 * noise,
+        "humidity": 0.9 + 0.05 * noise,
         "strain": 2e-6 * noise,
         "year": np.full(NODE_COUNT, 2020),
     }
     stored = read_dataset(prepare_input(write_tables(tmp_path / "graph", **columns)))
     assert stored.manifest["standardization"] == {
-        "features": [[5, 6, 325_000, 1500], [6, 7, 7.4, 0.05], [7, 8, 0, 2e-6], [8, 9, 2020, 2020]],
+        "features": [[5, 6, 325_000, 1500], [6, 7, 0.9, 0.05], [7, 8, 0, 2e-6], [8, 9, 2020, 2020]],
         "targets": [],
     }
     assert np.array_equal(stored.features[:, 5], columns["meters"])

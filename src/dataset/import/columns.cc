@@ -9,7 +9,7 @@
 #include <map>
 #include <numeric>
 #include <regex>
-#include <set>
+#include <unordered_set>
 
 #include "common/error.h"
 
@@ -155,12 +155,14 @@ ColumnValues describe_values(const Table& table, size_t column) {
   ColumnValues values;
   int64_t numeric_balance = 0;
   size_t value_count = 0;
+  std::unordered_set<std::string_view> texts;
   std::vector<float> elements;
   for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
     if (is_missing_value(row[column])) {
       continue;
     }
     ++value_count;
+    texts.insert(row[column]);
     elements.clear();
     const std::optional<double> number = parse_number_or_boolean(row[column]);
     const bool is_numeric = number || is_formatted_number(row[column]) || parse_vector(row[column], elements);
@@ -169,15 +171,15 @@ ColumnValues describe_values(const Table& table, size_t column) {
     numeric_balance += is_numeric ? 1 : -1;
   }
   if (values.numbers.size() < std::max<size_t>(value_count, 1)) {
-    return {.width = numeric_balance >= 0 ? values.width : 0};
+    return {.width = numeric_balance >= 0 ? values.width : 0, .distinct_count = texts.size()};
   }
+  values.distinct_count = texts.size();
   values.minimum = std::ranges::min(values.numbers);
   values.maximum = std::ranges::max(values.numbers);
   values.has_fraction =
       std::ranges::any_of(values.numbers, [](double value) { return value != std::trunc(value); });
   values.is_ascending = std::ranges::is_sorted(values.numbers);
-  values.is_key = value_count >= kMinEvidenceRowCount && !values.has_fraction &&
-                  std::set(values.numbers.begin(), values.numbers.end()).size() == value_count;
+  values.is_key = value_count >= kMinEvidenceRowCount && !values.has_fraction && texts.size() == value_count;
   values.is_row_number = values.is_key && values.is_ascending && values.minimum >= 0 &&
                          values.maximum <= static_cast<double>(value_count);
   return values;

@@ -59,6 +59,7 @@ struct ColumnValues {
   // The numbers per field: 0 for text or no values, and more than 1 for a vector. A malformed number, such as
   // 1,5 or 12%, counts as one, so that it is refused instead of dropped.
   size_t width = 0;
+  size_t distinct_count = 0;
   // The values if all are numbers, and their range.
   std::vector<double> numbers;
   double minimum = 0;

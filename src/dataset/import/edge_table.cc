@@ -51,23 +51,27 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
     return;
   }
   const ColumnValues first = describe_values(table, 0);
+  const ColumnValues second = describe_values(table, 1);
   const ColumnValues third = describe_values(table, 2);
-  // Years, dates such as 20240131, Unix times, or the counter of a log.
+  // Dates such as 20240131, Unix times, years, or the seconds or the counter of a log.
+  const bool is_counter = third.is_ascending && third.distinct_count >= kMinEvidenceRowCount;
   const bool has_times = third.minimum >= 1e7 || (third.minimum >= 1900 && third.maximum <= 2100) ||
-                         (third.is_ascending && !third.has_fraction && third.minimum < third.maximum &&
-                          third.numbers.size() >= kMinEvidenceRowCount);
+                         (!third.has_fraction && (third.maximum >= 1e5 || is_counter));
   if (options.weight_column.empty() && edges.feature_columns.empty() &&
       (has_times || table.get_column_count() > 3)) {
     throw_missing_column(table, "is known to be the edge's weight rather than a time",
                          "--weight-column (or pass none)");
   }
-  if (options.source_column.empty() && first.is_key && !third.has_fraction && edges.weight_column != 2 &&
-      (first.is_ascending || (!has_times && third.maximum >= describe_values(table, 1).maximum / 2))) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "{}: column 1 may be the edge's source or a row index; select the endpoints with --source-column "
-        "and --destination-column",
-        table.get_path().native());
+  const bool has_row_index = first.is_key && !third.has_fraction &&
+                             (first.is_ascending || (!has_times && third.maximum >= second.maximum / 2));
+  const bool has_relation =
+      third.width == 0 && second.distinct_count < third.distinct_count && second.width == 0;
+  if (options.source_column.empty() && edges.weight_column != 2 && (has_row_index || has_relation)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: {}; select the endpoints with --source-column and --destination-column",
+                table.get_path().native(),
+                has_row_index ? "column 1 may be the edge's source or a row index"
+                              : "column 2 may be the edge's destination or its type");
   }
 }
 
@@ -116,6 +120,10 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   };
   if (weight.selector.empty() && is_feature(edges.weight_column)) {
     edges.weight_column.reset();
+  }
+  if (edges.weight_column && weight.selector.empty() && table.is_empty_column(*edges.weight_column)) {
+    edges.table.sample_empty_columns(context);
+    edges.weight_column = table.is_empty_column(*edges.weight_column) ? std::nullopt : edges.weight_column;
   }
   edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
   if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {

@@ -88,8 +88,8 @@ void NodeCollector::add_text_id(const Table& table, const std::string& text, uin
                        quote_text(text));
   };
   const std::string name = normalize_name(text.substr(0, 12));
-  if (!has_text_ids_ && (is_missing_value(text) || name == "total" || name == "totals" ||
-                         name == "grandtotal" || name == "sum")) {
+  if (!has_text_ids_ && (is_missing_value(text) || text.starts_with("---") || name == "total" ||
+                         name == "totals" || name == "grandtotal" || name == "sum")) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} may be a missing value or a total; remove the row, or pass --text-ids", describe_id());
   }

@@ -57,7 +57,10 @@ std::optional<size_t> select_id_column(const Table& table, const ColumnRole& rol
     return column;
   }
   const std::vector<size_t> columns = list_other_columns(table, {});
-  if (!column && !columns.empty() && (!table.has_header() || has_column_name(table, columns[0], ".*id"))) {
+  if (!column && !columns.empty() &&
+      (!table.has_header() || (has_column_name(table, columns[0], ".*id") &&
+                               (columns[0] == 0 || describe_values(table, columns[0]).distinct_count ==
+                                                       table.get_layout().sample_rows.size())))) {
     column = columns[0];
   } else if (!column && table.has_header() && is_index_column(table, 0)) {
     column = 0;
@@ -199,7 +202,8 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, const
     nodes.feature_columns = list_unused_columns(nodes);
     std::erase_if(nodes.feature_columns, [&](size_t column) {
       const ColumnValues values = describe_values(table, column);
-      return values.width == 0 || (column < nodes.id_column && values.is_row_number) ||
+      return values.width == 0 || (column < nodes.id_column && values.is_key && values.is_ascending) ||
+             has_column_name(table, column, "(split|fold)(id|idx|index|code|num)?") ||
              is_identifier(table, column);
     });
   } else {

@@ -77,8 +77,9 @@ void write_default_features(uint64_t node_count, bool is_requested, ImportContex
   }
   writer.finish_file({node_count, 2});
   context.findings.feature_names = list_generated_feature_names();
-  context.findings.notes.emplace_back(
-      "The input has no node features, so each node gets two: 1 and log(1 + degree).");
+  context.findings.notes.push_back(
+      fmt::format("{} input has no node features, so each node gets two: 1 and log(1 + degree).",
+                  is_requested || context.findings.other_names.empty() ? "The" : "warning: the"));
 }
 
 }  // namespace halograph
