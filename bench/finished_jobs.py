@@ -14,8 +14,8 @@ from pathlib import Path
 from e2e_support import LocalCluster, run_halograph
 
 BATCH_JOB_COUNT = 200
-# A restarted coordinator needs this long to rejoin etcd and to observe the leader.
-REJOIN_SECONDS = 12
+# A restarted coordinator needs this long to rejoin etcd and to copy the store.
+REJOIN_SECONDS = 20
 
 
 def prepare_dataset(directory: Path, node_count: int) -> Path:

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "coordinator/etcd/member_directory.h"
+#include "coordinator/etcd/prefix_mirror.h"
 #include "coordinator/etcd/supervisor_peers.h"
 #include "net/credentials.h"
 #include "tests/coordinator/etcd_test_cluster.h"
@@ -49,7 +50,7 @@ TEST_F(SoleEtcdStoreTest, WritesAndDeletesBinaryValuesAtomically) {
   EXPECT_THAT(get_store().read_prefix("c"), testing::IsEmpty());
 }
 
-TEST_F(SoleEtcdStoreTest, ReadsMoreThanOnePageOfTheLargestCommits) {
+TEST_F(SoleEtcdStoreTest, ReadsSeveralOfTheLargestCommits) {
   std::map<std::string, Bytes> expected;
   for (int commit = 0; commit < 5; ++commit) {
     std::vector<MetadataWrite> writes;
@@ -60,6 +61,48 @@ TEST_F(SoleEtcdStoreTest, ReadsMoreThanOnePageOfTheLargestCommits) {
     ASSERT_TRUE(get_store().commit_writes(term_, writes));
   }
   EXPECT_TRUE(get_store().read_prefix("") == expected);
+}
+
+TEST_F(SoleEtcdStoreTest, RepeatedReadsOfSeveralPagesFollowWritesAndDeletions) {
+  std::map<std::string, Bytes> expected;
+  const auto write_keys = [&](int first_index, int stride, const std::optional<Bytes>& value) {
+    std::vector<MetadataWrite> writes;
+    for (int index = first_index; index < 2500; index += stride) {
+      writes.push_back({std::to_string(index), value});
+      expected.erase(writes.back().key);
+      if (value) {
+        expected[writes.back().key] = *value;
+      }
+    }
+    ASSERT_TRUE(get_store().commit_writes(term_, writes));
+  };
+  for (int first_index = 0; first_index < 24; ++first_index) {
+    write_keys(first_index, 25, "old");
+  }
+  EXPECT_TRUE(get_store().read_prefix("") == expected);
+  // As many keys are added as are deleted.
+  write_keys(24, 25, "added");
+  write_keys(3, 25, std::nullopt);
+  write_keys(4, 250, "new");
+  EXPECT_TRUE(get_store().read_prefix("") == expected);
+}
+
+TEST(EtcdMirrorTest, DiscardsItsCopyAfterARollbackThatReusesRevisions) {
+  EtcdTestCluster cluster(1);
+  EtcdClient client = cluster.make_client(0);
+  const std::string root = fmt::format("halograph/{}/", cluster.get_config().cluster_id);
+  PrefixMirror mirror(client, root + "data/", root + "election/leader");
+  cluster.start_store(0);
+  cluster.commit_value("a", "kept");
+  cluster.back_up_directory(0);
+  cluster.commit_value("a", "lost");
+  EXPECT_EQ(mirror.read_contents().at(root + "data/a"), "lost");
+  cluster.stop_store(0);
+  cluster.restore_directory(0);
+  cluster.start_store(0);
+  cluster.commit_value("b", "later");
+  EXPECT_THAT(mirror.read_contents(),
+              ElementsAre(Pair(root + "data/a", "kept"), Pair(root + "data/b", "later")));
 }
 
 TEST_F(SoleEtcdStoreTest, CommitsMoreThanTheDefaultRequestLimitOfEtcd) {

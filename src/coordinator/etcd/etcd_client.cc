@@ -18,8 +18,11 @@ constexpr Duration kFirstAttemptTimeout = 500ms;
 // A large request gets more time, since etcd's gateway decodes it slowly on a busy machine.
 constexpr double kMinBytesPerSecond = 512 << 10;
 constexpr Duration kRetryInterval = 20ms;
-constexpr size_t kPageKeyCount = 64;
-constexpr size_t kMaxResponseBytes = kPageKeyCount * (size_t{2} << 20);
+constexpr Duration kMaxTimePerKey = 200us;
+// A read falls back to small pages if the values are too large.
+constexpr size_t kPageKeyCount = 2048;
+constexpr size_t kSmallPageKeyCount = 64;
+constexpr size_t kMaxResponseBytes = kSmallPageKeyCount * (size_t{2} << 20);
 
 std::string encode_base64(const Bytes& bytes) {
   std::string text;
@@ -47,6 +50,12 @@ std::string get_prefix_end(std::string prefix) {
   }
   ++prefix.back();
   return prefix;
+}
+
+json format_range(const EtcdRange& range) {
+  return {{"key", encode_base64(range.begin)},
+          {"range_end", encode_base64(range.end)},
+          {"revision", std::to_string(range.revision)}};
 }
 
 json format_condition(const EtcdCondition& condition) {
@@ -109,11 +118,11 @@ json parse_response(const std::string& url, const HttpResponse& response) {
 EtcdClient::EtcdClient(HttpClient& http_client, std::vector<std::string> urls, Duration timeout)
     : http_client_(http_client), urls_(std::move(urls)), timeout_(timeout) {}
 
-json EtcdClient::call_method(const std::string& method, const json& request) {
+json EtcdClient::call_method(const std::string& method, const json& request, Duration extra_time) {
   Runtime& runtime = get_system_runtime();
   HttpRequest http_request{.method = "POST", .body = request.dump(), .max_response_bytes = kMaxResponseBytes};
   const Duration transfer_time =
-      convert_to_duration(static_cast<double>(http_request.body.size()) / kMinBytesPerSecond);
+      extra_time + convert_to_duration(static_cast<double>(http_request.body.size()) / kMinBytesPerSecond);
   const Instant deadline = runtime.get_time() + timeout_ + transfer_time;
   for (Duration attempt_timeout = (urls_.size() > 1 ? kFirstAttemptTimeout : timeout_) + transfer_time;;) {
     size_t url_index = url_index_;
@@ -146,8 +155,9 @@ void EtcdClient::call_method_ignoring(ErrorCode code, const std::string& method,
   }
 }
 
-std::optional<EtcdValue> EtcdClient::read_value(const std::string& key) {
-  const json response = call_method("kv/range", {{"key", encode_base64(key)}});
+std::optional<EtcdValue> EtcdClient::read_value(const std::string& key, uint64_t revision) {
+  const json response =
+      call_method("kv/range", {{"key", encode_base64(key)}, {"revision", std::to_string(revision)}});
   if (!response.contains("kvs")) {
     return std::nullopt;
   }
@@ -155,22 +165,38 @@ std::optional<EtcdValue> EtcdClient::read_value(const std::string& key) {
   return EtcdValue{get_bytes(entry, "value"), get_integer(entry, "lease")};
 }
 
-std::map<std::string, Bytes> EtcdClient::read_prefix(const std::string& prefix) {
-  const json first_request = {{"key", encode_base64(prefix)},
-                              {"range_end", encode_base64(get_prefix_end(prefix))},
-                              {"limit", kPageKeyCount}};
+EtcdRange EtcdClient::find_prefix_range(const std::string& prefix) {
+  return count_keys({prefix, get_prefix_end(prefix)});
+}
+
+EtcdRange EtcdClient::count_keys(EtcdRange range) {
+  json request = format_range(range);
+  request["count_only"] = true;
+  const json response = call_method("kv/range", request);
+  range.key_count = get_integer(response, "count");
+  range.revision = range.revision != 0 ? range.revision : get_integer(response.at("header"), "revision");
+  return range;
+}
+
+std::map<std::string, Bytes> EtcdClient::read_range(const EtcdRange& range, uint64_t min_revision,
+                                                    bool omits_values) {
+  json request = format_range(range);
+  request.update({{"limit", kPageKeyCount},
+                  {"min_mod_revision", std::to_string(min_revision)},
+                  {"keys_only", omits_values}});
   std::map<std::string, Bytes> values;
-  for (json request = first_request;;) {
+  while (true) {
     json page;
     try {
-      page = call_method("kv/range", request);
+      page = call_method("kv/range", request, range.key_count * kMaxTimePerKey);
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kConflict || values.empty()) {
+      const bool may_be_too_large =
+          error.get_code() == ErrorCode::kResourceExhausted || error.get_code() == ErrorCode::kTimeout;
+      if (!may_be_too_large ||
+          std::min(request["limit"].get<uint64_t>(), range.key_count) <= kSmallPageKeyCount) {
         throw;
       }
-      // The revision of the first page has been compacted.
-      values.clear();
-      request = first_request;
+      request["limit"] = kSmallPageKeyCount;
       continue;
     }
     for (const json& entry : page["kvs"]) {
@@ -179,7 +205,6 @@ std::map<std::string, Bytes> EtcdClient::read_prefix(const std::string& prefix) 
     if (!page.value("more", false)) {
       return values;
     }
-    request.emplace("revision", page.at("header").at("revision"));
     request["key"] = encode_base64(values.rbegin()->first + '\0');
   }
 }

@@ -26,6 +26,16 @@ struct EtcdWrite : MetadataWrite {
 // A comparison that holds if `key` has `value` or, without a value, if it is absent.
 using EtcdCondition = MetadataWrite;
 
+// The keys in [begin, end) as of `revision`. A read of a revision that is compacted or not reached yet throws
+// kConflict.
+struct EtcdRange {
+  std::string begin;
+  std::string end;
+  uint64_t revision = 0;
+  // How many there are. etcd visits all of them for each page of a read, so that gets more time.
+  uint64_t key_count = 0;
+};
+
 struct EtcdMember {
   uint64_t id = 0;
   std::string peer_url;
@@ -53,8 +63,14 @@ class EtcdClient {
   EtcdClient(HttpClient& http_client, std::vector<std::string> urls, Duration timeout);
 
   // Linearizable reads.
-  std::optional<EtcdValue> read_value(const std::string& key);
-  std::map<std::string, Bytes> read_prefix(const std::string& prefix);
+  std::optional<EtcdValue> read_value(const std::string& key, uint64_t revision = 0);
+  // The keys with `prefix` at the current revision.
+  EtcdRange find_prefix_range(const std::string& prefix);
+  // Returns `range` with its key_count, and with the current revision in place of 0.
+  EtcdRange count_keys(EtcdRange range);
+  // Only the keys that were last written at `min_revision` or later.
+  std::map<std::string, Bytes> read_range(const EtcdRange& range, uint64_t min_revision = 0,
+                                          bool omits_values = false);
 
   // Returns whether all `conditions` held, and so `writes` were applied, in the last attempt.
   bool run_transaction(const std::vector<EtcdCondition>& conditions, const std::vector<EtcdWrite>& writes);
@@ -77,7 +93,8 @@ class EtcdClient {
   void reclaim_space(const EtcdMemberStatus& status);
 
  private:
-  nlohmann::json call_method(const std::string& method, const nlohmann::json& request);
+  nlohmann::json call_method(const std::string& method, const nlohmann::json& request,
+                             Duration extra_time = {});
   // Ignores an error with `code`, which means that the call has already taken effect.
   void call_method_ignoring(ErrorCode code, const std::string& method, const nlohmann::json& request);
 

@@ -1,10 +1,14 @@
 #include "coordinator/etcd/etcd_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <regex>
 
+#include "common/background_loop.h"
 #include "coordinator/etcd/leader_election.h"
 #include "coordinator/etcd/member_process.h"
+#include "coordinator/etcd/prefix_mirror.h"
 #include "coordinator/etcd/supervisor.h"
 #include "coordinator/etcd/supervisor_peers.h"
 #include "net/address.h"
@@ -19,6 +23,8 @@ constexpr auto kLeaseDuration = 4s;
 // Nobody could take over from a sole coordinator, so an expiry would only interrupt it.
 constexpr auto kSoleCoordinatorLeaseDuration = 600s;
 constexpr Duration kReadTimeout = 6s;
+constexpr Duration kMirrorInterval = 30s;
+constexpr Duration kMirrorRetryInterval = 1s;
 
 std::unique_ptr<EtcdSupervisor> start_supervisor(const EtcdStoreOptions& options) {
   if (!options.external_urls.empty()) {
@@ -87,7 +93,13 @@ class GatewayStore final : public EtcdStore {
                    .candidate_name = get_coordinator_config(cluster_, options.coordinator_name).name,
                    .lease_duration =
                        cluster_.coordinators.size() == 1 ? kSoleCoordinatorLeaseDuration : kLeaseDuration,
-                   .has_candidate_exited = [this](const std::string& name) { return has_exited(name); }}) {}
+                   .has_candidate_exited = [this](const std::string& name) { return has_exited(name); }}),
+        mirror_(read_client_, data_prefix_, election_.get_leader_key()),
+        mirror_loop_(get_system_runtime(), "store-mirror") {
+    if (cluster_.coordinators.size() > 1) {
+      mirror_loop_.start_loop([this] { return update_mirror(); });
+    }
+  }
 
   ~GatewayStore() override { http_client_.abort_requests(); }
 
@@ -100,11 +112,12 @@ class GatewayStore final : public EtcdStore {
   bool confirm_leadership(uint64_t term) override { return election_.confirm_leadership(term); }
 
   std::map<std::string, Bytes> read_prefix(const std::string& prefix) override {
-    std::map<std::string, Bytes> values;
-    for (auto& [key, value] : read_client_.read_prefix(data_prefix_ + prefix)) {
-      values.emplace(key.substr(data_prefix_.size()), std::move(value));
+    if (!prefix.empty()) {
+      return remove_data_prefix(
+          PrefixMirror(read_client_, data_prefix_ + prefix, election_.get_leader_key()).read_contents());
     }
-    return values;
+    const std::lock_guard lock(mirror_mutex_);
+    return remove_data_prefix(mirror_.read_contents());
   }
 
   bool commit_writes(uint64_t term, const std::vector<MetadataWrite>& writes) override {
@@ -132,6 +145,27 @@ class GatewayStore final : public EtcdStore {
   }
 
  private:
+  std::map<std::string, Bytes> remove_data_prefix(const std::map<std::string, Bytes>& contents) const {
+    std::map<std::string, Bytes> values;
+    for (const auto& [key, value] : contents) {
+      values.emplace_hint(values.end(), key.substr(data_prefix_.size()), value);
+    }
+    return values;
+  }
+
+  Instant update_mirror() {
+    try {
+      if (election_.get_leadership()) {
+        const std::lock_guard lock(mirror_mutex_);
+        mirror_.read_contents();
+        return get_system_runtime().get_time() + kMirrorInterval;
+      }
+    } catch (const Error& error) {
+      spdlog::debug("cannot update the copy of the metadata store: {}", error.what());
+    }
+    return get_system_runtime().get_time() + kMirrorRetryInterval;
+  }
+
   bool has_exited(const std::string& name) {
     return supervisor_ &&
            probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused;
@@ -143,6 +177,9 @@ class GatewayStore final : public EtcdStore {
   HttpClient http_client_;
   EtcdClient read_client_;
   LeaderElection election_;
+  std::mutex mirror_mutex_;
+  PrefixMirror mirror_;
+  BackgroundLoop mirror_loop_;
 };
 
 }  // namespace

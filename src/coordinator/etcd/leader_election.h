@@ -39,6 +39,9 @@ class LeaderElection {
   // The failure of the latest request, or an empty string.
   std::string get_last_error();
 
+  // Its value names the leader's lease and counts its commits.
+  const std::string& get_leader_key() const { return leader_key_; }
+
  private:
   // The value of the leader key. Every commit compares it and raises commit_count, so a repeated request
   // is applied once.
