@@ -12,6 +12,10 @@ constexpr size_t kRecentStepCount = 5;
 // The natural logarithm of the ratio between consecutive histogram buckets.
 constexpr double kBucketWidth = 0.005;
 
+Duration get_busy_time(const StepMeasurement& measurement) {
+  return measurement.step_time - measurement.wait_time;
+}
+
 template <typename Projection>
 double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection get_duration) {
   return compute_median_of(
@@ -21,13 +25,11 @@ double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection g
 proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
   const auto get_seconds = [](Duration duration) { return static_cast<float>(convert_to_seconds(duration)); };
   proto::StepTiming timing;
-  timing.set_step(measurement.step);
-  timing.set_busy_seconds(get_seconds(measurement.step_time - measurement.wait_time));
+  timing.set_busy_seconds(get_seconds(get_busy_time(measurement)));
   timing.set_wait_seconds(get_seconds(measurement.wait_time));
   timing.set_cpu_seconds(get_seconds(measurement.thread_times.cpu_time));
   timing.set_run_queue_seconds(get_seconds(measurement.thread_times.run_queue_time));
   timing.set_round_trip_seconds(get_seconds(measurement.round_trip_time));
-  timing.set_is_fresh(measurement.is_fresh);
   return timing;
 }
 
@@ -74,13 +76,17 @@ void StepStatistics::add_phase_time(const std::string& phase, Duration duration)
 }
 
 void StepStatistics::fill_report(proto::RunReport& report) const {
-  report.set_busy_seconds(get_median_seconds(
-      recent_steps_, [](const StepMeasurement& step) { return step.step_time - step.wait_time; }));
+  report.set_busy_seconds(get_median_seconds(recent_steps_, get_busy_time));
   report.set_late_pass_share(static_cast<float>(recent_late_steps_.count()) /
                              std::clamp<uint64_t>(step_count_, 1, recent_late_steps_.size()));
   report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
   for (const StepMeasurement& measurement : recent_steps_) {
-    *report.add_recent_steps() = make_step_timing(measurement);
+    // A late worker skips passes, and those steps take no time.
+    proto::StepTiming& timing = *report.add_recent_steps() = make_step_timing(
+        measurement.is_late ? std::ranges::max(recent_steps_, {}, get_busy_time) : measurement);
+    timing.set_step(measurement.step);
+    timing.set_is_fresh(measurement.is_fresh);
+    timing.set_is_late(measurement.is_late);
   }
   proto::RunStatistics& statistics = *report.mutable_statistics() = totals_;
   statistics.set_step_seconds_median(get_step_seconds_quantile(0.5));

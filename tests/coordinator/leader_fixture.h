@@ -25,7 +25,7 @@ class LeaderTest : public testing::Test {
 
   LeaderTest() { start_term(); }
 
-  // The new leader has heard no worker.
+  // The new leader has no heartbeat yet.
   void start_term() {
     const Instant now = state_.now + std::chrono::seconds(1);
     state_ = ClusterState();

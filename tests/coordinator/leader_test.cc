@@ -226,7 +226,7 @@ TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
   EXPECT_THAT(get_job().record.generation() - 1, testing::AllOf(testing::Ge(2), testing::Le(9)));
 }
 
-TEST_F(RunningJobTest, NoMoveIsWorthwhileNearTheEnd) {
+TEST_F(RunningJobTest, NoMoveRepaysItsCostNearTheEnd) {
   const Step first_step = get_job().config.steps - 40;
   for (Step step = first_step; step < first_step + 30; ++step) {
     set_step_timing("a", step, 0.01);

@@ -15,7 +15,6 @@ using testing::Optional;
 
 constexpr size_t kMachineCount = 64;
 constexpr Step kOnsetStep = 50;
-constexpr std::chrono::seconds kMoveDuration{4};
 
 struct TracedStep {
   Step step = 0;
@@ -100,7 +99,7 @@ Replay replay_trace(const Trace& trace, PartitionId partition = 0) {
         detector.get_cause(partition) == StragglerCause::kCompute) {
       replay.naming_step_count = traced.step - kOnsetStep;
     }
-    const std::vector<double> speeds = detector.estimate_speeds(kMoveDuration).speeds;
+    const std::vector<double> speeds = detector.estimate_speeds().speeds;
     for (PartitionId index = 0; index < speeds.size(); ++index) {
       if (speeds[index] != 1) {
         replay.moved_partitions.push_back(index);

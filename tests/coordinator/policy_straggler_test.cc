@@ -8,7 +8,6 @@
 namespace halograph {
 namespace {
 
-using namespace std::chrono_literals;
 using testing::DoubleNear;
 using testing::Each;
 using testing::ElementsAre;
@@ -25,7 +24,7 @@ class StragglerDetectorTest : public testing::Test {
     }
   }
 
-  SpeedEstimate get_estimate() const { return detector_.estimate_speeds(/*move_duration=*/1s); }
+  SpeedEstimate get_estimate() const { return detector_.estimate_speeds(); }
   std::vector<double> get_speeds() const { return get_estimate().speeds; }
 
   void set_all(double PartitionTiming::* member, double seconds) {
@@ -75,7 +74,6 @@ TEST_F(StragglerDetectorTest, ShortStepsMustStaySlowForSeconds) {
   EXPECT_THAT(get_speeds(), Each(1));
   run_steps(1, 0.1);
   EXPECT_LT(get_speeds()[0], 1);
-  EXPECT_THAT(detector_.estimate_speeds(/*move_duration=*/5s).speeds, Each(1));
 }
 
 TEST_F(StragglerDetectorTest, SingleFastStepsDoNotDelayTheEstimate) {
@@ -118,16 +116,26 @@ TEST_F(StragglerDetectorTest, PartitionThatWasAlwaysSlowNeedsALargerSlowdown) {
   EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.24, 1e-9), 1, 1));
 }
 
-TEST_F(StragglerDetectorTest, StragglerMustBeSlowerThanTheNextSlowestWorker) {
-  timings_[1].busy_seconds *= 2;
+TEST_F(StragglerDetectorTest, SmallerSlowdownInLockstepNeedsTheLongWindow) {
   run_steps(20);
-  timings_[3].busy_seconds *= 2.1;
+  timings_[3].busy_seconds *= 2.5;
   run_steps(20);
   EXPECT_THAT(get_speeds(), Each(1));
-  timings_[3].busy_seconds = 3 * kBusySeconds;
-  run_steps(20);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.24, 1e-9)));
-  EXPECT_DOUBLE_EQ(get_estimate().healthy_pace_seconds, 2 * kBusySeconds);
+  run_steps(1);
+  EXPECT_LT(get_speeds()[3], 1);
+}
+
+TEST_F(StragglerDetectorTest, LateWorkerIsNamedButMovedOnlyBeyondWhatAQuorumHides) {
+  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
+  timings_[3].is_late = true;
+  timings_[3].busy_seconds = 2.9 * kBusySeconds;
+  run_steps(100);
+  EXPECT_EQ(detector_.get_cause(3), StragglerCause::kCompute);
+  EXPECT_THAT(get_speeds(), Each(1));
+  timings_[3].busy_seconds = 6 * kBusySeconds;
+  run_steps(12);
+  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.12, 1e-9)));
+  EXPECT_NEAR(get_estimate().critical_seconds, 2 * kBusySeconds, 1e-9);
 }
 
 TEST_F(StragglerDetectorTest, MachinesOfDifferentSpeedsAreNoNoise) {
@@ -143,7 +151,6 @@ TEST_F(StragglerDetectorTest, StarvationNeedsNoEarlierStepsAsAReference) {
   timings_[1].busy_seconds *= 2;
   run_steps(12);
   EXPECT_THAT(get_speeds(), ElementsAre(1, DoubleNear(0.36, 1e-9), 1, 1));
-  EXPECT_THAT(get_estimate().is_starved, ElementsAre(false, true, false, false));
 }
 
 TEST_F(StragglerDetectorTest, WaitingForASharedCoreIsNoSlowdown) {
@@ -232,8 +239,7 @@ TEST_F(StragglerDetectorTest, EndOfStarvationRestoresAShareWithHighFixedCosts) {
   timings_[0] = {.busy_seconds = kBusySeconds,
                  .cpu_seconds = kBusySeconds / 3,
                  .expected_seconds = 0.1,
-                 .planned_speed = 0.1,
-                 .was_starved = true};
+                 .planned_speed = 0.1};
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(0.1, 1, 1, 1));
   timings_[0].busy_seconds = timings_[0].cpu_seconds;
@@ -246,8 +252,7 @@ TEST_F(StragglerDetectorTest, StarvedWorkerOnAFastCoreHasNotRecovered) {
   timings_[0] = {.busy_seconds = 0.52 * kBusySeconds,
                  .cpu_seconds = 0.26 * kBusySeconds,
                  .expected_seconds = 0.4,
-                 .planned_speed = 0.4,
-                 .was_starved = true};
+                 .planned_speed = 0.4};
   run_steps(20);
   EXPECT_THAT(get_speeds(), ElementsAre(0.4, 1, 1, 1));
 }
@@ -255,8 +260,8 @@ TEST_F(StragglerDetectorTest, StarvedWorkerOnAFastCoreHasNotRecovered) {
 TEST(StepGainTest, FollowsTheSlowestWorkerAndTheTotalSpeed) {
   const std::vector<double> equal = {1, 1, 1, 1};
   const std::vector<double> one_slow = {1, 1, 1, 0.2};
-  const SpeedEstimate slow{.pace_seconds = 5, .healthy_pace_seconds = 1.2};
-  const SpeedEstimate healthy{.pace_seconds = 1, .healthy_pace_seconds = 1};
+  const SpeedEstimate slow{.critical_seconds = 5, .healthy_critical_seconds = 1.2};
+  const SpeedEstimate healthy{.critical_seconds = 1, .healthy_critical_seconds = 1};
   EXPECT_NEAR(estimate_step_gain(slow, equal, one_slow), 5 - 1.2 * 4 / 3.2, 1e-9);
   EXPECT_NEAR(estimate_step_gain(slow, equal, equal), 3.8, 1e-9);
   EXPECT_NEAR(estimate_step_gain(healthy, one_slow, equal), 1 - 3.2 / 4, 1e-9);

@@ -22,7 +22,7 @@
 namespace halograph {
 
 enum class WorkerStatus : uint8_t {
-  kUnconfirmed,  // Live under the previous leader, and not yet heard by this one.
+  kUnconfirmed,  // Live under the previous leader, and not yet connected to this one.
   kLive,
   kLost,
 };
@@ -42,8 +42,6 @@ struct Worker {
   bool was_lost_in_term = false;
   WorkerFaults faults;
   std::vector<uint64_t> cached_partition_hashes;  // as in proto::WorkerRecord, the latest first
-  // It last gave up shards because its thread got too little CPU time.
-  bool was_starved = false;
 
   // The job of which the worker is a member, or for whose next generation it is reserved.
   std::string job_id;

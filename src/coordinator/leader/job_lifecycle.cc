@@ -134,16 +134,16 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
       continue;
     }
     const std::vector<std::string> absent_holders = list_absent_holders(state, piece);
-    const std::string obstacle = fmt::format("no live worker holds piece {} of step {}; waiting for [{}]",
-                                             piece.name(), piece.step(), fmt::join(absent_holders, ", "));
+    const std::string error = fmt::format("no live worker holds piece {} of step {}; waiting for [{}]",
+                                          piece.name(), piece.step(), fmt::join(absent_holders, ", "));
     if (is_model) {
       return {absent_holders.empty() ? fmt::format("every replica of the weights of step {} is lost; submit "
                                                    "with --resume-from if an export or archive exists",
                                                    piece.step())
-                                     : obstacle};
+                                     : error};
     }
     is_cache_lost |= absent_holders.empty() || !may_wait;
-    plan.obstacle = obstacle;
+    plan.error = error;
   }
   return is_cache_lost ? RestorePlan{} : plan;
 }

@@ -11,11 +11,11 @@ namespace halograph {
 // Whether a generation can start from the job's committed manifest.
 struct RestorePlan {
   // Why it cannot start yet, or empty.
-  std::string obstacle;
+  std::string error;
   bool restores_caches = false;
 };
 
-// With `may_wait`, a cache whose holders may still return is an obstacle; otherwise caches are rebuilt.
+// With `may_wait`, a cache whose holders may still return is an error; otherwise caches are rebuilt.
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait);
 

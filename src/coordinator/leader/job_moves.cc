@@ -34,8 +34,8 @@ bool is_move_prepared(const ClusterState& state, const Job& job) {
 void complete_move(ClusterState& state, Job& job) {
   const Move move = *job.generation.move;
   const RestorePlan plan = plan_restore(state, job, move.layout, /*may_wait=*/true);
-  if (!plan.obstacle.empty()) {
-    abandon_move(state, job, plan.obstacle);
+  if (!plan.error.empty()) {
+    abandon_move(state, job, plan.error);
     return;
   }
   proto::JobTotals& totals = *job.record.mutable_totals();

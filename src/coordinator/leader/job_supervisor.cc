@@ -100,8 +100,8 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
                         proto::Layout layout, const std::string& cause) {
   const Outage& outage = *job.generation.outage;
   const RestorePlan plan = plan_restore(state, job, layout, state.now < outage.grace_deadline);
-  if (!plan.obstacle.empty()) {
-    set_stall_reason(state, job, cause + "; " + plan.obstacle);
+  if (!plan.error.empty()) {
+    set_stall_reason(state, job, cause + "; " + plan.error);
     return;
   }
   proto::JobTotals& totals = *job.record.mutable_totals();

@@ -65,7 +65,7 @@ double estimate_rebuild_seconds(const Job& job) {
   return first_pass_seconds * (1 + (pass_count - 1) * size_ratio);
 }
 
-bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
+bool does_move_repay_cost(const Job& job, const SpeedEstimate& estimate, std::span<const double> new_speeds) {
   const std::vector<double> planned_speeds = list_planned_speeds(job);
   const double step_gain = estimate_step_gain(estimate, planned_speeds, new_speeds);
   const auto step_count = static_cast<double>(job.config.steps - compute_leading_step(job));
@@ -76,7 +76,7 @@ bool is_move_worthwhile(const Job& job, const SpeedEstimate& estimate, std::span
       estimate_pause_seconds(job) + (keeps_caches ? 0 : estimate_rebuild_seconds(job));
   return step_gain * step_count > kGainMargin * move_seconds ||
          (!has_straggler && step_gain > 0 &&
-          estimate.pace_seconds * step_count > kReturnMargin * move_seconds);
+          estimate.critical_seconds * step_count > kReturnMargin * move_seconds);
 }
 
 // Each move doubles the wait for the next one, so a flapping worker causes few. A quiet period resets it.
@@ -129,8 +129,7 @@ std::vector<double> list_target_speeds(const Move& move) {
 std::string describe_speed_change(const Job& job, const SpeedEstimate& estimate, PartitionId partition) {
   const StragglerCause cause = estimate.causes[partition];
   return fmt::format("worker {} {} (relative speed {:.2f})", get_member_name(job, partition),
-                     estimate.is_starved[partition]      ? "computes slowly for lack of CPU time"
-                     : cause == StragglerCause::kCompute ? "computes slowly"
+                     cause == StragglerCause::kCompute   ? "computes slowly"
                      : cause == StragglerCause::kNetwork ? "has a slow network"
                                                          : "has recovered",
                      estimate.speeds[partition]);
@@ -192,7 +191,7 @@ bool consider_growth(ClusterState& state, Job& job, const SpeedEstimate& estimat
     }
   }
   if (kept_count < members.size() || move.workers.size() == kept_count ||
-      !is_move_worthwhile(job, estimate, list_target_speeds(move))) {
+      !does_move_repay_cost(job, estimate, list_target_speeds(move))) {
     return false;
   }
   move.cause = fmt::format("growing back to {} workers", move.workers.size());
@@ -207,7 +206,7 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
   }
   Move move = make_straggler_move(job, estimate, replace_stragglers(state, job, estimate));
   const std::vector<double> speeds = list_target_speeds(move);
-  if (speeds.empty() || !is_move_worthwhile(job, estimate, speeds)) {
+  if (speeds.empty() || !does_move_repay_cost(job, estimate, speeds)) {
     return;
   }
   if (speeds == planned_speeds) {
@@ -216,13 +215,9 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
     move.layout = job.record.layout();
   }
   move.has_slow_link = std::ranges::count(estimate.causes, StragglerCause::kNetwork) > 0;
-  for (PartitionId partition = 0; partition < planned_speeds.size(); ++partition) {
-    Worker& member = state.workers.at(get_member_name(job, partition));
-    if (planned_speeds[partition] == 1) {
-      member.was_starved = estimate.is_starved[partition];
-    }
-    if (std::ranges::count(move.workers, member.info.name()) == 0) {
-      move.stragglers.insert(member.info.name());
+  for (const std::string& name : list_members(job)) {
+    if (std::ranges::count(move.workers, name) == 0) {
+      move.stragglers.insert(name);
       mark_membership_changed(state);
     }
   }
@@ -236,14 +231,13 @@ void consider_rebalance(ClusterState& state, Job& job) {
     return;
   }
   sample_step_timings(state, job);
-  const bool is_every_member_heard = std::ranges::all_of(
+  const bool has_every_member_reported = std::ranges::all_of(
       job.generation.partitions, [](const PartitionStatus& status) { return status.report.has_value(); });
-  if (job.generation.move || !is_every_member_heard || !job.stall_reason.empty() ||
+  if (job.generation.move || !has_every_member_reported || !job.stall_reason.empty() ||
       consider_drain(state, job) || !job.config.rebalance || state.now < job.next_move_time) {
     return;
   }
-  const SpeedEstimate estimate =
-      job.generation.straggler_detector.estimate_speeds(convert_to_duration(estimate_pause_seconds(job)));
+  const SpeedEstimate estimate = job.generation.straggler_detector.estimate_speeds();
   if (!estimate.speeds.empty() && !consider_growth(state, job, estimate) &&
       are_step_timings_attributable(state, job)) {
     consider_stragglers(state, job, estimate);

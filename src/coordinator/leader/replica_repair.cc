@@ -56,7 +56,7 @@ uint64_t compute_copy_attempt(const ClusterState& state, const Job& job) {
       static_cast<uint64_t>((state.now - job.repair.start_time) / get_failure_timeout(state)));
 }
 
-// A new leader does not know what a worker holds until it has heard it.
+// A new leader does not know what a worker holds before its first heartbeat.
 bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piece) {
   return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
     const Worker* worker = find_worker(state, replica.worker());

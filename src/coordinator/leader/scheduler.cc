@@ -35,7 +35,7 @@ std::string describe_first_exclusion(const ClusterState& state) {
 }
 
 // Why the job could not start even if no other job ran, or empty.
-std::string find_start_obstacle(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
+std::string find_start_error(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
   if (state.now < job.failures.backoff_deadline) {
     return job.failures.reason;
   }
@@ -49,7 +49,7 @@ std::string find_start_obstacle(const ClusterState& state, const Job& job, const
     return fmt::format("the job needs {} workers with {} of memory each, but only {} have that much",
                        partition_count, format_byte_count(memory_bytes), count);
   }
-  return plan_queued_restore(state, job).obstacle;
+  return plan_queued_restore(state, job).error;
 }
 
 // A job that has run continues on fewer workers, as it would have if it had never returned to the queue. Any
@@ -111,7 +111,7 @@ void schedule_queued_jobs(ClusterState& state) {
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
       continue;
     }
-    set_stall_reason(state, job, find_start_obstacle(state, job, capacity));
+    set_stall_reason(state, job, find_start_error(state, job, capacity));
     handle_worker_shortage(state, job, capacity);
     if (job.stall_reason.empty()) {
       entries.push_back(

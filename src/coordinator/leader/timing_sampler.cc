@@ -36,7 +36,6 @@ std::vector<PartitionTiming> describe_partitions(const ClusterState& state, cons
     const CoreSetUsage& usage = usages[get_core_set(worker)];
     timings.push_back({.expected_seconds = layout.expected_seconds(index),
                        .planned_speed = layout.relative_speeds(index),
-                       .was_starved = worker.was_starved,
                        .core_set_index = usage.worker_count > 1 ? std::optional(usage.index) : std::nullopt,
                        .is_oversubscribed = usage.thread_count > worker.info.core_count()});
   }
@@ -53,6 +52,7 @@ void fill_measurements(const proto::RunReport& report, Step step, PartitionTimin
   timing.cpu_seconds = measured.cpu_seconds();
   timing.run_queue_seconds = measured.run_queue_seconds();
   timing.round_trip_seconds = measured.round_trip_seconds();
+  timing.is_late = measured.is_late();
 }
 
 // Returns null unless every partition has reported a step.

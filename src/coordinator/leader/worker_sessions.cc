@@ -121,7 +121,7 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
 void WorkerSessions::check_failures() {
   const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now);
   if (verdict.is_leader_isolated && state_.config.coordinators.size() > 1) {
-    throw_error(ErrorCode::kUnavailable, "no worker has been heard for the failure timeout");
+    throw_error(ErrorCode::kUnavailable, "no heartbeat has arrived for the failure timeout");
   }
   for (const std::string& name : verdict.silent_workers) {
     evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));

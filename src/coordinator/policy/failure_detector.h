@@ -9,20 +9,21 @@
 
 namespace halograph {
 
-// Silence counts only while the leader could have heard the worker: after the leader starts, after it was
-// paused, and after it heard no worker at all, every worker gets a full timeout. Not thread-safe.
+// Silence counts only while the leader could have received heartbeats: after the leader starts, after it was
+// paused, and after it received none at all, every worker gets a full timeout. Not thread-safe.
 class FailureDetector {
  public:
   struct Verdict {
     std::vector<std::string> silent_workers;
-    // Several workers were heard and then all fell silent, so the leader's own network is the likely cause.
+    // Several workers sent heartbeats and then all fell silent, so the leader's own network is the likely
+    // cause.
     bool is_leader_isolated = false;
   };
 
   FailureDetector(Duration failure_timeout, Instant now)
       : failure_timeout_(failure_timeout), observation_start_(now), last_check_time_(now) {}
 
-  // Starts the timeout of a worker that this leader has not heard yet.
+  // Starts the timeout of a worker that has not connected to this leader yet.
   void add_worker(const std::string& worker, Instant now) { heartbeat_times_[worker] = now; }
   void remove_worker(const std::string& worker) { heartbeat_times_.erase(worker); }
   void record_heartbeat(const std::string& worker, Instant now);

@@ -8,6 +8,8 @@
 namespace halograph {
 namespace {
 
+// The slowdown from which the cause of a partition is kCompute, without and with starvation.
+constexpr double kStragglerSlowdown = 1.6;
 constexpr double kStarvedSlowdown = 1.25;
 // Smaller differences are within the jitter of the operating system's scheduler.
 constexpr double kMinimumDelaySeconds = 0.002;
@@ -88,11 +90,9 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
   }
   const std::vector<double> starvations = compute_ratios(&PartitionTiming::cpu_seconds);
   StepSample sample{
-      .step = step,
-      .time = time,
-      .step_seconds = compute_median_of(
-          timings, [](const auto& timing) { return timing.busy_seconds + timing.wait_seconds; }),
-      .longest_busy_seconds = std::ranges::max(busy_seconds)};
+      .step = step, .time = time, .step_seconds = compute_median_of(timings, [](const auto& timing) {
+                                    return timing.busy_seconds + timing.wait_seconds;
+                                  })};
 
   const double median_seconds = compute_median(own_seconds);
   const double min_busy_seconds =
@@ -102,7 +102,10 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
                 kMinimumDelaySeconds, kRoundTripStepShare * sample.step_seconds});
   for (size_t index = 0; index < timings.size(); ++index) {
     PartitionObservation observation{
-        .busy_seconds = busy_seconds[index], .slowdown = slowdowns[index], .starvation = starvations[index]};
+        .is_late = timings[index].is_late,
+        .critical_seconds = busy_seconds[index] / (timings[index].is_late ? kHiddenSlowdown : 1),
+        .slowdown = slowdowns[index],
+        .starvation = starvations[index]};
     const double threshold = observation.starvation > kStarvedRatio ? kStarvedSlowdown : kStragglerSlowdown;
     if (observation.slowdown > threshold &&
         own_seconds[index] > std::max(threshold * median_seconds, min_busy_seconds)) {
@@ -110,6 +113,7 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
     } else if (timings[index].round_trip_seconds > round_trip_threshold) {
       observation.cause = StragglerCause::kNetwork;
     }
+    sample.critical_seconds = std::max(sample.critical_seconds, observation.critical_seconds);
     sample.partitions.push_back(observation);
   }
   return sample;

@@ -19,13 +19,12 @@ struct PartitionTiming {
   double cpu_seconds = 0;
   double run_queue_seconds = 0;
   double round_trip_seconds = 0;
+  bool is_late = false;
 
   // Proportional to the partition's work.
   double expected_seconds = 1;
   // The speed of its worker, at most 1, for which the partition map was balanced.
   double planned_speed = 1;
-  // Its share was reduced because its thread got too little CPU time.
-  bool was_starved = false;
   // Equal for workers that share their cores. Absent for a worker that shares them with no other.
   std::optional<size_t> core_set_index;
   // The cluster's jobs run more threads on those cores than there are cores.
@@ -37,7 +36,9 @@ enum class StragglerCause : uint8_t { kNone, kCompute, kNetwork };
 // The ratios are relative to the median partition. They exclude the time for which a worker waited for a core
 // that it shares with other workers, because another partition map would not shorten it.
 struct PartitionObservation {
-  double busy_seconds = 0;
+  bool is_late = false;
+  // The step time that this partition alone would allow: its busy time or, if late, a part of that.
+  double critical_seconds = 0;
   // Of the busy time per unit of work.
   double slowdown = 1;
   // Of the busy time per second of CPU time. Another process on the core, a CPU quota or a stop signal raises
@@ -51,12 +52,12 @@ struct StepSample {
   Instant time;
   // Of the median partition.
   double step_seconds = 0;
-  double longest_busy_seconds = 0;
+  double critical_seconds = 0;  // the highest of any partition
   std::vector<PartitionObservation> partitions;
 };
 
-// The slowdown from which the cause of a partition is kCompute.
-constexpr double kStragglerSlowdown = 1.6;
+// A quorum hides a worker that is up to this much slower than the others.
+constexpr double kHiddenSlowdown = 3;
 // The starvation from which a smaller slowdown suffices. One other process on the core makes it 2.
 constexpr double kStarvedRatio = 1.7;
 
