@@ -24,7 +24,7 @@ constexpr auto kLeaseDuration = 4s;
 constexpr auto kSoleCoordinatorLeaseDuration = 600s;
 constexpr Duration kReadTimeout = 6s;
 constexpr Duration kMirrorInterval = 30s;
-constexpr Duration kMirrorRetryInterval = 1s;
+constexpr Duration kMirrorCheckInterval = 1s;
 
 std::unique_ptr<EtcdSupervisor> start_supervisor(const EtcdStoreOptions& options) {
   if (!options.external_urls.empty()) {
@@ -157,13 +157,15 @@ class GatewayStore final : public EtcdStore {
     try {
       if (election_.get_leadership()) {
         const std::lock_guard lock(mirror_mutex_);
-        mirror_.read_contents();
-        return get_system_runtime().get_time() + kMirrorInterval;
+        if (get_system_runtime().get_time() >= next_mirror_time_ || !mirror_.has_usable_copy()) {
+          mirror_.read_contents();
+          next_mirror_time_ = get_system_runtime().get_time() + kMirrorInterval;
+        }
       }
     } catch (const Error& error) {
       spdlog::debug("cannot update the copy of the metadata store: {}", error.what());
     }
-    return get_system_runtime().get_time() + kMirrorRetryInterval;
+    return get_system_runtime().get_time() + kMirrorCheckInterval;
   }
 
   bool has_exited(const std::string& name) {
@@ -179,6 +181,7 @@ class GatewayStore final : public EtcdStore {
   LeaderElection election_;
   std::mutex mirror_mutex_;
   PrefixMirror mirror_;
+  Instant next_mirror_time_;
   BackgroundLoop mirror_loop_;
 };
 

@@ -24,9 +24,13 @@ const std::map<std::string, Bytes>& PrefixMirror::read_contents() {
   }
 }
 
+bool PrefixMirror::has_usable_copy() {
+  return !fingerprint_.empty() && read_fingerprint(revision_) == fingerprint_;
+}
+
 void PrefixMirror::update_contents(const EtcdRange& range) {
   Bytes fingerprint = read_fingerprint(range.revision);
-  if (fingerprint_.empty() || range.revision < revision_ || read_fingerprint(revision_) != fingerprint_) {
+  if (range.revision < revision_ || !has_usable_copy()) {
     contents_ = client_.read_range(range);
   } else if (range.revision > revision_) {
     std::map<std::string, Bytes> changes = client_.read_range(range, revision_ + 1);

@@ -17,6 +17,9 @@ class PrefixMirror {
   // A linearizable read. The result is valid until the next call.
   const std::map<std::string, Bytes>& read_contents();
 
+  // Whether the next read can start from the copy. A compaction of etcd ends that too.
+  bool has_usable_copy();
+
  private:
   void update_contents(const EtcdRange& range);
   // Empty if the key is absent, or if the revision is compacted or not reached.
