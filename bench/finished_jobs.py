@@ -14,7 +14,7 @@ from pathlib import Path
 from e2e_support import LocalCluster, run_halograph
 
 BATCH_JOB_COUNT = 200
-# A restarted coordinator needs this long to rejoin etcd and to copy the store.
+# A started coordinator needs this long to rejoin etcd and to copy the store.
 REJOIN_SECONDS = 20
 
 
@@ -50,7 +50,6 @@ def time_failover(cluster: LocalCluster) -> float:
     cluster.get_json("/v1/jobs?limit=1")
     seconds = time.monotonic() - start_time
     cluster.restart_process(leader)
-    time.sleep(REJOIN_SECONDS)
     return seconds
 
 
@@ -75,6 +74,7 @@ def main() -> None:
         for name in ("job", "failover"):
             seconds: dict[int, list[float]] = {job_count: [] for job_count in clusters}
             for _ in range(arguments.repeats):
+                time.sleep(REJOIN_SECONDS)
                 for job_count, cluster in clusters.items():
                     seconds[job_count].append(
                         time_job(cluster, dataset) if name == "job" else time_failover(cluster)

@@ -174,6 +174,9 @@ SpeedEstimate StragglerDetector::estimate_speeds() const {
   };
   SpeedEstimate estimate;
   for (PartitionId partition = 0; partition < planned_speeds_.size(); ++partition) {
+    const double lockstep_slowdown =
+        std::min(kLockstepSlowdown,
+                 kSlowdownOverBaseline * baseline_slowdowns_[partition].get_value_or(kLockstepSlowdown));
     const StragglerCause cause =
         is_computing_slowly(window, long_window, partition, lockstep_slowdown) ? StragglerCause::kCompute
         : are_steps_slow && is_sustained(window, partition, has_slow_link)     ? StragglerCause::kNetwork
