@@ -6,6 +6,12 @@
 
 namespace halograph {
 
+// The whitened optimizer samples the inputs of all nodes. The drift predictor scores only rows that travel,
+// so omitting some would change how a stored stale job in bf16 or fp32 continues.
+bool omits_unread_rows(const JobConfig& config, bool is_stale) {
+  return !is_whitened(config) && (!is_stale || config.precision == "int8");
+}
+
 ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose) {
   const JobConfig& config = spec.config;
   ExchangeSettings settings = {.wire_bits = static_cast<uint32_t>(config.wire_bits),
@@ -29,8 +35,8 @@ ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& mode
       settings.first_point = 0;
       break;
   }
-  // The whitened optimizer samples the inputs of all nodes.
-  settings.omits_unread_rows = settings.has_gradients && !is_whitened(config);
+  settings.omits_unread_rows =
+      settings.has_gradients && omits_unread_rows(config, settings.staleness_bound > 0);
   for (int point = settings.first_point; point + 1 < config.layers; ++point) {
     settings.widths.push_back(model.get_exchange_width(point, settings.form));
   }

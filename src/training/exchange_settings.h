@@ -16,4 +16,7 @@ enum class ExchangePurpose : uint8_t {
 
 ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose);
 
+// ExchangeSettings::omits_unread_rows of training passes.
+bool omits_unread_rows(const JobConfig& config, bool is_stale);
+
 }  // namespace halograph

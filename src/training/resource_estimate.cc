@@ -12,7 +12,7 @@
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/halo_inputs.h"
-#include "model/optimizer.h"
+#include "training/exchange_settings.h"
 #include "training/setup_log.h"
 
 namespace halograph {
@@ -42,7 +42,7 @@ struct JobShape {
         boundary_slots(static_cast<double>(partition.boundary_slot_count.value_or(partition.halo_row_count))),
         training_share(layout.training_share),
         unread_share(
-            is_whitened(spec.config)
+            !omits_unread_rows(spec.config, has_stale_schedule(spec.config))
                 ? 0
                 : std::pow(1 - training_share,
                            std::max(static_cast<double>(partition.cut_edge_count) / std::max(halo_rows, 1.0),
