@@ -64,6 +64,9 @@ def hash_dataset(directory: Path, node_count: int) -> tuple[int, int]:
     nodes = np.memmap(directory / "nodes.bin", "<u4", "r").reshape(node_count, -1)
     edge_words = np.memmap(directory / "edges.bin", "<u4", "r")
     rows = np.array(nodes[:, 0])
+    features = nodes[:, 3:]
+    if (directory / "features_0.bin").exists():
+        features = np.memmap(directory / "features_0.bin", "<u4", "r").reshape(node_count, -1)
 
     def sum_shard_edges(part: slice) -> int:
         shard = part.start
@@ -76,7 +79,7 @@ def hash_dataset(directory: Path, node_count: int) -> tuple[int, int]:
         sum_over_ranges(
             node_count,
             VALUES_PER_TASK // nodes.shape[1],
-            lambda part: sum_node_hashes(rows[part], nodes[part, 2], nodes[part, 3:]),
+            lambda part: sum_node_hashes(rows[part], nodes[part, 2], features[part]),
         ),
     )
 

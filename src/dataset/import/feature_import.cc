@@ -64,9 +64,11 @@ void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportC
   const FeatureColumns columns(table.table, table.feature_columns, context);
   const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
                             columns.get_width());
+  NodeRowWriter writer(file, context.memory_limit_bytes);
   const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
   read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
-                        std::bind_front(&NodeMatrixFile::write_rows, &file));
+                        std::bind_front(&NodeRowWriter::add_rows, &writer));
+  writer.flush_rows();
   context.findings.feature_names = columns.get_names();
   context.findings.missing_feature_policy = "mean";
 }

@@ -153,6 +153,7 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
   const NodeMatrixFile file(context.output_directory / "labels.npy", is_labeled.size(), columns.size());
   file.fill_values(kUnlabeled);
+  NodeRowWriter writer(file, context.memory_limit_bytes);
   read_node_rows<float>(
       table, nodes, /*allows_duplicates=*/false, context,
       [&](const Row& row, std::vector<float>& values) {
@@ -161,13 +162,14 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
         }
       },
       [&](std::span<const NodeRow> rows, std::span<const float> values) {
-        file.write_rows(rows, values);
+        writer.add_rows(rows, values);
         for (size_t index = 0; index < rows.size(); ++index) {
           is_labeled[rows[index].node] =
               std::ranges::any_of(values.subspan(index * columns.size(), columns.size()),
                                   [](float value) { return !std::isnan(value); });
         }
       });
+  writer.flush_rows();
   return is_labeled;
 }
 

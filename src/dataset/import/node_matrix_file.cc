@@ -33,16 +33,6 @@ void NodeMatrixFile::fill_values(float value) const {
   }
 }
 
-void NodeMatrixFile::write_rows(std::span<const NodeRow> rows, std::span<const float> values) const {
-  // Consecutive nodes share one write.
-  for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
-    while (end < rows.size() && rows[end].node == rows[end - 1].node + 1) {
-      ++end;
-    }
-    write_values(rows[begin].node, 0, values.subspan(begin * column_count_, (end - begin) * column_count_));
-  }
-}
-
 void NodeMatrixFile::merge_entries(std::span<const MatrixEntry> entries,
                                    const std::function<float(size_t, float)>& merge_value) const {
   std::vector<float> values;
@@ -54,8 +44,7 @@ void NodeMatrixFile::merge_entries(std::span<const MatrixEntry> entries,
     const auto [first, last] =
         std::ranges::minmax(entries.subspan(begin, end - begin), {}, &MatrixEntry::column);
     values.resize(last.column - first.column + 1);
-    file_.read_at(get_offset(first.row, first.column),
-                  {reinterpret_cast<char*>(values.data()), values.size() * sizeof(float)});
+    read_values(first.row, first.column, values);
     for (size_t index = begin; index < end; ++index) {
       float& value = values[entries[index].column - first.column];
       value = merge_value(index, value);
@@ -64,8 +53,58 @@ void NodeMatrixFile::merge_entries(std::span<const MatrixEntry> entries,
   }
 }
 
+void NodeMatrixFile::read_values(uint64_t node, uint64_t first_column, std::span<float> values) const {
+  file_.read_at(get_offset(node, first_column), {reinterpret_cast<char*>(values.data()), values.size_bytes()});
+}
+
 void NodeMatrixFile::write_values(uint64_t node, uint64_t first_column, std::span<const float> values) const {
   file_.write_at(get_offset(node, first_column), view_bytes(values));
+}
+
+NodeRowWriter::NodeRowWriter(const NodeMatrixFile& file, uint64_t memory_limit_bytes) : file_(file) {
+  constexpr uint64_t kMaxBufferBytes = uint64_t{64} << 20;
+  max_row_count_ = std::min(memory_limit_bytes / 64, kMaxBufferBytes) / (sizeof(uint64_t) + file.get_column_count() * sizeof(float)) + 1;
+  keys_.reserve(max_row_count_);
+  values_.reserve(max_row_count_ * file.get_column_count());
+}
+
+void NodeRowWriter::add_rows(std::span<const NodeRow> rows, std::span<const float> values) {
+  for (const NodeRow& row : rows) {
+    keys_.push_back(uint64_t{row.node} << 32 | keys_.size());
+    const std::span row_values = values.first(file_.get_column_count());
+    values_.insert(values_.end(), row_values.begin(), row_values.end());
+    values = values.subspan(row_values.size());
+    if (keys_.size() == max_row_count_) {
+      flush_rows();
+    }
+  }
+}
+
+void NodeRowWriter::flush_rows() {
+  // Rewriting a gap of up to this many values is faster than another system call.
+  constexpr uint64_t kMaxGapValueCount = 1 << 10;
+  constexpr uint64_t kMaxRangeValueCount = 1 << 16;
+  const uint64_t width = file_.get_column_count();
+  const auto get_node = [&](size_t index) { return keys_[index] >> 32; };
+  std::ranges::sort(keys_);
+  std::vector<float> range;
+  for (size_t begin = 0, end = 1; begin < keys_.size(); begin = end++) {
+    while (end < keys_.size() && (get_node(end) - get_node(end - 1)) * width <= kMaxGapValueCount &&
+           (get_node(end) - get_node(begin)) * width < kMaxRangeValueCount) {
+      ++end;
+    }
+    const uint64_t row_count = get_node(end - 1) + 1 - get_node(begin);
+    range.resize(row_count * width);
+    if (row_count > end - begin) {
+      file_.read_values(get_node(begin), 0, range);
+    }
+    for (size_t index = begin; index < end; ++index) {
+      std::copy_n(values_.data() + (keys_[index] & UINT32_MAX) * width, width, range.data() + (get_node(index) - get_node(begin)) * width);
+    }
+    file_.write_values(get_node(begin), 0, range);
+  }
+  keys_.clear();
+  values_.clear();
 }
 
 }  // namespace halograph
