@@ -30,9 +30,13 @@ def get_child_cpu_seconds() -> float:
 def measure_command(command: list[str], output_directory: Path) -> str:
     shutil.rmtree(output_directory, ignore_errors=True)
     start_time, start_cpu_seconds = time.monotonic(), get_child_cpu_seconds()
-    subprocess.run([*command, "--output", output_directory], cwd=output_directory.parent, check=True, capture_output=True)
+    subprocess.run(
+        [*command, "--output", output_directory], cwd=output_directory.parent, check=True, capture_output=True
+    )
     seconds, cpu_seconds = time.monotonic() - start_time, get_child_cpu_seconds() - start_cpu_seconds
-    new_bytes = sum(status.st_size for status in map(Path.stat, output_directory.iterdir()) if status.st_nlink == 1)
+    new_bytes = sum(
+        status.st_size for status in map(Path.stat, output_directory.iterdir()) if status.st_nlink == 1
+    )
     return f"{seconds:6.2f} s {cpu_seconds:6.2f} CPU s {new_bytes / 1e6:8.1f} MB"
 
 
@@ -48,7 +52,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         sizes = [f"--nodes={arguments.nodes}", f"--features={arguments.features}"]
-        subprocess.run([binary, "generate", "road-sensor", *sizes, "--output", directory / "graph"], check=True)
+        subprocess.run(
+            [binary, "generate", "road-sensor", *sizes, "--output", directory / "graph"], check=True
+        )
         write_changes(directory, arguments.nodes)
         changes = ["--labels speed.npy", "--labels speed.csv", "--redraw-split", "--add-features speed.npy"]
         cases = [("graph", "dataset"), *((f"dataset {change}", "derived") for change in changes)]

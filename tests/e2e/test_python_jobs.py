@@ -85,6 +85,33 @@ def test_an_exception_from_the_callback_saves_a_checkpoint_for_the_next_call(sma
     assert samples[-1].saved_step >= first_stop.step
 
 
+def test_an_interrupted_run_continues_at_another_learning_rate_on_request(small_dataset, tmp_path):
+    def collect_losses(**options):
+        losses = {}
+
+        def record_loss(progress):
+            if progress.state == "running" and progress.step > (progress.saved_step or 0) + 5:
+                losses[progress.step] = progress.loss
+            if len(losses) == 2:
+                raise StopIteration
+
+        with pytest.raises(StopIteration):
+            halograph.train_model(
+                small_dataset, tmp_path, on_progress=record_loss, staleness=0, **ENDLESS_JOB, **options
+            )
+        return list(losses.values())
+
+    with pytest.raises(halograph.CommandError, match="no unfinished run"):
+        collect_losses(resume=True)
+    earlier, later = collect_losses(learning_rate=1e-4)
+    with pytest.raises(halograph.CommandError, match="--resume accepts another"):
+        collect_losses(learning_rate=0)
+
+    first, second = collect_losses(learning_rate=0, resume=True)
+
+    assert earlier > later >= first == second
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_a_signal_to_the_interpreter_saves_a_checkpoint_and_leaves_no_process(
     small_dataset, tmp_path, signal_number

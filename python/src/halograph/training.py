@@ -60,7 +60,7 @@ def train_model(
     `on_progress` gets samples of the progress, up to five a second. KeyboardInterrupt, or an exception from
     `on_progress`, saves a checkpoint and stops all processes; the same call then resumes the run.
     """
-    flags = {**options, "output": output_directory, "checkpoint": checkpoint, "overwrite": overwrite}
+    flags = {**options, "output": output_directory, "checkpoint": checkpoint, "overwrite": overwrite or None}
     reporter = ProgressReporter(output_directory, on_progress)
     run_command("train", [dataset], flags, quiet=quiet, poll=reporter.report_progress)
     return Results(output_directory)

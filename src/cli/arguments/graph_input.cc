@@ -34,8 +34,10 @@ std::string GraphInput::make_dataset(const std::filesystem::path& scratch_direct
   }
   for (const CLI::Option* flag : prepare_flags_) {
     if (flag->count() > 0) {
-      throw CommandExit(kExitUsage, fmt::format("{} has no effect, because {} is already a prepared dataset",
-                                                flag->get_name(), location_));
+      throw CommandExit(kExitUsage,
+                        fmt::format("{} has no effect, because {} is already a prepared dataset; `halograph "
+                                    "prepare` derives one with other labels, splits or features",
+                                    flag->get_name(), location_));
     }
   }
   return resolve_location(location_);

@@ -25,6 +25,7 @@ struct TrainFlags {
   SubmissionFlags submission;
   ExportOptions export_options;
   bool exports_best = false;
+  bool resumes = false;
 };
 
 // What must be equal for a second run to continue the first, by the name that a refusal shows. It omits
@@ -62,6 +63,10 @@ class TrainingRun {
   void run_to_end(Submission submission) {
     const bool overwrites = flags_.export_options.overwrites;
     const bool has_earlier_run = std::filesystem::exists(get_settings_path());
+    if (flags_.resumes && (!has_earlier_run || std::filesystem::exists(get_finished_path()))) {
+      throw_error(ErrorCode::kConflict, "{} holds no unfinished run, which --resume needs",
+                  run_directory_.native());
+    }
     if (!has_earlier_run && !overwrites) {
       check_no_other_results(run_directory_);
     }
@@ -86,8 +91,8 @@ class TrainingRun {
       std::filesystem::remove(get_finished_path());
       if (!continues || is_finished) {
         remove_cluster();
-        write_json_file(get_settings_path(), settings);
       }
+      write_json_file(get_settings_path(), settings);
       run_job(submission);
       write_file_atomically(get_finished_path(), "");
     }
@@ -129,7 +134,10 @@ class TrainingRun {
 
   // Whether the earlier run has these settings. Unless it may be overwritten, a difference throws kConflict.
   bool can_continue_run(const nlohmann::json& settings) const {
-    const nlohmann::json previous = read_json_file(get_settings_path());
+    nlohmann::json previous = read_json_file(get_settings_path());
+    if (flags_.resumes) {
+      previous.erase("--learning-rate");
+    }
     std::vector<std::string> differences;
     for (const auto& item : settings.items()) {
       if (previous.contains(item.key()) && previous.at(item.key()) != item.value()) {
@@ -139,7 +147,8 @@ class TrainingRun {
     }
     if (!differences.empty() && !flags_.export_options.overwrites) {
       throw_error(ErrorCode::kConflict,
-                  "{} holds a run with other settings:\n  {}\nRepeat its settings to continue it, choose "
+                  "{} holds a run with other settings:\n  {}\nRepeat its settings to continue it (--resume "
+                  "accepts another --learning-rate), choose "
                   "another --output, or pass --overwrite to discard it",
                   run_directory_.native(), fmt::join(differences, "\n  "));
     }
@@ -155,18 +164,23 @@ class TrainingRun {
       has_nothing_to_resume_ = false;
       return job_id;
     }
-    const nlohmann::json& job = jobs.front();
+    nlohmann::json job = jobs.front();
     const std::string job_id = job.at("job_id");
-    const std::string dataset_location = client.get_json(get_job_path(job_id)).at("dataset");
+    const nlohmann::json description = client.get_json(get_job_path(job_id));
+    const std::string dataset_location = description.at("dataset");
     if (dataset_location != submission.dataset_location) {
       throw_error(ErrorCode::kConflict,
                   "the run in {} reads its dataset from {}, not from {}; move it back to continue the run",
                   run_directory_.native(), dataset_location, submission.dataset_location);
     }
+    const double learning_rate = submission.config.learning_rate;
+    while (description.at("config").at("learning_rate") != learning_rate && !has_job_ended(job)) {
+      job = client.send_json("POST", get_job_path(job_id, "/cancel?wait_seconds=2"), {{"save", false}});
+    }
     const nlohmann::json& saved_step = job.at("saved_step");
     print_notice("Resuming from step {}.", saved_step.is_null() ? "0" : saved_step.dump());
     if (has_job_ended(job) && job.at("state") != "succeeded") {
-      client.send_json("POST", get_job_path(job_id, "/resume"));
+      client.send_json("POST", get_job_path(job_id, "/resume"), {{"learning_rate", learning_rate}});
     }
     return job_id;
   }
@@ -260,6 +274,10 @@ void add_train_command(CLI::App& app) {
   add_output_flags(*command, flags->export_options);
   command->add_flag("--export-best", flags->exports_best,
                     "Also write RUN_DIR/best, the results of the weights with the best validation metric");
+  command
+      ->add_flag("--resume", flags->resumes,
+                 "Continue the unfinished run in RUN_DIR, even with another --learning-rate")
+      ->excludes("--overwrite");
   flags->submission.add_to_command(*command);
   flags->input.add_to_command(*command);
 }

@@ -54,7 +54,8 @@ void NodeMatrixFile::merge_entries(std::span<const MatrixEntry> entries,
 }
 
 void NodeMatrixFile::read_values(uint64_t node, uint64_t first_column, std::span<float> values) const {
-  file_.read_at(get_offset(node, first_column), {reinterpret_cast<char*>(values.data()), values.size_bytes()});
+  file_.read_at(get_offset(node, first_column),
+                {reinterpret_cast<char*>(values.data()), values.size_bytes()});
 }
 
 void NodeMatrixFile::write_values(uint64_t node, uint64_t first_column, std::span<const float> values) const {
@@ -63,7 +64,9 @@ void NodeMatrixFile::write_values(uint64_t node, uint64_t first_column, std::spa
 
 NodeRowWriter::NodeRowWriter(const NodeMatrixFile& file, uint64_t memory_limit_bytes) : file_(file) {
   constexpr uint64_t kMaxBufferBytes = uint64_t{64} << 20;
-  max_row_count_ = std::min(memory_limit_bytes / 64, kMaxBufferBytes) / (sizeof(uint64_t) + file.get_column_count() * sizeof(float)) + 1;
+  max_row_count_ = std::min(memory_limit_bytes / 64, kMaxBufferBytes) /
+                       (sizeof(uint64_t) + file.get_column_count() * sizeof(float)) +
+                   1;
   keys_.reserve(max_row_count_);
   values_.reserve(max_row_count_ * file.get_column_count());
 }
@@ -99,7 +102,8 @@ void NodeRowWriter::flush_rows() {
       file_.read_values(get_node(begin), 0, range);
     }
     for (size_t index = begin; index < end; ++index) {
-      std::copy_n(values_.data() + (keys_[index] & UINT32_MAX) * width, width, range.data() + (get_node(index) - get_node(begin)) * width);
+      std::copy_n(values_.data() + (keys_[index] & UINT32_MAX) * width, width,
+                  range.data() + (get_node(index) - get_node(begin)) * width);
     }
     file_.write_values(get_node(begin), 0, range);
   }

@@ -40,8 +40,8 @@ class NodeMatrixFile {
   uint64_t column_count_;
 };
 
-// Collects rows and writes them in node order, because one system call per shuffled row takes several times as
-// long as parsing it.
+// Collects rows and writes them in node order, because one system call per shuffled row takes several times
+// as long as parsing it.
 class NodeRowWriter {
  public:
   // `file` must outlive the writer, which uses a small part of `memory_limit_bytes`.
