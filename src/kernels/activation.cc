@@ -1,31 +1,8 @@
 #include "kernels/activation.h"
 
-#include <algorithm>
 #include <vector>
 
 #include "common/random.h"
-
-#ifndef HALOGRAPH_KERNELS_DROPOUT_HASH
-#define HALOGRAPH_KERNELS_DROPOUT_HASH
-namespace halograph {
-namespace {
-
-// One 32-bit hash serves two columns: in each block of 32, column j has the low half of hash j and column
-// j + 16 has the high half. A column is dropped if its 16 bits are below the threshold.
-constexpr uint32_t kHashBlockWidth = 2 * kColumnAlignment;
-constexpr uint32_t kColumnMultiplier = 0x9e3779b9;
-constexpr uint32_t kFirstMultiplier = 0x21f0aaad;
-constexpr uint32_t kSecondMultiplier = 0x735a2d97;
-
-uint32_t get_threshold(const Dropout& dropout) {
-  return static_cast<uint32_t>(dropout.probability * 0x1p16F) << 16;
-}
-
-uint32_t hash_node(const Dropout& dropout, InputNodeId node) { return mix_bits(dropout.key + node); }
-
-}  // namespace
-}  // namespace halograph
-#endif
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/activation.cc"
@@ -37,84 +14,89 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
+// One 32-bit hash serves two columns: in each block of 32, column j has the low half of hash j and column
+// j + 16 has the high half. A column is dropped if its 16 bits are below the threshold.
+constexpr uint32_t kHashBlockWidth = 2 * kColumnAlignment;
+constexpr uint32_t kColumnMultiplier = 0x9e3779b9;
+constexpr uint32_t kFirstMultiplier = 0x21f0aaad;
+constexpr uint32_t kSecondMultiplier = 0x735a2d97;
+
+HWY_INLINE uint32_t get_threshold(const Dropout& dropout) {
+  return static_cast<uint32_t>(dropout.probability * 0x1p16F) << 16;
+}
+
+HWY_INLINE uint32_t hash_node(const Dropout& dropout, InputNodeId node) {
+  return mix_bits(dropout.key + node);
+}
+
 HWY_INLINE WordVector mix_words(WordVector words) {
   words = hn::Mul(hn::Xor(words, hn::ShiftRight<16>(words)), hn::Set(kWords, kFirstMultiplier));
   words = hn::Mul(hn::Xor(words, hn::ShiftRight<15>(words)), hn::Set(kWords, kSecondMultiplier));
   return hn::Xor(words, hn::ShiftRight<15>(words));
 }
 
-HWY_INLINE auto is_positive_or_nan(FloatVector values) {
-#if HWY_TARGET == HWY_AVX3
-  return FloatMask{_mm512_cmp_ps_mask(values.raw, _mm512_setzero_ps(), _CMP_NLE_UQ)};
-#elif HWY_TARGET == HWY_AVX2
-  return FloatMask{_mm256_cmp_ps(values.raw, _mm256_setzero_ps(), _CMP_NLE_UQ)};
-#else
-  return hn::Not(hn::Le(values, hn::Zero(kFloats)));
-#endif
+// Hashing the nodes in a loop of their own halves the dependency chain of a row. The result is valid until
+// the thread's next call, and unspecified without dropout.
+HWY_INLINE const uint32_t* hash_nodes(Dropout dropout, const InputNodeId* nodes, uint32_t row_count) {
+  static thread_local std::vector<uint32_t> node_hashes;
+  node_hashes.resize(row_count);
+  uint32_t* hashes = node_hashes.data();
+  if (dropout.probability > 0) {
+#pragma omp simd
+    for (uint32_t row = 0; row < row_count; ++row) {
+      hashes[row] = hash_node(dropout, nodes[row]);
+    }
+  }
+  return hashes;
+}
+
+HWY_INLINE WordVector hash_columns(uint32_t node_hash, size_t first_column) {
+  const WordVector lane_keys = hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier));
+  return mix_words(hn::Add(hn::Add(lane_keys, hn::Set(kWords, first_column * kColumnMultiplier)),
+                           hn::Set(kWords, node_hash)));
+}
+
+// Covers the columns from block_column + offset on, where `offset` is below kHashBlockWidth.
+HWY_INLINE FloatMask find_dropped_columns(uint32_t node_hash, size_t block_column, size_t offset,
+                                          uint32_t threshold) {
+  const WordVector bits = hash_columns(node_hash, block_column + offset % kColumnAlignment);
+  return hn::RebindMask(kFloats, hn::Lt(offset < kColumnAlignment ? hn::ShiftLeft<16>(bits) : bits,
+                                        hn::Set(kWords, threshold)));
 }
 
 template <typename Format, bool kHasRelu, bool kHasDropout>
 HWY_NOINLINE void activate_typed_rows(MatrixView values, Dropout dropout, const InputNodeId* nodes,
                                       MatrixView output, uint8_t* active_mask) {
-  const FloatVector scale = hn::Set(kFloats, dropout.get_scale() / output.scale);
-  const WordVector threshold = hn::Set(kWords, get_threshold(dropout));
-  const WordVector lane_keys = hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier));
-  // The upper halves of `random_bits` decide.
-  const auto activate_vector = [&](const float* input, size_t column,
-                                   WordVector random_bits) HALOGRAPH_INLINE {
-    const FloatVector original = hn::LoadU(kFloats, input + column);
-    FloatVector result = kHasDropout || kIsQuantized<Format> ? hn::Mul(original, scale) : original;
-    if constexpr (kIsQuantized<Format>) {
-      result = hn::Max(result, hn::Set(kFloats, 1));
-    }
-    if constexpr (kHasRelu) {
-      const auto is_active = is_positive_or_nan(original);
-      result = hn::IfThenElseZero(is_active, result);
-      if (active_mask != nullptr) {
-        store_mask(is_active, active_mask, column);
-      }
-    }
-    return kHasDropout ? hn::IfThenZeroElse(hn::RebindMask(kFloats, hn::Lt(random_bits, threshold)), result)
-                       : result;
-  };
-  // Hashing the nodes in a loop of their own halves the dependency chain of a row.
-  static thread_local std::vector<uint32_t> node_hashes;
-  node_hashes.resize(values.row_count);
-  uint32_t* hashes = node_hashes.data();
-  if constexpr (kHasDropout) {
-#pragma omp simd
-    for (uint32_t row = 0; row < values.row_count; ++row) {
-      hashes[row] = hash_node(dropout, nodes[row]);
-    }
-  }
+  const FloatVector scale = hn::Set(kFloats, dropout.get_scale());
+  const uint32_t threshold = get_threshold(dropout);
+  const uint32_t* hashes = hash_nodes(dropout, nodes, values.row_count);
   visit_column_count(values.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
     const size_t pair_end = column_count / kHashBlockWidth * kHashBlockWidth;
     for (uint32_t row = 0; row < values.row_count; ++row) {
-      const float* input = values.get_row(row);
       auto* address = output.get_row<typename Format::Element>(row);
-      WordVector keys = hn::Add(lane_keys, hn::Set(kWords, hashes[row]));
-      const auto hash_columns = [&](size_t offset) HALOGRAPH_INLINE {
-        return mix_words(hn::Add(keys, hn::Set(kWords, offset * kColumnMultiplier)));
+      const auto activate_vector = [&, hash = hashes[row]](size_t block, size_t offset) HALOGRAPH_INLINE {
+        FloatVector result = hn::LoadU(kFloats, values.get_row(row) + block + offset);
+        if constexpr (kHasRelu) {
+          const FloatMask is_active = is_positive_or_nan(result);
+          result = hn::IfThenElseZero(is_active, result);
+          if (active_mask != nullptr) {
+            store_mask(is_active, active_mask, block + offset);
+          }
+        }
+        return kHasDropout ? hn::IfThenZeroElse(find_dropped_columns(hash, block, offset, threshold),
+                                                hn::Mul(result, scale))
+                           : result;
       };
       for (size_t block = 0; block < pair_end; block += kHashBlockWidth) {
         HALOGRAPH_UNROLL
-        for (size_t offset = 0; offset < kColumnAlignment; offset += kLaneCount) {
-          const size_t column = block + offset;
-          const WordVector bits = hash_columns(offset);
-          const FloatVector first = activate_vector(input, column, hn::ShiftLeft<16>(bits));
-          const FloatVector second = activate_vector(input, column + kColumnAlignment, bits);
-          if constexpr (kLaneCount == kColumnAlignment) {
-            store_vectors<Format, 2>({{first, second}}, address + column);
-          } else {
-            Format::store_values(first, address + column);
-            Format::store_values(second, address + column + kColumnAlignment);
-          }
+        for (size_t offset = 0; offset < kHashBlockWidth; offset += size_t{2} * kLaneCount) {
+          store_vectors<Format, 2>(
+              {{activate_vector(block, offset), activate_vector(block, offset + kLaneCount)}},
+              address + block + offset);
         }
-        keys = hn::Add(keys, hn::Set(kWords, kHashBlockWidth * kColumnMultiplier));
       }
-      for (size_t column = pair_end; column < column_count; column += kLaneCount) {
-        const WordVector bits = hash_columns(column - pair_end);
-        Format::store_values(activate_vector(input, column, hn::ShiftLeft<16>(bits)), address + column);
+      for (size_t offset = 0; offset < kColumnAlignment && pair_end < column_count; offset += kLaneCount) {
+        Format::store_values(activate_vector(pair_end, offset), address + pair_end + offset);
       }
       active_mask += active_mask != nullptr ? column_count / kMaskColumnsPerByte : 0;
     }
@@ -143,7 +125,104 @@ HWY_NOINLINE void mask_typed_gradient(MatrixView output, float scale, MatrixView
   }
 }
 
+HWY_NOINLINE void rectify_rows(MatrixView values, float factor, MatrixView output) {
+  visit_column_count(values.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
+#pragma GCC unroll 4
+    for (size_t row = 0; row < values.row_count; ++row) {
+      visit_column_groups(column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+        Vectors<kCount> codes = load_vectors<Float32Format, kCount>(values.get_row(row) + column);
+        HALOGRAPH_UNROLL
+        for (FloatVector& part : codes.parts) {
+          part = rectify_codes(hn::Mul(part, hn::Set(kFloats, factor)));
+        }
+        store_vectors<Uint8Format>(codes, output.get_row<uint8_t>(row) + column);
+      });
+    }
+  });
+}
+
+HWY_INLINE void record_active_codes(const uint8_t* codes, size_t count, uint8_t* active_mask) {
+  size_t index = 0;
+#ifdef HALOGRAPH_X86
+  constexpr hn::Repartition<uint8_t, decltype(kFloats)> kBytes;
+#pragma GCC unroll 4
+  for (; index + hn::MaxLanes(kBytes) <= count; index += hn::MaxLanes(kBytes)) {
+    hn::StoreMaskBits(kBytes, hn::Ne(hn::LoadU(kBytes, codes + index), hn::Zero(kBytes)),
+                      active_mask + index / kMaskColumnsPerByte);
+  }
+#endif
+  for (; index < count; index += kLaneCount) {
+    store_mask(is_positive_or_nan(Uint8Format::load_values(codes + index)), active_mask, index);
+  }
+}
+
+// Covers kColumnAlignment codes from `offset` on, which is 0 or that count.
+HWY_INLINE void drop_half_block(uint32_t node_hash, size_t block_column, size_t offset, uint32_t threshold,
+                                uint8_t* codes) {
+  for (const size_t end = offset + kColumnAlignment; offset < end; offset += kLaneCount) {
+    const FloatMask is_removed = find_dropped_columns(node_hash, block_column, offset, threshold);
+    Uint8Format::store_values(hn::IfThenZeroElse(is_removed, Uint8Format::load_values(codes + offset)),
+                              codes + offset);
+  }
+}
+
+// Covers kHashBlockWidth codes. It compares both halves of the hashes at once, and then restores the column
+// order.
+HWY_INLINE void drop_block(uint32_t node_hash, size_t block_column, uint32_t threshold, uint8_t* codes) {
+#if HWY_TARGET == HWY_AVX3
+  static constexpr uint16_t kOrder[] = {0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30,
+                                        1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31};
+  const __m512i halves =
+      _mm512_permutexvar_epi16(load_words(kOrder).raw, hash_columns(node_hash, block_column).raw);
+  _mm256_storeu_si256(
+      reinterpret_cast<__m256i*>(codes),
+      _mm256_maskz_loadu_epi8(
+          _mm512_cmpge_epu16_mask(halves, _mm512_set1_epi16(static_cast<int16_t>(threshold >> 16))), codes));
+#elif HWY_TARGET == HWY_AVX2
+  const auto compare_halves = [&](size_t offset) HALOGRAPH_INLINE {
+    const __m256i halves = hash_columns(node_hash, block_column + offset).raw;
+    return _mm256_cmpeq_epi16(
+        _mm256_max_epu16(halves, _mm256_set1_epi16(static_cast<int16_t>(threshold >> 16))), halves);
+  };
+  const __m256i byte_order =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15));
+  const __m256i is_kept = _mm256_permutevar8x32_epi32(
+      _mm256_shuffle_epi8(_mm256_packs_epi16(compare_halves(0), compare_halves(kLaneCount)), byte_order),
+      _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(codes), _mm256_and_si256(is_kept, load_words(codes).raw));
+#else
+  drop_half_block(node_hash, block_column, 0, threshold, codes);
+  drop_half_block(node_hash, block_column, kColumnAlignment, threshold, codes);
+#endif
+}
+
 }  // namespace
+
+void drop_codes(MatrixView output, Dropout dropout, const InputNodeId* nodes, uint8_t* active_mask) {
+  check_invariant(output.type == ElementType::kUint8 && output.is_contiguous(),
+                  "quantized activations are contiguous");
+  if (active_mask != nullptr) {
+    record_active_codes(output.get_row<uint8_t>(0), output.get_bytes().size(), active_mask);
+  }
+  if (dropout.probability == 0) {
+    return;
+  }
+  const uint32_t threshold = get_threshold(dropout);
+  const uint32_t* hashes = hash_nodes(dropout, nodes, output.row_count);
+  visit_column_count(output.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
+    const size_t pair_end = column_count / kHashBlockWidth * kHashBlockWidth;
+#pragma GCC unroll 4
+    for (size_t row = 0; row < output.row_count; ++row) {
+      uint8_t* codes = output.get_row<uint8_t>(0) + row * column_count;
+      for (size_t block = 0; block < pair_end; block += kHashBlockWidth) {
+        drop_block(hashes[row], block, threshold, codes + block);
+      }
+      if (pair_end < column_count) {
+        drop_half_block(hashes[row], pair_end, 0, threshold, codes + pair_end);
+      }
+    }
+  });
+}
 
 void activate_rows(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
                    const MatrixView& output, uint8_t* active_mask) {
@@ -153,7 +232,8 @@ void activate_rows(const MatrixView& values, const Dropout& dropout, const Input
          : activate_typed_rows<Format, true, true>)(values, dropout, nodes, output, active_mask);
   };
   if (output.type == ElementType::kUint8) {
-    activate(Uint8Format());
+    rectify_rows(values, dropout.get_scale() / output.scale, output);
+    drop_codes(output, dropout, nodes, active_mask);
   } else {
     visit_format<FastBfloat16Format>(output.type, activate);
   }
@@ -193,11 +273,13 @@ HWY_AFTER_NAMESPACE();
 namespace halograph {
 
 HWY_EXPORT(activate_rows);
+HWY_EXPORT(drop_codes);
 HWY_EXPORT(drop_values);
 HWY_EXPORT(rescale_codes);
 HWY_EXPORT(mask_gradient);
 
 bool is_dropped(const Dropout& dropout, InputNodeId node, uint32_t column) {
+  using namespace HWY_NAMESPACE;
   const bool uses_high_half = (column & kColumnAlignment) != 0;
   uint32_t bits = hash_node(dropout, node) + (column & ~kColumnAlignment) * kColumnMultiplier;
   bits = (bits ^ (bits >> 16)) * kFirstMultiplier;
@@ -215,6 +297,11 @@ void apply_dropout(const MatrixView& values, const Dropout& dropout, const Input
   if (dropout.probability > 0) {
     HALOGRAPH_DISPATCH(drop_values)(values, dropout, nodes);
   }
+}
+
+void apply_dropout_to_codes(const MatrixView& output, const Dropout& dropout, const InputNodeId* nodes,
+                            uint8_t* active_mask) {
+  HALOGRAPH_DISPATCH(drop_codes)(output, dropout, nodes, active_mask);
 }
 
 void rescale_activations(const MatrixView& output, float new_scale) {

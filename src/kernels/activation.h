@@ -31,6 +31,10 @@ void apply_relu_and_dropout(const MatrixView& values, const Dropout& dropout, co
 // Dropout alone, which is also its own derivative, on the fp32 `values`.
 void apply_dropout(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes);
 
+// Completes apply_relu_and_dropout on a kUint8 `output` that has the ReLU and dropout.get_scale() applied.
+void apply_dropout_to_codes(const MatrixView& output, const Dropout& dropout, const InputNodeId* nodes,
+                            uint8_t* active_mask);
+
 // Converts a kUint8 `output` of apply_relu_and_dropout to the larger scale `new_scale`, and keeps its mask.
 void rescale_activations(const MatrixView& output, float new_scale);
 

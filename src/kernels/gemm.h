@@ -2,7 +2,9 @@
 // differ in rounding between instruction sets.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "common/large_vector.h"
@@ -46,12 +48,15 @@ enum class OperandSide : uint8_t { kLeft, kRight };
 PackedMatrix pack_rows(const MatrixView& rows, std::span<uint32_t> buffer,
                        OperandSide side = OperandSide::kLeft);
 
-// Consecutive members of a set of `count` complementary roundings, whose mean has 1 / count of the error of
-// rounding to nearest.
+// Every `index_step`-th member of a set of `count` complementary roundings, whose mean has 1 / count of the
+// error of rounding to nearest.
 struct RoundingRange {
   uint32_t first_index = 0;
+  uint32_t index_step = 1;
   uint32_t count = 1;
 };
+
+struct WeightCopies;
 
 // The right operand of multiply_rows: a linear map from input_count to output_count columns.
 class PackedWeights {
@@ -63,13 +68,13 @@ class PackedWeights {
   // The weight from input i to output j is values[i * input_stride + j * output_stride].
   void assign_values(const float* values, size_t input_stride, size_t output_stride);
 
-  // Assigns the fp32 `source`, of the same shape, to the kInt8 `copies`. Each gets the next of `roundings`.
-  static void quantize_weights(const PackedWeights& source, RoundingRange roundings,
-                               std::span<PackedWeights> copies);
+  // Assigns each term's source to its copies, each with the next of `roundings`. The terms share their
+  // scales, so that their products can share integer sums.
+  static void quantize_weights(std::span<const WeightCopies> terms, RoundingRange roundings);
 
   const PackedMatrix& get_matrix() const { return matrix_; }
   // For kInt8 weights, by output: the scale, and the bits of the integer sum of a row of kInt8 codes 0.
-  const float* get_output_scales() const { return output_scales_.data(); }
+  const float* get_output_scales() const { return output_scales_->data(); }
   const float* get_zero_code_sums() const { return zero_code_sums_.data(); }
 
  private:
@@ -77,8 +82,13 @@ class PackedWeights {
   uint32_t output_count_;
   LargeVector<uint32_t> words_;
   PackedMatrix matrix_;
-  LargeVector<float> output_scales_;
+  std::shared_ptr<const LargeVector<float>> output_scales_;
   LargeVector<float> zero_code_sums_;
+};
+
+struct WeightCopies {
+  PackedWeights source;             // fp32
+  std::span<PackedWeights> copies;  // kInt8, of the same shape
 };
 
 struct ProductTerm {
@@ -103,6 +113,15 @@ inline void multiply_rows(const MatrixView& rows, const PackedWeights& weights, 
   const ProductTerm term{rows, &weights};
   multiply_rows({&term, 1}, output, options);
 }
+
+// A call of multiply_rows that a caller may fuse with what follows it (quantized_product.h).
+struct DeferredProduct {
+  std::span<const ProductTerm> get_terms() const { return std::span(terms).first(terms[1].weights ? 2 : 1); }
+  void compute_values(const MatrixView& output) const { multiply_rows(get_terms(), output, {.bias = bias}); }
+
+  std::array<ProductTerm, 2> terms;  // The second is optional.
+  const float* bias = nullptr;
+};
 
 // sums += transpose(left) * right, where both come from pack_rows with equal row counts. `sums` is fp32,
 // with left.column_count rows and right.column_count columns.

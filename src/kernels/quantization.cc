@@ -79,7 +79,7 @@ HWY_NOINLINE float quantize_typed_rows(MatrixView values, const float* row_scale
         writer.store_values<Rounding::kTowardZero>(rounding.add_offsets(vectors, factor),
                                                    output.get_row<uint8_t>(row) + column);
       });
-  return kIsQuantized<Format> ? writer.get_max_distance(get_zero_code(ElementType::kInt8)) : 0;
+  return writer.get_max_distance(get_zero_code(ElementType::kInt8));
 }
 
 }  // namespace
@@ -114,16 +114,6 @@ namespace halograph {
 HWY_EXPORT(find_range);
 HWY_EXPORT(round_stochastically);
 
-namespace {
-
-void check_operands(ElementType value_type, const MatrixView& values, const MatrixView& output) {
-  check_invariant(values.type == value_type && output.type == ElementType::kInt8 &&
-                      values.row_count == output.row_count && values.column_count == output.column_count,
-                  "the operands of a quantization have matching types and shapes");
-}
-
-}  // namespace
-
 ValueRange find_value_range(const MatrixView& values, const float* row_scales) {
   return HALOGRAPH_DISPATCH(find_range)(values, row_scales);
 }
@@ -134,15 +124,12 @@ float compute_scale(float max_magnitude, float max_multiple) {
   return std::max(max_magnitude / max_multiple, kMinScale);
 }
 
-void quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
-                   const MatrixView& output) {
-  check_operands(ElementType::kFloat32, values, output);
-  HALOGRAPH_DISPATCH(round_stochastically)(values, row_scales, rounding_key, output);
-}
-
-float requantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
-                      const MatrixView& output) {
-  check_operands(ElementType::kInt8, values, output);
+float quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
+                    const MatrixView& output) {
+  check_invariant((values.type == ElementType::kFloat32 || values.type == ElementType::kInt8) &&
+                      output.type == ElementType::kInt8 && values.row_count == output.row_count &&
+                      values.column_count == output.column_count,
+                  "the operands of quantize_rows have matching types and shapes");
   return HALOGRAPH_DISPATCH(round_stochastically)(values, row_scales, rounding_key, output);
 }
 

@@ -19,15 +19,11 @@ ValueRange find_value_range(const MatrixView& values, const float* row_scales = 
 // The scale at which `max_magnitude` is `max_multiple` times the scale. Its inverse is finite.
 float compute_scale(float max_magnitude, float max_multiple);
 
-// Writes the fp32 `values`, multiplied by the optional `row_scales`, to the kInt8 `output` at output.scale.
-// Rounding is stochastic, so its expected error is zero even for values far below the scale. `rounding_key`
-// has uniform bits.
-void quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
-                   const MatrixView& output);
-
-// The same for kInt8 `values`, which may be in the memory of `output`. Returns the largest magnitude before
-// saturation, in multiples of output.scale.
-float requantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
-                      const MatrixView& output);
+// Writes the fp32 or kInt8 `values`, multiplied by the optional `row_scales`, to the kInt8 `output`, which
+// may be in their memory. Rounding is stochastic, so its expected error is zero even for values far below
+// output.scale. `rounding_key` has uniform bits. Returns the largest magnitude before saturation, in
+// multiples of output.scale.
+float quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
+                    const MatrixView& output);
 
 }  // namespace halograph

@@ -210,6 +210,22 @@ constexpr bool kIsNativeBfloat16 = false;
 
 enum class Rounding : uint8_t { kToNearest, kTowardZero };
 
+HWY_INLINE auto is_positive_or_nan(FloatVector values) {
+#if HWY_TARGET == HWY_AVX3
+  return FloatMask{_mm512_cmp_ps_mask(values.raw, _mm512_setzero_ps(), _CMP_NLE_UQ)};
+#elif HWY_TARGET == HWY_AVX2
+  return FloatMask{_mm256_cmp_ps(values.raw, _mm256_setzero_ps(), _CMP_NLE_UQ)};
+#else
+  return hn::Not(hn::Le(values, hn::Zero(kFloats)));
+#endif
+}
+
+// ReLU in multiples of a scale, where an active element is at least 1. On x86, the order of operands keeps
+// NaN.
+HWY_INLINE FloatVector rectify_codes(FloatVector multiples) {
+  return hn::IfThenElseZero(is_positive_or_nan(multiples), hn::Max(hn::Set(kFloats, 1), multiples));
+}
+
 // Stores codes as bytes, clamped to [0, 255], and records their range before that.
 class CodeWriter {
  public:
@@ -222,13 +238,15 @@ class CodeWriter {
 
   HWY_INLINE CodeWriter() : minima_(hn::Set(kCodes, UINT8_MAX)), maxima_(hn::Zero(kCodes)) {}
 
+  // A negative code, which is also that of NaN or an overflow, counts as a large one.
+  HWY_INLINE float get_max_code() const { return find_maximum(maxima_); }
+
+  HWY_INLINE void copy_max_code(const CodeWriter& other) { maxima_ = other.maxima_; }
+
   HWY_INLINE float get_max_distance(int code) const {
     const Codes codes = hn::Set(kCodes, code);
-    // The lower bound keeps the difference within 16 bits.
-    const Codes below = hn::Sub(codes, hn::Max(minima_, hn::Set(kCodes, INT16_MIN / 2)));
-    const WordVector pairs = hn::BitCast(kWords, hn::Max(hn::Sub(hn::Max(maxima_, codes), codes), below));
-    const WordVector distances = hn::Max(hn::ShiftRight<16>(pairs), hn::And(pairs, hn::Set(kWords, 0xffff)));
-    return static_cast<float>(hn::GetLane(hn::MaxOfLanes(kWords, distances)));
+    return std::max(get_max_code() - static_cast<float>(code),
+                    find_maximum(hn::Sub(codes, hn::Min(minima_, codes))));
   }
 
 #ifdef HALOGRAPH_X86
@@ -263,8 +281,10 @@ class CodeWriter {
   template <Rounding kRounding, uint32_t kCount>
   HWY_INLINE void store_values(const Vectors<kCount>& values, uint8_t* address) {
     constexpr hn::Rebind<uint8_t, decltype(kFloats)> kBytes;
+    const FloatVector limit = hn::Set(kFloats, INT16_MAX);
     for (uint32_t part = 0; part < kCount; ++part) {
-      const FloatVector numbers = hn::IfThenZeroElse(hn::IsNaN(values.parts[part]), values.parts[part]);
+      const FloatVector numbers =
+          hn::IfThenElse(hn::Lt(hn::Abs(values.parts[part]), limit), values.parts[part], limit);
       const Codes codes = hn::NearestInt(kRounding == Rounding::kToNearest ? numbers : hn::Trunc(numbers));
       record_range(codes);
       hn::StoreU(hn::DemoteTo(kBytes, codes), kBytes, address + size_t{part} * kLaneCount);
@@ -274,9 +294,16 @@ class CodeWriter {
  private:
 #endif
 
+  static HWY_INLINE float find_maximum(Codes codes) {
+    const WordVector pairs = hn::BitCast(kWords, codes);
+    const WordVector maxima = hn::Max(hn::ShiftRight<16>(pairs), hn::And(pairs, hn::Set(kWords, 0xffff)));
+    return static_cast<float>(hn::GetLane(hn::MaxOfLanes(kWords, maxima)));
+  }
+
   HWY_INLINE void record_range(Codes codes) {
+    constexpr hn::RebindToUnsigned<decltype(kCodes)> kUnsigned;
     minima_ = hn::Min(minima_, codes);
-    maxima_ = hn::Max(maxima_, codes);
+    maxima_ = hn::BitCast(kCodes, hn::Max(hn::BitCast(kUnsigned, maxima_), hn::BitCast(kUnsigned, codes)));
   }
 
   Codes minima_;

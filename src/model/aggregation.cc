@@ -81,12 +81,12 @@ float Aggregation::aggregate_quantized_gradient(const Tile& tile, const Matrix& 
 
 float Aggregation::load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
                                                uint64_t rounding_key, const MatrixView& output) const {
-  return requantize_rows(scaled_gradients.get_rows(tile.get_rows()),
-                         get_scales(inverse_scales_, tile.get_rows()), rounding_key, output);
+  return quantize_rows(scaled_gradients.get_rows(tile.get_rows()),
+                       get_scales(inverse_scales_, tile.get_rows()), rounding_key, output);
 }
 
-void Aggregation::load_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
-                                    const MatrixView& output, bool accumulate) const {
+void Aggregation::scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,
+                                   bool accumulate) const {
   RowRange destinations = tile.get_rows();
   CopyOptions options{.accumulate = accumulate};
   if (destination_count_ != context_.owned_count) {
@@ -96,16 +96,16 @@ void Aggregation::load_own_gradient(const Tile& tile, const Matrix& scaled_gradi
     options.first_destination_row = tile.get_rows().begin;
     const RowRange next{destinations.end,
                         tile_destinations_[std::min(tile_index + 2, tile_destinations_.size() - 1)]};
-    const MatrixView next_rows = scaled_gradients.get_rows(next);
+    const MatrixView next_rows = values.get_rows(next);
     prefetch_values(context_.training_rows, next.begin, next.get_row_count());
     prefetch_values(next_rows.get_bytes(), 0, next_rows.get_bytes().size());
     if (!accumulate) {
       fill_with_zeros(output);
     }
   }
-  options.row_scales = get_scales(inverse_scales_, destinations);
+  options.row_scales = accumulate ? nullptr : get_scales(inverse_scales_, destinations);
   if (destinations.get_row_count() > 0) {
-    copy_rows(scaled_gradients.get_rows(destinations), output, options);
+    copy_rows(values.get_rows(destinations), output, options);
   }
 }
 

@@ -39,10 +39,14 @@ class Aggregation {
                       RowStore& scaled_gradients) const;
   // For a source tile: output = transpose(A) * gradients.
   void aggregate_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output) const;
-  // For an owned source tile: writes or adds each row's own gradient, which is zero unless it is a
-  // destination.
-  void load_own_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output,
-                         bool accumulate) const;
+  // For an owned source tile: writes each row's own gradient, which is zero unless it is a destination.
+  void load_own_gradient(const Tile& tile, const Matrix& scaled_gradients, const MatrixView& output) const {
+    scatter_own_rows(tile, scaled_gradients, output, /*accumulate=*/false);
+  }
+  // For an owned source tile: adds to each destination its row of `values`, which are not scaled.
+  void add_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output) const {
+    scatter_own_rows(tile, values, output, /*accumulate=*/true);
+  }
 
   // Whether a source of the tile has so many destinations that its gradient may be far larger than the
   // others.
@@ -55,6 +59,8 @@ class Aggregation {
                                     const MatrixView& output) const;
 
  private:
+  void scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,
+                        bool accumulate) const;
   const SparseMatrix& get_transpose(const Tile& tile) const {
     return tile.get_rows().begin < context_.owned_count ? owned_transpose_ : halo_transpose_;
   }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cmath>
 #include <optional>
 
 #include "common/random.h"
@@ -16,6 +15,7 @@
 #include "model/edges.h"
 #include "model/halo_inputs.h"
 #include "model/quantized_features.h"
+#include "model/scale_predictor.h"
 #include "model/sparse_convolution.h"
 #include "model/whitening/input_sampler.h"
 
@@ -50,16 +50,19 @@ class Convolution : public Layer {
         product_type_(get_product_type(input_.get_view().type)),
         gradient_type_(is_quantized_ ? ElementType::kInt8 : context_.element_type),
         input_width_(neighbor_weight_.layout.shape[1]),
-        output_width_(neighbor_weight_.layout.shape[0]) {}
+        output_width_(neighbor_weight_.layout.shape[0]) {
+    if (is_quantized_ && self_weight_ != nullptr) {
+      self_weight_->first_term = &neighbor_weight_;
+    }
+  }
 
  protected:
   // `own_rows` is unused without a self weight.
-  void transform_rows(const Tile& tile, const MatrixView& aggregate, const MatrixView& own_rows,
-                      const MatrixView& output) const {
-    const std::array<ProductTerm, 2> terms = {
-        {{aggregate, &neighbor_weight_.get_forward(tile)},
-         {own_rows, self_weight_ ? &self_weight_->get_forward(tile) : nullptr}}};
-    multiply_rows(std::span(terms).first(self_weight_ ? 2 : 1), output, {.bias = bias_.values.data()});
+  DeferredProduct make_output_product(const Tile& tile, const MatrixView& aggregate,
+                                      const MatrixView& own_rows) const {
+    return {{{{aggregate, &neighbor_weight_.get_forward(tile)},
+              {own_rows, self_weight_ ? &self_weight_->get_forward(tile) : nullptr}}},
+            bias_.values.data()};
   }
 
   // Writes the tile's aggregate of the input to `output`, and returns that with its scale.
@@ -89,7 +92,8 @@ class Convolution : public Layer {
                          : tile.convert_rows(gradient, product_type_);
   }
 
-  // The derivative of transform_rows with respect to the weights. `gradient` comes from convert_gradient.
+  // The derivative of make_output_product with respect to the weights. `gradient` comes from
+  // convert_gradient.
   void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
                             const MatrixView& own_rows) {
     const PackedMatrix packed_gradient = tile.pack_operand(gradient, OperandSide::kRight);
@@ -141,22 +145,53 @@ class InputConvolution final : public Convolution {
   bool has_halo_outputs() const override { return has_halo_outputs_; }
 
   void compute_output(Tile tile, const MatrixView& output) override {
-    prefetch_inputs(tile);
-    transform_rows(tile, select_rows(tile, aggregate_), select_rows(tile, input_), output);
+    prepare_output(tile).compute_values(output);
+  }
+
+  std::optional<DeferredProduct> defer_output(Tile& tile) override {
+    return is_quantized_ ? std::optional(prepare_output(tile)) : std::nullopt;
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
     add_column_sums(gradient, bias_.get_gradient(tile));
     const MatrixView converted_gradient = convert_gradient(tile, gradient);
+    gradient_scales_.restart_prediction(tile, converted_gradient.scale);
+    multiply_by_inputs(tile, converted_gradient);
+  }
+
+  bool accept_deferred_gradient(Tile tile, const DeferredProduct& product, const Dropout& dropout,
+                                const MatrixView& activations) override {
+    const std::span column_sums = tile.allocate_values<float>(pad_column_count(output_width_));
+    GradientOutput output{dropout, activations, make_rounding_key(tile, RoundedRows::kOutputGradient),
+                          tile.allocate_rows(ElementType::kInt8, output_width_), column_sums.data()};
+    output.rows.scale = gradient_scales_.get_scale(tile);
+    if (!(output.rows.scale > 0) ||
+        !gradient_scales_.accept_tile(tile, output.rows.scale,
+                                      multiply_and_quantize_gradient(product.get_terms(), output))) {
+      return false;
+    }
+    add_column_sums(view_matrix(column_sums.data(), 1, column_sums.size()), bias_.get_gradient(tile));
+    multiply_by_inputs(tile, output.rows);
+    return true;
+  }
+
+  void finish_output_gradient() override { gradient_scales_.clear_scales(); }
+
+  void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
+
+ private:
+  DeferredProduct prepare_output(Tile& tile) const {
+    prefetch_inputs(tile);
+    return make_output_product(tile, select_rows(tile, aggregate_), select_rows(tile, input_));
+  }
+
+  void multiply_by_inputs(Tile tile, const MatrixView& converted_gradient) {
     prefetch_inputs(tile);
     const MatrixView aggregate = select_rows(tile, aggregate_);
     const MatrixView own_rows = select_rows(tile, input_);
     add_weight_gradients(tile, converted_gradient, aggregate, own_rows);
   }
 
-  void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
-
- private:
   void prefetch_inputs(const Tile& tile) const {
     if (!aggregation_.has_training_rows()) {
       tile.prefetch_next_rows(aggregate_);
@@ -172,6 +207,7 @@ class InputConvolution final : public Convolution {
 
   const Matrix& aggregate_;
   bool has_halo_outputs_;
+  ScalePredictor gradient_scales_{context_.scheduler};
 };
 
 // Stores only the output gradient G, and derives all other gradients from G and A'G on the source side.
@@ -200,19 +236,16 @@ class SourceSideConvolution final : public Convolution {
   }
 
   void compute_output(Tile tile, const MatrixView& output) override {
-    const MatrixView own_rows =
-        self_weight_
-            ? aggregation_.select_own_rows(tile, input_, tile.allocate_rows(product_type_, input_width_))
-            : MatrixView();
-    if (transforms_first_) {
-      aggregation_.aggregate_rows(tile, messages_, output);
-      const ProductTerm term{own_rows, self_weight_ ? &self_weight_->get_forward(tile) : nullptr};
-      multiply_rows({&term, self_weight_ ? 1U : 0U}, output,
-                    {.bias = bias_.values.data(), .accumulate = true});
-    } else {
-      const MatrixView aggregate = aggregate_input(tile, tile.allocate_rows(product_type_, input_width_));
-      transform_rows(tile, aggregate, own_rows, output);
+    if (!transforms_first_) {
+      return prepare_output(tile).compute_values(output);
     }
+    aggregation_.aggregate_rows(tile, messages_, output);
+    const ProductTerm term{select_own_rows(tile), self_weight_ ? &self_weight_->get_forward(tile) : nullptr};
+    multiply_rows({&term, self_weight_ ? 1U : 0U}, output, {.bias = bias_.values.data(), .accumulate = true});
+  }
+
+  std::optional<DeferredProduct> defer_output(Tile& tile) override {
+    return is_quantized_ && !transforms_first_ ? std::optional(prepare_output(tile)) : std::nullopt;
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
@@ -223,7 +256,7 @@ class SourceSideConvolution final : public Convolution {
 
   void finish_output_gradient() override {
     gradients_.finish_pass();
-    magnitudes_.assign(context_.scheduler.get_chunk_count(), {});
+    operand_scales_.clear_scales();
   }
 
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
@@ -231,91 +264,99 @@ class SourceSideConvolution final : public Convolution {
   }
 
   void propagate_gradient(Tile tile, const SourceGradients& gradients) override {
-    const MatrixView message_gradient = compute_message_operand(tile, gradients.remote_messages);
-    std::array<ProductTerm, 2> terms = {{{message_gradient, &neighbor_weight_.get_backward(tile)}}};
-    const bool has_self_term = self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count;
-    if (has_self_term) {
-      terms[1] = {compute_own_operand(tile), &self_weight_->get_backward(tile)};
-    }
-    const PackedMatrix input = tile.pack_operand(input_.get_rows(tile.get_rows()));
-    neighbor_weight_.add_gradient(tile, Tile(tile).pack_operand(message_gradient, OperandSide::kRight),
-                                  input);
-    if (has_self_term) {
-      self_weight_->add_gradient(tile, Tile(tile).pack_operand(terms[1].rows, OperandSide::kRight), input);
-    }
+    const DeferredProduct product = prepare_input_gradient(tile, gradients.remote_messages);
     if (gradients.input) {
-      multiply_rows(std::span(terms).first(has_self_term ? 2 : 1), *gradients.input);
+      product.compute_values(*gradients.input);
     }
+  }
+
+  std::optional<DeferredProduct> defer_input_gradient(Tile& tile) override {
+    return is_quantized_ ? std::optional(prepare_input_gradient(tile, std::nullopt)) : std::nullopt;
   }
 
  private:
-  // The largest magnitudes in a chunk's recent operands, in multiples of the stored gradients' scale.
-  struct alignas(kCacheLineBytes) OperandMagnitudes {
-    float message = 0;
-    float own = 0;
-  };
+  MatrixView select_own_rows(Tile& tile) const {
+    return self_weight_
+               ? aggregation_.select_own_rows(tile, input_, tile.allocate_rows(product_type_, input_width_))
+               : MatrixView();
+  }
 
-  MatrixView compute_message_operand(Tile& tile, const std::optional<MatrixView>& remote_messages) {
-    const auto write_rows = [&](const MatrixView& rows) {
-      compute_message_gradient(tile, rows);
-      if (remote_messages) {
-        copy_rows(*remote_messages, rows, {.accumulate = true});
+  DeferredProduct prepare_output(Tile& tile) const {
+    const MatrixView aggregate = aggregate_input(tile, tile.allocate_rows(product_type_, input_width_));
+    return make_output_product(tile, aggregate, select_own_rows(tile));
+  }
+
+  // Also adds the gradients of the weights.
+  DeferredProduct prepare_input_gradient(Tile& tile, const std::optional<MatrixView>& remote_messages) {
+    const bool has_self_term = self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count;
+    MatrixView message_gradient = tile.allocate_rows(get_product_type(gradient_type_), output_width_);
+    MatrixView own_gradient = tile.allocate_rows(message_gradient.type, has_self_term ? output_width_ : 0);
+    if (remote_messages || !try_predicted_scale(tile, message_gradient, own_gradient)) {
+      compute_operands(tile, remote_messages, message_gradient, own_gradient);
+      if (is_quantized_ && !aggregation_.has_hub(tile)) {
+        operand_scales_.restart_prediction(
+            tile, std::max(message_gradient.scale, has_self_term ? own_gradient.scale : 0));
       }
-    };
-    const bool has_codes = is_quantized_ && !remote_messages && !aggregation_.has_hub(tile);
-    return compute_operand(tile, RoundedRows::kMessageGradient, write_rows,
-                           has_codes ? &Aggregation::aggregate_quantized_gradient : nullptr,
-                           magnitudes_[tile.get_chunk_index()].message);
+    }
+    Tile scratch = tile;
+    const PackedMatrix input = scratch.pack_operand(input_.get_rows(tile.get_rows()));
+    neighbor_weight_.add_gradient(tile, Tile(scratch).pack_operand(message_gradient, OperandSide::kRight),
+                                  input);
+    if (has_self_term) {
+      self_weight_->add_gradient(tile, Tile(scratch).pack_operand(own_gradient, OperandSide::kRight), input);
+    }
+    return {{{{message_gradient, &neighbor_weight_.get_backward(tile)},
+              {own_gradient, has_self_term ? &self_weight_->get_backward(tile) : nullptr}}}};
   }
 
-  MatrixView compute_own_operand(Tile& tile) {
-    const auto write_rows = [&](const MatrixView& rows) {
-      aggregation_.load_own_gradient(tile, gradients_.get_matrix(), rows, /*accumulate=*/false);
-    };
-    const bool has_codes = is_quantized_ && !aggregation_.has_training_rows();
-    return compute_operand(tile, RoundedRows::kOutputGradient, write_rows,
-                           has_codes ? &Aggregation::load_quantized_own_gradient : nullptr,
-                           magnitudes_[tile.get_chunk_index()].own);
+  // Writes A'G to `message_gradient`, and G to `own_gradient` unless that has no columns.
+  void compute_operands(Tile tile, const std::optional<MatrixView>& remote_messages,
+                        MatrixView& message_gradient, MatrixView& own_gradient) {
+    const MatrixView rows =
+        is_quantized_ ? tile.allocate_rows(ElementType::kFloat32, output_width_) : message_gradient;
+    compute_message_gradient(tile, rows);
+    if (remote_messages) {
+      copy_rows(*remote_messages, rows, {.accumulate = true});
+    }
+    if (is_quantized_) {
+      message_gradient = quantize_gradient(tile, rows, RoundedRows::kMessageGradient, message_gradient);
+    }
+    if (own_gradient.column_count == 0) {
+      return;
+    }
+    aggregation_.load_own_gradient(tile, gradients_.get_matrix(), is_quantized_ ? rows : own_gradient);
+    if (is_quantized_) {
+      own_gradient = quantize_gradient(tile, rows, RoundedRows::kOutputGradient, own_gradient);
+    }
   }
 
-  // Returns the gradient that write_rows(rows) computes, as an operand of products. Unless it is null,
-  // write_codes computes the same without fp32 rows in between, but needs the scale in advance. `magnitude`
-  // predicts that.
-  template <typename WriteRows>
-  MatrixView compute_operand(Tile& tile, RoundedRows rounded_rows, const WriteRows& write_rows,
-                             decltype(&Aggregation::aggregate_quantized_gradient) write_codes,
-                             float& magnitude) const {
-    constexpr float kMargin = 1.25F;
-    constexpr float kDecay = 0.98F;
-    MatrixView operand = tile.allocate_rows(get_product_type(gradient_type_), output_width_);
-    if (!is_quantized_) {
-      write_rows(operand);
-      return operand;
+  // The same without fp32 rows in between, and at one scale. Returns whether the result is valid.
+  bool try_predicted_scale(const Tile& tile, MatrixView& message_gradient, MatrixView& own_gradient) {
+    if (!is_quantized_ || aggregation_.has_training_rows() || aggregation_.has_hub(tile)) {
+      return false;
     }
     const Matrix& stored = gradients_.get_matrix();
-    const float max_code = get_max_right_operand();
-    magnitude *= kDecay;
-    const auto ratio =
-        static_cast<float>(std::bit_ceil(static_cast<uint32_t>(magnitude * kMargin / max_code) + 1));
-    operand.scale = stored.get_view().scale * ratio;
-    if (write_codes != nullptr && ratio <= SparseMatrix::kMaxScaleRatio && std::isfinite(operand.scale)) {
-      const float largest_code =
-          (aggregation_.*write_codes)(tile, stored, make_rounding_key(tile, rounded_rows), operand);
-      // One outlier does not coarsen many tiles.
-      magnitude = std::max(magnitude, std::min(largest_code, max_code) * ratio);
-      if (largest_code <= max_code) {
-        return operand;
-      }
+    const float ratio = operand_scales_.get_scale(tile) / stored.get_view().scale;
+    if (!(ratio < SparseMatrix::kMaxScaleRatio)) {
+      return false;
     }
-    const MatrixView rows = Tile(tile).allocate_rows(ElementType::kFloat32, output_width_);
-    write_rows(rows);
-    return quantize_gradient(tile, rows, rounded_rows, operand);
+    message_gradient.scale =
+        stored.get_view().scale * static_cast<float>(std::bit_ceil(static_cast<uint32_t>(ratio) + 1));
+    own_gradient.scale = message_gradient.scale;
+    float max_code = aggregation_.aggregate_quantized_gradient(
+        tile, stored, make_rounding_key(tile, RoundedRows::kMessageGradient), message_gradient);
+    if (own_gradient.column_count > 0) {
+      const uint64_t key = make_rounding_key(tile, RoundedRows::kOutputGradient);
+      max_code =
+          std::max(max_code, aggregation_.load_quantized_own_gradient(tile, stored, key, own_gradient));
+    }
+    return operand_scales_.accept_tile(tile, message_gradient.scale, max_code);
   }
 
   bool transforms_first_;
   Matrix messages_;
   RowStore gradients_;
-  std::vector<OperandMagnitudes> magnitudes_;  // by chunk
+  ScalePredictor operand_scales_{context_.scheduler};
 };
 
 // An output layer with few destinations. All dense products run on the destination side, so the sources
@@ -332,11 +373,13 @@ class DestinationSideConvolution final : public Convolution {
         own_gradients_(own_rows_.share_memory(gradient_type_), context_.scheduler) {}
 
   void compute_output(Tile tile, const MatrixView& output) override {
+    tile.prefetch_next_rows(aggregates_);
+    tile.prefetch_next_rows(own_rows_);
     aggregation_.aggregate_rows(tile, input_, get_aggregate(tile));
     if (self_weight_ != nullptr) {
       aggregation_.copy_own_rows(tile, input_, get_own_rows(tile));
     }
-    transform_rows(tile, get_aggregate(tile), get_own_rows(tile), output);
+    make_output_product(tile, get_aggregate(tile), get_own_rows(tile)).compute_values(output);
   }
 
   // Replaces the stored aggregates and own rows with their gradients.
@@ -350,8 +393,8 @@ class DestinationSideConvolution final : public Convolution {
                                 aggregate_gradients_);
     if (self_weight_ != nullptr) {
       multiply_rows(converted_gradient, self_weight_->get_backward(tile), product);
-      aggregation_.store_gradient(tile, product, make_rounding_key(tile, RoundedRows::kStoredOwnGradient),
-                                  own_gradients_);
+      own_gradients_.store_gradient(tile, product, nullptr,
+                                    make_rounding_key(tile, RoundedRows::kStoredOwnGradient));
     }
   }
 
@@ -366,8 +409,7 @@ class DestinationSideConvolution final : public Convolution {
     }
     aggregation_.aggregate_gradient(tile, aggregate_gradients_.get_matrix(), *gradients.input);
     if (self_weight_ != nullptr && tile.get_rows().begin < context_.owned_count) {
-      aggregation_.load_own_gradient(tile, own_gradients_.get_matrix(), *gradients.input,
-                                     /*accumulate=*/true);
+      aggregation_.add_own_rows(tile, own_gradients_.get_matrix(), *gradients.input);
     }
   }
 
@@ -430,7 +472,8 @@ std::optional<float> find_max_gain(const CsrMatrix& edges, const LargeVector<flo
   if (max_gain * row_count > kMaxRelativeGain * total_gain) {
     return std::nullopt;
   }
-  return max_gain > 0 ? max_gain : 1;
+  // A mean keeps the scale of its sources despite the rounding of its coefficients.
+  return max_gain > 1.001F ? max_gain : 1;
 }
 
 class ConvolutionFactory final : public LayerFactory {

@@ -95,19 +95,33 @@ void ExchangePoint::run_forward_pass(LargeVector<float>* embeddings) const {
   activations_.finish_pass();
 }
 
-void ExchangePoint::compute_tile(Tile tile, LargeVector<float>* embeddings) const {
+MatrixView ExchangePoint::compute_activations(Tile tile) const {
   const RowRange rows = tile.get_rows();
+  const bool sends_values = rows.begin < boundary_rows_.end && !has_messages();
   const MatrixView values = tile.allocate_rows(ElementType::kFloat32, hidden_width_);
+  const ActivationOutput output{.dropout = dropout_,
+                                .nodes = &context_.input_node_ids[rows.begin],
+                                .active_mask = needs_active_mask(rows) ? get_active_mask(tile) : nullptr,
+                                .values = sends_values ? values.get_row(0) : nullptr};
   tile.prefetch_next_rows(activations_.get_matrix());
   tile.prefetch_next_values(context_.input_node_ids);
-  producer_.compute_output(tile, values);
-  const bool has_remote_readers = rows.begin < boundary_rows_.end;
-  if (has_remote_readers && !has_messages()) {
+  const std::optional<DeferredProduct> product = producer_.defer_output(tile);
+  std::optional<MatrixView> activations =
+      product ? activations_.store_product(tile, *product, output) : std::nullopt;
+  if (!activations) {
+    product ? product->compute_values(values) : producer_.compute_output(tile, values);
+    activations = activations_.store_activations(tile, values, dropout_, output.nodes, output.active_mask);
+  }
+  if (sends_values) {
     boundary_.write_embeddings(point_, make_row_tile(rows, values));
   }
-  const MatrixView activations =
-      activations_.store_activations(tile, values, dropout_, &context_.input_node_ids[rows.begin],
-                                     needs_active_mask(rows) ? get_active_mask(tile) : nullptr);
+  return *activations;
+}
+
+void ExchangePoint::compute_tile(Tile tile, LargeVector<float>* embeddings) const {
+  const RowRange rows = tile.get_rows();
+  const bool has_remote_readers = rows.begin < boundary_rows_.end;
+  const MatrixView activations = compute_activations(tile);
   if (embeddings != nullptr) {
     export_rows(tile.convert_rows(activations, ElementType::kFloat32), rows.begin, hidden_width_,
                 *embeddings);
@@ -224,7 +238,13 @@ void ExchangePoint::propagate_tile(Tile tile) const {
     context_.partial_means.add_gradients(tile, *gradients.remote_messages);
   }
   tile.prefetch_next_rows(activations_.get_matrix());
-  consumer_.propagate_gradient(tile, gradients);
+  const std::optional<DeferredProduct> product =
+      has_messages() ? std::nullopt : consumer_.defer_input_gradient(tile);
+  if (product && !has_remote_readers &&
+      producer_.accept_deferred_gradient(tile, *product, dropout_, activations)) {
+    return;
+  }
+  product ? product->compute_values(gradient) : consumer_.propagate_gradient(tile, gradients);
   if (!has_messages()) {
     context_.partial_means.add_gradients(tile, gradient);
   }

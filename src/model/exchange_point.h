@@ -52,6 +52,8 @@ class ExchangePoint {
   uint8_t* get_active_mask(const Tile& tile) const;
   MatrixView allocate_exchanged_rows(Tile& tile) const;
 
+  // Also writes the rows before their ReLU to the Boundary, if they are sent.
+  MatrixView compute_activations(Tile tile) const;
   void compute_tile(Tile tile, LargeVector<float>* embeddings) const;
   bool is_exchanged() const { return point_ >= 0; }
   void read_halo_tile(Tile tile) const;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/large_vector.h"
+#include "kernels/activation.h"
 #include "kernels/matrix.h"
 #include "model/model_spec.h"
 #include "model/parameters.h"
@@ -58,6 +59,17 @@ class Layer {
 
   // The rows that the edges read, given LayerOptions::input.
   virtual const Matrix& get_aggregated_rows(const Matrix& input) const { return input; }
+
+  // If pass 2, or pass 4 without remote messages, ends with a quantized product, a layer may do all before
+  // that and return the product, with its operands in the tile's memory. With nullopt it does nothing.
+  virtual std::optional<DeferredProduct> defer_output(Tile& /*tile*/) { return std::nullopt; }
+  virtual std::optional<DeferredProduct> defer_input_gradient(Tile& /*tile*/) { return std::nullopt; }
+
+  // Pass 3 for the gradient that apply_activation_derivative makes of `product`. With false it does nothing.
+  virtual bool accept_deferred_gradient(Tile /*tile*/, const DeferredProduct& /*product*/,
+                                        const Dropout& /*dropout*/, const MatrixView& /*activations*/) {
+    return false;
+  }
 
   // Whether passes 1 and 4 do nothing if this is the first layer.
   virtual bool is_input_precomputed() const { return false; }

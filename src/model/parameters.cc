@@ -169,19 +169,24 @@ void ParameterStore::load_copy(std::span<const float> weights, bool is_training,
 }
 
 void ParameterStore::load_quantized_copies(std::span<const float> weights, bool is_backward,
-                                           LinearParameter& linear) const {
-  const uint32_t output_count = linear.layout.shape[0];
-  const uint32_t input_count = linear.layout.shape[1];
-  const std::span tensor = weights.subspan(linear.layout.offset, linear.layout.element_count);
-  std::vector<float> values(tensor.begin(), tensor.end());
-  apply_input_scales(linear, values.data());
-  PackedWeights source(ElementType::kFloat32, is_backward ? output_count : input_count,
-                       is_backward ? input_count : output_count);
-  source.assign_values(values.data(), is_backward ? input_count : 1, is_backward ? 1 : input_count);
-  std::vector<PackedWeights>& copies = is_backward ? linear.backward_copies : linear.forward_copies;
-  const auto copy_count = static_cast<uint32_t>(copies.size());
-  PackedWeights::quantize_weights(
-      source, {position_.partition * copy_count, position_.partition_count * copy_count}, copies);
+                                           const LinearParameter& first_term) {
+  const uint32_t output_count = first_term.layout.shape[0];
+  const uint32_t input_count = first_term.layout.shape[1];
+  std::vector<WeightCopies> terms;
+  for (auto& [key, linear] : linears_) {
+    if (&linear != &first_term && linear.first_term != &first_term) {
+      continue;
+    }
+    const std::span tensor = weights.subspan(linear.layout.offset, linear.layout.element_count);
+    std::vector<float> values(tensor.begin(), tensor.end());
+    apply_input_scales(linear, values.data());
+    PackedWeights source(ElementType::kFloat32, is_backward ? output_count : input_count,
+                         is_backward ? input_count : output_count);
+    source.assign_values(values.data(), is_backward ? input_count : 1, is_backward ? 1 : input_count);
+    terms.push_back({std::move(source), is_backward ? linear.backward_copies : linear.forward_copies});
+  }
+  const auto rounding_count = static_cast<uint32_t>(position_.partition_count * terms[0].copies.size());
+  PackedWeights::quantize_weights(terms, {position_.partition, position_.partition_count, rounding_count});
 }
 
 void ParameterStore::load_weights(std::span<const float> weights, bool is_training) {
@@ -196,6 +201,9 @@ void ParameterStore::load_weights(std::span<const float> weights, bool is_traini
   std::vector<std::function<void()>> tasks;
   for (auto& item : linears_) {
     LinearParameter& linear = item.second;
+    if (linear.first_term != nullptr) {
+      continue;
+    }
     if (is_quantized(linear.type)) {
       tasks.emplace_back([&] { load_quantized_copies(weights, /*is_backward=*/false, linear); });
       if (is_training && !linear.backward_copies.empty()) {

@@ -60,6 +60,9 @@ struct LinearParameter {
   ElementType type = ElementType::kFloat32;
   // Unless it is empty, the factor by which the products multiply each column of the input.
   std::span<const float> input_scales = {};
+  // Unless it is null, a quantized weight of the same shape whose scales this one shares, because their
+  // products are added.
+  const LinearParameter* first_term = nullptr;
 };
 
 // The weight of a product with a sparse input (kernels/sparse_features.h): fp32, with one row per input.
@@ -103,7 +106,8 @@ class ParameterStore {
                    uint32_t output_count) const;
   void load_copy(std::span<const float> weights, bool is_training, size_t copy_index,
                  LinearParameter& linear);
-  void load_quantized_copies(std::span<const float> weights, bool is_backward, LinearParameter& linear) const;
+  void load_quantized_copies(std::span<const float> weights, bool is_backward,
+                             const LinearParameter& first_term);
 
   std::vector<TensorLayout> layouts_;
   size_t weight_count_;

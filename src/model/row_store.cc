@@ -38,6 +38,27 @@ MatrixView RowStore::add_tile(const Tile& tile, float min_scale, uint64_t roundi
   return rows;
 }
 
+template <typename WriteRows>
+std::optional<MatrixView> RowStore::try_current_scale(const Tile& tile, float max_code, uint64_t rounding_key,
+                                                      const WriteRows& write_rows) {
+  const std::vector<StoredTile>& tiles = chunks_[tile.get_chunk_index()].tiles;
+  if (tiles.empty()) {
+    return std::nullopt;
+  }
+  MatrixView rows = matrix_.get_rows(tile.get_rows());
+  rows.scale = tiles.back().scale;
+  return write_rows(rows) <= max_code ? std::optional(add_tile(tile, rows.scale, rounding_key))
+                                      : std::nullopt;
+}
+
+std::optional<MatrixView> RowStore::store_product(const Tile& tile, const DeferredProduct& product,
+                                                  ActivationOutput output) {
+  return try_current_scale(tile, UINT8_MAX, 0, [&](const MatrixView& rows) {
+    output.rows = rows;
+    return multiply_and_activate(product.get_terms(), product.bias, output);
+  });
+}
+
 MatrixView RowStore::store_activations(const Tile& tile, const MatrixView& values, const Dropout& dropout,
                                        const InputNodeId* nodes, uint8_t* active_mask) {
   const MatrixView rows =
@@ -55,8 +76,13 @@ void RowStore::store_gradient(const Tile& tile, const MatrixView& gradient, cons
     copy_rows(gradient, matrix_.get_rows(tile.get_rows()), {.row_scales = row_scales});
     return;
   }
-  const float min_scale = compute_scale(find_value_range(gradient, row_scales).max_magnitude, INT8_MAX);
-  quantize_rows(gradient, row_scales, rounding_key, add_tile(tile, min_scale, rounding_key));
+  const auto write_rows = [&](const MatrixView& rows) {
+    return quantize_rows(gradient, row_scales, rounding_key, rows);
+  };
+  if (!try_current_scale(tile, INT8_MAX, rounding_key, write_rows)) {
+    const float min_scale = compute_scale(find_value_range(gradient, row_scales).max_magnitude, INT8_MAX);
+    write_rows(add_tile(tile, min_scale, rounding_key));
+  }
 }
 
 void RowStore::finish_pass() {
@@ -76,7 +102,7 @@ void RowStore::finish_pass() {
       if (old_rows.type == ElementType::kUint8) {
         rescale_activations(old_rows, scale);
       } else {
-        requantize_rows(old_rows, nullptr, mix_bits(tile.rounding_key), new_rows);
+        quantize_rows(old_rows, nullptr, mix_bits(tile.rounding_key), new_rows);
       }
     }
     chunks_[chunk_index].tiles.clear();

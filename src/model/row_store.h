@@ -2,10 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
-#include "kernels/activation.h"
-#include "kernels/matrix.h"
+#include "kernels/quantized_product.h"
 #include "model/tile_scheduler.h"
 
 namespace halograph {
@@ -23,6 +23,11 @@ class RowStore {
   // apply_relu_and_dropout into the tile's rows. Returns them, with a scale that is valid until finish_pass.
   MatrixView store_activations(const Tile& tile, const MatrixView& values, const Dropout& dropout,
                                const InputNodeId* nodes, uint8_t* active_mask);
+
+  // The same with multiply_and_activate, which receives the tile's rows as output.rows. If it returns
+  // nullopt, the chunk's scale was too small, and the caller repeats the tile with store_activations.
+  std::optional<MatrixView> store_product(const Tile& tile, const DeferredProduct& product,
+                                          ActivationOutput output);
 
   // Stores the fp32 `gradient`, multiplied by the optional `row_scales`, in the tile's rows.
   void store_gradient(const Tile& tile, const MatrixView& gradient, const float* row_scales,
@@ -43,6 +48,12 @@ class RowStore {
 
   // Returns the tile's rows, with a scale of at least `min_scale`.
   MatrixView add_tile(const Tile& tile, float min_scale, uint64_t rounding_key);
+
+  // Calls write_rows(rows) with the chunk's scale, if it has one. Adds the tile and returns its rows if the
+  // resulting magnitude is at most `max_code`.
+  template <typename WriteRows>
+  std::optional<MatrixView> try_current_scale(const Tile& tile, float max_code, uint64_t rounding_key,
+                                              const WriteRows& write_rows);
 
   Matrix matrix_;
   ThreadPool& pool_;

@@ -31,7 +31,7 @@ const float* WeightRounding::round_tensor(std::span<const float> weights, const 
 }
 
 uint32_t count_partition_roundings(ElementType type, PartitionPosition position) {
-  const uint32_t min_count = is_quantized(type) ? 16 : type == ElementType::kBfloat16 ? 4 : 1;
+  const uint32_t min_count = is_quantized(type) ? 32 : type == ElementType::kBfloat16 ? 4 : 1;
   return divide_rounding_up(min_count, position.partition_count);
 }
 

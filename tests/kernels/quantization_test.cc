@@ -93,7 +93,8 @@ void expect_cancelling_roundings(ElementType type, uint32_t input_count, uint32_
   const Matrix rows = make_code_matrix(type, kRowCount, input_count, 0, 255);
   const Matrix values = make_integer_matrix(ElementType::kFloat32, output_count, input_count, 1);
   const Matrix bias = make_integer_matrix(ElementType::kFloat32, 1, output_count, 2);
-  PackedWeights exact(ElementType::kFloat32, input_count, output_count);
+  WeightCopies term{PackedWeights(ElementType::kFloat32, input_count, output_count)};
+  PackedWeights& exact = term.source;
   exact.assign_values(values.get_view().get_row(0), 1, values.get_view().stride);
   const Matrix expected = make_integer_matrix(ElementType::kFloat32, kRowCount, output_count, 3);
   const Matrix actual = make_integer_matrix(ElementType::kFloat32, kRowCount, output_count, 3);
@@ -102,7 +103,8 @@ void expect_cancelling_roundings(ElementType type, uint32_t input_count, uint32_
   for (uint32_t index = 0; index < kRoundingCount; index += 2) {
     std::array copies = {PackedWeights(ElementType::kInt8, input_count, output_count),
                          PackedWeights(ElementType::kInt8, input_count, output_count)};
-    PackedWeights::quantize_weights(exact, {index, kRoundingCount}, copies);
+    term.copies = copies;
+    PackedWeights::quantize_weights({&term, 1}, {index, 1, kRoundingCount});
     for (const PackedWeights& copy : copies) {
       multiply_rows(rows.get_view(), copy, actual.get_view(), options);
       multiply_rows(rows.get_view(), exact, expected.get_view(), options);

@@ -1,0 +1,128 @@
+// The register blocks of dense products. Highway includes this file once per instruction set.
+#if defined(HALOGRAPH_KERNELS_GEMM_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef HALOGRAPH_KERNELS_GEMM_INL_H
+#undef HALOGRAPH_KERNELS_GEMM_INL_H
+#else
+#define HALOGRAPH_KERNELS_GEMM_INL_H
+#endif
+
+#include <bit>
+
+#include "kernels/gemm.h"
+#include "kernels/prefetch.h"
+#include "kernels/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+
+constexpr uint32_t kPanelWidth = PackedMatrix::kPanelWidth;
+
+// A block of the output in registers.
+template <typename Format, uint32_t kRowCount, uint32_t kVectorCount>
+struct Accumulators {
+  FloatVector sums[kRowCount][kVectorCount];
+
+  // Every row becomes `values`, or zero if that is null.
+  HWY_INLINE explicit Accumulators(const float* values) {
+    HALOGRAPH_UNROLL
+    for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+      const FloatVector initial =
+          values != nullptr ? hn::LoadU(kFloats, values + vector * kLaneCount) : hn::Zero(kFloats);
+      HALOGRAPH_UNROLL
+      for (uint32_t row = 0; row < kRowCount; ++row) {
+        sums[row][vector] = initial;
+      }
+    }
+  }
+
+  // Word k of row i of the left operand is left[i * row_step + k * depth_step].
+  HWY_INLINE void add_product(const uint32_t* left, size_t row_step, size_t depth_step, const uint32_t* panel,
+                              size_t depth) {
+    if constexpr (!kIsQuantized<Format>) {
+      // AVX-512 has the fewest blocks per byte of fp32 rows.
+      get_prefetch_queue()
+          .prefetch_lines<(kHas32Registers && std::is_same_v<Format, Float32Format> ? 32 : 16)>();
+    }
+    const auto add_word = [&]() HALOGRAPH_INLINE {
+      WordVector right[kVectorCount];
+      HALOGRAPH_UNROLL
+      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+        right[vector] = load_words(panel + vector * kLaneCount);
+      }
+      HALOGRAPH_UNROLL
+      for (uint32_t row = 0; row < kRowCount; ++row) {
+        const WordVector word = broadcast_word(left + row * row_step);
+        HALOGRAPH_UNROLL
+        for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+          sums[row][vector] = Format::add_products(word, right[vector], sums[row][vector]);
+        }
+      }
+      left += depth_step;
+      panel += kPanelWidth;
+    };
+    // A loop that may run zero times makes GCC keep two copies of the sums.
+    constexpr size_t kUnrollCount = kIsQuantized<Format> ? PackedMatrix::kQuantizedDepthAlignment : 1;
+    const uint32_t* panel_end = panel + depth * kPanelWidth;
+    do {
+      HALOGRAPH_UNROLL
+      for (size_t index = 0; index < kUnrollCount; ++index) {
+        add_word();
+      }
+    } while (panel != panel_end);
+  }
+
+  template <typename RowFormat>
+  HWY_INLINE void add_rows(const MatrixView& rows, uint32_t first_row, uint32_t column) {
+    const auto* input = rows.get_row<typename RowFormat::Element>(first_row) + column;
+    HALOGRAPH_UNROLL
+    for (uint32_t row = 0; row < kRowCount; ++row, input += rows.stride) {
+      const Vectors<kVectorCount> values = load_vectors<RowFormat, kVectorCount>(input);
+      HALOGRAPH_UNROLL
+      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+        sums[row][vector] = hn::Add(sums[row][vector], values.parts[vector]);
+      }
+    }
+  }
+
+  HWY_INLINE void store_sums(const MatrixView& rows, uint32_t first_row, uint32_t column) const {
+    float* output = rows.get_row(first_row) + column;
+    HALOGRAPH_UNROLL
+    for (uint32_t row = 0; row < kRowCount; ++row, output += rows.stride) {
+      HALOGRAPH_UNROLL
+      for (uint32_t vector = 0; vector < kVectorCount; ++vector) {
+        hn::StoreU(sums[row][vector], kFloats, output + vector * kLaneCount);
+      }
+    }
+  }
+};
+
+// Covers the rows from `row` on with blocks of kRowCount rows, then with smaller ones.
+template <typename Format, uint32_t kRowCount, uint32_t kVectorCount, typename Product>
+HWY_NOINLINE void compute_column_blocks(const Product& shared_product, uint32_t row, uint32_t column) {
+  const Product product = shared_product;  // Stores to the output cannot alias a local copy.
+  // The last 8 rows are faster as two blocks of 4 than as 6 and 2.
+  for (;
+       row + kRowCount <= product.output.row_count && (kRowCount != 6 || row + 8 != product.output.row_count);
+       row += kRowCount) {
+    product.template compute_block<Format, kRowCount, kVectorCount>(row, column);
+  }
+  if constexpr (kRowCount > 1) {
+    if (row < product.output.row_count) {
+      compute_column_blocks<Format, (kIsQuantized<Format> ? 1 : std::bit_floor(kRowCount - 1)), kVectorCount>(
+          product, row, column);
+    }
+  }
+}
+
+template <typename Format, typename Product>
+void compute_blocks(const Product& product) {
+  constexpr uint32_t kRowCount = kHas32Registers ? 8 : kIsQuantized<Format> ? 4 : 6;
+  visit_column_groups(product.output.column_count, [&]<uint32_t kVectorCount>(size_t column) {
+    compute_column_blocks<Format, kRowCount, kVectorCount>(product, 0, column);
+  });
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

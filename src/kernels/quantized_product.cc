@@ -1,0 +1,565 @@
+#include "kernels/quantized_product.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "kernels/quantization.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernels/quantized_product.cc"
+#include <hwy/foreach_target.h>
+
+#include "kernels/gemm-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace halograph::HWY_NAMESPACE {
+namespace {
+
+// The product of four unsigned and four signed bytes per word. Its sums are the bits of 32-bit integers.
+template <bool kHasVnni>
+struct ByteProduct {
+  using Element = uint8_t;
+
+  static HWY_INLINE FloatVector add_products(WordVector left, WordVector right, FloatVector sums) {
+#ifdef HALOGRAPH_X86
+    if constexpr (kHasVnni) {
+      asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(left.raw), "v"(right.raw));
+    } else {
+      // One statement, because GCC otherwise computes every product before the first sum and spills
+      // registers.
+      WordVector products;
+      asm("vpmaddubsw %3, %2, %1\n\tvpmaddwd %4, %1, %1\n\tvpaddd %1, %0, %0"
+          : "+v"(sums.raw), "=&v"(products.raw)
+          : "v"(left.raw), "v"(right.raw), "v"(hn::Set(kWords, 0x10001).raw));
+    }
+    return sums;
+#else
+    WordVector total = get_bits(sums);
+    for (int shift = 0; shift < 32; shift += 8) {
+      const WordVector left_bytes = hn::ShiftRight<24>(hn::ShiftLeftSame(left, shift));
+      const auto right_bytes = hn::ShiftRight<24>(hn::BitCast(kIntegers, hn::ShiftLeftSame(right, shift)));
+      total = hn::Add(total, hn::Mul(left_bytes, hn::BitCast(kWords, right_bytes)));
+    }
+    return get_floats(total);
+#endif
+  }
+};
+
+template <typename Body>
+HWY_INLINE void visit_byte_product(const Body& body) {
+  if (get_instruction_set() >= InstructionSet::kAvx512Vnni) {
+    return body(ByteProduct<kHas32Registers>());
+  }
+  body(ByteProduct<false>());
+}
+
+HWY_INLINE FloatVector convert_sums(FloatVector integer_bits) {
+  return hn::ConvertTo(kFloats, hn::BitCast(kIntegers, integer_bits));
+}
+
+// Hides the origin of an address. GCC would otherwise keep one for each row across blocks, and spill them.
+template <typename Element>
+HWY_INLINE Element* make_opaque(Element* address) {
+  asm("" : "+r"(address));
+  return address;
+}
+
+// An epilogue receives a block of the product, its position, and the stride of all output rows.
+struct StoringEpilogue {
+  float* output;
+  bool accumulate;
+
+  template <uint32_t kRowCount, uint32_t kCount>
+  HWY_INLINE void finish_block(Vectors<kCount> (&block)[kRowCount], size_t row, size_t column,
+                               size_t stride) const {
+    float* values = make_opaque(output + row * stride + column);
+    HALOGRAPH_UNROLL
+    for (size_t index = 0; index < size_t{kRowCount} * kCount; ++index) {
+      float* address = values + index / kCount * stride + index % kCount * kLaneCount;
+      const FloatVector part = block[index / kCount].parts[index % kCount];
+      hn::StoreU(accumulate ? hn::Add(part, hn::LoadU(kFloats, address)) : part, kFloats, address);
+    }
+  }
+};
+
+struct ReluEpilogue {
+  uint8_t* output;
+  float* values;
+  float value_factor;
+  CodeWriter* shared_writer;
+
+  template <uint32_t kRowCount, uint32_t kCount>
+  HWY_INLINE void finish_block(Vectors<kCount> (&block)[kRowCount], size_t row, size_t column,
+                               size_t stride) const {
+    if (values != nullptr) {
+      float* address = make_opaque(values + row * stride + column);
+      HALOGRAPH_UNROLL
+      for (size_t index = 0; index < size_t{kRowCount} * kCount; ++index) {
+        hn::StoreU(hn::Mul(block[index / kCount].parts[index % kCount], hn::Set(kFloats, value_factor)),
+                   kFloats, address + index / kCount * stride + index % kCount * kLaneCount);
+      }
+    }
+    uint8_t* codes = make_opaque(output + row * stride + column);
+    CodeWriter writer = *shared_writer;
+    HALOGRAPH_UNROLL
+    for (size_t index = 0; index < kRowCount; ++index) {
+      HALOGRAPH_UNROLL
+      for (FloatVector& part : block[index].parts) {
+        part = rectify_codes(part);
+      }
+      writer.store_values<Rounding::kToNearest>(block[index], codes + index * stride);
+    }
+    shared_writer->copy_max_code(writer);
+  }
+};
+
+struct GradientEpilogue {
+  const uint8_t* activations;
+  uint8_t* output;
+  float* column_sums;
+  CodeWriter* shared_writer;
+  RoundingOffsets* shared_rounding;
+  float factor;
+
+  template <uint32_t kRowCount, uint32_t kCount>
+  HWY_INLINE void finish_block(Vectors<kCount> (&block)[kRowCount], size_t row, size_t column,
+                               size_t stride) const {
+    const uint8_t* masks = make_opaque(activations + row * stride + column);
+    uint8_t* codes = make_opaque(output + row * stride + column);
+    CodeWriter writer = *shared_writer;
+    RoundingOffsets rounding = *shared_rounding;
+    Vectors<kCount> sums = load_vectors<Float32Format, kCount>(column_sums + column);
+    HALOGRAPH_UNROLL
+    for (size_t index = 0; index < kRowCount; ++index) {
+      HALOGRAPH_UNROLL
+      for (size_t part = 0; part < kCount; ++part) {
+        const WordVector mask =
+            hn::PromoteTo(kWords, hn::LoadU(Uint8Format::kCodes, masks + index * stride + part * kLaneCount));
+        FloatVector& values = block[index].parts[part];
+        values = hn::IfThenElseZero(
+            hn::RebindMask(kFloats, hn::Gt(hn::BitCast(kIntegers, mask), hn::Zero(kIntegers))), values);
+        sums.parts[part] = hn::Add(sums.parts[part], values);
+      }
+      writer.store_values<Rounding::kTowardZero>(rounding.add_offsets(block[index], hn::Set(kFloats, factor)),
+                                                 codes + index * stride);
+    }
+    store_vectors<Float32Format>(sums, column_sums + column);
+    *shared_writer = writer;
+    *shared_rounding = rounding;
+  }
+};
+
+// The constants of a product by output column, for all terms together.
+struct ColumnConstants {
+  LargeVector<float> initial_sums;  // as the bits of integers
+  LargeVector<float> scales;
+  LargeVector<float> biases;
+};
+
+// The result is valid until the thread's next call.
+const ColumnConstants& compute_constants(std::span<const ProductTerm> terms, const float* bias,
+                                         float factor) {
+  static thread_local ColumnConstants constants;
+  const size_t column_count = terms[0].weights->get_matrix().column_count;
+  for (LargeVector<float>* values : {&constants.initial_sums, &constants.scales, &constants.biases}) {
+    values->resize(std::max(values->size(), column_count));
+  }
+  for (size_t column = 0; column < column_count; column += kLaneCount) {
+    WordVector sums = hn::Zero(kWords);
+    for (const ProductTerm& term : terms) {
+      if (term.rows.type == ElementType::kInt8) {
+        sums = hn::Add(sums, load_words(term.weights->get_zero_code_sums() + column));
+      }
+    }
+    hn::StoreU(get_floats(sums), kFloats, &constants.initial_sums[column]);
+    hn::StoreU(hn::Mul(hn::LoadU(kFloats, terms[0].weights->get_output_scales() + column),
+                       hn::Set(kFloats, terms[0].rows.scale * factor)),
+               kFloats, &constants.scales[column]);
+    hn::StoreU(
+        bias ? hn::Mul(hn::LoadU(kFloats, bias + column), hn::Set(kFloats, factor)) : hn::Zero(kFloats),
+        kFloats, &constants.biases[column]);
+  }
+  return constants;
+}
+
+// With kIsNarrow, all rows are contiguous and have kPanelWidth columns, which makes their offsets constants.
+template <bool kIsNarrow, typename Epilogue>
+struct RowProduct {
+  struct Term {
+    explicit Term(const ProductTerm& term)
+        : words(static_cast<const uint32_t*>(term.rows.data)),
+          row_step(term.rows.stride / sizeof(uint32_t)),
+          weights(term.weights->get_matrix()) {}
+
+    const uint32_t* words;
+    size_t row_step;
+    PackedMatrix weights;
+  };
+
+  HWY_INLINE RowProduct(std::span<const ProductTerm> terms, const ColumnConstants& constants,
+                        const MatrixView& rows, const Epilogue& last_step)
+      : first(terms.front()),
+        second(terms.back()),
+        has_second_term(terms.size() > 1),
+        initial_sums(constants.initial_sums.data()),
+        scales(constants.scales.data()),
+        biases(constants.biases.data()),
+        output(rows),
+        epilogue(last_step) {}
+
+  template <typename Format, uint32_t kRowCount, uint32_t kCount>
+  HWY_INLINE void compute_block(size_t row, uint32_t column) const {
+    Accumulators<Format, kRowCount, kCount> sums(initial_sums + column);
+    const auto add_term = [&](const Term& term) HALOGRAPH_INLINE {
+      constexpr size_t kNarrowDepth = kPanelWidth / sizeof(uint32_t);
+      const size_t step = kIsNarrow ? kNarrowDepth : term.row_step;
+      sums.add_product(make_opaque(term.words + row * step), step, 1,
+                       term.weights.words + (kIsNarrow ? column : term.weights.get_column_offset(column)),
+                       kIsNarrow ? kNarrowDepth : term.weights.depth);
+    };
+    get_prefetch_queue().prefetch_lines<kHas32Registers ? 16 : 4>();
+    add_term(first);
+    if (has_second_term) {
+      add_term(second);
+    }
+    Vectors<kCount> block[kRowCount];
+    HALOGRAPH_UNROLL
+    for (size_t index = 0; index < size_t{kRowCount} * kCount; ++index) {
+      const size_t offset = column + index % kCount * kLaneCount;
+      block[index / kCount].parts[index % kCount] =
+          hn::MulAdd(convert_sums(sums.sums[index / kCount][index % kCount]),
+                     hn::LoadU(kFloats, scales + offset), hn::LoadU(kFloats, biases + offset));
+    }
+    epilogue.finish_block(block, row, column, kIsNarrow ? kPanelWidth : output.stride);
+  }
+
+  Term first;
+  Term second;
+  bool has_second_term;
+  const float* initial_sums;
+  const float* scales;
+  const float* biases;
+  MatrixView output;
+  Epilogue epilogue;
+};
+
+// Whether one integer sum can hold all terms.
+bool have_equal_scales(std::span<const ProductTerm> terms) {
+  return terms.size() == 1 ||
+         (terms.size() == 2 && terms[0].rows.scale == terms[1].rows.scale &&
+          terms[0].weights->get_output_scales() == terms[1].weights->get_output_scales());
+}
+
+// Passes the product of `terms`, which have equal scales, to `epilogue` after multiplying it by `factor`.
+template <typename Epilogue>
+HWY_NOINLINE void multiply_terms(std::span<const ProductTerm> terms, const float* bias, float factor,
+                                 const MatrixView& output, const Epilogue& epilogue) {
+  bool is_narrow = output.stride == kPanelWidth;
+  for (const ProductTerm& term : terms) {
+    const PackedMatrix& weights = term.weights->get_matrix();
+    check_invariant(is_quantized(term.rows.type) && is_quantized(weights.type) &&
+                        term.rows.column_count == weights.depth * sizeof(uint32_t) &&
+                        term.rows.row_count == output.row_count &&
+                        weights.column_count == output.column_count,
+                    "the operands of a quantized product have matching types and shapes");
+    is_narrow &= term.rows.column_count == kPanelWidth && term.rows.is_contiguous();
+  }
+  const ColumnConstants& constants = compute_constants(terms, bias, factor);
+  visit_byte_product([&]<typename Format>(Format) {
+    if (is_narrow) {
+      compute_blocks<Format>(RowProduct<true, Epilogue>(terms, constants, output, epilogue));
+    } else {
+      compute_blocks<Format>(RowProduct<false, Epilogue>(terms, constants, output, epilogue));
+    }
+  });
+}
+
+// Adds to the rows of `output` that belong to one panel of the left operand.
+struct TransposedProduct {
+  const uint32_t* left_panel;
+  PackedMatrix right;
+  const float* initial_sums;  // what sum_zero_codes wrote, or null
+  float scale;
+  MatrixView output;
+
+  template <typename Format, uint32_t kRowCount, uint32_t kCount>
+  HWY_INLINE void compute_block(size_t row, uint32_t column) const {
+    const auto visit_sums = [&](const auto& body) HALOGRAPH_INLINE {
+      float* sums = make_opaque(output.get_row(row) + column);
+      HALOGRAPH_UNROLL
+      for (size_t index = 0; index < size_t{kRowCount} * kCount; ++index) {
+        body(sums + index / kCount * output.stride + index % kCount * kLaneCount, index / kCount,
+             index % kCount);
+      }
+    };
+    // The sums of wide layers do not fit in the level 2 cache.
+    if (output.stride > kPanelWidth) {
+      visit_sums([](const float* address, size_t /*index*/, size_t /*part*/)
+                     HALOGRAPH_INLINE { __builtin_prefetch(address); });
+    }
+    get_prefetch_queue().prefetch_lines<16>();
+    Accumulators<Format, kRowCount, kCount> block(initial_sums ? initial_sums + column : nullptr);
+    block.add_product(left_panel + row, 1, kPanelWidth, right.words + right.get_column_offset(column),
+                      right.depth);
+    visit_sums([&](float* address, size_t index, size_t part) HALOGRAPH_INLINE {
+      hn::StoreU(hn::MulAdd(convert_sums(block.sums[index][part]), hn::Set(kFloats, scale),
+                            hn::LoadU(kFloats, address)),
+                 kFloats, address);
+    });
+  }
+};
+
+// Writes kLaneCount words, each with the codes of four `rows` in one column, after an exclusive or with
+// `mask`.
+HWY_INLINE void store_row_quad(const uint8_t* const (&rows)[4], size_t column, WordVector mask,
+                               uint32_t* words) {
+  const auto load_codes = [&](size_t row) HALOGRAPH_INLINE {
+    return hn::PromoteTo(kWords, hn::LoadU(Uint8Format::kCodes, rows[row] + column));
+  };
+  const WordVector lower = hn::Or(load_codes(0), hn::ShiftLeft<8>(load_codes(1)));
+  const WordVector upper = hn::Or(hn::ShiftLeft<16>(load_codes(2)), hn::ShiftLeft<24>(load_codes(3)));
+  hn::StoreU(hn::Xor(hn::Or(lower, upper), mask), kWords, words + column);
+}
+
+// The same for kPanelWidth columns.
+HWY_INLINE void store_panel_quad(const uint8_t* const (&rows)[4], WordVector mask, uint32_t* words) {
+#ifdef HALOGRAPH_X86
+  const auto load_row = [&](size_t row) HALOGRAPH_INLINE {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(rows[row]));
+  };
+  const auto store_words = [&](WordVector values, size_t column) HALOGRAPH_INLINE {
+    hn::StoreU(hn::Xor(values, mask), kWords, words + column);
+  };
+#endif
+#if HWY_TARGET == HWY_AVX3
+  const __m512i first = _mm512_inserti64x4(_mm512_castsi256_si512(load_row(0)), load_row(1), 1);
+  const __m512i second = _mm512_inserti64x4(_mm512_castsi256_si512(load_row(2)), load_row(3), 1);
+  const __m512i word_order = _mm512_setr_epi32(0, 8, 16, 24, 1, 9, 17, 25, 2, 10, 18, 26, 3, 11, 19, 27);
+  const __m512i byte_order = _mm512_setr4_epi32(0x0c080400, 0x0d090501, 0x0e0a0602, 0x0f0b0703);
+  HALOGRAPH_UNROLL
+  for (int half = 0; half < 2; ++half) {
+    const __m512i indices = _mm512_add_epi32(word_order, _mm512_set1_epi32(4 * half));
+    store_words({_mm512_shuffle_epi8(_mm512_permutex2var_epi32(first, indices, second), byte_order)},
+                half * size_t{kLaneCount});
+  }
+#elif HWY_TARGET == HWY_AVX2
+  const auto store_pairs = [&](__m256i first, __m256i second, size_t column) HALOGRAPH_INLINE {
+    const WordVector lower = {_mm256_unpacklo_epi16(first, second)};
+    const WordVector upper = {_mm256_unpackhi_epi16(first, second)};
+    store_words(hn::ConcatLowerLower(kWords, upper, lower), column);
+    store_words(hn::ConcatUpperUpper(kWords, upper, lower), column + kColumnAlignment);
+  };
+  const __m256i codes[4] = {load_row(0), load_row(1), load_row(2), load_row(3)};
+  store_pairs(_mm256_unpacklo_epi8(codes[0], codes[1]), _mm256_unpacklo_epi8(codes[2], codes[3]), 0);
+  store_pairs(_mm256_unpackhi_epi8(codes[0], codes[1]), _mm256_unpackhi_epi8(codes[2], codes[3]), kLaneCount);
+#else
+  for (size_t column = 0; column < kPanelWidth; column += kLaneCount) {
+    store_row_quad(rows, column, mask, words);
+  }
+#endif
+}
+
+}  // namespace
+
+// Writes the bits of the product of a row of kInt8 codes 0 and each column of `right`. Sums that start there
+// can treat the codes of a kInt8 left operand as unsigned values.
+void sum_zero_codes(const PackedMatrix& right, float* sums) {
+  visit_byte_product([&]<typename Format>(Format) {
+    visit_column_groups(right.column_count, [&]<uint32_t kCount>(size_t column) {
+      static constexpr uint32_t kZeroCodes = get_zero_code(ElementType::kInt8) * 0x01010101U;
+      Accumulators<Format, 1, kCount> block(nullptr);
+      block.add_product(&kZeroCodes, 0, 0, right.words + right.get_column_offset(column), right.depth);
+      HALOGRAPH_UNROLL
+      for (FloatVector& part : block.sums[0]) {
+        part = get_floats(hn::Sub(hn::Zero(kWords), get_bits(part)));
+      }
+      block.store_sums(view_matrix(sums, 1, right.column_count), 0, column);
+    });
+  });
+}
+
+// Raises `magnitudes` to the largest one in each column of the fp32 `source`.
+void find_column_maxima(const PackedMatrix& source, float* magnitudes) {
+  for (uint32_t column = 0; column < source.column_count; column += kLaneCount) {
+    const uint32_t* words = source.words + source.get_column_offset(column);
+    // Compares bits, where NaN is the largest magnitude.
+    WordVector maxima = load_words(magnitudes + column);
+    for (size_t row = 0; row < source.depth; ++row) {
+      maxima = hn::Max(maxima, get_bits(hn::Abs(get_floats(load_words(words + row * kPanelWidth)))));
+    }
+    hn::StoreU(get_floats(maxima), kFloats, magnitudes + column);
+  }
+}
+
+// Writes the panels of the fp32 `source` as signed multiples of `scales`. Each is rounded down after adding a
+// 16-bit fraction: the sum of `offset` and a hash of its position, modulo 1.
+void round_columns(const PackedMatrix& source, const float* scales, uint32_t offset, uint32_t* output) {
+  constexpr uint32_t kGoldenRatioFraction = 0x9e3779b9;
+  const WordVector zero_code = get_bits(hn::Set(kFloats, Int8Format::kZeroCode));
+  for (uint32_t column = 0; column < source.column_count; column += kLaneCount) {
+    const FloatVector inverse_scales = hn::Div(hn::Set(kFloats, 1), hn::LoadU(kFloats, scales + column));
+    const uint32_t* values = source.words + source.get_column_offset(column);
+    uint32_t* words = output + PackedMatrix{.depth = source.depth / 4}.get_column_offset(column);
+    const WordVector columns = hn::Add(get_lane_indices(), hn::Set(kWords, column));
+    WordVector fractions =
+        hn::Add(hn::Mul(columns, hn::Set(kWords, 0x6a09e667)), hn::Set(kWords, offset << 16));
+    for (size_t row = 0; row < source.depth; row += 4, words += kPanelWidth) {
+      WordVector quad = hn::Zero(kWords);
+      HALOGRAPH_UNROLL
+      for (int index = 0; index < 4; ++index, values += kPanelWidth) {
+        fractions = hn::Add(fractions, hn::Set(kWords, kGoldenRatioFraction));
+        const FloatVector codes = hn::MulAdd(get_floats(load_words(values)), inverse_scales,
+                                             get_floats(hn::Or(zero_code, hn::ShiftRight<16>(fractions))));
+        const auto integers = hn::ConvertTo(kIntegers, hn::Min(codes, hn::Set(kFloats, UINT8_MAX)));
+        quad = hn::Or(hn::ShiftRight<8>(quad), hn::ShiftLeft<24>(hn::BitCast(kWords, integers)));
+      }
+      hn::StoreU(hn::Xor(quad, hn::Set(kWords, 0x80808080)), kWords, words);
+    }
+  }
+}
+
+// `rows` has at most kPanelWidth quantized columns. Missing rows are zero in a right operand.
+void interleave_row_quads(MatrixView rows, OperandSide side, uint32_t* panel) {
+  const WordVector mask = hn::Set(kWords, side == OperandSide::kRight ? 0x80808080 : 0);
+  size_t row = 0;
+  for (; row + 4 <= rows.row_count && rows.column_count == kPanelWidth; row += 4, panel += kPanelWidth) {
+    store_panel_quad({rows.get_row<uint8_t>(row), rows.get_row<uint8_t>(row + 1),
+                      rows.get_row<uint8_t>(row + 2), rows.get_row<uint8_t>(row + 3)},
+                     mask, panel);
+  }
+  std::array<uint8_t, kPanelWidth> zero_row;
+  zero_row.fill(get_zero_code(rows.type));
+  const auto get_codes = [&](size_t index) {
+    return index < rows.row_count ? rows.get_row<uint8_t>(index) : zero_row.data();
+  };
+  static_assert(4 * PackedMatrix::kQuantizedDepthAlignment == kColumnAlignment);
+  for (; row < pad_column_count(rows.row_count); row += 4, panel += kPanelWidth) {
+    for (size_t column = 0; column < std::min(rows.column_count, kPanelWidth); column += kLaneCount) {
+      store_row_quad({get_codes(row), get_codes(row + 1), get_codes(row + 2), get_codes(row + 3)}, column,
+                     mask, panel);
+    }
+  }
+}
+
+void multiply_and_store(std::span<const ProductTerm> terms, const MatrixView& output,
+                        const ProductOptions& options) {
+  const size_t count = have_equal_scales(terms) ? terms.size() : 1;
+  for (size_t index = 0; index < terms.size(); index += count) {
+    multiply_terms(terms.subspan(index, count), index == 0 ? options.bias : nullptr, 1, output,
+                   StoringEpilogue{output.get_row(0), options.accumulate || index > 0});
+  }
+}
+
+float activate_product(std::span<const ProductTerm> terms, const float* bias,
+                       const ActivationOutput& output) {
+  if (!have_equal_scales(terms)) {
+    return std::numeric_limits<float>::infinity();
+  }
+  CodeWriter writer;
+  const float factor = output.dropout.get_scale() / output.rows.scale;
+  multiply_terms(terms, bias, factor, output.rows,
+                 ReluEpilogue{output.rows.get_row<uint8_t>(0), output.values, 1 / factor, &writer});
+  apply_dropout_to_codes(output.rows, output.dropout, output.nodes, output.active_mask);
+  return writer.get_max_code();
+}
+
+float quantize_product(std::span<const ProductTerm> terms, const GradientOutput& output) {
+  if (!have_equal_scales(terms)) {
+    return std::numeric_limits<float>::infinity();
+  }
+  CodeWriter writer;
+  RoundingOffsets rounding(output.rounding_key);
+  const std::span column_sums(output.column_sums, output.rows.column_count);
+  std::ranges::fill(column_sums, 0);
+  const float gain = output.dropout.get_scale();
+  multiply_terms(terms, nullptr, 1, output.rows,
+                 GradientEpilogue{output.activations.get_row<uint8_t>(0), output.rows.get_row<uint8_t>(0),
+                                  output.column_sums, &writer, &rounding, gain / output.rows.scale});
+  for (size_t column = 0; column < column_sums.size(); column += kLaneCount) {
+    hn::StoreU(hn::Mul(hn::LoadU(kFloats, &column_sums[column]), hn::Set(kFloats, gain)), kFloats,
+               &column_sums[column]);
+  }
+  return writer.get_max_distance(get_zero_code(ElementType::kInt8));
+}
+
+void multiply_transposed_codes(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {
+  static thread_local LargeVector<float> buffer;
+  const float* initial_sums = nullptr;
+  if (left.type == ElementType::kInt8) {
+    buffer.resize(right.column_count);
+    sum_zero_codes(right, buffer.data());
+    initial_sums = buffer.data();
+  }
+  visit_byte_product([&]<typename Format>(Format) {
+    for (uint32_t row = 0; row < left.column_count; row += kPanelWidth) {
+      compute_blocks<Format>(TransposedProduct{
+          left.words + left.get_column_offset(row), right, initial_sums, left.scale * right.scale,
+          sums.get_rows({row, std::min(row + kPanelWidth, left.column_count)})});
+    }
+  });
+}
+
+}  // namespace halograph::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halograph {
+
+HWY_EXPORT(interleave_row_quads);
+HWY_EXPORT(sum_zero_codes);
+HWY_EXPORT(find_column_maxima);
+HWY_EXPORT(round_columns);
+HWY_EXPORT(multiply_and_store);
+HWY_EXPORT(activate_product);
+HWY_EXPORT(quantize_product);
+HWY_EXPORT(multiply_transposed_codes);
+
+float get_max_right_operand() { return get_instruction_set() >= InstructionSet::kAvx512Vnni ? 127 : 63; }
+
+void PackedWeights::quantize_weights(std::span<const WeightCopies> terms, RoundingRange roundings) {
+  const auto scales = std::make_shared<LargeVector<float>>(terms[0].source.matrix_.column_count, 0);
+  for (const WeightCopies& term : terms) {
+    HALOGRAPH_DISPATCH(find_column_maxima)(term.source.matrix_, scales->data());
+  }
+  for (float& scale : *scales) {
+    scale = compute_scale(scale, get_max_right_operand());
+  }
+  for (const WeightCopies& term : terms) {
+    size_t rounding_index = roundings.first_index;
+    for (PackedWeights& copy : term.copies) {
+      const uint32_t offset = (rounding_index * 0x10000 + 0x8000) / roundings.count;
+      HALOGRAPH_DISPATCH(round_columns)(term.source.matrix_, scales->data(), offset, copy.words_.data());
+      HALOGRAPH_DISPATCH(sum_zero_codes)(copy.matrix_, copy.zero_code_sums_.data());
+      copy.output_scales_ = scales;
+      rounding_index += roundings.index_step;
+    }
+  }
+}
+
+float multiply_and_activate(std::span<const ProductTerm> terms, const float* bias,
+                            const ActivationOutput& output) {
+  return HALOGRAPH_DISPATCH(activate_product)(terms, bias, output);
+}
+
+float multiply_and_quantize_gradient(std::span<const ProductTerm> terms, const GradientOutput& output) {
+  return HALOGRAPH_DISPATCH(quantize_product)(terms, output);
+}
+
+void internal::pack_quantized_panel(const MatrixView& rows, OperandSide side, uint32_t* panel) {
+  HALOGRAPH_DISPATCH(interleave_row_quads)(rows, side, panel);
+}
+
+void internal::multiply_quantized_rows(std::span<const ProductTerm> terms, const MatrixView& output,
+                                       const ProductOptions& options) {
+  check_invariant(!options.adds_input, "a quantized product does not add its input");
+  HALOGRAPH_DISPATCH(multiply_and_store)(terms, output, options);
+}
+
+void internal::add_quantized_transposed_product(const PackedMatrix& left, const PackedMatrix& right,
+                                                const MatrixView& sums) {
+  HALOGRAPH_DISPATCH(multiply_transposed_codes)(left, right, sums);
+}
+
+}  // namespace halograph
+#endif
