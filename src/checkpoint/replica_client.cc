@@ -17,9 +17,12 @@ struct FlowLimits {
 };
 
 // A background chunk occupies a 400 Mbit/s link for 1.3 ms. See journal/checkpoint-replication.md.
-FlowLimits get_flow_limits(TransferPriority priority) {
-  return priority == TransferPriority::kBackground ? FlowLimits{size_t{64} << 10, 1}
-                                                   : FlowLimits{size_t{256} << 10, 16};
+// One chunk per round trip would take minutes for a piece of gigabytes, whose job has long steps.
+FlowLimits get_flow_limits(TransferPriority priority, uint64_t piece_bytes) {
+  constexpr uint64_t kPieceBytesPerChunk = uint64_t{32} << 20;
+  return priority == TransferPriority::kBackground
+             ? FlowLimits{size_t{64} << 10, std::clamp<size_t>(piece_bytes / kPieceBytesPerChunk, 1, 64)}
+             : FlowLimits{size_t{256} << 10, 16};
 }
 
 class ResponseQueue final : public ConnectionHandler {
@@ -84,7 +87,7 @@ class ReplicaClient::Session {
 
   // Receives responses until the priority allows another request, and returns the size of its chunk.
   size_t wait_for_window(const std::function<void(ByteView)>& consume_chunk) {
-    const FlowLimits limits = get_flow_limits(wait_for_schedule());
+    const FlowLimits limits = get_flow_limits(wait_for_schedule(), transfer_.piece.byte_count());
     receive_responses(limits.max_unanswered_count - 1, consume_chunk);
     return limits.chunk_bytes;
   }
