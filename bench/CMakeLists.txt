@@ -10,3 +10,7 @@ foreach(source ${sources})
   target_link_libraries(${program} PRIVATE halograph_${module} benchmark::benchmark CLI11::CLI11)
 endforeach()
 target_link_libraries(model_step PRIVATE halograph_dataset)
+
+add_executable(shard_server lab_job/generated_shards.cc lab_job/shard_server.cc)
+target_include_directories(shard_server PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(shard_server PRIVATE halograph_dataset halograph_net CLI11::CLI11)

@@ -9,6 +9,7 @@
 #include "common/checksum.h"
 #include "common/random.h"
 #include "dataset/external/record_spool.h"
+#include "dataset/prepare/halo_sampler.h"
 
 namespace halograph {
 namespace {
@@ -107,63 +108,6 @@ uint64_t encode_edges_with_features(const BlockRecords& records, size_t word_cou
   return encode_records(records, views.data(), has_weights, output);
 }
 
-class HaloSampler {
- public:
-  explicit HaloSampler(const Sharding& sharding)
-      : shard_offsets_(sharding.shard_offsets),
-        sample_rate_(std::min(1.0, kHaloSampleEdgeCount / (sharding.cut_edge_count + 1.0))),
-        shard_reads_(shard_offsets_.size() - 1) {}
-
-  // Thread-safe for different shards.
-  void add_shard(ShardId shard, std::span<const GlobalNodeId> edge_sources) {
-    std::vector<GlobalNodeId> sources;
-    std::ranges::copy_if(edge_sources, std::back_inserter(sources), [&](GlobalNodeId source) {
-      return (source < shard_offsets_[shard] || source >= shard_offsets_[shard + 1]) &&
-             static_cast<double>(mix_bits(source) >> 11) * 0x1p-53 < sample_rate_;
-    });
-    std::ranges::sort(sources);
-    std::vector<Read>& reads = shard_reads_[shard];
-    for (const GlobalNodeId source : sources) {
-      if (reads.empty() || reads.back().source != source) {
-        reads.push_back({source, {shard, 0}});
-      }
-      ++reads.back().reader.weight;
-    }
-    reads.shrink_to_fit();
-  }
-
-  HaloSample build_sample() && {
-    std::vector<Read> reads;
-    for (std::vector<Read>& shard_reads : shard_reads_) {
-      reads.insert(reads.end(), shard_reads.begin(), shard_reads.end());
-      shard_reads = std::vector<Read>();
-    }
-    std::ranges::sort(reads, {},
-                      [](const Read& read) { return std::pair(read.source, read.reader.neighbor); });
-    HaloSample sample{sample_rate_};
-    sample.readers.reserve(reads.size());
-    for (size_t index = 0; index < reads.size(); ++index) {
-      sample.readers.push_back(reads[index].reader);
-      if (index + 1 == reads.size() || reads[index + 1].source != reads[index].source) {
-        sample.owner_shards.push_back(std::ranges::upper_bound(shard_offsets_, reads[index].source) -
-                                      shard_offsets_.begin() - 1);
-        sample.reader_offsets.push_back(sample.readers.size());
-      }
-    }
-    return sample;
-  }
-
- private:
-  struct Read {
-    GlobalNodeId source = 0;
-    WeightedEdge reader;
-  };
-
-  const std::vector<GlobalNodeId>& shard_offsets_;
-  double sample_rate_;
-  std::vector<std::vector<Read>> shard_reads_;
-};
-
 void spool_edges(const EdgeInput& input, const FeatureInput* features, bool adds_reverse_edges,
                  const Sharding& sharding, RecordSpool& spool, Workspace& workspace) {
   constexpr size_t kRowsPerRead = kInputBufferBytes / 2 / sizeof(float) / kMaxEdgeFeatureCount;
@@ -209,7 +153,7 @@ WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const Edg
   RecordSpool spool(workspace, {sharding.shard_offsets, sharding.max_edge_counts}, word_count);
   spool_edges(input, features, adds_reverse_edges, sharding, spool, workspace);
 
-  HaloSampler halo_sampler(sharding);
+  HaloSampler halo_sampler(sharding.shard_offsets, sharding.cut_edge_count);
   std::atomic<uint64_t> asymmetry = 0;
   const auto encode_shard = [&](const BlockRecords& records, LargeVector<uint32_t>& output) {
     const size_t block_begin = output.size();

@@ -1,0 +1,1 @@
+"""The lab's job at full size, on shards that are generated on demand."""
