@@ -27,3 +27,15 @@ Each API resource has its own polling loop. The history may need a download from
 Rebuilding elements at each refresh would lose focus, text selection and scroll offsets every 2 seconds. `updateChildren` builds the new tree and applies only the differences, which needs no framework and no build step.
 
 The test with 1,000-byte names found that `overflow-wrap: break-word` made a table 1,025 pixels wide in an 800-pixel window. `anywhere` with a minimum cell width fits.
+
+## Pages that misled
+
+| Problem | Options | Result |
+|---|---|---|
+| Cancelling lost all unsaved steps | Each client could request a checkpoint first, but there are three clients, and a closed tab would leave the job running. The leader stores the cancellation and pauses the job at a checkpoint, as for a move | The saved step equals the last step |
+| A new leader drew a straight line since the checkpoint | Writing the points to etcd would cost a transaction per heartbeat. Sending them with the inventory would repeat up to 1,000 points in every heartbeat during an election. Partition 0 sends them once per term | No gap, unless that heartbeat is lost |
+| A job with a paused worker was `running` | A new API state would break clients that list the states, and `stalled` means that the leader has given up. The API has a reason and a count, and both displays say `waiting` | Shown after 4.0 s |
+| A paused coordinator's page was `Live` for 13 s | The data's age must allow for the longest polling interval. The age of an unanswered request need not | Marked after 3.1 s, and live on another coordinator after 6.4 s |
+| Each tab asked for the token | `localStorage` would keep it on disk, for any later program on the same loopback port. Open tabs pass it through a `BroadcastChannel` | |
+
+The times are from one run in Chromium over HTTPS. The same run went through nginx with a path prefix, for which the page's URLs are now relative. With the table, a redraw of 1,000 partitions from the mock API takes 50 to 67 ms.

@@ -87,6 +87,39 @@ The soak was then run twice with its limits, workload and seed unchanged, and pa
 The last run shared its cores with sanitized tests, and so had fewer checkpoints than the failure. Faults restart every
 member within minutes, so a soak never reaches the plateau; only the run without faults above does.
 
-## An unexplained failure of the control test
+## The control test failed in its set-up
 
-`PlainEtcdRollsBackFrom20To10/Empty`, which runs etcd without the supervisor, failed once on a loaded host. For two minutes the emptied member B exited with "incompatible with current running cluster". The first guess, that C had stopped before it applied any entry, was wrong: the set-up already reads the first write from C. The next guess, not tested, is that C restarted without a stored cluster version. The test is unchanged.
+`PlainEtcdRollsBackFrom20To10/Empty`, which runs etcd without the supervisor, failed once on a loaded host. For two minutes the emptied member B exited with "incompatible with current running cluster". The first guess, that C had stopped before it applied any entry, was wrong: the set-up already reads the first write from C.
+
+An empty member joins only if a peer reports a cluster version. The Raft leader proposes that version in the background, after it has asked every member for its own, so a client's write can commit first. If C is killed between the two, it restarts with the version `not_decided`, and without a quorum it never gets one.
+
+| Experiment with etcd 3.4.23 | C's version | B exits as incompatible |
+|---|---|---|
+| The unchanged test on a loaded host, printing the version | `not_decided` in 1 of 12 | Only that run |
+| B is paused during the first write, which delays the leader's question | `not_decided` | 3 of 3 |
+| The write waits until C reports the version | 3.4.0 | 0 of 3 |
+
+The test now has that wait; its assertions are unchanged.
+
+## Flags of later versions
+
+etcd 3.6 renamed `--experimental-peer-skip-client-san-verification`, and 3.7 drops the old name. Setting both names as environment variables needs no version check, but 3.6 may refuse to have both, which could not be tested. The supervisor therefore reads `etcd --version`. Only 3.4.23 has been run.
+
+## Failover times and memory of release 0.1.0
+
+| Event | Until a leader answers `/v1/health` |
+|---|---|
+| SIGKILL of the leader | 0.1 to 0.2 s; an election within etcd, if one is needed, times out after 0.5 to 1 s |
+| SIGSTOP of the leader | 4.6 s; the lease lasts 4 s |
+| Restart of all three | 1.1 to 1.7 s |
+| Restart of a sole coordinator | 0.3 to 0.5 s |
+
+These are five runs each of a `cluster up` cluster on loopback, on a 32-core machine with a load average above 130. Training steps continue during a failover.
+
+etcd 3.4 keeps its last 5,000 to 6,000 transactions in memory, and Go's garbage collector doubles that. So a member's memory rises for the cluster's first 3,000 checkpoints, and then stays. A checkpoint writes only what has changed: about 4.5 KB, plus 140 bytes per worker. The partition map, the older events and the list of history pieces are not repeated.
+
+| Workers per job | Resident memory of a member after 3,000 checkpoints or more |
+|---|---|
+| 2, with 40,000 shards | 90 MB, measured on a sole member up to 6,700 checkpoints |
+| 64 | 150 MB, calculated |
+| 1,000 | 1 GB, calculated |

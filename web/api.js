@@ -37,8 +37,8 @@ async function fetchJson(url, method, path, { body, timeoutSeconds }) {
   }
 }
 
-// Returns the parsed reply, or throws ApiError. `options` has timeoutSeconds and optionally a body. Tries each
-// coordinator once, starting with the last one that answered, so the request must be safe to repeat.
+// Returns the parsed reply, or throws ApiError. `options` has timeoutSeconds and optionally a body.
+// Tries each coordinator once, starting with the last that answered, so the request must be safe to repeat.
 export async function sendRequest(method, path, options) {
   const firstIndex = urlIndex;
   let failure = null;

@@ -40,21 +40,25 @@ function createCheckbox(job) {
   return createElement("input", attributes);
 }
 
-// `names` are the settings in which the listed jobs differ.
-function createJobColumns(names = []) {
+// Of the settings `names`, it shows those in which the filtered `jobs` still differ.
+function renderJobTable(table, jobs, names = []) {
+  const hasSeveralValues = (name) => new Set(jobs.flatMap((job) => job.settings[name] ?? [])).size > 1;
   const { Job, State, Step, ...otherColumns } = JOB_COLUMNS;
-  const shownNames = names.filter((name) => name !== "steps").slice(0, MAX_SETTING_COUNT);
+  const shownNames = names
+    .filter((name) => name !== "steps" && hasSeveralValues(name))
+    .slice(0, MAX_SETTING_COUNT);
   const Settings = {
     getValue: (job) => shownNames.map((name) => job.settings[name]),
     createCell: (job) => shownNames.map((name) => createNote(`${name} ${formatSetting(job.settings[name])}`)),
   };
-  return {
+  const columns = {
     Job: { ...Job, createCell: (job) => [createCheckbox(job), Job.createCell(job)] },
     State,
     Step,
     ...(shownNames.length > 0 && { Settings }),
     ...otherColumns,
   };
+  table.renderItems(columns, jobs);
 }
 
 function applyFilter(items) {
@@ -96,18 +100,20 @@ function renderData(data) {
   const { unfinished, latest } = data;
   const workers = data.workers?.workers;
   renderFacts(unfinished?.jobs, workers);
-  unfinishedTable.renderItems(
-    createJobColumns(unfinished?.differing_settings),
+  renderJobTable(
+    unfinishedTable,
     sortByKey(applyFilter(unfinished?.jobs), (job) => job.queue_position ?? 0),
+    unfinished?.differing_settings,
   );
   // Workers that need attention come first.
   workerTable.renderItems(
     WORKER_COLUMNS,
     sortByKey(applyFilter(workers), (worker) => [["idle", "busy"].includes(worker.state), worker.name]),
   );
-  endedTable.renderItems(
-    createJobColumns(latest?.differing_settings),
+  renderJobTable(
+    endedTable,
     applyFilter(latest?.jobs.filter(hasJobEnded).reverse()),
+    latest?.differing_settings,
   );
   getElement("load-older").hidden = !latest?.next_before;
   renderSelection();

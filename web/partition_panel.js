@@ -31,7 +31,7 @@ const formatIdentity = ({ partition, worker, machine }) => `partition ${partitio
 function getCondition(partition) {
   if (partition.is_unresponsive) return "unresponsive";
   if (partition.straggler) return "straggler";
-  return partition.late_pass_share > 0 ? "late" : "on time";
+  return partition.late_pass_share > 0 ? "late" : "normal";
 }
 
 function sortBySlowness(partitions) {
@@ -149,7 +149,7 @@ export function renderPartitions(progress) {
   );
   updateChildren(getElement("selected-partition"), formatPartition(partitions[selectedIndex]));
   // Healthy partitions keep their order, so that their rows do not move at each refresh.
-  const isHealthy = (partition) => getCondition(partition) === "on time";
+  const isHealthy = (partition) => getCondition(partition) === "normal";
   table.renderItems(PARTITION_COLUMNS, [
     ...sortBySlowness(partitions.filter((partition) => !isHealthy(partition))),
     ...partitions.filter(isHealthy),

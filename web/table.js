@@ -38,8 +38,8 @@ export class Table {
     });
   }
 
-  // `columns` maps a heading to {getValue, createCell}: an item's sort key and, if that is not shown as it is,
-  // its cell contents. `items` are in the default order, or undefined while they load.
+  // `columns` maps a heading to {getValue, createCell}: an item's sort key and, if that is not shown
+  // as it is, its cell contents. `items` are in the default order, or undefined while they load.
   renderItems(columns, items) {
     this.#columns = columns;
     this.#items = items;

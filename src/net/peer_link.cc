@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "common/backoff.h"
 #include "common/pages.h"
 
 namespace halograph {
@@ -60,7 +61,6 @@ void append_chunk(Bytes& message, Bytes chunk) {
 PeerLink::PeerLink(bool connects_first, Instant now)
     : connects_first_(connects_first),
       next_connect_time_(connects_first ? now : now + kConnectInterval),
-      retry_delay_(kFirstRetryDelay),
       silence_start_(now),
       last_probe_time_(now),
       last_chunk_time_(now) {}
@@ -150,8 +150,8 @@ void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, 
     }
   }
   if (connections_.empty()) {
-    next_connect_time_ = now + (connects_first_ ? retry_delay_ : kConnectInterval);
-    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    const Duration retry_delay = compute_backoff(kFirstRetryDelay, kMaxRetryDelay, failure_count_++);
+    next_connect_time_ = now + (connects_first_ ? retry_delay : kConnectInterval);
   }
 }
 
@@ -229,7 +229,7 @@ void PeerLink::switch_connection(const std::shared_ptr<Connection>& connection, 
   current_connection_ = connection;
   is_connection_requested_ = false;
   silence_start_ = now;
-  retry_delay_ = kFirstRetryDelay;
+  failure_count_ = 0;
   for (const SentChunk& chunk : unacknowledged_chunks_) {
     connection->send_message(chunk.frame);
   }

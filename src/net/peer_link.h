@@ -85,7 +85,7 @@ class PeerLink {
   std::shared_ptr<Connection> current_connection_;
   uint64_t closed_socket_byte_count_ = 0;
   Instant next_connect_time_;
-  Duration retry_delay_;
+  int failure_count_ = 0;
 
   bool is_connection_requested_ = false;
   bool is_awaited_ = false;

@@ -111,6 +111,7 @@ class LeaderTest : public testing::Test {
                   const std::string& job_id = kJobId) {
     Job& job = state_.jobs[job_id];
     job.record.set_job_id(job_id);
+    job.record.set_selection_metric("validation_accuracy");
     job.record.set_requested_worker_count(partition_count);
     *job.record.mutable_layout() = make_test_layout(partition_count);
     set_job_config(job, config);

@@ -177,7 +177,8 @@ def test_page_survives_the_loss_of_the_leader_that_served_it(browser, start_clus
     browser.wait_for_text("#job-state", "cancelled")
 
 
-def test_a_new_tab_gets_the_token_of_an_open_one(shared_browser, shared_cluster, tmp_path):
+@pytest.mark.skipif(not is_browser_installed(), reason="scripts/test.sh installs chromium")
+def test_a_new_tab_gets_the_token_of_an_open_one(shared_cluster, tmp_path):
     with run_browser(tmp_path) as browser:
         sign_in(browser, get_url(shared_cluster), shared_cluster.token)
         browser.wait_for_text("#user-name", "admin")

@@ -99,7 +99,7 @@ def test_train_names_a_better_step_and_exports_it_without_training_again(tmp_pat
     # The labels are random, so the last step is no better than the others.
     generator = np.random.default_rng(0)
     (tmp_path / "graph").mkdir()
-    np.save(tmp_path / "graph/edges.npy", generator.integers(1000, size=(3000, 2)))
+    np.save(tmp_path / "graph/edge_index.npy", generator.integers(1000, size=(2, 3000)))
     np.save(tmp_path / "graph/features.npy", generator.normal(size=(1000, 8)).astype(np.float32))
     np.save(tmp_path / "graph/labels.npy", generator.integers(4, size=1000))
     run, best = RunDirectory(tmp_path / "run"), RunDirectory(tmp_path / "run/best")

@@ -23,7 +23,7 @@ class Progress:
     saved_step: int | None
     loss: float | None
     validation_accuracy: float | None
-    selection_metric: str | None
+    selection_metric: str
     best_metric: float | None
     best_step: int | None
     details: Mapping[str, Any] = dataclasses.field(compare=False, repr=False)

@@ -14,8 +14,7 @@ constexpr double kPollSeconds = 0.2;
 
 std::string describe_validation(const nlohmann::json& progress) {
   const nlohmann::json& metrics = progress.at("metrics");
-  const nlohmann::json& selection_metric = progress.at("selection_metric");
-  const std::string key = selection_metric.is_null() ? "validation_accuracy" : selection_metric;
+  const std::string key = progress.at("selection_metric");
   if (!metrics.value(key, nlohmann::json()).is_number()) {
     return "";
   }

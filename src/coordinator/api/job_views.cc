@@ -7,6 +7,7 @@
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "dataset/format.h"
+#include "model/metrics.h"
 #include "net/transport.h"
 
 namespace halograph {
@@ -69,12 +70,21 @@ json estimate_remaining_seconds(const Job& job, Step step) {
       statistics.step_seconds_median() * (1 + added_share) * static_cast<double>(job.config.steps - step));
 }
 
+SelectionMetric get_job_metric(const Job& job) {
+  if (!job.record.selection_metric().empty()) {
+    return {job.record.selection_metric(), job.record.is_higher_metric_better()};
+  }
+  // The record is from release 0.1.0. Later ones spare this parsing of up to 128 KB.
+  const std::string task = json::parse(job.record.dataset_info_json()).at("task");
+  return get_selection_metric({.config = job.config, .task = parse_task(task)});
+}
+
 json format_model_selection(const Job& job) {
-  const std::string& key = job.record.selection_metric();
+  const auto [key, is_higher_better] = get_job_metric(job);
   const proto::StepSummary& summary = job.record.summary();
   const bool has_best = summary.best_metrics().contains(key);
-  return {{"selection_metric", make_nullable(!key.empty(), key)},
-          {"is_higher_metric_better", job.record.is_higher_metric_better()},
+  return {{"selection_metric", key},
+          {"is_higher_metric_better", is_higher_better},
           {"best_metric", has_best ? json(summary.best_metrics().at(key)) : json()},
           {"best_step", make_nullable(has_best, summary.best_step())},
           {"evaluations_since_best", summary.evaluations_since_best()},

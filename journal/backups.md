@@ -1,0 +1,25 @@
+# Backups that outlast the checkpoint interval
+
+With the API port limited to 20 Mbit/s, exports of a running job's 28 MB checkpoint failed: the next checkpoint replaced the pieces during the download. All bytes also crossed the leader, in both directions.
+
+## Keeping the step
+
+| Option | Consequence |
+|---|---|
+| Retain a step for a minute after any read | Needs no new route, but every export then occupies disk space after it has ended, and a slow request lets the step lapse |
+| Read the manifest, then ask to retain its step | With short intervals, the step is gone before the second request |
+| One request returns the manifest and leases its step | Chosen. The lease is in the cluster's record, so it outlasts a leader; its deadline is only in memory, so a renewal writes nothing |
+
+Any user may export any job, so leases are limited to four steps of one job. They still occupy the workers' disks.
+
+## Bypassing the leader
+
+| Option | Consequence |
+|---|---|
+| Clients speak the replica protocol | They would need the nodes' credentials |
+| Workers check users' tokens | Every worker would see the administrator's token |
+| An HTTP port on each worker, with URLs that the leader signs | Chosen. A URL names one immutable file and a method, so it needs no expiry and no clock |
+
+The port passes each request to the worker's own `ReplicaServer`. That costs a local connection, but verification, the removal of damaged replicas and upload state exist only once. For an archive, the signed URL also names a directory below a dataset root, from which the worker reads the range. That read is on the HTTP thread, so a blocked shared file system does not delay replication.
+
+With both changes, 3 of 3 exports succeed under the same limit, each in about a second, because the bytes avoid the limited port. The lease alone is covered by a test that holds an export for 13 s across a new checkpoint and a restart of the leader. Throughput at hundreds of gigabytes was not measured.
