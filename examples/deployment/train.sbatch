@@ -54,6 +54,7 @@ prune_archives() {
 
 # With --no-kill, Slurm keeps the allocation when this script's node $1 fails, although nothing would export
 # the results. Another node runs this function.
+# shellcheck disable=SC2317
 requeue_after_node_failure() {
   local node_list names
   while sleep 20; do

@@ -13,7 +13,9 @@ namespace halograph {
 namespace {
 
 constexpr int kMaxRedirectCount = 5;
-constexpr int kAbortCheckMilliseconds = 20;
+// A request that has lasted long, such as a forwarded long poll, checks less often.
+constexpr long kMinAbortCheckMilliseconds = 20;
+constexpr long kMaxAbortCheckMilliseconds = 200;
 
 template <typename T, auto kRelease>
 using CurlPointer = std::unique_ptr<T, std::integral_constant<decltype(kRelease), kRelease>>;
@@ -214,6 +216,7 @@ class HttpClient::Session {
     error_text_[0] = '\0';
     check_invariant(curl_multi_add_handle(multi_.get(), easy_.get()) == CURLM_OK, "libcurl adds the handle");
     CURLcode result = CURLE_ABORTED_BY_CALLBACK;
+    const Instant start_time = get_system_runtime().get_time();
     while (!client_.is_aborted_ && !request.is_cancelled()) {
       int count = 0;
       curl_multi_perform(multi_.get(), &count);
@@ -221,7 +224,10 @@ class HttpClient::Session {
         result = message->data.result;
         break;
       }
-      curl_multi_poll(multi_.get(), nullptr, 0, kAbortCheckMilliseconds, nullptr);
+      const long elapsed_milliseconds = convert_to_milliseconds(get_system_runtime().get_time() - start_time);
+      const long interval =
+          std::clamp(elapsed_milliseconds / 10, kMinAbortCheckMilliseconds, kMaxAbortCheckMilliseconds);
+      curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(interval), nullptr);
     }
     curl_multi_remove_handle(multi_.get(), easy_.get());
     return result;

@@ -43,7 +43,10 @@ def test_the_authority_expires_and_vouches_only_for_the_coordinators(lab, tmp_pa
     def verify_name(name):
         signer = ("-CA", authority, "-CAkey", lab / "credentials/ca-key.pem")
         files = ("-keyout", tmp_path / "key.pem", "-out", tmp_path / "leaf.pem")
-        assert run_openssl(*NEW_CERTIFICATE, "-addext", f"subjectAltName={name}", *signer, *files).returncode == 0
+        assert (
+            run_openssl(*NEW_CERTIFICATE, "-addext", f"subjectAltName={name}", *signer, *files).returncode
+            == 0
+        )
         return run_openssl("verify", "-CAfile", authority, tmp_path / "leaf.pem")
 
     for name in ("DNS:node1.lab.test", "IP:192.0.2.1", "IP:2001:db8::1"):

@@ -55,7 +55,7 @@ ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
 
 void rotate_credentials(const std::filesystem::path& directory, const ClusterConfig& config,
                         CredentialParts parts) {
-  const std::filesystem::path credentials_directory = directory / config.credentials_directory;
+  const std::filesystem::path credentials_directory = directory / kCredentialsDirectoryName;
   const CredentialOptions options = make_credential_options(directory, config);
   if (parts.has_certificates) {
     replace_certificates(credentials_directory, options);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <regex>
 
 #include "common/background_loop.h"
@@ -109,7 +110,19 @@ class GatewayStore final : public EtcdStore {
 
   void suspend_campaigns(Duration duration) override { election_.suspend_campaigns(duration); }
 
-  bool confirm_leadership(uint64_t term) override { return election_.confirm_leadership(term); }
+  // Callers share a read that starts after their calls. A thousand long polls that end together would
+  // otherwise open a connection to etcd each.
+  bool confirm_leadership(uint64_t term) override {
+    const uint64_t earlier_count = confirmation_count_;
+    const std::lock_guard lock(confirmation_mutex_);
+    if (confirmation_count_ == earlier_count || confirmation_term_ != term) {
+      ++confirmation_count_;
+      confirmation_term_ = term;
+      confirmation_ =
+          std::async(std::launch::deferred, [this, term] { return election_.confirm_leadership(term); });
+    }
+    return confirmation_.get();
+  }
 
   std::map<std::string, Bytes> read_prefix(const std::string& prefix) override {
     if (!prefix.empty()) {
@@ -183,6 +196,11 @@ class GatewayStore final : public EtcdStore {
   PrefixMirror mirror_;
   Instant next_mirror_time_;
   BackgroundLoop mirror_loop_;
+
+  std::mutex confirmation_mutex_;
+  std::atomic<uint64_t> confirmation_count_ = 0;
+  uint64_t confirmation_term_ = 0;
+  std::shared_future<bool> confirmation_;  // the latest result or exception
 };
 
 }  // namespace

@@ -53,9 +53,7 @@ void remove_download_lease(ClusterState& state, const proto::Download& download)
   if (lease == state.record.downloads().end()) {
     return;
   }
-  for (const auto& [worker, machine] : state.replicas.get_job_holders(download.job_id())) {
-    state.pending.outdated_workers.insert(worker);
-  }
+  mark_retention_changed(state, download.job_id());
   state.download_deadlines.erase(get_lease_key(download));
   state.record.mutable_downloads()->erase(lease);
   state.pending.is_cluster_record_changed = true;
