@@ -34,6 +34,10 @@ struct OptimizerTraits {
   double time_scale = 8;
   // Whether the first updates overshoot, so that repeating their gradients would deactivate units.
   bool overshoots_initially = false;
+  // The guard raises the learning rate linearly over this many first updates.
+  Step ramp_step_count = 1;
+  // Whether the first updates normally lower the loss by a large part, so that this is no sign of harm.
+  bool has_fast_start = false;
   // Whether the loss fluctuates from step to step without any harm, even without dropout.
   bool has_noisy_loss = false;
   // Off for a rule whose steps alternate in sign, which the compensation would amplify; see weight_update.h.

@@ -8,9 +8,15 @@
 namespace halograph {
 namespace {
 
+// Above this, Adam's updates deactivate most hidden units (journal/wide-variant.md). It gives 0.003 at width
+// 256.
+constexpr double kMaxRateTimesWidth = 0.768;
+
 // The member initializers of JobConfig are Adam's defaults.
 JobConfig get_optimizer_defaults(const ModelSpec& spec) {
   JobConfig defaults;
+  defaults.learning_rate =
+      std::min(defaults.learning_rate, kMaxRateTimesWidth / static_cast<double>(spec.config.hidden));
   if (spec.config.optimizer == "adamw") {
     defaults.weight_decay = 0.01;  // as torch.optim.AdamW
   }

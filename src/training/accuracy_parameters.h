@@ -24,6 +24,8 @@ struct AccuracyParameters {
   // this limit instead, relative to the smoothed loss.
   Step initial_step_count = 8;
   double max_initial_loss_change = 0.15;
+  // A model that fits its labels within a few staleness windows has vanishing gradients, while the caches
+  // repeat the large ones of earlier steps.
   double max_window_loss_ratio = 1.5;
   Step window_loss_ratio_step_count = 32;
 
@@ -34,11 +36,12 @@ struct AccuracyParameters {
   // Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss, so
   // only more than that is an overshoot.
   double curvature_per_decrease = 2;
+  // Even then a stale job lags a little, so that allowance on the limit fades out over this many steps.
   double allowance_step_count = 128;
 
-  // The gain of the delay compensation (weight_update.h) is proportional to the curvature above a threshold.
-  double min_compensated_curvature = 0.002;
-  double gain_per_curvature = 100;
+  // The gain of the delay compensation (weight_update.h) is proportional to the overshoot above a threshold.
+  double min_compensated_overshoot = 0.002;
+  double gain_per_overshoot = 100;
   double max_compensation_gain = 1;
   double gain_decrease_per_step = 0.001;
 
@@ -48,15 +51,16 @@ struct AccuracyParameters {
   double damping_recovery_step_count = 24;
 
   // The averaged weights lag by (1 - rate) / rate steps. The rate rises until the loss falls by no more than
-  // max_averaging_loss over that lag.
+  // max_averaging_loss over that lag, plus a multiple of the fluctuation that the average removes.
   double min_averaging_rate = 0.125;
   double max_averaging_loss = 0.002;
+  double averaging_loss_per_fluctuation = 3;
 
   // The number of steps for which a level is suspended. It grows with each alarm, and shrinks by one for
   // every backoff_recovery_step_count steps without one.
   Step min_backoff = 32;
   Step max_backoff = 6'400;
-  Step backoff_growth = 3;
+  Step backoff_growth = 2;
   Step backoff_recovery_step_count = 8;
   // After a fresh period, the limits are multiplied by probation_limit_factor for the start-up passes and
   // this many steps, or two staleness windows if that is more.

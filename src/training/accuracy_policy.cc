@@ -83,19 +83,23 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   if (observation.late_share > 0) {
     state_.set_last_late_step(step_);
   }
-  decision.learning_rate_factor = update_learning_rate_factor();
+  decision.learning_rate_factor =
+      std::min(update_learning_rate_factor(),
+               static_cast<double>(step_) / static_cast<double>(traits_.ramp_step_count));
   decision.averaging_rate = std::min(decision.averaging_rate, compute_averaging_rate());
   decision.description = has_stale_rows_ ? update_level(level) : "";
   return decision;
 }
 
-// The gain follows a rising curvature at once. It decays slowly, because it suppresses its own evidence.
+// The gain follows a rising overshoot at once. It decays slowly, because it suppresses its own evidence. It
+// stays 0 without one, because it slows a stable job and destabilizes fresh passes.
 double AccuracyPolicy::update_compensation_gain(AccuracyLevel level) {
   if (!corrects_drift_ || level == AccuracyLevel::kFresh) {
+    state_.clear_compensation_gain();
     return 0;
   }
   const double required_gain = std::min(
-      (signals_.get_max_curvature() - parameters_.min_compensated_curvature) * parameters_.gain_per_curvature,
+      (signals_.get_overshoot() - parameters_.min_compensated_overshoot) * parameters_.gain_per_overshoot,
       parameters_.max_compensation_gain);
   state_.set_compensation_gain(
       std::max({0.0, state_.compensation_gain() - parameters_.gain_decrease_per_step, required_gain}));
@@ -120,7 +124,9 @@ double AccuracyPolicy::compute_averaging_rate() const {
     return 1;
   }
   const double decrease = std::max(signals_.get_decrease_per_step(), 0.0);
-  return std::max(parameters_.min_averaging_rate, decrease / (decrease + parameters_.max_averaging_loss));
+  const double max_loss = parameters_.max_averaging_loss +
+                          parameters_.averaging_loss_per_fluctuation * signals_.get_fluctuation();
+  return std::max(parameters_.min_averaging_rate, decrease / (decrease + max_loss));
 }
 
 // Start-up is shortest from a multiple of the phase count.

@@ -31,6 +31,7 @@ StepSignals::StepSignals(const ModelSpec& spec, const OptimizerTraits& traits,
       window_step_count_(get_phase_count(has_stale_schedule(spec.config) ? spec.config : JobConfig{})),
       dropout_(spec.config.dropout),
       has_noisy_loss_(dropout_ > 0 || traits.has_noisy_loss),
+      has_fast_start_(traits.has_fast_start),
       min_loss_scale_(get_min_loss_scale(spec, parameters)),
       point_count_(static_cast<int>(spec.config.layers - 1)) {
   restore_state({});
@@ -62,15 +63,15 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
   initial_loss_change_ = 0;
   if (observation.has_stale_rows && step < parameters_.initial_step_count) {
     const double change = (loss - state_.average_loss()) / std::max(state_.average_loss(), kMinLossScale);
-    initial_loss_change_ = step == 1 ? change : std::max(change, 0.0);
+    initial_loss_change_ = step == 1 && !has_fast_start_ ? change : std::max(change, 0.0);
   }
   late_margin_ = parameters_.late_loss_error * observation.late_share;
   loss_rise_ = 0;
   if (!is_initial) {
-    const double noise = parameters_.noise_margin * state_.average_step_increase();
-    loss_rise_ = (loss - state_.baseline_loss() - noise) / get_loss_scale() - late_margin_;
     const bool is_noisy = has_noisy_loss_ || observation.late_share > 0;
-    const double increase = is_noisy ? std::max(loss - state_.previous_loss(), 0.0) : 0;
+    const double noise = is_noisy ? parameters_.noise_margin * state_.average_step_increase() : 0;
+    loss_rise_ = (loss - state_.baseline_loss() - noise) / get_loss_scale() - late_margin_;
+    const double increase = std::max(loss - state_.previous_loss(), 0.0);
     state_.set_average_step_increase(
         update_average(state_.average_step_increase(), increase, parameters_.baseline_decay));
   }
@@ -88,12 +89,17 @@ void StepSignals::start_period() {
   state_.set_lowest_loss(state_.average_loss());
 }
 
-double StepSignals::get_max_curvature() const {
+double StepSignals::get_explained_curvature() const {
+  return parameters_.curvature_per_decrease * std::max(state_.window_loss() - state_.average_loss(), 0.0) /
+         get_loss_scale();
+}
+
+double StepSignals::get_overshoot() const {
   double max_curvature = 0;
   for (const double curvature : state_.curvatures()) {
     max_curvature = std::max(max_curvature, curvature / get_loss_scale());
   }
-  return max_curvature;
+  return max_curvature - get_explained_curvature();
 }
 
 // An exponential average over n steps lags by n - 1.
@@ -102,12 +108,11 @@ double StepSignals::get_decrease_per_step() const {
 }
 
 std::string StepSignals::describe_curvature_excess(Step step, double limit_factor) const {
-  const double decrease = std::max(state_.window_loss() - state_.average_loss(), 0.0) / get_loss_scale();
   // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
   const double allowance =
       std::max(1 - 2 * dropout_, 0.0) *
       std::max(1 - static_cast<double>(step + 1) / parameters_.allowance_step_count, 0.0) *
-      parameters_.curvature_per_decrease * decrease;
+      get_explained_curvature();
   const double upper_limit = (1 - dropout_) * parameters_.max_curvature + allowance;
   const double lower_limit = (1 - dropout_) * -parameters_.max_negative_curvature;
   for (int point = 0; point < point_count_; ++point) {
@@ -128,7 +133,7 @@ std::string StepSignals::describe_excess(Step step, double limit_factor) const {
     return fmt::format("an initial update changed the training loss by {:+.1f}% (limit {:.1f}%)",
                        100 * initial_loss_change_, 100 * parameters_.max_initial_loss_change);
   }
-  if (step < parameters_.window_loss_ratio_step_count &&
+  if (!has_fast_start_ && step < parameters_.window_loss_ratio_step_count &&
       state_.window_loss() > parameters_.max_window_loss_ratio * state_.average_loss()) {
     return fmt::format("the training loss has fallen by {:.1f}% within a staleness window (limit {:.1f}%)",
                        100 * (1 - state_.average_loss() / state_.window_loss()),

@@ -38,8 +38,11 @@ class StepSignals {
   // How far the loss is above its baseline, beyond what noise explains.
   double get_loss_rise() const { return loss_rise_; }
 
-  // The largest one of any exchange point, and at least 0.
-  double get_max_curvature() const;
+  // The largest curvature of any exchange point, less the part that the decrease of the loss explains.
+  double get_overshoot() const;
+
+  // The average increase of the loss from one step to the next.
+  double get_fluctuation() const { return state_.average_step_increase() / get_loss_scale(); }
 
   // Negative while the smoothed loss rises.
   double get_decrease_per_step() const;
@@ -51,12 +54,14 @@ class StepSignals {
   // Where the cross-entropy is far below that of guessing, a large relative change of it moves few
   // predictions, so the scale is the baseline with a floor.
   double get_loss_scale() const;
+  double get_explained_curvature() const;
   std::string describe_curvature_excess(Step step, double limit_factor) const;
 
   AccuracyParameters parameters_;
   double window_step_count_;
   double dropout_;
   bool has_noisy_loss_;
+  bool has_fast_start_;
   double min_loss_scale_;
   int point_count_;
   proto::StepSignalsState state_;

@@ -103,6 +103,19 @@ TEST(AccuracyLevelTest, ARiseInTheFirstUpdatesEndsAStaleStartButNotAFreshOne) {
               ElementsAre(Pair(1, HasSubstr("the training loss by +50.0%"))));
 }
 
+TEST(AccuracyLevelTest, ALossThatCollapsesIsAnAlarmOnlyEarlyAndOnlyIfTheOptimizerDoesNotExpectIt) {
+  const auto collapse_from = [](Step first_step, double ratio) {
+    return observe_losses(
+        [=](Step step) { return 2 * std::pow(ratio, std::max<Step>(step - first_step, 0)); });
+  };
+  EXPECT_THAT(run_policy(30, collapse_from(0, 0.87)).decisions,
+              ElementsAre(Pair(testing::Le(10), HasSubstr("within a staleness window (limit 33.3%)"))));
+  EXPECT_THAT(run_policy(30, collapse_from(0, 0.5)).decisions,
+              ElementsAre(Pair(1, HasSubstr("the training loss by -50.0%"))));
+  EXPECT_THAT(run_policy(200, collapse_from(50, 0.87)).decisions, IsEmpty());
+  EXPECT_THAT(run_policy(200, collapse_from(0, 0.5), {}, {.has_fast_start = true}).decisions, IsEmpty());
+}
+
 TEST(AccuracyLevelTest, StrongDropoutStartsFreshForTheOptimizersTimeScale) {
   const Scenario scenario = observe_losses([](Step) { return 1; });
   EXPECT_THAT(run_policy(400, scenario, {.dropout = 0.3}).decisions, IsEmpty());
@@ -113,9 +126,9 @@ TEST(AccuracyLevelTest, StrongDropoutStartsFreshForTheOptimizersTimeScale) {
 }
 
 TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {
-  EXPECT_THAT(run_policy(1'000, observe_curvatures([](Step) { return std::nan(""); })).decisions,
+  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return std::nan(""); })).decisions,
               ElementsAre(Pair(0, kSwitchesToFresh), Pair(39, kReturnsToStale), Pair(40, kSwitchesToFresh),
-                          Pair(143, kReturnsToStale), _, Pair(439, kReturnsToStale), _));
+                          Pair(111, kReturnsToStale), _, Pair(247, kReturnsToStale), _));
 }
 
 TEST(AccuracyLevelTest, RareAlarmsCostFewFreshStepsEach) {
@@ -126,7 +139,7 @@ TEST(AccuracyLevelTest, RareAlarmsCostFewFreshStepsEach) {
       run_policy(900, alarm_every(400)).decisions,
       ElementsAre(Pair(7, kSwitchesToFresh), Pair(39, kReturnsToStale), Pair(407, kSwitchesToFresh),
                   Pair(439, kReturnsToStale), Pair(807, kSwitchesToFresh), Pair(839, kReturnsToStale)));
-  EXPECT_THAT(run_policy(160, alarm_every(80)).decisions, ElementsAre(_, _, Pair(87, kSwitchesToFresh)));
+  EXPECT_THAT(run_policy(140, alarm_every(80)).decisions, ElementsAre(_, _, Pair(87, kSwitchesToFresh)));
 }
 
 TEST(AccuracyLevelTest, ProbationHasHalfTheLimitsAndNoQuorum) {
@@ -171,6 +184,13 @@ TEST(DampingTest, IgnoresAFallingLossSmallRisesAndTheFirstUpdates) {
   EXPECT_THAT(compute_factors([](Step step) { return step % 2 == 0 ? 1.025 : 1; }), Each(1));
   EXPECT_THAT(compute_factors([](Step step) { return step == 100 ? 0.03 : 0.01; }), Each(1));
   EXPECT_THAT(compute_factors([](Step step) { return step == 1 ? 9 : 3; }), Each(1));
+}
+
+TEST(DampingTest, OnlyTheGuardRampsTheFirstUpdates) {
+  const Scenario scenario = observe_losses(get_spiking_loss);
+  EXPECT_THAT(run_policy(5, scenario, {}, {.ramp_step_count = 4}).factors,
+              ElementsAre(0.25, 0.5, 0.75, 1, 1));
+  EXPECT_THAT(run_policy(5, scenario, {.staleness = 0}, {.ramp_step_count = 4}).factors, Each(1));
 }
 
 TEST(DampingTest, TheFactorFallsAtOnceAndRecoversGradually) {
@@ -221,6 +241,15 @@ TEST(AccuracyPolicyTest, CompensationStartsWithTheCurvatureAndOutlastsIt) {
   EXPECT_THAT(std::span(run.gains).subspan(105, 300), Each(testing::Gt(0.5)));
   EXPECT_EQ(run.gains.back(), 0);
   EXPECT_THAT(run_policy(200, scenario, {.correction = false}).gains, Each(0));
+}
+
+TEST(AccuracyPolicyTest, CompensationIgnoresAFallingLossAndRestartsAfterAFreshPeriod) {
+  const Scenario falling_loss = [](Step step) {
+    return StepObservation{5 - 0.02 * static_cast<double>(step), {step > 8 ? 0.1 : 0, 0}};
+  };
+  EXPECT_THAT(run_policy(100, falling_loss).gains, Each(0));
+  const PolicyRun run = run_policy(100, observe_curvatures([](Step step) { return step == 9 ? 1 : 0; }));
+  EXPECT_THAT(std::span(run.gains).subspan(10), Each(0));
 }
 
 TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {

@@ -103,6 +103,7 @@ class WhitenedOptimizer final : public Optimizer {
   OptimizerTraits get_traits() const override {
     return {.averaging_rate = kAveragingRate,
             .overshoots_initially = spec_.task == Task::kRegression,
+            .has_fast_start = true,
             .has_noisy_loss = true,
             .needs_delay_compensation = false};
   }

@@ -23,8 +23,8 @@ def describe_features(jobs: list[JobEvidence]) -> str:
     entries = [entry for history in histories for entry in history]
     decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
-        "switches to fresh": sum(decision.startswith("switches") for decision in decisions),
-        "returns to stale": sum(decision.startswith("returns") for decision in decisions),
+        "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
+        "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
         "damped steps": sum("learning_rate_factor" in entry for entry in entries),
         "recoveries or moves at a damped step": sum(map(count_damped_recoveries, histories)),
         "history pieces": len({p["checksum"] for manifest in manifests for p in manifest["history_pieces"]}),

@@ -8,7 +8,8 @@ from ..report import Promise, Report
 
 MIN_FACTOR = 0.05
 FACTOR_GROWTH_PER_STEP = 1 / 24
-UNDAMPED_STEP_COUNT = 9
+INITIAL_STEP_COUNT = 9
+RAMP_STEP_COUNT = 4
 TOLERANCE = 1e-6
 
 
@@ -24,19 +25,29 @@ def count_damped_recoveries(history: list[Record]) -> int:
     )
 
 
+def list_initial_factors(summary: Record, has_guard: bool) -> list[float]:
+    """Only the ramp of an Adam job whose first updates overshoot damps the initial steps."""
+    config = summary["config"]
+    fan_in = max(config["hidden"], summary["dataset_info"]["feature_count"])
+    has_ramp = has_guard and config["optimizer"] != "whitened" and config["learning_rate"] * fan_in > 1
+    return [min(step / RAMP_STEP_COUNT, 1) if has_ramp else 1 for step in range(1, INITIAL_STEP_COUNT + 1)]
+
+
 def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
     """A recovery that forgot the factor would raise it to 1 at once."""
     history = result["history"]
     has_guard = job.submission["config"].get("guard", True) and job.staleness_bound > 0
     damped_steps = [entry["step"] for entry in history if "learning_rate_factor" in entry]
+    initial_factors = [get_factor(entry) for entry in history[:INITIAL_STEP_COUNT]]
     report.check_promise(
         Promise.DAMPING,
         len(damped_steps) == result["summary"]["damped_step_count"]
-        and (not damped_steps or (has_guard and damped_steps[0] > UNDAMPED_STEP_COUNT)),
+        and (has_guard or not damped_steps)
+        and initial_factors == list_initial_factors(result["summary"], has_guard)[: len(history)],
         f"{job.job_id} has damped_step_count {result['summary']['damped_step_count']} and the damped steps",
         damped_steps,
     )
-    for previous, entry in pairwise(history):
+    for previous, entry in pairwise(history[INITIAL_STEP_COUNT - 1 :]):
         if min(get_factor(previous), get_factor(entry)) < 1:
             max_factor = get_factor(previous) + FACTOR_GROWTH_PER_STEP
             is_in_range = MIN_FACTOR - TOLERANCE <= get_factor(entry) <= max_factor + TOLERANCE
