@@ -27,7 +27,7 @@ JobConfig get_optimizer_defaults(const ModelSpec& spec) {
     defaults.evaluation_interval = 4;
     // A job whose steps the user gave runs all of them.
     defaults.early_stopping_evaluations =
-        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 8 : 0;
+        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 16 : 0;
   }
   return defaults;
 }

@@ -34,6 +34,7 @@ struct AffineMap {
            input / weights.size();
   }
 
+  bool is_first = false;  // in the model, so that its input never changes
   int layer_index = 0;
   AffineInput input = AffineInput::kAggregate;
   // For kDenseInput, its position in Layer::list_dense_inputs.
@@ -46,6 +47,9 @@ struct AffineMap {
   uint32_t output_count = 0;
   std::vector<InputBlock> blocks;
 };
+
+// The first values of OptimizerState::preconditioner.
+enum PreconditionerIndex : uint8_t { kInitialLossIndex, kRateFactorIndex, kFirstBlockIndex };
 
 struct WhiteningLayout {
   explicit WhiteningLayout(const ModelSpec& spec);
@@ -62,7 +66,7 @@ struct WhiteningLayout {
   // Of each output's mean target, which the targets' standard deviation follows. They are 0 and 1 unless the
   // task is a regression.
   size_t target_preconditioner_offset = 0;
-  size_t preconditioner_size = 0;
+  size_t preconditioner_size = kFirstBlockIndex;
 };
 
 constexpr size_t kStatisticsPerTarget = 3;

@@ -13,6 +13,13 @@ constexpr double kMinRelativeVariance = 1e-4;
 // Added to each input's variance, relative to their mean, so that a rarely active input is not amplified
 // much.
 constexpr double kVarianceFloor = 0.02;
+// Added to the variance of a hidden input. The update of the preceding map adds about this much, so a step
+// that is scaled to a smaller variance would be too long by the time that it takes effect.
+constexpr double kHiddenVarianceOffset = 0.015;
+// The offset also slows a fit that many labels support. Above this count, it is multiplied by the
+// cube of the count's share of the training nodes.
+constexpr double kVarianceOffsetNodeCount = 15000;
+constexpr double kMinOffsetShare = 0.15;
 // The terms of compute_damping. The last three are in training nodes.
 constexpr double kMinDamping = 0.1;
 constexpr double kNodesPerMap = 2000;
@@ -81,6 +88,11 @@ double compute_damping(const ModelSpec& spec, const AffineMap& map, const DenseM
   return kMinDamping + divide_by_train_count(node_count, spec);
 }
 
+double get_hidden_variance_offset(const ModelSpec& spec) {
+  const double share = std::clamp(divide_by_train_count(kVarianceOffsetNodeCount, spec), kMinOffsetShare, 1.0);
+  return kHiddenVarianceOffset * share * share * share;
+}
+
 void refresh_block(const ModelSpec& spec, const AffineMap& map, const InputBlock& block,
                    const BlockMoments& moments, std::span<float> preconditioner, ThreadPool& pool) {
   const uint32_t size = block.get_size();
@@ -95,8 +107,9 @@ void refresh_block(const ModelSpec& spec, const AffineMap& map, const InputBlock
     }
   }
   const double damping = compute_damping(spec, map, correlations);
+  const double offset = map.is_first ? 0 : get_hidden_variance_offset(spec) * std::sqrt(1 + damping);
   for (uint32_t input = 0; input < size; ++input) {
-    correlations(input, input) += static_cast<float>(damping);
+    correlations(input, input) += static_cast<float>(damping + offset * scales[input] * scales[input]);
   }
   const DenseMatrix inverse = invert_positive_definite(correlations, static_cast<float>(damping), pool);
   // Without this gain, a large damping would leave only the bias to move.

@@ -18,7 +18,8 @@ constexpr double kAveragingRate = 0.3;
 constexpr double kRateDecayStep = 16;
 constexpr int kNewtonSchulzIterationCount = 2;
 // The first map starts from smaller weights and takes longer steps, the more so the fewer labels there are.
-// It then learns features before the later maps have fitted the labels to its random initial outputs.
+// It then learns features before the later maps have fitted the labels to its random initial outputs. The
+// second map undoes the scaling.
 constexpr double kInitialFeatureScale = 0.4;
 constexpr double kMinFeatureRateFactor = 1.2;
 constexpr double kMaxFeatureRateFactor = 2.5;
@@ -28,6 +29,10 @@ constexpr double kFeatureRateNodeCount = 20000;
 constexpr double kMaxLossDecrease = 0.15;
 // A few hundred labels are fitted in a few steps, so the share rises by this count over theirs, up to 1.
 constexpr double kLossDecreaseNodeCount = 120;
+// While the loss is above that of the first update, the steps are too long, and would deactivate units before a
+// weak signal is found. Each such step halves the rate, and each other step restores a part of it.
+constexpr double kMinRateFactor = 0.125;
+constexpr double kRateRecovery = 1.05;
 // Below this loss, the gradient is rounding error.
 constexpr double kMinLoss = 1e-12;
 // The root mean square of the update of a tensor outside the affine maps, relative to the learning rate.
@@ -95,6 +100,18 @@ DenseMatrix compute_direction(const AffineMap& map, const OptimizerState& state,
   return multiply_matrices(direction, normalizer, pool);
 }
 
+double update_rate_factor(double loss, std::span<float> preconditioner) {
+  float& initial_loss = preconditioner[kInitialLossIndex];
+  float& factor = preconditioner[kRateFactorIndex];
+  if (factor == 0) {
+    initial_loss = static_cast<float>(loss);
+    factor = 1;
+  } else {
+    factor = static_cast<float>(std::clamp(factor * (loss > initial_loss ? 0.5 : kRateRecovery), kMinRateFactor, 1.0));
+  }
+  return factor;
+}
+
 class WhitenedOptimizer final : public Optimizer {
  public:
   WhitenedOptimizer(const ModelSpec& spec, ThreadPool& pool) : spec_(spec), layout_(spec), pool_(pool) {}
@@ -130,10 +147,13 @@ class WhitenedOptimizer final : public Optimizer {
         return;  // The gradient is that of very different weights.
       }
       scale_map(layout_.maps.front(), kInitialFeatureScale, kInitialFeatureScale, weights);
+      if (layout_.maps.size() > 1) {
+ scale_map(layout_.maps[1], 1 / kInitialFeatureScale, 1, weights);
+}
     }
     update_momentum(sums, state);
     const double learning_rate =
-        learning_rate_factor * get_learning_rate(spec_.config, step) *
+        learning_rate_factor * update_rate_factor(sums.loss, state.preconditioner) * get_learning_rate(spec_.config, step) *
         std::sqrt(std::min(1.0, kRateDecayStep / static_cast<double>(state.step_count)));
     for (const AffineMap& map : layout_.maps) {
       update_map(map, state, learning_rate, weights);
@@ -200,7 +220,7 @@ class WhitenedOptimizer final : public Optimizer {
     });
     const double rate = limit_rate(learning_rate, slope);
     const auto step_size =
-        static_cast<float>(&map == &layout_.maps.front() ? get_feature_rate_factor() * rate : rate);
+        static_cast<float>(map.is_first ? get_feature_rate_factor() * rate : rate);
     const auto decay = static_cast<float>(std::min(step_size * spec_.config.weight_decay, 1.0));
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       weights[index] -= share * (step_size * direction(input, output) + decay * weights[index]);
