@@ -14,10 +14,10 @@
 #include "model/architecture.h"
 #include "model/edges.h"
 #include "model/halo_inputs.h"
+#include "model/input_sampler.h"
 #include "model/quantized_features.h"
 #include "model/scale_predictor.h"
 #include "model/sparse_convolution.h"
-#include "model/whitening/input_sampler.h"
 
 namespace halograph {
 namespace {

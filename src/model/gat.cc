@@ -11,8 +11,8 @@
 #include "model/architecture.h"
 #include "model/destinations.h"
 #include "model/edges.h"
+#include "model/input_sampler.h"
 #include "model/source_transform.h"
-#include "model/whitening/input_sampler.h"
 
 namespace halograph {
 namespace {

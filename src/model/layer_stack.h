@@ -11,9 +11,9 @@
 #include "model/boundary.h"
 #include "model/exchange_point.h"
 #include "model/feature_store.h"
+#include "model/input_sampler.h"
 #include "model/layer.h"
 #include "model/partial_means.h"
-#include "model/whitening/input_sampler.h"
 
 namespace halograph {
 

@@ -2,7 +2,7 @@
 
 #include "common/error.h"
 #include "model/adam.h"
-#include "model/whitening/whitened_optimizer.h"
+#include "model/whitened_optimizer.h"
 
 namespace halograph {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "model/optimizer.h"
-#include "model/whitening/preconditioner.h"
+#include "model/preconditioner.h"
 
 namespace halograph {
 namespace {

@@ -3,9 +3,9 @@
 #include <cmath>
 
 #include "common/random.h"
+#include "model/linear_algebra.h"
 #include "model/optimizer.h"
-#include "model/whitening/layout.h"
-#include "model/whitening/linear_algebra.h"
+#include "model/whitening_layout.h"
 #include "tests/model/partitioned_model.h"
 #include "tests/model/relative_error.h"
 #include "tests/support/error_matchers.h"

@@ -1,4 +1,4 @@
-#include "model/whitening/layout.h"
+#include "model/whitening_layout.h"
 
 #include <algorithm>
 #include <string>
@@ -42,7 +42,8 @@ std::vector<AffineMap> extract_maps(const ModelSpec& spec, std::vector<TensorLay
   for (int layer_index = 0; layer_index < spec.config.layers; ++layer_index) {
     size_t dense_count = 0;
     for (const AffineKeys& keys : list_affine_keys(spec, layer_index)) {
-      AffineMap map{.is_first = maps.empty(), .layer_index = layer_index,
+      AffineMap map{.is_first = maps.empty(),
+                    .layer_index = layer_index,
                     .input = keys.input,
                     .dense_index = dense_count,
                     .bias = take_tensor(keys.bias)};

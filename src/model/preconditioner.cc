@@ -1,9 +1,9 @@
-#include "model/whitening/preconditioner.h"
+#include "model/preconditioner.h"
 
 #include <algorithm>
 #include <cmath>
 
-#include "model/whitening/linear_algebra.h"
+#include "model/linear_algebra.h"
 
 namespace halograph {
 namespace {
@@ -89,7 +89,8 @@ double compute_damping(const ModelSpec& spec, const AffineMap& map, const DenseM
 }
 
 double get_hidden_variance_offset(const ModelSpec& spec) {
-  const double share = std::clamp(divide_by_train_count(kVarianceOffsetNodeCount, spec), kMinOffsetShare, 1.0);
+  const double share =
+      std::clamp(divide_by_train_count(kVarianceOffsetNodeCount, spec), kMinOffsetShare, 1.0);
   return kHiddenVarianceOffset * share * share * share;
 }
 

@@ -7,7 +7,7 @@
 
 #include "kernels/sparse_matrix.h"
 #include "model/layer.h"
-#include "model/whitening/layout.h"
+#include "model/whitening_layout.h"
 
 namespace halograph {
 

@@ -1,4 +1,4 @@
-#include "model/whitening/linear_algebra.h"
+#include "model/linear_algebra.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "model/whitening/input_sampler.h"
+#include "model/input_sampler.h"
 
 #include <array>
 #include <cmath>
@@ -7,8 +7,8 @@
 #include "common/random.h"
 #include "kernels/rows.h"
 #include "model/destinations.h"
+#include "model/linear_algebra.h"
 #include "model/optimizer.h"
-#include "model/whitening/linear_algebra.h"
 
 namespace halograph {
 namespace {

@@ -1,13 +1,13 @@
-#include "model/whitening/whitened_optimizer.h"
+#include "model/whitened_optimizer.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "common/error.h"
+#include "model/linear_algebra.h"
+#include "model/preconditioner.h"
 #include "model/update_scales.h"
-#include "model/whitening/layout.h"
-#include "model/whitening/linear_algebra.h"
-#include "model/whitening/preconditioner.h"
+#include "model/whitening_layout.h"
 
 namespace halograph {
 namespace {
@@ -29,8 +29,8 @@ constexpr double kFeatureRateNodeCount = 20000;
 constexpr double kMaxLossDecrease = 0.15;
 // A few hundred labels are fitted in a few steps, so the share rises by this count over theirs, up to 1.
 constexpr double kLossDecreaseNodeCount = 120;
-// While the loss is above that of the first update, the steps are too long, and would deactivate units before a
-// weak signal is found. Each such step halves the rate, and each other step restores a part of it.
+// While the loss is above that of the first update, the steps are too long, and would deactivate units before
+// a weak signal is found. Each such step halves the rate, and each other step restores a part of it.
 constexpr double kMinRateFactor = 0.125;
 constexpr double kRateRecovery = 1.05;
 // Below this loss, the gradient is rounding error.
@@ -107,7 +107,8 @@ double update_rate_factor(double loss, std::span<float> preconditioner) {
     initial_loss = static_cast<float>(loss);
     factor = 1;
   } else {
-    factor = static_cast<float>(std::clamp(factor * (loss > initial_loss ? 0.5 : kRateRecovery), kMinRateFactor, 1.0));
+    factor = static_cast<float>(
+        std::clamp(factor * (loss > initial_loss ? 0.5 : kRateRecovery), kMinRateFactor, 1.0));
   }
   return factor;
 }
@@ -148,12 +149,13 @@ class WhitenedOptimizer final : public Optimizer {
       }
       scale_map(layout_.maps.front(), kInitialFeatureScale, kInitialFeatureScale, weights);
       if (layout_.maps.size() > 1) {
- scale_map(layout_.maps[1], 1 / kInitialFeatureScale, 1, weights);
-}
+        scale_map(layout_.maps[1], 1 / kInitialFeatureScale, 1, weights);
+      }
     }
     update_momentum(sums, state);
     const double learning_rate =
-        learning_rate_factor * update_rate_factor(sums.loss, state.preconditioner) * get_learning_rate(spec_.config, step) *
+        learning_rate_factor * update_rate_factor(sums.loss, state.preconditioner) *
+        get_learning_rate(spec_.config, step) *
         std::sqrt(std::min(1.0, kRateDecayStep / static_cast<double>(state.step_count)));
     for (const AffineMap& map : layout_.maps) {
       update_map(map, state, learning_rate, weights);
@@ -219,8 +221,7 @@ class WhitenedOptimizer final : public Optimizer {
       slope += share * direction(input, output) * state.first_moments[index];
     });
     const double rate = limit_rate(learning_rate, slope);
-    const auto step_size =
-        static_cast<float>(map.is_first ? get_feature_rate_factor() * rate : rate);
+    const auto step_size = static_cast<float>(map.is_first ? get_feature_rate_factor() * rate : rate);
     const auto decay = static_cast<float>(std::min(step_size * spec_.config.weight_decay, 1.0));
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       weights[index] -= share * (step_size * direction(input, output) + decay * weights[index]);

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "common/parallel.h"
-#include "model/whitening/layout.h"
+#include "model/whitening_layout.h"
 
 namespace halograph {
 
