@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 
 from bench.accuracy.__main__ import make_parser, run_jobs, select_cells
 from bench.accuracy.cells import EXCHANGE_SETTINGS, Cell, Settings, list_cells
+from bench.accuracy.feature_graphs import FEATURE_GENERATORS
 from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
 from bench.accuracy.report import describe_variant
 from bench.accuracy.runner import SYNCHRONOUS_PARTITION_COUNT, Outcome, PreparedGraph, Runner
@@ -49,7 +50,7 @@ def omit_settings(settings: Settings, names: frozenset[str]) -> Settings:
 
 def list_optimizer_cells() -> list[Cell]:
     cells = [Cell("held-out", graph) for graph in HELD_OUT_GENERATORS]
-    cells += [Cell("sensors", graph) for graph in SENSOR_GENERATORS]
+    cells += [Cell("features", graph) for graph in SENSOR_GENERATORS | FEATURE_GENERATORS]
     cells += [Cell("models", graph, {"hidden": 32, **model}) for model in MODELS for graph in MODEL_GRAPHS]
     for cell in list_cells():
         default_cell = replace(cell, settings=omit_settings(cell.settings, OPTIMIZER_SETTINGS))
