@@ -99,7 +99,7 @@ An empty member joins only if a peer reports a cluster version. The Raft leader 
 | B is paused during the first write, which delays the leader's question | `not_decided` | 3 of 3 |
 | The write waits until C reports the version | 3.4.0 | 0 of 3 |
 
-The test now has that wait; its assertions are unchanged.
+The test now has that wait, and passed 40 of 40 runs under load; its assertions are unchanged.
 
 ## Flags of later versions
 

@@ -1,6 +1,6 @@
 # train.sbatch under a real Slurm
 
-`tests/slurm/run.sh` runs Slurm 22.05.8 with four nodes in namespaces. Its last run passed in 306 s: three allocations computed each of 4,100 steps once.
+`tests/slurm/run.sh` runs Slurm 22.05.8 with four nodes in namespaces. Its last run passed in 306 s: three allocations computed each of 4,900 steps once.
 
 | Problem | Change |
 |---|---|

@@ -20,7 +20,7 @@ def run_proxy(
     filter_reply: Callable[[str, bytes], bytes],
     proxies_workers: bool = False,
 ) -> Iterator[Path]:
-    """Yields a cluster file. `filter_reply` maps a request's path and the body of its reply to the new body."""
+    """Yields a cluster file. `filter_reply` maps a path and its reply's body to the new body."""
 
     class RequestHandler(BaseHTTPRequestHandler):
         def forward_request(self) -> None:
@@ -38,7 +38,7 @@ def run_proxy(
                 self.end_headers()
                 self.wfile.write(body)
 
-        do_GET = do_POST = do_PUT = do_DELETE = forward_request
+        do_GET = do_POST = do_PUT = do_DELETE = forward_request  # noqa: N815
 
     with ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as proxy:
         url = f"{LOOPBACK_PREFIX}{proxy.server_port}"
