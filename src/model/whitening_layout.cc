@@ -9,8 +9,6 @@
 namespace halograph {
 namespace {
 
-// The hidden rows change fastest in the first steps, which all have statistics.
-constexpr Step kRefreshInterval = 4;
 // Both limits bound the time of an update and the size of the state.
 constexpr uint32_t kMaxBlockSize = 512;
 constexpr uint32_t kMaxCovarianceValuesPerMap = 1 << 21;

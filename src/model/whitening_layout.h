@@ -52,6 +52,9 @@ struct AffineMap {
 enum PreconditionerIndex : uint8_t { kInitialLossIndex, kRateFactorIndex, kFirstBlockIndex };
 
 struct WhiteningLayout {
+  // The hidden rows change fastest in the first steps, which all have statistics.
+  static constexpr Step kRefreshInterval = 4;
+
   explicit WhiteningLayout(const ModelSpec& spec);
 
   // Step 0 has all statistics, and some later steps have those that depend on the weights, which come first.

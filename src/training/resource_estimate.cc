@@ -12,6 +12,8 @@
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/halo_inputs.h"
+#include "model/optimizer.h"
+#include "model/whitening_layout.h"
 #include "training/exchange_settings.h"
 #include "training/setup_log.h"
 
@@ -275,6 +277,23 @@ double estimate_core_seconds(const JobShape& job, bool corrects_drift) {
          kSecondsPerCodedValue * job.halo_rows * job.get_training_columns() * (1 + 4 / job.phases);
 }
 
+// The optimizer's, the model state's, a snapshot's, and the statistics with the buffers of their reduction.
+constexpr double kPreconditionerCopyCount = 6;
+
+struct WhiteningSizes {
+  double state_bytes = 0;
+  size_t statistics_per_step = 0;
+};
+
+WhiteningSizes get_whitening_sizes(const ModelSpec& spec) {
+  if (!is_whitened(spec.config)) {
+    return {};
+  }
+  const WhiteningLayout layout(spec);
+  return {static_cast<double>(sizeof(float) * layout.preconditioner_size),
+          layout.varying_statistic_count / WhiteningLayout::kRefreshInterval};
+}
+
 }  // namespace
 
 double get_training_share(const DatasetInfo& info) {
@@ -284,16 +303,18 @@ double get_training_share(const DatasetInfo& info) {
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
                                     const JobLayout& layout) {
   const JobShape job(spec, partition, layout);
-  // The weights, both moments and the best weights.
-  const double model_state_bytes = 16 * job.weights;
-  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(spec, job)),
+  const WhiteningSizes whitening = get_whitening_sizes(spec);
+  // The weights, both moments, the best weights and the preconditioner.
+  const double model_state_bytes = 16 * job.weights + whitening.state_bytes;
+  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(spec, job) +
+                                                kPreconditionerCopyCount * whitening.state_bytes),
           .checkpoint_bytes =
               static_cast<uint64_t>(model_state_bytes + estimate_predictor_state_bytes(spec.config, job) +
                                     job.get_saved_cache_bytes()),
           .result_bytes = static_cast<uint64_t>(estimate_result_bytes(spec, job)),
           .boundary_bytes_per_step = static_cast<uint64_t>(estimate_boundary_bytes(job, layout)),
-          .all_reduce_bytes_per_step =
-              8 * get_weight_count(spec) * (layout.partition_count - 1) / layout.partition_count,
+          .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
+                                       (layout.partition_count - 1) / layout.partition_count,
           .connection_count = static_cast<uint64_t>(estimate_connection_count(job, layout)),
           .core_seconds_per_step =
               estimate_core_seconds(job, spec.config.correction) * get_relative_step_time(spec.config)};

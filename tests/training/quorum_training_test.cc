@@ -104,6 +104,17 @@ TEST_F(QuorumTrainingTest, AReplayHasTheSameWeightsAcrossARestore) {
   }
 }
 
+TEST_F(QuorumTrainingTest, AWhitenedJobLearnsFromPartialStatisticsAndIsReplayed) {
+  config_.optimizer = "whitened";
+  config_.learning_rate = kAutomatic;
+  config_.precision = "int8";
+  const proto::ModelState original = parse_state(run_generation({}, make_timing()));
+  EXPECT_GT(original.skipped_pass_count(), 30);
+  EXPECT_LT(original.history().rbegin()->loss(), 0.3 * original.history(0).loss());
+  const GenerationInput checkpoint = run_generation(make_replay(original), nullptr, 30);
+  EXPECT_EQ(parse_state(run_generation(checkpoint, nullptr)).weights(), original.weights());
+}
+
 TEST_F(QuorumTrainingTest, AReplayNoticesALostPass) {
   proto::ModelState original = parse_state(run_generation({}, make_timing()));
   proto::StepRecord& record = *original.mutable_history(78);
