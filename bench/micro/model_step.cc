@@ -44,7 +44,10 @@ class IdleBoundary final : public Boundary, public StaticExchange {
     return pass_seconds_.at(name);
   }
 
+  void set_first_point(int point) { first_point_ = point; }
+
   RowForm get_row_form() const override { return form_; }
+  int get_first_point() const override { return first_point_; }
   void write_embeddings(int /*point*/, const RowTile& /*tile*/) override {}
   void send_embeddings(int /*point*/) override {}
   void wait_for_embeddings(int point) override { finish_pass(fmt::format("forward_{}", point)); }
@@ -73,6 +76,7 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   RowRange halo_rows_;
   uint32_t phase_count_;
   RowForm form_;
+  int first_point_ = 0;
   uint32_t phase_ = 0;
   double last_seconds_ = 0;
   std::vector<std::string> pass_names_;
@@ -83,6 +87,7 @@ struct BenchmarkOptions {
   SyntheticOptions graph;
   JobConfig config = {.hidden = 32, .dropout = 0.1, .steps = 20, .precision = "int8", .threads = 1};
   bool is_fresh = false;
+  bool computes_halo_outputs = false;
   std::string dataset_location;
 };
 
@@ -125,6 +130,7 @@ void run_benchmark(const BenchmarkOptions& options) {
   const double setup_start = get_seconds();
   const std::unique_ptr<Model> model = make_model(spec, std::move(graph), boundary, pool);
   const double setup_seconds = get_seconds() - setup_start;
+  boundary.set_first_point(options.computes_halo_outputs ? model->get_first_exchange_point() : 0);
 
   std::vector<float> weights = make_initial_weights(spec);
   std::vector<float> gradient(weights.size());
@@ -151,6 +157,7 @@ void run_benchmark(const BenchmarkOptions& options) {
   }
   const double final_start = get_seconds();
   NodeOutputs outputs;
+  boundary.set_first_point(0);
   model->evaluate_nodes(weights, boundary, &outputs);
   const double final_seconds = get_seconds() - final_start;
   rusage usage{};
@@ -188,6 +195,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--precision", options.config.precision)->check(CLI::IsMember({"fp32", "bf16", "int8"}));
   app.add_option("--threads", options.config.threads);
   app.add_flag("--fresh", options.is_fresh, "Exchange transformed rows and every halo gradient in each step");
+  app.add_flag("--halo-outputs", options.computes_halo_outputs,
+               "Compute the first layer for halo rows where a job would, instead of reading them");
   CLI11_PARSE(app, argument_count, arguments);
   halograph::run_benchmark(options);
 }
