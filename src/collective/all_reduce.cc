@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "collective/radix.h"
+#include "common/arithmetic.h"
 
 namespace halograph {
 namespace {
@@ -21,8 +21,6 @@ namespace {
 constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
 // The size at which a message's bytes take about as long as its fixed cost.
 constexpr size_t kMinSliceBytes = size_t{8} << 10;
-// A quorum of a smaller group could leave out only one slow member.
-constexpr size_t kMinGroupSize = 8;
 
 template <typename T>
 class Reduction {
@@ -158,12 +156,7 @@ void reduce_over_partitions(Transport& transport, std::span<T> values, TrafficCl
 }  // namespace
 
 size_t choose_group_count(size_t member_count) {
-  size_t level_count = 1;
-  while (compute_radix(member_count, level_count) > kMaxReductionGroupSize) {
-    ++level_count;
-  }
-  return level_count == 1 ? 1
-                          : member_count / std::max(compute_radix(member_count, level_count), kMinGroupSize);
+  return divide_rounding_up(member_count, kMaxReductionGroupSize);
 }
 
 void reduce_among_members(Transport& transport, Lane lane, std::span<const PartitionId> members,

@@ -175,12 +175,23 @@ int64_t RowCache::get_max_age(Step step) const {
 
 void RowCache::save_state(ByteWriter& writer) const {
   writer.write_sized(versions_);
-  writer.write_sized(rows_.get_bytes());
+  const RowRange slots = {0, groups_.get_slot_count()};
+  writer.write_varint((slots.end - std::ranges::count(mask_, 0)) * format_.get_stored_bytes());
+  visit_slot_runs(mask_, slots, [&](RowRange run) {
+    writer.write_bytes(view_bytes(std::span(rows_.get_row(run.begin), rows_.get_row(run.end))));
+  });
 }
 
 void RowCache::restore_state(ByteReader& reader) {
   reader.read_sized_into(std::span(versions_));
-  reader.read_sized_into(rows_.get_bytes());
+  ByteReader row_reader(reader.read_sized(), "rows of a cache state");
+  // Release 0.1.0 saved the rows that do not travel too.
+  const bool has_all_rows = row_reader.get_remaining_size() == rows_.get_bytes().size();
+  visit_slot_runs(has_all_rows ? SlotMask() : mask_, {0, groups_.get_slot_count()}, [&](RowRange run) {
+    const ByteView bytes = row_reader.read_bytes(run.get_row_count() * format_.get_stored_bytes());
+    bytes.copy(reinterpret_cast<char*>(rows_.get_row(run.begin)), bytes.size());
+  });
+  row_reader.expect_end();
   if (std::ranges::any_of(versions_, [](Step version) { return version < kNoVersion; })) {
     throw_error(ErrorCode::kCorruption, "cache state has a version below {}", kNoVersion);
   }

@@ -78,7 +78,12 @@ struct JobShape {
     return get_slot_count() * get_training_columns() *
            static_cast<double>(get_element_size(format.get_stored_type()));
   }
-  double get_saved_cache_bytes() const { return is_stale || format.is_delta_coded() ? get_cache_bytes() : 0; }
+  double get_saved_cache_bytes() const {
+    return is_stale || format.is_delta_coded()
+               ? get_cache_bytes() * (1 - unread_share * (is_stale ? hidden : std::min(hidden, outputs)) /
+                                              std::max(get_training_columns(), 1.0))
+               : 0;
+  }
 
   double get_step_bytes_per_slot() const {
     const double scale_bytes = format.is_delta_coded() ? exchanged_points : 0;

@@ -63,8 +63,8 @@ TEST(AllReduceTest, SpreadsALargeVectorOverAllLinksAndSendsASmallOneAlongATree) 
     EXPECT_LE(measure_sent_vectors(partition_count, 100'000).back(), 3);
   }
   const std::vector<double> tree = measure_sent_vectors(64, 3'000);
-  EXPECT_EQ(std::ranges::count(tree, 1.0), 56);
-  EXPECT_EQ(tree.back(), 14);
+  EXPECT_EQ(std::ranges::count(tree, 1.0), 60);
+  EXPECT_EQ(tree.back(), 18);
 }
 
 Bytes make_payload(PartitionId source, PartitionId destination, int round) {

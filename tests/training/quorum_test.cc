@@ -277,15 +277,15 @@ TEST(PassCollectorTest, WaitsForAShareOfTheTrainingNodesAndForADeadline) {
 }
 
 TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {
-  SliceOwners owners(24, 100);
+  SliceOwners owners(48, 100);
   EXPECT_THAT(std::vector(owners.get_owners(0).begin(), owners.get_owners(0).end()),
-              testing::ElementsAre(0, 8, 16));
-  owners.replace_slow_owners({.late_partitions = {0, 9}});
+              testing::ElementsAre(0, 16, 32));
+  owners.replace_slow_owners({.late_partitions = {0, 17}});
   for (Step step = 1; step <= 3; ++step) {
-    owners.replace_slow_owners({.step = step, .late_partitions = {8}, .delaying_partitions = {16}});
+    owners.replace_slow_owners({.step = step, .late_partitions = {16}, .delaying_partitions = {32}});
   }
   EXPECT_THAT(std::vector(owners.get_owners(0).begin(), owners.get_owners(0).end()),
-              testing::ElementsAre(0, 10, 17));
+              testing::ElementsAre(0, 18, 33));
 }
 
 TEST(ParticipationTest, RefusesRecordsThatNoJobWrites) {

@@ -1,0 +1,102 @@
+# Updates that close on a quorum
+
+## The problem
+
+On 64 shared one-core machines, a step of release 0.1.0 took 262 to 275 ms, and the median machine was idle for 57% of
+it. Some machine is always two to three times slower for a few seconds, and which one changes faster than work can
+move. [Delaying every gradient](weight-delay.md) had lost 12 points. A PyTorch model had shown that predicting only the
+late partitions' gradients, and settling the difference afterwards, keeps the accuracy of lockstep. With measured
+machine speeds and free messages, it predicted steps 1.9 to 2.1 times shorter.
+
+## How a late partition keeps the bound on rows
+
+With a period of S, no owner can be late at all. The plan was that a recently late partition sends each expiring phase
+a second time, early, and readers hold that copy in reserve. Before building it, an event model replayed the measured
+speeds of 64 machines: 70 ms of work, a 10 ms reduction, 5 ms to send and 5 ms to receive each additional phase, and a
+quorum of 75% in groups of 16.
+
+| Rows of a slow partition | Mean step | Rows sent |
+|---|---|---|
+| Lockstep | 202 ms | 1 |
+| The fixed schedule plus early copies, if rows cost nothing | 120 ms | 1.30 |
+| The same, with their cost | 135 ms; 128 with the best memory of slowness | 1.30; 1.43 |
+| Only the phases that expire within its lead, remembered for 8 steps | 126 ms | 1.07 |
+| **The same, remembered for 32 steps** | **122 ms** | **1.10** |
+| The same, with a lead of at least 2 on every partition | 116 ms | 1.35 |
+
+Early copies double the messages of exactly the machines that are already slow. So a slow partition shortens its own
+period instead, and readers apply its frames like any others. That needs no reserve, and a barrier changes no number.
+The risk was known: a period of 5 or 6 for everyone had lost up to 10 points. [The cause of that](oscillation.md) was
+removed separately, and the guard can return a job to lockstep.
+
+The price is that a partition with a lead leaves the fixed schedule. The drift predictor therefore chooses its map by
+each group's version instead of its phase. The curvature probe measures only slots whose embedding and gradient were
+refreshed in the same steps, and the sum is extrapolated from the partitions that have any.
+
+Already this model says that the quorum alone gains at most 1.7 times once rows cost time.
+
+## Where the predictions are kept
+
+| Option | Result per update | With no late pass | Moving an owner |
+|---|---|---|---|
+| Each worker sends its gradient minus its own prediction | Two vectors: residuals on time, and late ones | Differs from lockstep by rounding, and the running total drifts | Free |
+| **The slice's owner keeps its members' latest gradients** | One vector | The bits of lockstep | One message of 16 slices |
+
+The second predicts from the group's own 11 or more partitions instead of all of them. It lets `digest_comparable` stay
+true for a job that nothing disturbed. Checkpoints need no predictions: the first update of a generation is a barrier.
+Only a replay saves each partition's last gradient, because its record may have late passes right after a checkpoint.
+
+## On 64 real machines
+
+Main job, 400 Mbit/s, 100 to 200 steps, one run each; repeated runs differ by about 3%. "Step" is the mean without
+evaluations. The first four rows ran on one set of machines and the others on another.
+
+| Build | Quorum | Step | Median pass |
+|---|---|---|---|
+| bf16 | Lockstep | 208 ms (median) | |
+| bf16, groups of 8 | 70% | 176 ms (median) | |
+| int8 | 70% | 157 ms | 93 ms |
+| int8, a lead of 2, fewer owners per phase | 55% | 140 ms | 95 ms |
+| [A third of the rows](first-layer-halo.md), shared connections | Lockstep | 145 ms (median) | |
+| The same | 70% | 121 to 127 ms | 76 to 79 ms |
+| The same | 55% | 118 ms | 80 ms |
+| Groups of 16, kernels 7% faster | **70%** | 112 ms | 72 ms |
+| The same | 65% | 115 ms | 73 ms |
+| The same | 50% | 105 ms | 73 ms |
+
+At 50%, 41% of the passes are predicted instead of 21%, for 6% of the time, so the default stays at 70%: 12 of 16.
+
+What remains of a 112 ms step: the median pass takes 72 ms, of which 56 are the training thread's. The kernels alone,
+run on all machines at once, took 44 ms on the median one and 31 on the fastest. The twelfth pass of the slowest group
+ends after about 89 ms. The three hops of the reduction then take 14 to 21 ms, in which a decider sends 18 messages of
+21 KB on one core.
+
+
+- **A wrong guess: a lane of its own.** The quorum first had separate connections, like the all-reduce, and an owner
+  moved whenever it was late. One step in five then took 70 ms longer, which fits the 14 TLS handshakes of a new owner.
+  It now uses the row connections, and an owner moves only when it is slow much more often than another member. Those
+  steps disappeared, in the same run that halved the rows, so the two gains were not timed apart.
+- **No gain:** a minimum lead of 1 or 2 on every partition (127 and 123 ms against 121), which removes the waits for a
+  partition that is slow for the first time but sends up to a fifth more rows. A 100 ms time slice or `SCHED_IDLE` for the
+  training thread (124 and 124 ms), meant to let the quorum thread preempt it sooner. Half as many owners per phase
+  (153 against 158 ms), which would also have changed the layout of stored caches.
+- **The fleet's noise is mostly per step, not per machine.** A machine's mean processor time per pass was 48 to 79 ms,
+  while within one step the passes took 32 to 105 ms. So over 99% of the passes are computed, and few are skipped.
+
+## Why relayed jobs stay in lockstep
+
+A relayed round needs every partition's previous hop, so it is a barrier of its own. At 1,000 partitions a worker has
+125 neighbors per phase. None of these was built; the figures are estimates from 0.4 ms per message and the 50 ms stalls
+that some machine has in every step.
+
+| Rows under a quorum | Estimated step |
+|---|---|
+| Direct, which `--quorum 0.65` does | 125 messages, 50 ms, before the slowest quarter is counted |
+| Through the deciders | 1 MB over three hops on the critical path: over 100 ms |
+| Relayed in the background, visible two steps later | About 60 ms, but at ages of 3 or more and a period of 3 to 4 |
+
+## Checks
+
+The unit test recomputes the sum over all updates from the definition, in doubles. The simulation replays every job's
+record without faults, and matches the passes that it saw computed with those that joined. A gradient that is zeroed or
+doubled on its way to the decider is caught by that replay.
