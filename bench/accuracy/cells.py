@@ -67,6 +67,7 @@ def list_axis_cells() -> list[Cell]:
     }
     variants: list[Settings] = [{name: value} for name, values in axes.items() for value in values]
     variants = [{}, *variants, {"steps": 150, "dropout": 0.5}, {"staleness": 5, "dropout": 0.1}]
+    variants += [{"precision": "int8"}, {"optimizer": "whitened"}, {"optimizer": "whitened", "steps": 150}]
     cells = [Cell("axes", graph, {"hidden": 32, **variant}) for variant in variants for graph in AXIS_GRAPHS]
     cells += [Cell("axes", graph, {"hidden": 32}, count) for count in (4, 64) for graph in AXIS_GRAPHS]
     # A lone partition has no other to cancel its rounding errors, which matter most at a low rate.
@@ -80,8 +81,8 @@ def list_cluster_event_cells() -> list[Cell]:
         cell
         for graph in AXIS_GRAPHS
         for cell in (
-            Cell("axes", graph, {"hidden": 32, "quorum": 0.75}, 16),
-            Cell("axes", graph, {**MAIN_JOB, "quorum": 0.75}, 64),
+            Cell("axes", graph, {"hidden": 32, "quorum": 0.7}, 16),
+            Cell("axes", graph, {**MAIN_JOB, "quorum": 0.7}, 64),
             Cell("axes", graph, {"hidden": 32, "staleness": 4}, 16, moves=((200, 10),)),
             Cell("axes", graph, MAIN_JOB, 16, moves=rebuilds),
         )
@@ -91,10 +92,12 @@ def list_cluster_event_cells() -> list[Cell]:
 def list_last_step_cells() -> list[Cell]:
     """A job that stops at a step has the model that a longer job evaluates there."""
     settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 1}
-    variants: list[tuple[Settings, int]] = [({}, 16), ({}, 64), ({"quorum": 0.75}, 64), ({}, 1000)]
+    variants: list[tuple[Settings, int, int]] = [({}, count, 100) for count in (16, 64, 1000)]
+    # By default, only jobs of at least 256 steps have a quorum.
+    variants += [({"quorum": 0.7}, count, 256) for count in (16, 64)]
     return [
-        Cell("last-steps", graph, settings | variant, worker_count, first_compared_step=100)
-        for variant, worker_count in variants
+        Cell("last-steps", graph, settings | variant, worker_count, first_compared_step=first_step)
+        for variant, worker_count, first_step in variants
         for graph in LAST_STEP_SEEDS
     ]
 

@@ -38,6 +38,8 @@ struct OptimizerTraits {
   Step ramp_step_count = 1;
   // Whether the first updates normally lower the loss by a large part, so that this is no sign of harm.
   bool has_fast_start = false;
+  // The fresh first steps on a graph with a high cut, for a rule that converges before harm can be measured.
+  Step high_cut_warm_up_step_count = 0;
   // Whether the loss fluctuates from step to step without any harm, even without dropout.
   bool has_noisy_loss = false;
   // Off for a rule whose steps alternate in sign, which the compensation would amplify; see weight_update.h.

@@ -122,6 +122,7 @@ class WhitenedOptimizer final : public Optimizer {
     return {.averaging_rate = kAveragingRate,
             .overshoots_initially = spec_.task == Task::kRegression,
             .has_fast_start = true,
+            .high_cut_warm_up_step_count = 64,
             .has_noisy_loss = true,
             .needs_delay_compensation = false};
   }

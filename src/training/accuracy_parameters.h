@@ -32,7 +32,7 @@ struct AccuracyParameters {
   double max_curvature = 0.04;
   // Dropout noise in stale rows makes the curvature negative. Its magnitude is then the part of the loss that
   // this noise causes and that stale gradients, which belong to other masks, cannot reduce.
-  double max_negative_curvature = 0.06;
+  double max_negative_curvature = 0.09;
   // Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss, so
   // only more than that is an overshoot.
   double curvature_per_decrease = 2;
@@ -53,7 +53,7 @@ struct AccuracyParameters {
   // The averaged weights lag by (1 - rate) / rate steps. The rate rises until the loss falls by no more than
   // max_averaging_loss over that lag, plus a multiple of the fluctuation that the average removes.
   double min_averaging_rate = 0.125;
-  double max_averaging_loss = 0.002;
+  double max_averaging_loss = 0.001;
   double averaging_loss_per_fluctuation = 3;
 
   // The number of steps for which a level is suspended. It grows with each alarm, and shrinks by one for
@@ -67,10 +67,15 @@ struct AccuracyParameters {
   Step min_probation_step_count = 24;
   double probation_limit_factor = 0.5;
 
+  // Late passes delay training by about three steps, which costs over a point if a job ends while its
+  // accuracy rises quickly. A shorter job has a quorum only if it asks for one.
+  Step min_automatic_quorum_step_count = 256;
+
   // With more dropout than this, stale rows do harm before it can be measured. Such a job is fresh for
   // OptimizerTraits::time_scale steps.
   double max_dropout_without_warm_up = 0.3;
   double max_warm_up_step_count = 128;
+  double high_cut_halo_rows_per_node = 1;
 };
 
 }  // namespace halograph

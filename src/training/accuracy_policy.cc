@@ -9,14 +9,16 @@
 
 namespace halograph {
 
-AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
+AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, ExchangeTraits exchange,
                                const AccuracyParameters& parameters)
     : traits_(traits),
       dropout_(spec.config.dropout),
       parameters_(parameters),
-      has_stale_rows_(has_stale_rows),
+      exchange_(exchange),
       is_enabled_(spec.config.guard && spec.config.staleness > 0),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
+      is_too_short_for_quorum_(is_enabled_ && !traits.has_fast_start && spec.config.quorum == "auto" &&
+                               spec.config.steps < parameters.min_automatic_quorum_step_count),
       phase_count_(get_phase_count(spec.config)),
       signals_(spec, traits, parameters) {}
 
@@ -27,6 +29,9 @@ Step AccuracyPolicy::get_warm_up_step_count(bool is_pretrained) const {
   if (is_enabled_ && dropout_ > parameters_.max_dropout_without_warm_up) {
     step_count = std::max<Step>(
         step_count, std::lround(std::clamp(traits_.time_scale, 1.0, parameters_.max_warm_up_step_count)));
+  }
+  if (is_enabled_ && exchange_.halo_rows_per_node > parameters_.high_cut_halo_rows_per_node) {
+    step_count = std::max(step_count, traits_.high_cut_warm_up_step_count);
   }
   return round_up_to_window(step_count, phase_count_);
 }
@@ -63,11 +68,12 @@ Step AccuracyPolicy::get_probation_end_step() const {
 }
 
 AccuracyLevel AccuracyPolicy::get_level() const {
-  if (!has_stale_rows_ || step_ < state_.stale_rows().end_step()) {
+  if (!exchange_.has_stale_rows || step_ < state_.stale_rows().end_step()) {
     return AccuracyLevel::kFresh;
   }
-  return step_ < std::max(get_probation_end_step(), state_.quorum().end_step()) ? AccuracyLevel::kLockstep
-                                                                                : AccuracyLevel::kQuorum;
+  return is_too_short_for_quorum_ || step_ < std::max(get_probation_end_step(), state_.quorum().end_step())
+             ? AccuracyLevel::kLockstep
+             : AccuracyLevel::kQuorum;
 }
 
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
@@ -87,7 +93,7 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
       std::min(update_learning_rate_factor(),
                static_cast<double>(step_) / static_cast<double>(traits_.ramp_step_count));
   decision.averaging_rate = std::min(decision.averaging_rate, compute_averaging_rate());
-  decision.description = has_stale_rows_ ? update_level(level) : "";
+  decision.description = exchange_.has_stale_rows ? update_level(level) : "";
   return decision;
 }
 

@@ -5,8 +5,8 @@
 // job that returns from fresh rows is on probation: it stays in lockstep and has tighter limits. The policy
 // also damps loss spikes and sets the rate of the weight average.
 //
-// It reads all-reduced values only, so every partition makes the same decisions. None depends on
-// config.steps, so an extended job equals one that was longer from the start.
+// It reads all-reduced values only, so every partition makes the same decisions. Only the use of a quorum
+// depends on config.steps, so in lockstep an extended job equals one that was longer from the start.
 #pragma once
 
 #include <cstdint>
@@ -31,11 +31,18 @@ struct UpdateDecision {
   std::string description;
 };
 
+struct ExchangeTraits {
+  // If false, the level is always kFresh.
+  bool has_stale_rows = true;
+  // Of the whole graph. It matters only with OptimizerTraits::high_cut_warm_up_step_count.
+  double halo_rows_per_node = 0;
+};
+
 class AccuracyPolicy {
  public:
-  // Without `has_stale_rows`, the level is always kFresh. With --guard off or --staleness 0, only the initial
+  // With --guard off or --staleness 0, only the initial
   // fresh steps, the delay compensation and the optimizer's own averaging remain.
-  AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
+  AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, ExchangeTraits exchange,
                  const AccuracyParameters& parameters = {});
 
   // Continues from `model_state`, which may be one of release 0.1.0. `is_pretrained` tells that the weights
@@ -62,9 +69,10 @@ class AccuracyPolicy {
   OptimizerTraits traits_;
   double dropout_;
   AccuracyParameters parameters_;
-  bool has_stale_rows_;
+  ExchangeTraits exchange_;
   bool is_enabled_;
   bool corrects_drift_;
+  bool is_too_short_for_quorum_;
   uint32_t phase_count_;
 
   Step step_ = 0;  // of the next pass

@@ -44,6 +44,20 @@ bool uses_stale_rows(const JobConfig& config, const Transport& transport) {
   return has_stale_schedule(config) && config.layers > 1 && transport.get_partition_count() > 1;
 }
 
+// A collective call.
+AccuracyPolicy make_accuracy_policy(const ModelSpec& spec, const OptimizerTraits& traits,
+                                    const HaloLayout& layout, Transport& transport) {
+  std::array<double, 1> halo_row_count = {0};
+  if (traits.high_cut_warm_up_step_count > 0) {
+    halo_row_count[0] = layout.halo_groups.get_slot_count();
+    all_reduce(transport, halo_row_count, TrafficClass::kSetup);
+  }
+  return {
+      spec,
+      traits,
+      {uses_stale_rows(spec.config, transport), halo_row_count[0] / static_cast<double>(spec.node_count)}};
+}
+
 class PartitionTrainer final : public Trainer {
  public:
   PartitionTrainer(const TrainerOptions& options, ModelSpec spec, std::unique_ptr<Optimizer> optimizer,
@@ -367,11 +381,11 @@ std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const Datas
   validate_model_spec(spec);
   check_invariant(options.config.wire_bits != 0, "options.config is resolved");
   std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
-  AccuracyPolicy policy(spec, optimizer->get_traits(), uses_stale_rows(spec.config, transport));
-  return std::make_unique<PartitionTrainer>(
-      options, spec, std::move(optimizer), std::move(policy),
-      build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool),
-      transport, pool);
+  Partition partition =
+      build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool);
+  AccuracyPolicy policy = make_accuracy_policy(spec, optimizer->get_traits(), partition.layout, transport);
+  return std::make_unique<PartitionTrainer>(options, spec, std::move(optimizer), std::move(policy),
+                                            std::move(partition), transport, pool);
 }
 
 }  // namespace halograph

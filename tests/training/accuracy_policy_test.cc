@@ -36,11 +36,11 @@ struct PolicyRun {
 
 // The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step.
 PolicyRun run_policy(Step step_count, const Scenario& observe_step, const JobConfig& config = {},
-                     const OptimizerTraits& traits = {}) {
+                     const OptimizerTraits& traits = {}, ExchangeTraits exchange = {}) {
   PolicyRun run;
   proto::ModelState state;
   for (Step step = 0; step < step_count; state.set_step(++step)) {
-    AccuracyPolicy policy({.config = config, .output_count = 16}, traits, /*has_stale_rows=*/true);
+    AccuracyPolicy policy({.config = config, .output_count = 16}, traits, exchange);
     policy.restore_state(state);
     const AccuracyLevel level = run.levels.emplace_back(policy.get_level());
     StepObservation observation = observe_step(step);
@@ -80,6 +80,13 @@ TEST(AccuracyLevelTest, AJobWithinTheLimitsKeepsTheQuorum) {
               Each(AccuracyLevel::kQuorum));
 }
 
+TEST(AccuracyLevelTest, AShortJobHasAQuorumOnlyIfItAsks) {
+  const Scenario scenario = observe_losses([](Step) { return 1; });
+  EXPECT_THAT(run_policy(9, scenario, {.steps = 255}).levels, Each(AccuracyLevel::kLockstep));
+  EXPECT_THAT(run_policy(9, scenario, {.steps = 256}).levels, Each(AccuracyLevel::kQuorum));
+  EXPECT_THAT(run_policy(9, scenario, {.steps = 255, .quorum = "0.7"}).levels, Each(AccuracyLevel::kQuorum));
+}
+
 TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
   EXPECT_THAT(
       run_policy(9'920, observe_curvatures([](Step step) { return step >= 9'900 ? 1 : 0; })).decisions,
@@ -89,9 +96,9 @@ TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
 }
 
 TEST(AccuracyLevelTest, NegativeCurvatureHasItsOwnLimit) {
-  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.059; })).decisions, IsEmpty());
-  EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.061; })).decisions,
-              ElementsAre(Pair(_, HasSubstr("(limit -6.0%)"))));
+  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.089; })).decisions, IsEmpty());
+  EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.091; })).decisions,
+              ElementsAre(Pair(_, HasSubstr("(limit -9.0%)"))));
 }
 
 // The first losses of 256 features and hidden 256 at rate 0.01 are like these, in synchronous training too.
@@ -123,6 +130,16 @@ TEST(AccuracyLevelTest, StrongDropoutStartsFreshForTheOptimizersTimeScale) {
     EXPECT_THAT(run_policy(400, scenario, {.dropout = 0.5}, {.time_scale = time_scale}).decisions,
                 ElementsAre(Pair(step_count - 1, kReturnsToStale)));
   }
+}
+
+TEST(AccuracyLevelTest, AFastOptimizerStartsFreshOnlyWithAHighCut) {
+  const auto run_with_halo = [](double halo_rows_per_node) {
+    return run_policy(100, observe_losses([](Step) { return 1; }), {}, {.high_cut_warm_up_step_count = 64},
+                      {.halo_rows_per_node = halo_rows_per_node})
+        .decisions;
+  };
+  EXPECT_THAT(run_with_halo(0.9), IsEmpty());
+  EXPECT_THAT(run_with_halo(1.1), ElementsAre(Pair(63, kReturnsToStale)));
 }
 
 TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {
@@ -263,12 +280,12 @@ TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
   state.mutable_spike_damper()->set_baseline_loss(1);
   state.mutable_spike_damper()->set_rate_reduction(0.5);
 
-  AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
+  AccuracyPolicy policy({}, {}, {});
   policy.restore_state(state);
   EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
   EXPECT_DOUBLE_EQ(policy.observe_step({1, {0, 0}, false}).learning_rate_factor, 0.5 + 1.0 / 24);
   EXPECT_EQ(policy.get_level(), AccuracyLevel::kLockstep);
-  EXPECT_THAT([&] { AccuracyPolicy({.config = {.layers = 4}}, {}, true).restore_state(state); },
+  EXPECT_THAT([&] { AccuracyPolicy({.config = {.layers = 4}}, {}, {}).restore_state(state); },
               throws_error(ErrorCode::kCorruption, "guard state"));
 }
 
