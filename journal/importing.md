@@ -11,7 +11,7 @@ spreadsheets and crawlers. A file that is read wrongly without an error trains f
   copy. A check of the idea: Cora in OGB's layout with `--undirected` has the same checksum as Cora from `.npz`.
 - **A field splitter of our own.** Debian's libcsv and fast-cpp-csv-parser were considered, not measured: both
   read one stream on one thread, and neither knows comments above a header or runs of spaces. Blocks of 512 KiB
-  are cut at line ends and parsed in parallel, which is why a quoted field cannot contain a line end.
+  are cut at line ends and parsed in parallel. A block with a quote is first scanned for its last complete record.
 - **Integer IDs are sorted.** IDs 0 to N - 1 are then their own rows, whatever the order of the label file, and
   need no table. Other integers use a sorted array with a bucket index. Order of first appearance would save the
   second pass over a bare edge list, but `predictions.npy[i]` would silently not be node i.
@@ -46,9 +46,9 @@ many graphs, and 0 the first ID of many training splits. The two readings can ha
 | Rule | Result |
 |---|---|
 | Always data | Adds an edge, a labeled node or a training node, or shifts every row by one, without an error |
-| Always refuse | Never wrong, but refuses most graphs that start with the edge from 0 to 1 |
+| Always refuse | Never wrong, but refuses most graphs that start with the edge from 0 to 1. Chosen for 0.2.0 |
 | Data if the next row continues the numbering, as `0,2` or `1,5` do | The second version. Still wrong for a header above any sorted list that starts so, and blind to `0` above one column |
-| Scan the whole file for a regularity that only one reading has; else refuse | Chosen; docs/importing.md lists the evidence |
+| Scan the whole file for a regularity that only one reading has; else refuse | Release 0.1.0. Removed: 241 lines for twelve kinds of evidence, and whether a file was accepted depended on rows far below the first |
 
 Symmetry is tested in constant memory, as a sum of hash(u, v) - hash(v, u). The presence of `1,0` alone was
 rejected as evidence: a citation list in which the newer paper comes first has it under either reading. A sorted
@@ -98,3 +98,33 @@ which take one `pwrite` each (13 of the 28 CPU seconds in the last row are syste
 For the columns, the dataset stores two hashes of the names instead of the names, because its description is part of
 each job's record in etcd and it may have 2^20 features. The price is that `predict` cannot reorder the columns
 itself. The hashes are outside the checksum, so a graph still has one checksum in every input format.
+
+## One rule per role
+
+Release 0.1.0 gave a column its role from its name or position alone. Of 26 small inputs as users save them, it
+misread or refused all; pandas's row index before `sensor_id` gave 406 of 600 nodes a wrong label. Now each role has one
+default (`node_roles.cc`, `edge_table.cc`), and `describe_values` summarizes the first 200 rows of a column. If the values
+contradict the default or fit another role too, the input is refused with the deciding flag. All 26 pass.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A row index beside another column of distinct integers | Refuse, unless the other comes next and its name ends in `id` | Testing which set of IDs covers the edges: both do when one is a permutation of the other, which is the harmful case |
+| The third of three unnamed edge columns | A weight, unless it has the values of times or of node IDs | Refusing all whole numbers is a shorter rule, but breaks every list of counts or ratings |
+| A copy of the labels | By values, for every format: one value per class, or a squared correlation above 0.9999 with a target | By name, which misses `label_busy` and a speed in other units |
+| A missing feature value | The column's mean and a warning in a table; refused in an array, where NaN usually comes from a division | An indicator column, which would change the feature count between training and `predict` |
+| A column that is empty in the sample | One more pass to find its values | Dropping it, which loses a sensor that was installed late |
+| Other columns of the labels file | Features only if the file's name has `feat` or a flag selects them | The first version always used them, so `id,label,confidence` trained on the confidence |
+| Labels in `predict` | Import with them, and again without them if that is refused | A tolerant mode in each of the readers |
+| Directories of parts | A layout per part, which must agree with the first | Concatenation, whose errors cannot name the part and its line |
+
+Forty-two more inputs of the same kinds found these silent misreads in the first version, all fixed: triples with the
+relation in the middle, unsorted relative times, a Markdown rule as an edge, readr's `...1` column, and a numeric copy of
+the split. A final row `-1 -1` is still an edge, and a row counter with an ordinary name after the ID is still a feature.
+
+Fourteen samples, covering every text reader, were saved again in 483 ways. `label_names.txt` gained a class per final blank
+line and lost all names with CR line ends; both are fixed. The other different results are right: other bytes of a name, another
+column order, and dates saved as day numbers.
+
+The code for text tables went from 3,090 to about 3,100 lines, edge features aside. The deleted evidence scans, a second check for the
+labels -1 and 1, and separate code for masks and split names paid for the new rules, vectors, quoted line breaks and part files.
+Matrices, arrays beside tables and the names of foreign formats took 700 more.

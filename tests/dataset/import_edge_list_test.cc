@@ -55,6 +55,7 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {"1;2;0,5\n2;3;1,5\n", "contain both ',' and ';'"},
            {"1.23457E+11,1\n", "has lost digits"},
            {"1,2\n\"2,3\n3,1\n", "line 2: a quoted field does not end"},
+           {"\"Roads\n1,2\n\"2\",3\n3,1\n4,1\n", "line 1: a quoted field does not end"},
            {"1 2 5 1700000000\n", "--weight-column"},
            {"src,dst\nbob,ann\nann,Bob\n", R"("bob" and "Bob" differ only in letter case)"},
            {"src,dst\nJos\u00e9,ann\nann,Jose\u0301\n", "Unicode form"},

@@ -24,8 +24,9 @@ void NodeCollector::check_text_id(const Row& row, size_t column) const {
   if (!is_utf8_line(text)) {
     row.throw_field_error(column, "has a line break or is not valid UTF-8");
   }
-  if (!has_text_ids_ && text.find_first_of(" \t,;|") != std::string_view::npos &&
-      text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos) {
+  if (!has_text_ids_ && text[0] <= '9' &&
+      text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos &&
+      text.find_first_of(" \t,;|") != std::string_view::npos) {
     row.throw_field_error(column,
                           "has several numbers or a thousands separator; expected one node ID (check "
                           "--delimiter, or pass --text-ids)");

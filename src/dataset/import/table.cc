@@ -149,7 +149,7 @@ void Table::check_field_count(std::span<const std::string_view> fields, uint64_t
   }
 }
 
-void Table::parse_block(std::string_view block, uint64_t line_offset, size_t slot,
+void Table::parse_block(const std::string& block, uint64_t line_offset, size_t slot,
                         const RowCallback& parse_row) const {
   FieldSplitter splitter(layout_.delimiter);
   const uint64_t part = line_offset >> kPartShift;
@@ -157,8 +157,11 @@ void Table::parse_block(std::string_view block, uint64_t line_offset, size_t slo
   visit_records(block, [&](std::string_view line, uint64_t line_count) {
     const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
     // Without a header, a line such as "#tag,other" may be data even above the first row.
-    if ((line_number < first_data_line && has_header()) || is_comment(line, line_number) ||
-        line_number < first_data_line) {
+    if (line_number < first_data_line && (has_header() || !is_comment(line, line_number)) &&
+        (line_count == 1 || splitter.split_line(line))) {
+      return;
+    }
+    if (is_comment(line, line_number)) {
       return;
     }
     if (!splitter.split_line(line)) {
@@ -198,9 +201,7 @@ void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& 
     blocks.swap(next_blocks);
     line_offsets[0] = line_offsets.back();
     context.pool.run_tasks(block_count, [&](size_t slot, int /*thread_index*/) {
-      uint64_t line_count = 0;
-      visit_records(blocks[slot], [&](std::string_view /*record*/, uint64_t count) { line_count += count; });
-      line_offsets[slot + 1] = line_count;
+      line_offsets[slot + 1] = count_line_ends(blocks[slot]);
     });
     std::partial_sum(line_offsets.begin(), line_offsets.end(), line_offsets.begin());
 

@@ -103,7 +103,7 @@ class Table {
   void add_part(const std::filesystem::path& path);
   void read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
                    const std::function<void(size_t slot)>& consume_slot) const;
-  void parse_block(std::string_view block, uint64_t line_offset, size_t slot,
+  void parse_block(const std::string& block, uint64_t line_offset, size_t slot,
                    const RowCallback& parse_row) const;
   bool is_comment(std::string_view line, uint64_t line_number) const;
   void check_field_count(std::span<const std::string_view> fields, uint64_t line_number) const;

@@ -82,6 +82,17 @@ double TextFile::get_completed_share() const {
   return static_cast<double>(gzoffset(file_.get())) / static_cast<double>(std::max<uint64_t>(file_bytes_, 1));
 }
 
+uint64_t count_line_ends(std::string_view text) {
+  uint64_t count = 0;
+  for (const char byte : {'\n', '\r'}) {
+    for (size_t index = text.find(byte); index != std::string_view::npos;
+         index = text.find(byte, index + 1)) {
+      count += text.substr(index).starts_with("\r\n") ? 0 : 1;
+    }
+  }
+  return count;
+}
+
 bool has_comment_prefix(std::string_view line) {
   static constexpr auto kErrors =
       std::to_array<std::string_view>({"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -44,18 +45,18 @@ bool has_comment_prefix(std::string_view line);
 // of `record`. Otherwise `position`.
 size_t skip_quoted_field(std::string_view record, size_t position);
 
-// Calls visit_record(record, line_count) for every record of `text`. A record ends with the first LF, CRLF or
-// CR outside a quoted field, which is removed.
+uint64_t count_line_ends(std::string_view text);
+
+// Calls visit_record(record, line_count) for every record of `block`, which has no NUL byte. A record ends
+// with the first LF, CRLF or CR outside a quoted field, which is removed.
 template <typename Visitor>
-void visit_records(std::string_view text, const Visitor& visit_record) {
-  while (!text.empty()) {
+void visit_records(const std::string& block, const Visitor& visit_record) {
+  for (std::string_view text = block; !text.empty();) {
     size_t end = 0;
     uint64_t line_count = 1;
-    for (; end < text.size() && text[end] != '\n' && text[end] != '\r'; ++end) {
-      if (text[end] == '"') {
-        const size_t begin = std::exchange(end, skip_quoted_field(text, end));
-        line_count += std::count(&text[begin], &text[end], '\n');
-      }
+    for (; text.substr(end += std::strcspn(text.begin() + end, "\r\n\"")).starts_with('"'); ++end) {
+      const size_t begin = std::exchange(end, skip_quoted_field(text, end));
+      line_count += std::count(&text[begin], &text[end], '\n');
     }
     visit_record(text.substr(0, end), line_count);
     text.remove_prefix(std::min(end + (text.substr(end).starts_with("\r\n") ? 2 : 1), text.size()));
