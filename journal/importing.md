@@ -125,6 +125,15 @@ Fourteen samples, covering every text reader, were saved again in 483 ways. `lab
 line and lost all names with CR line ends; both are fixed. The other different results are right: other bytes of a name, another
 column order, and dates saved as day numbers.
 
-The code for text tables went from 3,090 to about 3,100 lines, edge features aside. The deleted evidence scans, a second check for the
+The code for text tables went from 3,090 to 3,070 lines, not counting edge features, and about 50 lines moved to other files. The deleted evidence scans, a second check for the
 labels -1 and 1, and separate code for masks and split names paid for the new rules, vectors, quoted line breaks and part files.
-Matrices, arrays beside tables and the names of foreign formats took 700 more.
+Matrices, arrays beside tables and the names of foreign formats took about 700 more.
+
+CPU seconds of the import alone, on one thread of a busy machine, in four alternating runs with 4.4 million edges:
+
+| Input | 0.1.0 | Now |
+|---|---|---|
+| Integer IDs, and 500,000 nodes with 32 features | 4.0 to 4.6 | 2.9 to 3.9 |
+| Text IDs, every one in quotes | 4.9 to 5.6 | 5.2 to 5.9 |
+
+The second row first took up to 6.8 s, because counting a block's lines also followed its quotes.

@@ -176,7 +176,7 @@ def test_another_file_system_gets_copies(small_dataset, tmp_path):
         ((), {"labels": SPEEDS[1:]}, "new_labels.npy"),
         ((), {"labels": "id,label\n5,a\n1000,b\n"}, "line 3"),
         ((), {"add_features": SPEEDS[1:]}, "row count of 999"),
-        ((), {"add_features": "id,altitude\n5,1.5\n0,2.5\n"}, "has features for 2 nodes"),
+        ((), {"add_features": "id,altitude\n5,1.5\n0,2.5\n"}, "has 2 rows, expected one"),
         ((), {"add_features": SPEEDS, "features": SPEEDS}, "--add-features is not allowed"),
         ((), {"splits": ROWS % 3}, "--train-ids"),
         ((), {"train_ids": ROWS, "test_ids": ROWS[:1]}, "overlap"),

@@ -11,8 +11,6 @@
 #include <regex>
 #include <unordered_set>
 
-#include "common/error.h"
-
 namespace halograph {
 namespace {
 
@@ -100,8 +98,8 @@ std::optional<size_t> find_column(const Table& table, const ColumnRole& role) {
 
 void check_one_column(const Table& table, std::span<const size_t> columns, std::string_view flag) {
   if (columns.size() > 1) {
-    throw_error(ErrorCode::kInvalidArgument, "{}: columns {} are ambiguous; select one with {}",
-                table.get_path().native(), describe_columns(table, columns), flag);
+    table.refuse_table(": columns {} are ambiguous; select one with {}", describe_columns(table, columns),
+                       flag);
   }
 }
 
@@ -198,14 +196,14 @@ std::string describe_columns(const Table& table, std::span<const size_t> columns
 
 void throw_missing_column(const Table& table, std::string_view description, std::string_view flag) {
   if (table.get_column_count() == 0) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has no rows", table.get_path().native());
+    table.refuse_table(" has no rows");
   }
-  throw_error(ErrorCode::kInvalidArgument, "{}: no column {}; select one with {} among {}{}",
-              table.get_path().native(), description, flag,
-              describe_columns(table, list_columns(0, table.get_column_count())),
-              table.has_header() ? ""
-                                 : fmt::format(" (the first row, which starts with {}, was read as data)",
-                                               quote_text(table.get_layout().sample_rows[0][0])));
+  table.refuse_table(": no column {}; select one with {} among {}{}", description, flag,
+                     describe_columns(table, list_columns(0, table.get_column_count())),
+                     table.has_header()
+                         ? ""
+                         : fmt::format(" (the first row, which starts with {}, was read as data)",
+                                       quote_text(table.get_layout().sample_rows[0][0])));
 }
 
 }  // namespace halograph

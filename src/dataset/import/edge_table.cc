@@ -67,11 +67,9 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   const bool has_relation =
       third.width == 0 && second.distinct_count < third.distinct_count && second.width == 0;
   if (options.source_column.empty() && edges.weight_column != 2 && (has_row_index || has_relation)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: {}; select the endpoints with --source-column and --destination-column",
-                table.get_path().native(),
-                has_row_index ? "column 1 may be the edge's source or a row index"
-                              : "column 2 may be the edge's destination or its type");
+    table.refuse_table(": {}; select the endpoints with --source-column and --destination-column",
+                       has_row_index ? "column 1 may be the edge's source or a row index"
+                                     : "column 2 may be the edge's destination or its type");
   }
 }
 
@@ -105,31 +103,26 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   const Table& table = edges.table;
   const size_t row_count = table.get_layout().sample_rows.size();
   if (table.get_column_count() >= std::max(row_count, kMinEvidenceRowCount) && !find_column(table, source)) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "{} has {} columns, so it may be an adjacency matrix or a transposed edge list of shape [2, E]; "
+    table.refuse_table(
+        " has {} columns, so it may be an adjacency matrix or a transposed edge list of shape [2, E]; "
         "write one edge per row, or select the endpoints with --source-column and --destination-column",
-        table.get_path().native(), table.get_column_count());
+        table.get_column_count());
   }
   edges.weight_column = find_column(table, weight);
-  if (options.edge_feature_columns != std::vector{std::string(kNoColumn)}) {
-    edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
-  }
+  edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
   const auto is_feature = [&](std::optional<size_t> column) {
     return std::ranges::count(edges.feature_columns, column) > 0;
   };
-  if (weight.selector.empty() && is_feature(edges.weight_column)) {
-    edges.weight_column.reset();
-  }
-  if (edges.weight_column && weight.selector.empty() && table.is_empty_column(*edges.weight_column)) {
+  if (edges.weight_column && table.is_empty_column(*edges.weight_column)) {
     edges.table.sample_empty_columns(context);
-    edges.weight_column = table.is_empty_column(*edges.weight_column) ? std::nullopt : edges.weight_column;
+  }
+  if (edges.weight_column && weight.selector.empty() &&
+      (is_feature(edges.weight_column) || table.is_empty_column(*edges.weight_column))) {
+    edges.weight_column.reset();
   }
   edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
   if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: --edge-feature-columns includes the edge's source or destination",
-                table.get_path().native());
+    table.refuse_table(": --edge-feature-columns includes the edge's source or destination");
   }
   check_positional_columns(edges, options);
 

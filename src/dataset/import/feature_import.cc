@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 
-#include "common/error.h"
 #include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
 #include "dataset/import/node_matrix_file.h"
@@ -32,7 +31,7 @@ uint32_t count_sparse_features(const NodeTable& table, ImportContext& context) {
       },
       [&](uint32_t count) { feature_count = std::max(feature_count, count); });
   if (feature_count == 0) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has no data rows", table.table.get_path().native());
+    table.table.refuse_table(" has no data rows");
   }
   return std::max(feature_count, context.min_sparse_feature_count);
 }

@@ -1,7 +1,7 @@
 // The fields of one line of a delimited text file, and their values.
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,6 +35,11 @@ class FieldSplitter {
   std::vector<std::string_view> fields_;
   std::string unquoted_text_;
 };
+
+// The field count without trailing empty fields.
+size_t count_used_fields(const auto& fields) {
+  return fields.rend() - std::find_if_not(fields.rbegin(), fields.rend(), std::ranges::empty);
+}
 
 std::string_view trim_spaces(std::string_view text);
 

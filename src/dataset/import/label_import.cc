@@ -4,9 +4,9 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <ranges>
 #include <set>
 
-#include "common/error.h"
 #include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
 #include "dataset/import/node_matrix_file.h"
@@ -52,10 +52,9 @@ LabelSummary summarize_labels(const Table& table, size_t column, const TableOpti
     total.name_lines.merge(summary.name_lines);
     total.has_numbers |= summary.has_numbers;
     if (total.name_lines.size() > kMaxClassCount) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{}: column {} has more than {} distinct text labels, such as {}; check --label-columns",
-                  table.get_path().native(), table.describe_column(column), kMaxClassCount,
-                  quote_text(total.name_lines.begin()->first));
+      table.refuse_table(
+          ": column {} has more than {} distinct text labels, such as {}; check --label-columns",
+          table.describe_column(column), kMaxClassCount, quote_text(total.name_lines.begin()->first));
     }
   });
   return total;
@@ -91,27 +90,20 @@ std::vector<std::string> find_class_names(const Table& table, size_t column, con
                                           ImportContext& context) {
   const LabelSummary summary = summarize_labels(table, column, options, context);
   if (!summary.has_numbers && summary.name_lines.empty()) {
-    throw_error(ErrorCode::kInvalidArgument, "{}: the label column {} has no values",
-                table.get_path().native(), table.describe_column(column));
+    table.refuse_table(": the label column {} has no values", table.describe_column(column));
   }
   if (!options.has_text_labels) {
     check_label_names(table, summary);
   }
-  std::vector<std::string> names;
-  if (!summary.has_numbers) {
-    for (const auto& [name, line_number] : summary.name_lines) {
-      names.push_back(name);
-    }
-  }
-  return names;
+  const auto names = std::views::keys(summary.name_lines);
+  return {summary.has_numbers ? names.end() : names.begin(), names.end()};
 }
 
 void write_label_names(const Table& table, std::span<const std::string> names, const ImportContext& context) {
   std::string text;
   for (const std::string& name : names) {
     if (!is_utf8_line(name)) {
-      throw_error(ErrorCode::kInvalidArgument, "{}: the label {} has a line break or is not valid UTF-8",
-                  table.get_path().native(), quote_text(name));
+      table.refuse_table(": the label {} has a line break or is not valid UTF-8", quote_text(name));
     }
     text.append(name).push_back('\n');
   }
@@ -125,10 +117,9 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
 std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
                                 ImportContext& context) {
   const std::vector<size_t>& columns = table.label_columns;
-  std::vector<std::string> class_names;
-  if (columns.size() == 1) {
-    class_names = find_class_names(table.table, columns[0], options, context);
-  }
+  std::vector<std::string> class_names = columns.size() == 1
+                                             ? find_class_names(table.table, columns[0], options, context)
+                                             : std::vector<std::string>();
   if (!class_names.empty() &&
       std::ranges::includes(std::set(context.model_class_names.begin(), context.model_class_names.end()),
                             class_names)) {
@@ -144,10 +135,8 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
     if (is_unlabeled(row.fields[column], options)) {
       return kUnlabeled;
     }
-    if (class_names.empty()) {
-      return row.parse_optional_value(column);
-    }
-    return class_indices.at(get_label_name(row.fields[column], options));
+    return class_names.empty() ? row.parse_optional_value(column)
+                               : class_indices.at(get_label_name(row.fields[column], options));
   };
 
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());

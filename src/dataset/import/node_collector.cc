@@ -17,21 +17,20 @@ struct NewIds {
   std::vector<std::pair<std::string, uint64_t>> texts;
 };
 
-}  // namespace
-
-void NodeCollector::check_text_id(const Row& row, size_t column) const {
-  const std::string_view text = row.fields[column];
-  if (!is_utf8_line(text)) {
-    row.throw_field_error(column, "has a line break or is not valid UTF-8");
+// Why `text` is probably not a node ID, or an empty string.
+std::string_view find_id_ambiguity(std::string_view text) {
+  const std::string name = normalize_name(text.substr(0, 12));
+  if (is_missing_value(text) || text.starts_with("---") || name == "total" || name == "totals" ||
+      name == "grandtotal" || name == "sum") {
+    return "may be a missing value or a total; remove the row";
   }
-  if (!has_text_ids_ && text[0] <= '9' &&
-      text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos &&
-      text.find_first_of(" \t,;|") != std::string_view::npos) {
-    row.throw_field_error(column,
-                          "has several numbers or a thousands separator; expected one node ID (check "
-                          "--delimiter, or pass --text-ids)");
-  }
+  return text.find_first_not_of("0123456789.- \t,;|") == std::string_view::npos &&
+                 text.find_first_of(" \t,;|") != std::string_view::npos
+             ? "has several numbers or a thousands separator; check --delimiter"
+             : "";
 }
+
+}  // namespace
 
 void NodeCollector::check_memory_limit(const Table& table, uint64_t integer_count,
                                        uint64_t text_count) const {
@@ -59,7 +58,6 @@ uint64_t NodeCollector::add_ids(const Table& table, std::span<const size_t> colu
       if (key.text.empty()) {
         ids.integers.push_back(key.integer);
       } else {
-        check_text_id(row, column);
         ids.texts.emplace_back(key.text, row.line_number);
       }
     }
@@ -88,11 +86,11 @@ void NodeCollector::add_text_id(const Table& table, const std::string& text, uin
     return fmt::format("{}, line {}: the node ID {}", table.get_path().native(), line_number,
                        quote_text(text));
   };
-  const std::string name = normalize_name(text.substr(0, 12));
-  if (!has_text_ids_ && (is_missing_value(text) || text.starts_with("---") || name == "total" ||
-                         name == "totals" || name == "grandtotal" || name == "sum")) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{} may be a missing value or a total; remove the row, or pass --text-ids", describe_id());
+  if (!is_utf8_line(text)) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has a line break or is not valid UTF-8", describe_id());
+  }
+  if (const std::string_view cause = find_id_ambiguity(text); !has_text_ids_ && !cause.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} {}, or pass --text-ids", describe_id(), cause);
   }
   if (first_text_id_.empty()) {
     first_text_id_ = describe_id();

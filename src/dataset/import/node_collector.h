@@ -27,7 +27,6 @@ class NodeCollector {
   NodeDictionary finish_dictionary(const std::string& source, bool checks_spelling) &&;
 
  private:
-  void check_text_id(const Row& row, size_t column) const;
   void add_text_id(const Table& table, const std::string& text, uint64_t line_number);
   void check_spellings(const std::string& source) const;
   // The counts are of the IDs that are about to be added.

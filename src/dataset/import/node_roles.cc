@@ -70,11 +70,10 @@ std::optional<size_t> select_id_column(const Table& table, const ColumnRole& rol
   }
   for (size_t other = *column + 1; other < table.get_column_count(); ++other) {
     if (is_rival_id_column(table, *column, other)) {
-      throw_error(
-          ErrorCode::kInvalidArgument,
-          "{}: column {} may hold the node IDs, or a row index before the IDs of column {}; select the "
+      table.refuse_table(
+          ": column {} may hold the node IDs, or a row index before the IDs of column {}; select the "
           "IDs with {}",
-          table.get_path().native(), table.describe_column(*column), table.describe_column(other), role.flag);
+          table.describe_column(*column), table.describe_column(other), role.flag);
     }
   }
   return column;
@@ -212,10 +211,10 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, const
                   [&](size_t column) { return std::ranges::count(nodes.ignored_columns, column) > 0; });
   }
   if (nodes.feature_index_column && (!nodes.id_column || nodes.feature_columns.size() > 1)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{} has {} columns; sparse features need a node ID, a feature index and optionally a value "
-                "(otherwise pass --feature-format dense)",
-                table.get_path().native(), table.get_column_count());
+    table.refuse_table(
+        " has {} columns; sparse features need a node ID, a feature index and optionally a value "
+        "(otherwise pass --feature-format dense)",
+        table.get_column_count());
   }
   if (table.get_role() == "features" && !nodes.has_features()) {
     throw_missing_column(table, "has numeric features", "--feature-columns");
@@ -227,9 +226,8 @@ void select_feature_columns(NodeTable& nodes, const TableOptions& options, const
           ? match_columns(table, list_column_names(label_table->table, label_table->label_columns))
           : std::vector<size_t>();
   if (const auto column = std::ranges::find_first_of(labels, nodes.feature_columns); column != labels.end()) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{}: column {} is a label and a feature; select the features with --feature-columns",
-                table.get_path().native(), table.describe_column(*column));
+    table.refuse_table(": column {} is a label and a feature; select the features with --feature-columns",
+                       table.describe_column(*column));
   }
 }
 

@@ -1,6 +1,5 @@
 #include "dataset/import/node_table.h"
 
-#include "common/error.h"
 #include "dataset/import/fields.h"
 
 namespace halograph {
@@ -51,11 +50,10 @@ void NodeRowResolver::accept_rows(std::span<NodeRow> rows) {
 void NodeRowResolver::check_row_count() const {
   if ((!table_.id_column || (table_.has_features() && !table_.feature_index_column)) &&
       row_count_ != nodes_.dictionary.get_node_count()) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{} has {} rows, expected one for each of the {} nodes in {}; blank lines "
-                "are not rows",
-                table_.table.get_path().native(), row_count_, nodes_.dictionary.get_node_count(),
-                nodes_.source);
+    table_.table.refuse_table(
+        " has {} rows, expected one for each of the {} nodes in {}; blank lines "
+        "are not rows",
+        row_count_, nodes_.dictionary.get_node_count(), nodes_.source);
   }
 }
 

@@ -13,13 +13,6 @@
 #include "dataset/import/text_file.h"
 
 namespace halograph {
-namespace {
-
-bool are_all_empty(std::span<const std::string_view> fields) {
-  return std::ranges::all_of(fields, &std::string_view::empty);
-}
-
-}  // namespace
 
 void Row::throw_field_error(size_t column, std::string_view cause) const {
   table.throw_line_error(line_number, fmt::format("{} in column {} {}", quote_text(fields[column]),
@@ -139,16 +132,6 @@ bool Table::is_comment(std::string_view line, uint64_t line_number) const {
   return true;
 }
 
-void Table::check_field_count(std::span<const std::string_view> fields, uint64_t line_number) const {
-  if (fields.size() < layout_.column_count || !are_all_empty(fields.subspan(layout_.column_count))) {
-    throw_line_error(
-        line_number,
-        fmt::format("the row that starts with {} is too {}: field count {}, expected {}",
-                    quote_text(fields[0]), fields.size() < layout_.column_count ? "short" : "long",
-                    fields.size(), layout_.column_count));
-  }
-}
-
 void Table::parse_block(const std::string& block, uint64_t line_offset, size_t slot,
                         const RowCallback& parse_row) const {
   FieldSplitter splitter(layout_.delimiter);
@@ -156,23 +139,27 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
   const uint64_t first_data_line = (part << kPartShift) + parts_[part].first_data_line;
   visit_records(block, [&](std::string_view line, uint64_t line_count) {
     const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
+    const bool is_preamble = line_number < first_data_line;
     // Without a header, a line such as "#tag,other" may be data even above the first row.
-    if (line_number < first_data_line && (has_header() || !is_comment(line, line_number)) &&
-        (line_count == 1 || splitter.split_line(line))) {
+    if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number)) {
       return;
     }
-    if (is_comment(line, line_number)) {
-      return;
+    if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {
+      throw_line_error(line_number, "a quoted field does not end at a delimiter; double its inner quotes");
     }
-    if (!splitter.split_line(line)) {
-      throw_line_error(line_number,
-                       "a quoted field does not end at a delimiter; double a quote inside a field");
-    }
+    const std::vector<std::string_view>& fields = splitter.get_fields();
+    const size_t used_count = count_used_fields(fields);
     // Concatenated files repeat their header.
-    if (!are_all_empty(splitter.get_fields()) && !(has_header() && line == layout_.header_line)) {
-      check_field_count(splitter.get_fields(), line_number);
-      parse_row({*this, line_number, splitter.get_fields()}, slot);
+    if (is_preamble || used_count == 0 || (has_header() && line == layout_.header_line)) {
+      return;
     }
+    if (const size_t count = layout_.column_count; fields.size() < count || used_count > count) {
+      throw_line_error(
+          line_number,
+          fmt::format("the row that starts with {} is too {}: field count {}, expected {}",
+                      quote_text(fields[0]), used_count > count ? "long" : "short", fields.size(), count));
+    }
+    parse_row({*this, line_number, fields}, slot);
   });
 }
 

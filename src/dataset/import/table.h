@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/error.h"
 #include "dataset/import/import.h"
 #include "dataset/import/table_layout.h"
 
@@ -49,6 +50,13 @@ class Table {
 
   // The column's quoted name, or its position from 1.
   std::string describe_column(size_t column) const;
+
+  // Throws kInvalidArgument with the table's path, directly followed by the formatted text.
+  template <typename... Arguments>
+  [[noreturn]] void refuse_table(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    throw Error(ErrorCode::kInvalidArgument,
+                path_.native() + fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
 
   // Throws kInvalidArgument with the file and the line, followed by `cause`.
   [[noreturn]] void throw_line_error(uint64_t line_number, std::string_view cause) const;
@@ -106,7 +114,6 @@ class Table {
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot,
                    const RowCallback& parse_row) const;
   bool is_comment(std::string_view line, uint64_t line_number) const;
-  void check_field_count(std::span<const std::string_view> fields, uint64_t line_number) const;
 
   std::filesystem::path path_;
   TableFormat format_;

@@ -101,11 +101,6 @@ char detect_delimiter(const std::filesystem::path& path, const Sample& sample, b
   return has_mixed_whitespace ? kWhitespaceDelimiter : best_delimiter;
 }
 
-// The field count without trailing empty fields.
-size_t count_used_fields(const Fields& row) {
-  return row.rend() - std::find_if_not(row.rbegin(), row.rend(), std::mem_fn(&std::string::empty));
-}
-
 // The used field count of the rows that have the most frequent field count.
 size_t count_columns(std::span<const Fields> rows) {
   std::map<size_t, std::pair<size_t, size_t>> groups;
