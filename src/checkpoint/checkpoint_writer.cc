@@ -212,7 +212,7 @@ void CheckpointWriter::release_saved_checkpoint() {
   checkpoint = std::exchange(saved_checkpoint_, nullptr);
   for (const auto& pending : checkpoint ? checkpoint->pieces : PieceList{}) {
     if (auto& encoded = pending->encoded;
-        encoded && is_cache_piece(encoded->piece) && !is_worth_releasing(encoded->payload.size())) {
+        encoded && is_cache_piece(encoded->piece) && !should_release_pages(encoded->payload.size())) {
       checkpoint->session->spare_buffer = std::move(encoded->payload);
     }
   }

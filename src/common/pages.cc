@@ -47,7 +47,7 @@ void reserve_large_bytes(Bytes& bytes, size_t capacity, ThreadPool& pool) {
 }
 
 void discard_contents(LargeVector<std::byte>& bytes) {
-  if (is_worth_releasing(bytes.size())) {
+  if (should_release_pages(bytes.size())) {
     ::madvise(bytes.data(), bytes.size(), MADV_DONTNEED);
   }
 }

@@ -28,9 +28,9 @@ void reserve_large_bytes(Bytes& bytes, size_t capacity, ThreadPool& pool);
 
 // Whether a buffer that is idle for a while should return to the system. A smaller one is kept for its next
 // use, since it adds little to the peak and its job has short steps.
-constexpr bool is_worth_releasing(size_t byte_count) { return byte_count >= size_t{64} << 20; }
+constexpr bool should_release_pages(size_t byte_count) { return byte_count >= size_t{64} << 20; }
 
-// Makes the contents of `bytes` unspecified, and returns its pages to the system if is_worth_releasing.
+// Makes the contents of `bytes` unspecified, and returns its pages to the system if should_release_pages.
 void discard_contents(LargeVector<std::byte>& bytes);
 
 // Touches no page of a block that is mapped directly.

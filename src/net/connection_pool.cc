@@ -9,33 +9,33 @@
 namespace halograph {
 namespace {
 
-constexpr ByteView kGreetingSuffix = "\xff\xff";
+constexpr ByteView kMeshHeaderSuffix = "\xff\xff";
 
-Greeting decode_greeting(ByteView message) {
-  ByteReader reader(message, "mesh greeting");
-  Greeting greeting = {std::string(reader.read_sized()), reader.read_value<Generation>(),
+MeshHeader decode_mesh_header(ByteView message) {
+  ByteReader reader(message, "mesh header");
+  MeshHeader header = {std::string(reader.read_sized()), reader.read_value<Generation>(),
                        reader.read_value<PartitionId>(), reader.read_value<PartitionId>(),
                        reader.read_value<Lane>()};
-  reader.read_bytes(kGreetingSuffix.size());
+  reader.read_bytes(kMeshHeaderSuffix.size());
   reader.expect_end();
-  if (static_cast<size_t>(greeting.lane) >= kLaneCount) {
-    throw_error(ErrorCode::kCorruption, "mesh greeting has lane={}, expected below {}",
-                static_cast<size_t>(greeting.lane), kLaneCount);
+  if (static_cast<size_t>(header.lane) >= kLaneCount) {
+    throw_error(ErrorCode::kCorruption, "mesh header has lane={}, expected below {}",
+                static_cast<size_t>(header.lane), kLaneCount);
   }
-  return greeting;
+  return header;
 }
 
 }  // namespace
 
-Bytes encode_greeting(const Greeting& greeting) {
+Bytes encode_mesh_header(const MeshHeader& header) {
   Bytes message;
   ByteWriter writer(message);
-  writer.write_sized(greeting.job_id);
-  writer.write_value(greeting.generation);
-  writer.write_value(greeting.sender);
-  writer.write_value(greeting.receiver);
-  writer.write_value(greeting.lane);
-  writer.write_bytes(kGreetingSuffix);
+  writer.write_sized(header.job_id);
+  writer.write_value(header.generation);
+  writer.write_value(header.sender);
+  writer.write_value(header.receiver);
+  writer.write_value(header.lane);
+  writer.write_bytes(kMeshHeaderSuffix);
   return message;
 }
 
@@ -46,18 +46,18 @@ class ConnectionPool::Dispatcher final : public ConnectionHandler {
     check_invariant(user_ == nullptr, "a connection pool has one user at a time");
     user_ = &user;
     user.adopt_connections(std::exchange(idle_connections_, {}));
-    for (GreetedConnection& greeted : greeted_connections_) {
-      greeted.is_accepted = user.handle_greeting(greeted.connection, greeted.greeting);
+    for (IdentifiedConnection& identified : identified_connections_) {
+      identified.is_accepted = user.handle_mesh_header(identified.connection, identified.header);
     }
   }
 
   void detach_user() {
     const std::lock_guard lock(mutex_);
     idle_connections_ = std::exchange(user_, nullptr)->release_connections();
-    // The frames that followed an accepted greeting are gone, so no later user may accept it again.
-    for (GreetedConnection& greeted : greeted_connections_) {
-      if (std::exchange(greeted.is_accepted, false)) {
-        greeted.greeting = {};
+    // The frames that followed an accepted header are gone, so no later user may accept it again.
+    for (IdentifiedConnection& identified : identified_connections_) {
+      if (std::exchange(identified.is_accepted, false)) {
+        identified.header = {};
       }
     }
   }
@@ -65,8 +65,8 @@ class ConnectionPool::Dispatcher final : public ConnectionHandler {
   void close_connections() {
     const std::lock_guard lock(mutex_);
     is_closed_ = true;
-    for (const GreetedConnection& greeted : greeted_connections_) {
-      greeted.connection->close_connection();
+    for (const IdentifiedConnection& identified : identified_connections_) {
+      identified.connection->close_connection();
     }
   }
 
@@ -75,16 +75,16 @@ class ConnectionPool::Dispatcher final : public ConnectionHandler {
     auto entry = entries_.find(connection.get());
     if (is_closed_) {
       connection->close_connection();
-    } else if (message.ends_with(kGreetingSuffix)) {
-      Greeting greeting = decode_greeting(message);
+    } else if (message.ends_with(kMeshHeaderSuffix)) {
+      MeshHeader header = decode_mesh_header(message);
       if (entry == entries_.end()) {
-        const auto position = greeted_connections_.insert(greeted_connections_.end(), {connection});
+        const auto position = identified_connections_.insert(identified_connections_.end(), {connection});
         entry = entries_.emplace(connection.get(), position).first;
       }
-      entry->second->is_accepted = user_ != nullptr && user_->handle_greeting(connection, greeting);
-      entry->second->greeting = std::move(greeting);
+      entry->second->is_accepted = user_ != nullptr && user_->handle_mesh_header(connection, header);
+      entry->second->header = std::move(header);
     } else if (entry == entries_.end()) {
-      throw_error(ErrorCode::kCorruption, "a mesh connection starts with a frame, expected a greeting");
+      throw_error(ErrorCode::kCorruption, "a mesh connection starts with a frame, expected a header");
     } else if (entry->second->is_accepted) {
       user_->handle_frame(connection, std::move(message));
     }
@@ -93,7 +93,7 @@ class ConnectionPool::Dispatcher final : public ConnectionHandler {
   void handle_close(const std::shared_ptr<Connection>& connection, CloseReason /*reason*/) override {
     const std::lock_guard lock(mutex_);
     if (const auto entry = entries_.extract(connection.get())) {
-      greeted_connections_.erase(entry.mapped());
+      identified_connections_.erase(entry.mapped());
     }
     std::erase_if(idle_connections_,
                   [&](const IdleConnection& idle) { return idle.connection == connection; });
@@ -103,9 +103,9 @@ class ConnectionPool::Dispatcher final : public ConnectionHandler {
   }
 
  private:
-  struct GreetedConnection {
+  struct IdentifiedConnection {
     std::shared_ptr<Connection> connection;
-    Greeting greeting;  // the latest one received
+    MeshHeader header;  // the latest one received
     bool is_accepted = false;
   };
 
@@ -113,8 +113,8 @@ class ConnectionPool::Dispatcher final : public ConnectionHandler {
   User* user_ = nullptr;
   bool is_closed_ = false;
   // In order of arrival, which a simulation can replay, unlike the order of addresses.
-  std::list<GreetedConnection> greeted_connections_;
-  std::unordered_map<const Connection*, std::list<GreetedConnection>::iterator> entries_;
+  std::list<IdentifiedConnection> identified_connections_;
+  std::unordered_map<const Connection*, std::list<IdentifiedConnection>::iterator> entries_;
   std::vector<IdleConnection> idle_connections_;
 };
 

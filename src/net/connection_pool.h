@@ -1,8 +1,8 @@
 // The mesh connections of a process. They outlive each mesh, so a recovery or a move repeats no handshake.
 //
-// A connection carries the frames of one generation after another. In each direction a greeting says whose
-// frames follow, and an end sends frames only after it has received the matching greeting. So the pool holds
-// back no frame: it remembers a greeting that came early, and drops frames that follow a refused one.
+// A connection carries the frames of one generation after another. In each direction a header says whose
+// frames follow, and an end sends frames only after it has received the matching header. So the pool holds
+// back no frame: it remembers a header that came early, and drops frames that follow a refused one.
 #pragma once
 
 #include <memory>
@@ -14,7 +14,7 @@
 
 namespace halograph {
 
-struct Greeting {
+struct MeshHeader {
   std::string job_id;
   Generation generation = 0;
   PartitionId sender = 0;
@@ -23,7 +23,7 @@ struct Greeting {
 };
 
 // The result ends with two bytes of 0xff, and no other message of a mesh connection may.
-Bytes encode_greeting(const Greeting& greeting);
+Bytes encode_mesh_header(const MeshHeader& header);
 
 struct IdleConnection {
   std::shared_ptr<Connection> connection;
@@ -42,13 +42,15 @@ class ConnectionPool {
 
     // The first call, with what the previous user released and is still open.
     virtual void adopt_connections(std::vector<IdleConnection> connections) = 0;
-    // Returns whether to receive the frames that follow `greeting`.
-    virtual bool handle_greeting(const std::shared_ptr<Connection>& connection, const Greeting& greeting) = 0;
+    // Returns whether to receive the frames that follow `header`.
+    virtual bool handle_mesh_header(const std::shared_ptr<Connection>& connection,
+                                    const MeshHeader& header) = 0;
     // An exception closes the connection.
     virtual void handle_frame(const std::shared_ptr<Connection>& connection, Bytes frame) = 0;
     // `connection` may be unknown to the user.
     virtual void handle_close(const std::shared_ptr<Connection>& connection) = 0;
-    // The last call. The user closes the connections that it has greeted and does not return.
+    // The last call. The user closes the connections on which it has sent a header and that it does not
+    // return.
     virtual std::vector<IdleConnection> release_connections() = 0;
   };
 

@@ -39,7 +39,7 @@ struct Trailer {
   uint8_t tag;
 };
 static_assert(offsetof(Trailer, kind) + 2 == sizeof(Trailer),
-              "the kind, which is never 0xff, tells a frame from a greeting (see encode_greeting)");
+              "the kind, which is never 0xff, tells a frame from a header (see encode_mesh_header)");
 
 void append_chunk(Bytes& message, Bytes chunk) {
   if (message.empty()) {
@@ -124,7 +124,7 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
   return delivery;
 }
 
-void PeerLink::add_greeted_connection(std::shared_ptr<Connection> connection, Instant now) {
+void PeerLink::add_unanswered_connection(std::shared_ptr<Connection> connection, Instant now) {
   add_connection(std::move(connection));
   next_connect_time_ = now + kConnectInterval;
 }

@@ -32,9 +32,9 @@ class PeerLink {
   // Processes one frame from `connection`. Throws kCorruption.
   Delivery receive_frame(const std::shared_ptr<Connection>& connection, Bytes frame, Instant now);
 
-  // Registers a connection on which this end has sent its greeting, and the peer's is still to come.
-  void add_greeted_connection(std::shared_ptr<Connection> connection, Instant now);
-  // Makes a connection on which both ends have sent their greetings the current one.
+  // Registers a connection on which this end has sent its header, and the peer's is still to come.
+  void add_unanswered_connection(std::shared_ptr<Connection> connection, Instant now);
+  // Makes a connection on which both ends have sent their headers the current one.
   void add_answered_connection(const std::shared_ptr<Connection>& connection, Instant now);
   void remove_connection(const std::shared_ptr<Connection>& connection, Instant now);
   // Closes every connection but the current one, which it returns. It closes that too, and returns null, if

@@ -101,29 +101,29 @@ class LinkTable final : public ConnectionPool::User {
           std::ranges::find(membership_.addresses, idle.address) - membership_.addresses.begin();
       if (is_peer(peer)) {
         const LinkId id(peer, idle.lane);
-        send_greeting(id, *idle.connection);
-        get_link(id, now).stream.add_greeted_connection(std::move(idle.connection), now);
+        send_mesh_header(id, *idle.connection);
+        get_link(id, now).stream.add_unanswered_connection(std::move(idle.connection), now);
       } else {
         idle.connection->close_connection();
       }
     }
   }
 
-  // Refusing the greetings of other jobs and generations fences their senders.
-  bool handle_greeting(const std::shared_ptr<Connection>& connection, const Greeting& greeting) override {
-    if (greeting.job_id != membership_.job_id || greeting.generation != membership_.generation ||
-        greeting.receiver != membership_.partition) {
+  // Refusing the headers of other jobs and generations fences their senders.
+  bool handle_mesh_header(const std::shared_ptr<Connection>& connection, const MeshHeader& header) override {
+    if (header.job_id != membership_.job_id || header.generation != membership_.generation ||
+        header.receiver != membership_.partition) {
       return false;
     }
     const std::lock_guard lock(mutex_);
-    const LinkId id(greeting.sender, greeting.lane);
+    const LinkId id(header.sender, header.lane);
     const auto entry = connection_links_.find(connection.get());
-    if (!is_peer(greeting.sender) || (entry != connection_links_.end() && entry->second != id)) {
+    if (!is_peer(header.sender) || (entry != connection_links_.end() && entry->second != id)) {
       connection->close_connection();
       return false;
     }
     if (entry == connection_links_.end()) {
-      send_greeting(id, *connection);
+      send_mesh_header(id, *connection);
     }
     const Instant now = runtime_.get_time();
     get_link(id, now).stream.add_answered_connection(connection, now);
@@ -251,8 +251,8 @@ class LinkTable final : public ConnectionPool::User {
     return entry->second;
   }
 
-  void send_greeting(LinkId id, Connection& connection) {
-    connection.send_message(encode_greeting(
+  void send_mesh_header(LinkId id, Connection& connection) {
+    connection.send_message(encode_mesh_header(
         {membership_.job_id, membership_.generation, membership_.partition, id.first, id.second}));
     connection_links_[&connection] = id;
   }
@@ -260,8 +260,8 @@ class LinkTable final : public ConnectionPool::User {
   void connect_if_due(LinkId id, Link& link, Instant now) {
     if (link.stream.get_connect_time() <= now) {
       std::shared_ptr<Connection> connection = pool_.open_connection(membership_.addresses[id.first]);
-      send_greeting(id, *connection);
-      link.stream.add_greeted_connection(std::move(connection), now);
+      send_mesh_header(id, *connection);
+      link.stream.add_unanswered_connection(std::move(connection), now);
     }
   }
 

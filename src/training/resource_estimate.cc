@@ -198,7 +198,7 @@ double get_relative_step_time(const JobConfig& config) {
 
 // What remains allocated of `byte_count` while the buffer is idle.
 double get_retained_bytes(double byte_count) {
-  return is_worth_releasing(static_cast<size_t>(byte_count)) ? 0 : byte_count;
+  return should_release_pages(static_cast<size_t>(byte_count)) ? 0 : byte_count;
 }
 
 // An evaluation's references, caches and frames, beyond those of training.

@@ -235,7 +235,7 @@ TEST_F(PeerLinkTest, OnlyAnAwaitedLinkRepeatsAPendingConnectionAttempt) {
   EXPECT_EQ(link.get_connect_time(), kNoDeadline);
   link.send_message(0, "rows", kStart);
   EXPECT_EQ(link.get_connect_time(), kStart);
-  link.add_greeted_connection(connections_[0], kStart);
+  link.add_unanswered_connection(connections_[0], kStart);
   EXPECT_EQ(link.get_connect_time(), kNoDeadline);
   link.set_awaited(true, kStart);
   EXPECT_EQ(link.get_connect_time(), kStart + 1s);

@@ -58,7 +58,7 @@ void set_machine_draining(ClusterState& state, const std::string& machine, bool 
 }
 
 // Why `job` still needs the draining `machine`, or empty.
-std::string find_job_drain_obstacle(const ClusterState& state, const Job& job, const std::string& machine) {
+std::string describe_job_dependency(const ClusterState& state, const Job& job, const std::string& machine) {
   const auto is_on_machine = [&](const std::string& name) {
     const Worker* worker = find_worker(state, name);
     return worker != nullptr && worker->info.machine() == machine;
@@ -79,10 +79,10 @@ std::string find_job_drain_obstacle(const ClusterState& state, const Job& job, c
              : "";
 }
 
-std::string find_drain_obstacle(const ClusterState& state, const std::string& machine) {
+std::string describe_drain_dependency(const ClusterState& state, const std::string& machine) {
   for (const auto& [job_id, job] : state.jobs) {
-    if (const std::string obstacle = find_job_drain_obstacle(state, job, machine); !obstacle.empty()) {
-      return fmt::format("job {} {}", job_id, obstacle);
+    if (const std::string dependency = describe_job_dependency(state, job, machine); !dependency.empty()) {
+      return fmt::format("job {} {}", job_id, dependency);
     }
   }
   return "";
@@ -143,10 +143,11 @@ ApiResponse handle_list_workers(ApiCall& call) {
 
 ApiResponse handle_drain_machine(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
-  std::string obstacle;
+  std::string dependency;
   call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, true); });
-  call.access_state([&](ClusterState& state) { obstacle = find_drain_obstacle(state, machine); });
-  return make_json_response({{"machine", machine}, {"is_drained", obstacle.empty()}, {"reason", obstacle}});
+  call.access_state([&](ClusterState& state) { dependency = describe_drain_dependency(state, machine); });
+  return make_json_response(
+      {{"machine", machine}, {"is_drained", dependency.empty()}, {"reason", dependency}});
 }
 
 ApiResponse handle_undrain_machine(ApiCall& call) {

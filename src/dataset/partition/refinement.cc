@@ -11,7 +11,7 @@ namespace {
 constexpr int kMaxBalancingRoundCount = 8;
 constexpr int kMaxSearchRoundCount = 8;
 // A search ends this many moves after its best state.
-constexpr size_t kMaxFruitlessMoveCount = 16;
+constexpr size_t kMaxMovesWithoutGain = 16;
 // A search leaves out the nodes whose move would lose more than this share of their edge weight.
 constexpr double kMaxLossShare = 0.3;
 // It also leaves out hubs, which are costly to evaluate and adjacent to most searches.
@@ -102,7 +102,7 @@ PartitionRefiner::Move PartitionRefiner::apply_move(const Move& move) {
   return {move.node, previous_part, -move.gain};
 }
 
-bool PartitionRefiner::is_worth_searching(uint32_t node) const {
+bool PartitionRefiner::is_search_candidate(uint32_t node) const {
   return gain_bounds_[node] > -kMaxLossShare * edge_weight_sums_[node] && is_locked_[node] == 0;
 }
 
@@ -112,11 +112,11 @@ int64_t PartitionRefiner::search_around(uint32_t seed_node, double max_fill) {
   std::vector<Move> undo_moves;  // since the best state
   int64_t best_gain = 0;
   int64_t gain = 0;
-  while (!queue.empty() && undo_moves.size() < kMaxFruitlessMoveCount) {
+  while (!queue.empty() && undo_moves.size() < kMaxMovesWithoutGain) {
     const auto [queued_gain, node] = queue.top();
     queue.pop();
     const std::optional<Move> move =
-        is_worth_searching(node) ? find_best_move(node, max_fill, parts_[node]) : std::nullopt;
+        is_search_candidate(node) ? find_best_move(node, max_fill, parts_[node]) : std::nullopt;
     if (move && move->gain < queued_gain) {
       queue.emplace(move->gain, node);
     } else if (move) {
@@ -128,7 +128,8 @@ int64_t PartitionRefiner::search_around(uint32_t seed_node, double max_fill) {
         undo_moves.clear();
       }
       for (const WeightedEdge edge : graph_.get_edges(node)) {
-        if (is_worth_searching(edge.neighbor) && graph_.get_edges(edge.neighbor).size() <= kMaxSearchDegree) {
+        if (is_search_candidate(edge.neighbor) &&
+            graph_.get_edges(edge.neighbor).size() <= kMaxSearchDegree) {
           queue.emplace(gain_bounds_[edge.neighbor], edge.neighbor);
         }
       }
@@ -149,7 +150,7 @@ void PartitionRefiner::reduce_cut(double max_fill, uint64_t max_edge_visit_count
     has_gained = false;
     std::ranges::fill(is_locked_, 0);
     for (uint32_t node = 0; node < parts_.size(); ++node) {
-      if (round == 0 || is_worth_searching(node)) {
+      if (round == 0 || is_search_candidate(node)) {
         if (const std::optional<Move> move = find_best_move(node, max_fill, parts_[node]);
             move && move->gain > 0) {
           apply_move(*move);
@@ -160,7 +161,7 @@ void PartitionRefiner::reduce_cut(double max_fill, uint64_t max_edge_visit_count
     const uint64_t search_end = edge_visit_count_ + max_edge_visit_count / kMaxSearchRoundCount * 2;
     for (uint32_t index = 0; index < parts_.size() && edge_visit_count_ < search_end; ++index) {
       const uint32_t node = (index + round * parts_.size() / kMaxSearchRoundCount) % parts_.size();
-      has_gained |= is_worth_searching(node) && search_around(node, max_fill) > 0;
+      has_gained |= is_search_candidate(node) && search_around(node, max_fill) > 0;
     }
   }
 }

@@ -49,7 +49,7 @@ class PartitionRefiner {
 
   // Moves nodes around `seed_node`, even at a loss, and keeps the best prefix. Returns the gain.
   int64_t search_around(uint32_t seed_node, double max_fill);
-  bool is_worth_searching(uint32_t node) const;
+  bool is_search_candidate(uint32_t node) const;
 
   std::optional<Move> find_balancing_move(uint32_t node, double max_fill, uint32_t emptiest_part);
   uint32_t find_emptiest_part() const;
