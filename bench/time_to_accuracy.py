@@ -27,7 +27,7 @@ WHITENED = "--optimizer whitened"
 HALOGRAPH_VARIANTS = {
     "whitened": WHITENED,
     "whitened-synchronous": f"{WHITENED} {SYNCHRONOUS}",
-    "tuned-adam": "--learning-rate 0.04 --beta2 0.95 --warmup-steps 10 --evaluation-interval 10",
+    "tuned-adam": "--learning-rate 0.12 --beta2 0.95 --warmup-steps 10 --evaluation-interval 10",
     "adam": "--learning-rate 0.01 --steps 1000",
 }
 SAMPLING_FLAGS = "--batch-size 128 --learning-rate 0.02"

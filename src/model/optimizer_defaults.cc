@@ -24,10 +24,11 @@ JobConfig get_optimizer_defaults(const ModelSpec& spec) {
     defaults.steps = 200;
     defaults.learning_rate = 0.2;
     defaults.weight_decay = std::min(0.25, divide_by_train_count(4000, spec));
-    defaults.evaluation_interval = 4;
+    // Many labels delay overfitting, and across machines an evaluation costs several steps.
+    defaults.evaluation_interval = spec.train_count < 100'000 ? 4 : 12;
     // A job whose steps the user gave runs all of them.
     defaults.early_stopping_evaluations =
-        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 16 : 0;
+        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 64 / defaults.evaluation_interval : 0;
   }
   return defaults;
 }
