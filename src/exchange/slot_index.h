@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "kernels/prefetch.h"
 
 namespace halograph {
 
@@ -30,6 +31,13 @@ class SlotIndex {
   // Ordered by row, then by slot.
   std::span<const SlotEntry> find_entries(RowRange rows) const {
     return {find_first_entry(rows.begin), find_first_entry(rows.end)};
+  }
+
+  // Prefetches what find_entries reads for the tile that starts at `row`.
+  void prefetch_entries(LocalRowId row) const {
+    const size_t block = row / kBlockRows;
+    const size_t end = block_offsets_[std::min(block + 1, block_offsets_.size() - 1)];
+    prefetch_values(std::span(entries_), block_offsets_[block], end + 1 - block_offsets_[block]);
   }
 
  private:

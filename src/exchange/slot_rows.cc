@@ -45,12 +45,10 @@ MatrixView SlotRows::view_sample(const SlotSample& sample) const {
 
 void SlotRows::prefetch_next_tile(const SlotIndex& index, RowRange tile_rows) const {
   const LocalRowId end_row = std::min(tile_rows.end + tile_rows.get_row_count(), index.get_row_count());
-  for (const SlotEntry entry : index.find_entries({tile_rows.end, end_row})) {
-    for (size_t offset = 0; offset < row_bytes_; offset += kCacheLineBytes) {
-      __builtin_prefetch(get_row(entry.slot) + offset, 0, kLevel2Locality);
-      // GCC deletes a loop whose only effect is a prefetch.
-      asm volatile("");
-    }
+  const std::span<const SlotEntry> entries = index.find_entries({tile_rows.end, end_row});
+  index.prefetch_entries(end_row);
+  for (const SlotEntry entry : entries) {
+    prefetch_values(get_bytes(), entry.slot * row_bytes_, row_bytes_);
   }
 }
 

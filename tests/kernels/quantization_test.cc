@@ -4,8 +4,9 @@
 
 #include <cmath>
 #include <limits>
+#include <numeric>
 
-#include "kernels/gemm.h"
+#include "kernels/quantized_product.h"
 #include "tests/kernels/test_matrices.h"
 #include "tests/support/instruction_sets.h"
 
@@ -125,6 +126,91 @@ TEST(QuantizationTest, ErrorsOfComplementaryWeightRoundingsCancel) {
       expect_cancelling_roundings(type, 32, 32);
       expect_cancelling_roundings(type, 3, 47);
       expect_cancelling_roundings(type, 100, 9);
+    }
+  });
+}
+
+// Two terms with equal scales, and their product as separate terms.
+struct TwoTerms {
+  static constexpr uint32_t kRowCount = 21;
+  static constexpr Dropout kDropout = {.key = 4, .probability = 0.5F};
+
+  explicit TwoTerms(uint32_t width)
+      : rows{make_code_matrix(ElementType::kUint8, kRowCount, width, 0, 255),
+             make_code_matrix(ElementType::kInt8, kRowCount, width, 30, 200)},
+        weights{PackedWeights(ElementType::kInt8, width, width),
+                PackedWeights(ElementType::kInt8, width, width)},
+        values(ElementType::kFloat32, kRowCount, width) {
+    std::vector<WeightCopies> copies;
+    for (size_t index = 0; index < 2; ++index) {
+      copies.push_back({PackedWeights(ElementType::kFloat32, width, width), {&weights[index], 1}});
+      const Matrix source = make_integer_matrix(ElementType::kFloat32, width, width, index);
+      copies.back().source.assign_values(source.get_view().get_row(0), 1, width);
+      terms[index] = {rows[index].get_view(), &weights[index]};
+    }
+    PackedWeights::quantize_weights(copies, {});
+    multiply_rows(terms[0].rows, weights[0], values.get_view());
+    multiply_rows(terms[1].rows, weights[1], values.get_view(), {.accumulate = true});
+  }
+
+  std::array<Matrix, 2> rows;
+  std::array<PackedWeights, 2> weights;
+  std::array<ProductTerm, 2> terms;
+  Matrix values;
+};
+
+void expect_near_elements(const MatrixView& actual, const MatrixView& expected, double tolerance) {
+  for (uint32_t row = 0; row < actual.row_count; ++row) {
+    for (uint32_t column = 0; column < actual.column_count; ++column) {
+      ASSERT_NEAR(get_element(actual, row, column), get_element(expected, row, column), tolerance);
+    }
+  }
+}
+
+TEST(QuantizationTest, FusedActivationMatchesSeparateKernelsAndReportsSaturation) {
+  run_on_each_instruction_set([] {
+    for (const uint32_t width : {32, 80}) {
+      const TwoTerms product(width);
+      const MatrixView expected = product.values.get_view();
+      std::vector<InputNodeId> nodes(TwoTerms::kRowCount);
+      std::iota(nodes.begin(), nodes.end(), 70);
+      Matrix codes(ElementType::kUint8, TwoTerms::kRowCount, width);
+      codes.set_scale(find_value_range(expected).max_value / 100);
+      const Matrix values(ElementType::kFloat32, TwoTerms::kRowCount, width);
+      ActivationOutput output{TwoTerms::kDropout, nodes.data(), codes.get_view(), nullptr,
+                              values.get_view().get_row(0)};
+
+      EXPECT_EQ(multiply_and_activate(product.terms, nullptr, output), 200);
+
+      expect_near_elements(values.get_view(), expected, 0.01);
+      apply_relu_and_dropout(expected, TwoTerms::kDropout, nodes.data(), expected);
+      expect_near_elements(output.rows, expected, output.rows.scale);
+      output.rows.scale = compute_scale(0, UINT8_MAX);
+      EXPECT_GT(multiply_and_activate(product.terms, nullptr, output), UINT8_MAX);
+    }
+  });
+}
+
+TEST(QuantizationTest, FusedGradientMatchesSeparateKernelsAndRefusesUnequalScales) {
+  run_on_each_instruction_set([] {
+    for (const uint32_t width : {32, 80}) {
+      TwoTerms product(width);
+      const MatrixView expected = product.values.get_view();
+      apply_activation_derivative(TwoTerms::kDropout, product.terms[0].rows, expected);
+      Matrix codes(ElementType::kInt8, TwoTerms::kRowCount, width);
+      codes.set_scale(find_value_range(expected).max_magnitude / 50.5F);
+      std::vector<float> sums(width, 7);
+      const GradientOutput output{TwoTerms::kDropout, product.terms[0].rows, hash_keys(2), codes.get_view(),
+                                  sums.data()};
+
+      EXPECT_NEAR(multiply_and_quantize_gradient(product.terms, output), 50.5, 0.5);
+
+      expect_near_elements(output.rows, expected, output.rows.scale);
+      for (uint32_t column = 0; column < width; ++column) {
+        EXPECT_NEAR(sums[column] / TwoTerms::kRowCount, compute_column_mean(expected, column), 0.01);
+      }
+      product.terms[1].rows.scale *= 2;
+      EXPECT_TRUE(std::isinf(multiply_and_quantize_gradient(product.terms, output)));
     }
   });
 }
