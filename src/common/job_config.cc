@@ -12,6 +12,7 @@ using Config = JobConfig;
 
 constexpr double kMaxSteps = 1e6;
 
+// Only for a setting that every stored job has; otherwise such a job would read it as kAutomatic.
 JobConfigField make_automatic(JobConfigField field) {
   field.is_automatic_by_default = true;
   return field;
@@ -135,8 +136,8 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        0,
        {"constant", "cosine"}},
-      make_automatic({"warmup_steps", &Config::warmup_steps,
-                      "Steps over which the learning rate rises linearly; auto is 0 for adam", 0, kMaxSteps}),
+      {"warmup_steps", &Config::warmup_steps, "Steps over which the learning rate rises linearly", 0,
+       kMaxSteps},
       {"beta2", &Config::beta2, "Decay of the average of squared gradients in adam and adamw", 0, 0.999999},
       make_automatic({"weight_decay", &Config::weight_decay,
                       "L2 penalty of adam, or decoupled decay of the other optimizers; auto is 0 for adam", 0,
