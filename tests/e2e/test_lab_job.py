@@ -8,8 +8,8 @@ from e2e_support import BINARY, run_halograph, train_graph
 
 from bench.lab_job.check_predictions import RemoteDataset, check_predictions
 
-NODE_COUNT = 64 * 300
-GRAPH_FLAGS = ["--nodes", str(NODE_COUNT), "--features", "20", "--seed", "3"]
+GRAPH_NODES = 64 * 300
+GRAPH_FLAGS = ["--nodes", str(GRAPH_NODES), "--features", "20", "--seed", "3"]
 
 
 @pytest.fixture(scope="module")
@@ -24,7 +24,7 @@ def dataset_url(tmp_path_factory):
 
 def test_served_graph_equals_the_generated_one(dataset_url, tmp_path):
     run_halograph("generate", "road-sensor", *GRAPH_FLAGS, "--output", tmp_path)
-    dataset, nodes = RemoteDataset(dataset_url), np.arange(NODE_COUNT)
+    dataset, nodes = RemoteDataset(dataset_url), np.arange(GRAPH_NODES)
     input_rows, splits, labels = dataset.read_records(nodes)[:, :3].T
     edges = [
         (source, destination)
