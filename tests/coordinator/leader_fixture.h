@@ -168,7 +168,7 @@ class LeaderTest : public testing::Test {
   }
 
   // Sends the receipt of `name`, which stores its pieces. Returns the cache piece, which has no replica yet.
-  proto::Piece take_checkpoint(const std::string& name, Step step) {
+  proto::Piece take_checkpoint(const std::string& name, Step step, uint64_t added_cache_bytes = 0) {
     proto::RunReport& run = edit_run(name);
     run.set_step(step);
     run.clear_receipt();
@@ -177,6 +177,7 @@ class LeaderTest : public testing::Test {
     for (const std::string& piece_name :
          {std::string(kModelPieceName), get_cache_piece_name(run.partition())}) {
       piece = encode_piece(piece_name, step, run.generation(), "payload").piece;
+      piece.set_byte_count(piece.byte_count() + (is_cache_piece(piece) ? added_cache_bytes : 0));
       *run.mutable_receipt()->add_pieces() = piece;
       *edit_stored_job(name).add_pieces() = piece;
     }

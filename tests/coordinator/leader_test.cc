@@ -62,6 +62,27 @@ TEST_F(RunningJobTest, ReplicaThatIsLostBeforeTheCommitIsCopiedAgain) {
   EXPECT_TRUE(get_job().manifest);
 }
 
+TEST_F(RunningJobTest, CopyOfALargePieceKeepsItsTargetForSeveralFailureTimeouts) {
+  start_workers({"c", "d", "e", "f"});
+  store_piece("c", take_checkpoint("a", 10, /*added_cache_bytes=*/uint64_t{2} << 30));
+  lose_worker("c");
+  store_piece("a", take_checkpoint("b", 10));
+  std::set<std::string> targets;
+  const auto count_targets_after = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      advance_seconds(1);
+      for (const char* name : {"b", "d", "e", "f"}) {
+        if (!get_directive(name).copy_orders().empty()) {
+          targets.insert(name);
+        }
+      }
+    }
+    return targets.size();
+  };
+  EXPECT_EQ(count_targets_after(100), 1);
+  EXPECT_GT(count_targets_after(200), 1);
+}
+
 TEST_F(RunningJobTest, LateReceiptOfAnEarlierGenerationIsRefused) {
   start_workers({"c"});
   save_checkpoint(10);

@@ -51,9 +51,12 @@ Holders list_current_manifest_holders(const ClusterState& state, const proto::Ma
 }
 
 // Rises at doubling intervals, so that a target that cannot store is replaced and a long copy still ends.
-uint64_t compute_copy_attempt(const ClusterState& state, const Job& job) {
-  return std::bit_width(
-      static_cast<uint64_t>((state.now - job.repair.start_time) / get_failure_timeout(state)));
+// A replaced target finishes its copy, so the first interval leaves time for `byte_count`.
+uint64_t compute_copy_attempt(const ClusterState& state, const Job& job, uint64_t byte_count = 0) {
+  constexpr double kMinBytesPerSecond = 16 << 20;
+  const Duration interval = std::max<Duration>(
+      get_failure_timeout(state), convert_to_duration(static_cast<double>(byte_count) / kMinBytesPerSecond));
+  return std::bit_width(static_cast<uint64_t>((state.now - job.repair.start_time) / interval));
 }
 
 // A new leader does not know what a worker holds before its first heartbeat.
@@ -115,8 +118,9 @@ bool plan_piece_copies(const ClusterState& state, const Job& job,
     if (holders.empty() || has_unconfirmed_replica(state, piece)) {
       continue;
     }
-    for (const std::string& target : select_copy_targets(
-             job.record.job_id() + piece.name(), compute_copy_attempt(state, job), staying, 2, *candidates)) {
+    for (const std::string& target :
+         select_copy_targets(job.record.job_id() + piece.name(),
+                             compute_copy_attempt(state, job, piece.byte_count()), staying, 2, *candidates)) {
       if (!holders.contains(target)) {
         copies[target].emplace_back(piece).clear_replicas();
       }
