@@ -5,11 +5,11 @@ import re
 
 from promise_checker.report import Promise
 
-FALSIFICATIONS = []
+FALSIFICATIONS = {"small": [], "quorum": []}
 
 
-def expect_violation(promise):
-    return lambda function: FALSIFICATIONS.append((promise, function))
+def expect_violation(promise, workload="small"):
+    return lambda function: FALSIFICATIONS[workload].append((promise, function))
 
 
 def append_progress(job, **fields):
@@ -241,3 +241,76 @@ def leak_descriptors(evidence, job):
         {"time": index, "step": index, "nodes": {"worker-0": {"descriptor_count": index}}}
         for index in range(99)
     ]
+
+
+@expect_violation(Promise.QUORUM_RULES)
+def record_participation_in_lockstep(evidence, job):
+    job.result["history"][10]["participation"] = [{"partition": 0, "passes": [{"version": 10, "phases": []}]}]
+
+
+def find_settlement(job):
+    """Returns a history entry that settles a late pass, and the list of passes that starts with it."""
+    return next(
+        (entry, item["passes"])
+        for entry in job.result["history"]
+        for item in entry.get("participation", [])
+        if item["passes"] and item["passes"][0]["version"] < entry["step"] - 1
+    )
+
+
+@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
+def lose_settlement(evidence, job):
+    _, passes = find_settlement(job)
+    del passes[0]
+
+
+@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
+def double_settlement(evidence, job):
+    _, passes = find_settlement(job)
+    passes.insert(0, passes[0])
+
+
+@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
+def settle_pass_that_was_not_computed(evidence, job):
+    version = find_settlement(job)[1][0]["version"]
+    edit_trace_events(job, "use", lambda event: event["step"] == version and event.update(event="none"))
+
+
+@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
+def use_rows_before_their_pass_joins(evidence, job):
+    def use_previous_version(event):
+        event["versions"] = {peer: [max(event["step"] - 1, 0)] for peer in event["versions"]}
+
+    edit_trace_events(job, "use", use_previous_version)
+
+
+@expect_violation(Promise.QUORUM_RULES, "quorum")
+def settle_pass_too_late(evidence, job):
+    entry, passes = find_settlement(job)
+    passes[0]["version"] = entry["step"] - 5
+
+
+@expect_violation(Promise.QUORUM_RULES, "quorum")
+def save_step_with_pass_in_flight(evidence, job):
+    append_progress(job, saved_step=find_settlement(job)[0]["step"] - 1)
+
+
+@expect_violation(Promise.QUORUM_RULES, "quorum")
+def hide_late_passes_in_summary(evidence, job):
+    job.result["summary"]["late_pass_share"] /= 2
+
+
+@expect_violation(Promise.SAME_REPLAY, "quorum")
+def change_one_replayed_digest(evidence, job):
+    job.replay["history"][-2]["weights_digest"] = "0"
+
+
+@expect_violation(Promise.SAME_REPLAY, "quorum")
+def drop_replay(evidence, job):
+    job.replay = None
+
+
+@expect_violation(Promise.JUSTIFIED_DIVERGENCE, "quorum")
+def rebuild_caches_after_late_pass(evidence, job):
+    job.result["history"][-1]["partition_map"] = job.result["history"][0]["partition_map"]
+    job.result["summary"]["cache_rebuild_count"] = 1

@@ -37,8 +37,16 @@ def test_promises_hold_under_network_cuts_and_full_disks(tmp_path):
     run_checker(tmp_path / "run", "--seed", 3, "--faults", *NAMESPACE_FAULTS)
 
 
-def test_checker_reports_each_falsified_record(tmp_path):
-    run_checker(tmp_path / "run", "--no-namespaces", "--faults", "pause_worker_briefly")
+def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_path):
+    flags = ["--workload", "quorum", "--config", json.dumps({"precision": "int8", "optimizer": "whitened"})]
+    faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
+    run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+
+
+@pytest.mark.parametrize("workload", FALSIFICATIONS)
+def test_checker_reports_each_falsified_record(tmp_path, workload):
+    flags = ["--no-namespaces", "--workload", workload, "--faults", "pause_worker_briefly"]
+    run_checker(tmp_path / "run", *flags)
     records = list(read_records(tmp_path / "run/records"))
     # One disturbed job and its references are enough, and keep each check short.
     jobs = [record for record in records if record["type"] == "job" and record["label"] == "fixed"]
@@ -48,7 +56,7 @@ def test_checker_reports_each_falsified_record(tmp_path):
     records = [record for record in records if record.get("job_id", job_ids[0]) in job_ids]
     assert not check_evidence(Evidence(records, 0.001)).violations
 
-    for promise, falsify_evidence in FALSIFICATIONS:
+    for promise, falsify_evidence in FALSIFICATIONS[workload]:
         evidence = Evidence(copy.deepcopy(records), 0.001)
         falsify_evidence(evidence, evidence.jobs[job_ids[-1]])
         assert promise in check_evidence(evidence).violations, falsify_evidence.__name__

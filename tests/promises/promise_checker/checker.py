@@ -7,6 +7,7 @@ from .checks.archives import check_archives
 from .checks.checkpoints import check_checkpoints
 from .checks.damping import check_damping, count_damped_recoveries
 from .checks.holdings import Holdings
+from .checks.participation import check_participation
 from .checks.replies import check_replies
 from .checks.resources import check_resources
 from .checks.results import check_results
@@ -23,6 +24,7 @@ def describe_features(jobs: list[JobEvidence]) -> str:
     entries = [entry for history in histories for entry in history]
     decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
+        "updates without some partition": sum("is_loss_estimated" in entry for entry in entries),
         "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
         "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
         "damped steps": sum("learning_rate_factor" in entry for entry in entries),
@@ -50,6 +52,9 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
         if report.confirmed_counts[promise] <= report.undecided_counts[promise]:
             report.check_promise(promise, False, "too few records: at most half of the cases are confirmed")
     summaries = [job.result["summary"] for job in jobs if job.result]
+    if any(job.quorum_share < 1 for job in jobs):
+        has_late_pass = any(summary["late_pass_share"] for summary in summaries)
+        report.check_promise(Promise.EACH_PASS_ONCE, has_late_pass, "too few records: no pass was late")
     keys = ("steps", "recovery_count", "rebalance_count", "cache_rebuild_count", "digest_comparable")
     totals = ", ".join(f"{key} {sum(summary[key] for summary in summaries)}" for key in keys)
     faults = Counter(fault["kind"] for fault in evidence.records["fault"])
@@ -69,6 +74,7 @@ def check_evidence(evidence: Evidence) -> Report:
     check_archives(evidence, report)
     check_traces(evidence, report)
     check_results(evidence, holdings, report)
+    check_participation(evidence, report)
     check_damping(evidence, report)
     check_resources(evidence, report)
     check_coverage(evidence, report)

@@ -25,10 +25,10 @@ def record_jobs(arguments: argparse.Namespace) -> int:
     options = RecorderOptions(arguments.binary, arguments.poll_interval, arguments.progress_timeout)
     recorder = JobRecorder(ClusterAccess(arguments.cluster), arguments.output, workload, options)
     deadline = time.monotonic() + arguments.duration
-    while recorder.record_job(arguments.role):
-        if time.monotonic() >= deadline:
-            return 0
-    return 1
+    while (has_result := recorder.record_job(arguments.role)) and time.monotonic() < deadline:
+        pass
+    recorder.wait_for_replays()
+    return 0 if has_result else 1
 
 
 def audit_worker(arguments: argparse.Namespace) -> int:
@@ -73,7 +73,7 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     if arguments.command == "soak":
         scenarios.run_soak(*settings)
     else:
-        scenarios.run_faults(*settings, arguments.workload)
+        scenarios.run_faults(*settings, arguments.workload, arguments.config)
     exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE, {})
     if exit_status == 0:
         for disks_directory in output_directory.glob("*/disks"):
@@ -144,8 +144,9 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--faults", nargs="+", default=[], help="names of faults; by default, all")
         command.add_argument("--no-namespaces", action="store_true", help="no network cuts or full disks")
         if name == "run":
-            workloads = ("small", "long", "heavy", "damped", "unstable", "wide")
+            workloads = ("small", "quorum", "long", "heavy", "damped", "unstable", "wide")
             command.add_argument("--workload", choices=workloads, default="small")
+            command.add_argument("--config", type=json.loads, default={}, help="JSON: overrides job settings")
     return parser
 
 

@@ -16,6 +16,7 @@ class JobEvidence:
     job_id: str
     submission: Record
     result: Record | None = None
+    replay: Record | None = None
     requests: list[Record] = field(default_factory=list)
     archive_listings: list[Record] = field(default_factory=list)
     traces: dict[tuple[str, str], list[str]] = field(default_factory=lambda: defaultdict(list))
@@ -23,6 +24,14 @@ class JobEvidence:
     @property
     def staleness_bound(self) -> int:
         return int(self.submission["config"].get("staleness", 8))
+
+    @property
+    def quorum_share(self) -> float:
+        config = self.submission["config"]
+        if config.get("quorum", "auto") != "auto":
+            return float(config["quorum"])
+        has_quorum = config.get("rebalance", True) and self.staleness_bound >= 4
+        return 0.7 if has_quorum and self.submission["workers"] >= 16 else 1
 
     @cached_property
     def deletion_time(self) -> float:
@@ -52,6 +61,8 @@ class Evidence:
         }
         for record in self.records["result"]:
             self.jobs[record["job_id"]].result = record
+        for record in self.records["replay"]:
+            self.jobs[record["job_id"]].replay = record
         for record in self.records["archive"]:
             self.jobs[record["job_id"]].archive_listings.append(record)
         for record in self.records["request"]:

@@ -10,6 +10,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -17,11 +18,11 @@ from typing import Any
 from .api_client import ApiClient, ClusterAccess
 from .records import RecordWriter
 
-REFERENCE_SETTINGS = {"rebalance": False, "trace_rows": False, "archive_directory": ""}
+REFERENCE_SETTINGS = {"rebalance": False, "quorum": "1", "trace_rows": False, "archive_directory": ""}
 ROLE_SETTINGS: dict[str, dict[str, Any]] = {
     "disturbed": {},
     "undisturbed": REFERENCE_SETTINGS,
-    "synchronous": REFERENCE_SETTINGS | {"staleness": 0, "wire_bits": 32},
+    "synchronous": REFERENCE_SETTINGS | {"staleness": 0, "wire_bits": 32, "precision": "fp32"},
 }
 TERMINAL_STATES = ("succeeded", "failed", "cancelled")
 CLIENTS_PER_COORDINATOR = 2
@@ -93,6 +94,7 @@ class JobRecorder:
         self._saved_step = -1
         self._save_time = 0.0
         self._archive_directory: Path | None = None
+        self._replay_executor = ThreadPoolExecutor(1)
         # How often a higher saved step was seen, over all jobs.
         self.save_count = 0
         self.latest_progress: dict[str, Any] = {}
@@ -102,6 +104,9 @@ class JobRecorder:
     def repeat_job(self, stop_request: threading.Event) -> None:
         while not stop_request.is_set() and self.record_job("disturbed"):
             pass
+
+    def wait_for_replays(self) -> None:
+        self._replay_executor.shutdown()
 
     def record_job(self, role: str) -> bool:
         """Runs a job to its end, exports it and deletes it. Returns whether it has a result."""
@@ -222,20 +227,39 @@ class JobRecorder:
         client.close_connections()
 
     def _export_job(self, job_id: str) -> bool:
-        with tempfile.TemporaryDirectory() as temporary_directory:
-            run_directory = Path(temporary_directory) / "run"
-            export = self._run_export(job_id, run_directory)
-            if export.returncode != 0:
-                message = f"the export of {job_id} exited with {export.returncode}: {export.stderr}"
-                self._writer.write_record("incident", message=message)
-                return False
-            lines = (run_directory / "history.jsonl").read_text().splitlines()
-            self._writer.write_record(
-                "result",
-                job_id=job_id,
-                summary=json.loads((run_directory / "summary.json").read_text()),
-                history=list(map(json.loads, lines)),
-                predictions_digest=compute_file_digest(run_directory / "predictions.npy"),
-                model_digest=compute_weights_digest(run_directory / "model.safetensors"),
+        with contextlib.ExitStack() as stack:
+            run_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()), "run")
+            summary = self._record_run(
+                "result", job_id, self._run_export(job_id, run_directory), run_directory
             )
-            return True
+            if summary and summary["is_finished"] and not summary["digest_comparable"]:
+                self._replay_executor.submit(self._replay_job, job_id, run_directory, stack.pop_all())
+            return summary is not None
+
+    def _replay_job(self, job_id: str, run_directory: Path, cleanup: contextlib.ExitStack) -> None:
+        """The replay has a temporary cluster on this host, which no fault reaches."""
+        with cleanup:
+            replay_directory = run_directory.with_name("replay")
+            command = [str(self._options.binary), "train", self._workload.dataset]
+            command += ["--replay", str(run_directory), "--output", str(replay_directory)]
+            process = subprocess.run(command, capture_output=True, text=True)
+            self._record_run("replay", job_id, process, replay_directory)
+
+    def _record_run(
+        self, record_type: str, job_id: str, process: subprocess.CompletedProcess[str], run_directory: Path
+    ) -> dict[str, Any] | None:
+        """Returns the summary that `process` wrote, or None if it failed."""
+        if process.returncode != 0:
+            message = f"{job_id}: {process.args} exited with {process.returncode}: {process.stderr}"
+            self._writer.write_record("incident", message=message)
+            return None
+        summary: dict[str, Any] = json.loads((run_directory / "summary.json").read_text())
+        self._writer.write_record(
+            record_type,
+            job_id=job_id,
+            summary=summary,
+            history=list(map(json.loads, (run_directory / "history.jsonl").read_text().splitlines())),
+            predictions_digest=compute_file_digest(run_directory / "predictions.npy"),
+            model_digest=compute_weights_digest(run_directory / "model.safetensors"),
+        )
+        return summary

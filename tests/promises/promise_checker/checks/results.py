@@ -86,6 +86,19 @@ def check_digests(
     report.confirmed_counts[Promise.SAME_DIGEST] += first["step"] - 1 if first else len(history)
     if first is None:
         return
+    is_after_late_pass = any("participation" in entry for entry in history[: first["step"]])
+    if job.quorum_share < 1 and is_after_late_pass and not summary["digest_comparable"]:
+        # A late pass justifies no cache rebuild.
+        first = next((entry for entry in history[1:] if "partition_map" in entry), None)
+    if first:
+        check_divergence(evidence, holdings, job, result, first, report)
+
+
+def check_divergence(
+    evidence: Evidence, holdings: Holdings, job: JobEvidence, result: Record, first: Record, report: Report
+) -> None:
+    history, summary = result["history"], result["summary"]
+    first = {key: value for key, value in first.items() if key != "partition_map"}
     counts = {key: summary[key] for key in ("digest_comparable", "rebalance_count", "cache_rebuild_count")}
     message = f"{job.job_id} first differs from the undisturbed run at {first}, with {counts}"
     restored_step = sum(entry["generation"] < first["generation"] for entry in history)

@@ -1,12 +1,14 @@
 """Five machines' processes, deployed as docs/operations.md describes, each worker with an auditor."""
 
 import contextlib
+import glob
 import os
 import random
 import signal
 import subprocess
 import sys
-from dataclasses import dataclass
+import threading
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from e2e_support import BINARY, run_halograph
@@ -33,15 +35,18 @@ class Node:
     command: list[str]
     process: subprocess.Popen[bytes] | None = None
     is_freezable: bool = False
+    # Keeps the SIGCONT of a slowdown from ending a pause.
+    pause_lock: threading.RLock = field(default_factory=threading.RLock)
 
     def get_pids(self) -> list[int]:
         """The node's own, then that of a coordinator's etcd member. Empty while the node is stopped."""
-        if self.process is None or self.process.poll() is not None:
+        process = self.process
+        if process is None or process.poll() is not None:
             return []
-        pids = [self.process.pid]
-        for path in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+        pids = [process.pid]
+        for path in glob.glob(f"/proc/{process.pid}/task/*/children"):
             with contextlib.suppress(OSError):
-                pids += map(int, path.read_text().split())
+                pids += map(int, Path(path).read_text().split())
         return pids
 
 

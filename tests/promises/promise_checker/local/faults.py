@@ -72,11 +72,14 @@ def stop_nodes(targets: Targets, nodes: list[Node], signal_number: int = signal.
 
 
 def pause_nodes(nodes: list[Node], includes_etcd: bool = True) -> Injection:
-    pids = [pid for node in nodes for pid in node.get_pids()[: None if includes_etcd else 1]]
-    send_signal(pids, signal.SIGSTOP)
-    yield nodes
-    for node in nodes:
-        send_signal(node.get_pids(), signal.SIGCONT)
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(node.pause_lock)
+        pids = [pid for node in nodes for pid in node.get_pids()[: None if includes_etcd else 1]]
+        send_signal(pids, signal.SIGSTOP)
+        yield nodes
+        for node in nodes:
+            send_signal(node.get_pids(), signal.SIGCONT)
 
 
 def slow_worker(node: Node) -> Injection:

@@ -3,14 +3,16 @@
 import contextlib
 import random
 import threading
+from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from e2e_support import BINARY, make_community_graph, prepare_graph, wait_until
 
 from ..recorder import JobRecorder, RecorderOptions, Workload, start_thread
 from .cluster import MACHINES, WORKER_MACHINES, Cluster
 from .driver import FaultDriver
-from .faults import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS, Targets
+from .faults import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS, Targets, slow_worker
 from .resource_sampler import record_resources
 from .workloads import SHAPES, make_workloads
 
@@ -28,9 +30,15 @@ def start_cluster(
 
 
 def run_faults(
-    directory: Path, seed: int, duration: float, names: list[str], has_namespaces: bool, shape_name: str
+    directory: Path,
+    seed: int,
+    duration: float,
+    names: list[str],
+    has_namespaces: bool,
+    shape_name: str,
+    config: dict[str, Any],
 ) -> None:
-    shape = SHAPES[shape_name]
+    shape = replace(SHAPES[shape_name], config=SHAPES[shape_name].config | config)
     dataset = prepare_graph(shape.make_graph(seed), directory)
     with contextlib.ExitStack() as stack:
         cluster = start_cluster(directory / "cluster", sum(shape.worker_counts) + 1, has_namespaces, stack)
@@ -42,6 +50,8 @@ def run_faults(
         for role in ("undisturbed", "synchronous"):
             for thread in [start_thread(recorder.record_job, role) for recorder in recorders]:
                 thread.join()
+        for index in shape.slow_worker_indexes:
+            stack.enter_context(contextlib.contextmanager(slow_worker)(cluster.workers[index]))
         stop_request = threading.Event()
         threads = [start_thread(recorder.repeat_job, stop_request) for recorder in recorders]
         targets = Targets(cluster, dataset, random.Random(seed), protected_machines=[])
@@ -51,6 +61,8 @@ def run_faults(
         stop_request.set()
         for thread in threads:
             thread.join()
+    for recorder in recorders:
+        recorder.wait_for_replays()
 
 
 def run_soak(directory: Path, seed: int, duration: float, names: list[str], has_namespaces: bool) -> None:

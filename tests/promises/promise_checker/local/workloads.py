@@ -27,10 +27,20 @@ class Shape:
     # Of the job with a fixed partition map, and of the one with rebalancing.
     worker_counts: tuple[int, int] = (3, 3)
     config: dict[str, Any] = field(default_factory=dict)
+    # These workers run a quarter of the time during all faults.
+    slow_worker_indexes: tuple[int, ...] = ()
 
 
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
+    # Late and skipped passes, also around recoveries and moves.
+    "quorum": Shape(
+        make_low_cut_graph,
+        (400, 1000),
+        worker_counts=(4, 3),
+        config={"quorum": "0.6"},
+        slow_worker_indexes=(0, 3),
+    ),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
     # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
