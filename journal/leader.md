@@ -105,6 +105,9 @@ had heard workers before, and then won the next election itself, since it campai
 | Resign if no worker is heard and a follower hears one | Built first. The worker on the leader's own machine passes the firewall, so the usual deployment stayed down |
 | **Resign if a follower hears more workers** | Workers contact followers only while they have no leader, so the count is zero in normal operation. Each change raises the number of workers that reach the leader |
 
+A simulation seed later had two workers on the leader's machine and two elsewhere, and the tie stalled its job for good. So a leader
+that only one machine reaches also resigns if another machine reaches a follower.
+
 The leader then skips elections for three timeouts. It resigns after three quarters of a timeout, before it would evict
 the workers.
 

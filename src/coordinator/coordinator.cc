@@ -39,7 +39,7 @@ class ControlHandler : public ConnectionHandler {
       return;
     }
     validate_worker_info(heartbeat.worker());
-    contacts_.record_heartbeat(heartbeat.worker().name());
+    contacts_.record_heartbeat(heartbeat.worker());
     if (const std::shared_ptr<Leader> leader = get_leader()) {
       leader->post_heartbeat(connection, std::move(heartbeat));
     }

@@ -2,14 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <set>
+
 #include "control.pb.h"
 #include "net/address.h"
 
 namespace halograph {
+namespace {
 
-void ContactRecord::record_heartbeat(const std::string& worker) {
+// A leader that only one machine's workers reach can save nothing, however many they are.
+bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader) {
+  const auto is_other_machine = [&](const std::string& machine) { return machine != leader.machines(0); };
+  return follower.worker_count() > leader.worker_count() ||
+         (leader.machines_size() == 1 && std::ranges::any_of(follower.machines(), is_other_machine));
+}
+
+}  // namespace
+
+void ContactRecord::record_heartbeat(const proto::WorkerInfo& worker) {
   const std::lock_guard lock(mutex_);
-  heartbeat_times_[worker] = runtime_.get_time();
+  heartbeat_times_[{worker.machine(), worker.name()}] = runtime_.get_time();
 }
 
 proto::FollowerStatus ContactRecord::get_status() {
@@ -18,6 +31,10 @@ proto::FollowerStatus ContactRecord::get_status() {
   std::erase_if(heartbeat_times_, [&](const auto& entry) { return entry.second < start_time; });
   proto::FollowerStatus status;
   status.set_worker_count(heartbeat_times_.size());
+  if (!heartbeat_times_.empty()) {
+    const std::set machines = {heartbeat_times_.begin()->first.first, heartbeat_times_.rbegin()->first.first};
+    status.mutable_machines()->Assign(machines.begin(), machines.end());
+  }
   status.set_unreachable_api_term(unreachable_api_term_);
   return status;
 }
@@ -54,7 +71,8 @@ Instant ReachabilityMonitor::check_reachability() {
     return next_check_time;
   }
   query_followers(leadership->leader_name);
-  // At first the followers also count workers that they heard before this term, and that may have died since.
+  // At first the followers also count workers that reached them before this term, and that may have died
+  // since.
   std::string fault = now - follower_time_ >= failure_timeout_ / 2 ? diagnose_control_port() : "";
   if (fault.empty()) {
     fault = diagnose_http_port(leadership->term);
@@ -78,11 +96,11 @@ void ReachabilityMonitor::probe_leader(const Leadership& leadership) {
 }
 
 std::string ReachabilityMonitor::diagnose_control_port() {
-  const uint32_t own_count = contacts_.get_status().worker_count();
+  const proto::FollowerStatus own_status = contacts_.get_status();
   for (const auto& [name, follower] : followers_) {
-    if (follower.status && follower.status->worker_count() > own_count) {
+    if (follower.status && is_more_reachable(*follower.status, own_status)) {
       return fmt::format("{} workers reach {}, but only {} this coordinator; check its control port",
-                         follower.status->worker_count(), name, own_count);
+                         follower.status->worker_count(), name, own_status.worker_count());
     }
   }
   return "";

@@ -24,18 +24,18 @@ class ContactRecord {
   ContactRecord(Runtime& runtime, Duration failure_timeout)
       : runtime_(runtime), window_(failure_timeout / 2) {}
 
-  void record_heartbeat(const std::string& worker);
+  void record_heartbeat(const proto::WorkerInfo& worker);
 
   void set_unreachable_api_term(uint64_t term) { unreachable_api_term_ = term; }
 
-  // Counts the workers heard in the last half of a failure timeout.
+  // Counts the workers with a heartbeat in the last half of a failure timeout.
   proto::FollowerStatus get_status();
 
  private:
   Runtime& runtime_;
   const Duration window_;
   std::mutex mutex_;
-  std::map<std::string, Instant> heartbeat_times_;
+  std::map<std::pair<std::string, std::string>, Instant> heartbeat_times_;  // by machine and worker
   std::atomic<uint64_t> unreachable_api_term_ = 0;
 };
 
