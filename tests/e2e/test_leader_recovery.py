@@ -222,3 +222,39 @@ def test_sigterm_to_every_process_saves_a_checkpoint(start_cluster, small_datase
         cluster.restart_process(name)
     assert cluster.get_progress(job.job_id)["saved_step"] >= step
     job.assert_matches_undisturbed_run(tmp_path)
+
+
+def test_many_finished_jobs_survive_a_lost_store_and_a_lost_disk(start_cluster, small_dataset):
+    """There are more than the leader restores, or repairs, in one batch."""
+    cluster = start_cluster(*FAILURE_TIMEOUT, machines=2)
+    flags = ("--steps", 1, "--hidden", 4, "--threads", 1)
+    job_ids = [cluster.submit_job(small_dataset, 1, *flags) for _ in range(40)]
+    wait_until(lambda: not cluster.get_json("/v1/jobs?state=unfinished")["jobs"], "all jobs to finish")
+
+    def list_results():
+        return sorted(get_directory(cluster, "worker-1").glob("jobs/*/results-*.piece"))
+
+    expected_results = list_results()
+    assert len(expected_results) == len(job_ids)
+    kill_coordinator(cluster, "coordinator-0")
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+    cluster.restart_process("coordinator-0")
+    jobs = wait_until(lambda: cluster.get_json("/v1/jobs")["jobs"], "the jobs to return")
+    assert [job["job_id"] for job in jobs] == job_ids
+
+    cluster.kill_process("worker-1")
+    shutil.rmtree(get_directory(cluster, "worker-1"))
+    cluster.restart_process("worker-1")
+    wait_until(lambda: list_results() == expected_results, "all results to be copied")
+
+
+def test_damaged_dataset_fails_the_job_and_excludes_no_worker(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=4)
+    dataset = shutil.copytree(small_dataset, tmp_path / "dataset")
+    with (dataset / "nodes.bin").open("r+b") as file:
+        file.write(b"\xff" * 8)
+    job_id = cluster.submit_job(dataset, 4, "--rebalance", "off", "--threads", 1)
+    progress = cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "failed")
+    assert "nodes.bin fails its checksum" in progress["reason"]
+    assert progress["generation"] == 3
+    assert {worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]} == {"idle"}

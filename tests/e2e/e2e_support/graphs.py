@@ -59,7 +59,7 @@ def make_high_cut_graph() -> Graph:
     graph = make_community_graph(node_count=10_000, degree=12)
     random = np.random.default_rng(1)
     is_rewired = random.random(graph.edge_index.shape[1]) < 0.4
-    graph.edge_index[0, is_rewired] = random.integers(len(graph.labels), size=is_rewired.sum())
+    graph.edge_index[0, is_rewired] = random.integers(len(graph.labels), size=np.count_nonzero(is_rewired))
     return graph
 
 
