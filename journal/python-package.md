@@ -61,3 +61,22 @@ a process five times a second only to watch a job is wasteful, so GET requests, 
 Ctrl-C directly, while a notebook's interrupt or an exception from a callback must be forwarded. The child therefore has
 its own session and gets exactly one SIGTERM: from the package or, through `PR_SET_PDEATHSIG`, from the kernel. Its
 standard error is a temporary file, which needs no reader thread and cannot block it during a slow callback.
+
+## Parquet features as an array
+
+CSV took 11 bytes per feature value, or 845 GB for the lab's graph, and the importer then wrote 4 more. Python now writes
+`features.npy`, which `prepare` reads in place if the integer IDs are sorted or the IDs are text. IDs, labels, splits and edges
+still pass through CSV: mapping them in Python would be a second copy of the importer's rules, and a pair of int64 IDs is
+hardly shorter than its text.
+
+400,000 nodes with 256 features and 8 million edges, three alternated runs on a busy machine. The converted files exclude the
+sort buffers of `prepare`.
+
+| | Seconds | CPU seconds | Converted files | Interpreter's peak |
+|---|---|---|---|---|
+| 0.1.0 | 27.4, 30.7, 27.1 | 69 to 76 | 1,703 MB | 338 to 380 MiB |
+| Array, sorted IDs | 12.7, 14.5, 16.4 | 23 to 26 | 586 MB | 254 MiB |
+| Array, shuffled IDs | 17.0, 17.7, 18.7 | 28 to 29 | 996 MB | 253 MiB |
+
+To give columns the roles that they have in a text table, Python writes 256 rows as CSV and asks `halograph columns`. Keyword
+options are checked against the command's `--help`, which replaces two typed dictionaries that every new flag had to edit.

@@ -91,12 +91,7 @@ void validate_combination(const JobConfig& config) {
 
 std::span<const JobConfigField> get_job_config_fields() {
   static const std::vector<JobConfigField> fields = {
-      {"model",
-       &Config::model,
-       "Layer type; gine uses edge features",
-       0,
-       0,
-       {"sage", "gcn", "gat", "gin", "gine"}},
+      {"model", &Config::model, "Layer type", 0, 0, {"sage", "gcn", "gat", "gin", "gine"}},
       {"layers", &Config::layers, "Number of graph layers", 1, 32},
       {"hidden", &Config::hidden, "Width of the hidden layers", 1, 4096},
       {"heads", &Config::heads, "Attention heads of gat; must divide hidden", 1, 64},
@@ -116,6 +111,8 @@ std::span<const JobConfigField> get_job_config_fields() {
        0,
        {"auto", "on", "off"}},
       {"edge_weights", &Config::edge_weights, "Use the dataset's edge weights, if it has any"},
+      {"edge_features", &Config::edge_features,
+       "Use the dataset's edge features, if it has any, in gat or gine"},
       {"standardize", &Config::standardize,
        "Standardize badly scaled features and targets: on, off, or the JSON of a model's standardization; "
        "auto is on, or that of --initial-weights"},

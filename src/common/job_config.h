@@ -26,6 +26,7 @@ struct JobConfig {
   bool input_projection = false;
   std::string linear_head = "auto";
   bool edge_weights = true;
+  bool edge_features = true;
   std::string standardize = "auto";
   std::string model_outputs;
 

@@ -63,6 +63,7 @@ class HeadGroup {
         neighbors_(operands.edges.columns.data()),
         neighbors_end_(neighbors_ + operands.edges.columns.size()),
         values_(operands.values),
+        edge_terms_(operands.edge_terms),
         own_terms_(kIsGradient ? operands.source_terms : operands.destination_terms, first_head),
         neighbor_terms_(kIsGradient ? operands.destination_terms : operands.source_terms, first_head),
         threshold_(get_attention_threshold(operands.dropout_probability)),
@@ -89,6 +90,9 @@ class HeadGroup {
         add_columns<true>(neighbors_ + entry, edge_count, sums, sloped_sums);
       } else {
         add_columns<false>(neighbors_ + entry, edge_count, sums, sloped_sums);
+      }
+      if (kIsGradient && edge_terms_.weights.row_count > 0) {
+        add_edge_gradients(entry, edge_count, edge_terms_.messages.get_row(output_row));
       }
     }
     state.total = reduce_edges</*kIsMaximum=*/false>(state.total);
@@ -213,9 +217,53 @@ class HeadGroup {
                    edge_hashes_ + edge * kSlotCount);
       }
     }
+    const size_t feature_count = edge_terms_.weights.row_count;
+    for (size_t feature = 0; feature < feature_count; ++feature) {
+      constexpr hn::CappedTag<float, kSlotCount> kSlots;
+      const auto weights = hn::LoadU(kSlots, edge_terms_.weights.get_row(feature) + first_head_);
+      const float* values = edge_terms_.features + first_entry * feature_count + feature;
+      for (size_t edge = 0; edge < edge_count; ++edge) {
+        float* scores = scores_ + edge * kSlotCount;
+        hn::StoreU(
+            hn::MulAdd(hn::Set(kSlots, values[edge * feature_count]), weights, hn::LoadU(kSlots, scores)),
+            kSlots, scores);
+      }
+    }
   }
 
-  // In the forward passes the coefficients still lack the softmax's denominator.
+  // Follows compute_coefficients. `message` is the source's z.
+  HWY_INLINE void add_edge_gradients(EdgeIndex first_entry, size_t edge_count, const float* message) const {
+    const size_t feature_count = edge_terms_.weights.row_count;
+    const float* features = edge_terms_.features + first_entry * feature_count;
+    FloatVector terms[kBlockEdgeCount];
+    const auto add_terms = [&](FloatVector factor, const MatrixView& sums, size_t column) HALOGRAPH_INLINE {
+      for (size_t feature = 0; feature < feature_count; ++feature) {
+        FloatVector sum = hn::Zero(kFloats);
+        for (size_t edge = 0; edge < edge_count; ++edge) {
+          sum = hn::MulAdd(hn::Set(kFloats, features[edge * feature_count + feature]), terms[edge], sum);
+        }
+        float* total = sums.get_row(feature) + column;
+        hn::StoreU(hn::MulAdd(factor, sum, hn::LoadU(kFloats, total)), kFloats, total);
+      }
+    };
+    for (size_t column = first_column_; column < end_column_; column += kLaneCount) {
+      for (size_t edge = 0; edge < edge_count; ++edge) {
+        const FloatVector coefficients = hn::LoadU(kFloats, sloped_coefficients_ + edge * slot_count_);
+        terms[edge] =
+            hn::Mul(hn::TableLookupLanes(coefficients, load_lane_heads(column)),
+                    Format::load_values(values_.get_row<Element>(neighbors_[first_entry + edge]) + column));
+      }
+      add_terms(hn::LoadU(kFloats, message + column), edge_terms_.column_sums, column);
+    }
+    for (size_t edge = 0; edge < edge_count; ++edge) {
+      terms[edge] = hn::IfThenElseZero(hn::FirstN(kFloats, head_count_),
+                                       hn::LoadU(kFloats, alignments_ + edge * slot_count_));
+    }
+    add_terms(hn::Set(kFloats, -1), edge_terms_.head_sums, first_head_);
+  }
+
+  // In the forward passes the coefficients still lack the softmax's denominator. The gradient pass replaces
+  // each alignment c with k a c.
   HWY_INLINE void compute_coefficients(size_t edge_count, RowState& state) {
     const WordVector multipliers =
         get_bits(repeat_heads(get_floats(load_words(&kHeadMultipliers[first_head_]))));
@@ -234,6 +282,9 @@ class HeadGroup {
         const FloatVector factor =
             kIsGradient ? hn::Mul(slope, hn::MaskedLoad(is_used, kFloats, alignments_ + index)) : slope;
         state.sloped_total = hn::MulAdd(attention, factor, state.sloped_total);
+        if constexpr (kIsGradient) {
+          hn::StoreU(hn::Mul(attention, factor), kFloats, alignments_ + index);
+        }
         const WordVector bits = hn::Mul(load_words(edge_hashes_ + index), multipliers);
         attention = hn::IfThenZeroElse(hn::RebindMask(kFloats, hn::Lt(bits, hn::Set(kWords, threshold_))),
                                        hn::Mul(attention, hn::Set(kFloats, mask_scale_)));
@@ -323,6 +374,7 @@ class HeadGroup {
   const uint32_t* neighbors_;
   const uint32_t* neighbors_end_;
   MatrixView values_;
+  AttentionEdgeTerms edge_terms_;
   Terms own_terms_;
   Terms neighbor_terms_;
   uint32_t threshold_;

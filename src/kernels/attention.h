@@ -12,6 +12,8 @@
 //   gradient of s_j   z_j . (sum_i k a m g_i) - sum_i k a c_i
 //
 // Both directions are therefore weighted sums of rows, and dot products are needed per node, not per edge.
+//
+// Edge features e add v . e to u. The gradient of v is the sum over the edges of  k a (m g_i . z_j - c_i) e.
 #pragma once
 
 #include <cstdint>
@@ -72,6 +74,17 @@ struct AttentionEndpoint {
 bool is_attention_dropped(float probability, AttentionEndpoint source, AttentionEndpoint destination,
                           uint32_t head);
 
+// The matrices are fp32, with one row per edge feature, except `messages`.
+struct AttentionEdgeTerms {
+  const float* features = nullptr;  // weights.row_count values for each entry of the edges
+  MatrixView weights;               // v, with one column per head
+  // Only for aggregate_attention_gradient. It reads z of its rows, and adds to both sums. The gradient of a
+  // head's v is its column of head_sums plus its columns of column_sums.
+  MatrixView messages;
+  MatrixView column_sums;
+  MatrixView head_sums;
+};
+
 struct AttentionOperands {
   const AttentionHeads& heads;
   const CsrMatrix& edges;  // Its columns are rows of `values`.
@@ -79,6 +92,7 @@ struct AttentionOperands {
   AttentionTerms& source_terms;
   AttentionTerms& destination_terms;
   float dropout_probability = 0;
+  AttentionEdgeTerms edge_terms;
 };
 
 // `rows` are destinations with at least one edge each, and `values` is z. Writes y, q unless it is absent,

@@ -68,12 +68,11 @@ void validate_architecture(const ModelSpec& spec) {
                 "the dataset has edge weights, which model {} would ignore; pass --edge-weights off",
                 config.model);
   }
-  if (architecture.uses_edge_features && spec.edge_feature_count == 0) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "model {} needs edge features, but the dataset has none; prepare it with edge_features.npy or "
-        "--edge-feature-columns",
-        config.model);
+  if (architecture.edge_features == EdgeFeatureUse::kMessages && !uses_edge_features(spec)) {
+    throw_error(ErrorCode::kInvalidArgument, "model {} needs edge features, but {}", config.model,
+                config.edge_features
+                    ? "the dataset has none; prepare it with edge_features.npy or --edge-feature-columns"
+                    : "edge_features is off");
   }
   if (config.layer_norm && config.hidden == 1) {
     throw_error(ErrorCode::kInvalidArgument,
@@ -103,9 +102,9 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
         "--residual has no effect, because no layer has a hidden input and a hidden output; "
         "--linear-residual applies to every layer.");
   }
-  if (spec.edge_feature_count > 0 && !architecture.uses_edge_features) {
-    notes.push_back(
-        fmt::format("Model {} ignores the dataset's edge features; --model gine uses them.", config.model));
+  if (spec.edge_feature_count > 0 && config.edge_features && !uses_edge_features(spec)) {
+    notes.push_back(fmt::format(
+        "Model {} ignores the dataset's edge features; --model gat and gine use them.", config.model));
   }
   return notes;
 }
@@ -143,7 +142,8 @@ std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index)
     append_dense_layer(kInputProjectionName, AffineInput::kFeatures);
   }
   // A sum of edge messages is not linear in the rows, so the layer stores it.
-  maps.push_back({architecture.uses_edge_features ? AffineInput::kDenseInput : AffineInput::kAggregate,
+  maps.push_back({architecture.edge_features == EdgeFeatureUse::kMessages ? AffineInput::kDenseInput
+                                                                          : AffineInput::kAggregate,
                   {format_layer_key(layer_index, keys.neighbor_weight)},
                   format_layer_key(layer_index, keys.bias)});
   if (!keys.self_weight.empty()) {
@@ -168,6 +168,11 @@ std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, Cs
       add_model_options);
   return context.spec.config.input_projection ? add_input_projection(context, std::move(factory))
                                               : std::move(factory);
+}
+
+bool uses_edge_features(const ModelSpec& spec) {
+  return spec.edge_feature_count > 0 && spec.config.edge_features &&
+         get_architecture(spec).edge_features != EdgeFeatureUse::kNone;
 }
 
 bool uses_edge_weights(const ModelSpec& spec) {

@@ -31,6 +31,12 @@ enum class EdgeWeightSupport : uint8_t {
   kExtended,  // Only the subclass in halograph.torch_models does.
 };
 
+enum class EdgeFeatureUse : uint8_t {
+  kNone,
+  kAttention,  // They are optional, and change the coefficients of a sum of rows.
+  kMessages,   // They are required, and PyTorch Geometric has a layer but no model class.
+};
+
 struct Architecture {
   std::string_view name;        // the value of JobConfig::model
   std::string_view class_name;  // in torch_geometric.nn.models, or after "Extended" in halograph.torch_models
@@ -43,8 +49,7 @@ struct Architecture {
   ConvolutionKeys keys;
   std::string_view dense_name = {};
   EdgeWeightSupport edge_weights = EdgeWeightSupport::kExtended;
-  // Whether the layers need ModelContext::edge_features.
-  bool uses_edge_features = false;
+  EdgeFeatureUse edge_features = EdgeFeatureUse::kNone;
   // Whether PyTorch Geometric's layer has a linear residual connection, which JobConfig::residual selects
   // too.
   bool has_own_residual = false;
@@ -100,6 +105,7 @@ std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, Cs
                                                  StaticExchange& exchange);
 
 bool uses_edge_weights(const ModelSpec& spec);
+bool uses_edge_features(const ModelSpec& spec);
 
 // Whether the owners of a hub's in-neighbors send partial means instead of rows.
 bool can_split_hubs(const JobConfig& config);

@@ -1,57 +1,20 @@
 #include "model/edge_convolution.h"
 
-#include <algorithm>
-#include <bit>
-
-#include "common/error.h"
 #include "kernels/edge_messages.h"
 #include "kernels/rows.h"
 #include "model/architecture.h"
 #include "model/destinations.h"
+#include "model/edge_features.h"
 
 namespace halograph {
 namespace {
 
 constexpr ElementType kFloat32 = ElementType::kFloat32;
 
-// Some edges in another order, with their features in that order, so that a pass reads them sequentially.
-struct EdgeCopy {
-  CsrMatrix edges;
-  LargeVector<float> features;
-};
-
-// Stores each entry's index in the bits of its weight, which select_rows and transpose_matrix carry along.
-void number_entries(CsrMatrix& edges) {
-  if (edges.columns.size() > UINT32_MAX) {
-    throw_error(ErrorCode::kResourceExhausted,
-                "a partition has {} edges, expected at most {} with edge features; use more workers",
-                edges.columns.size(), UINT32_MAX);
-  }
-  edges.weights.resize(edges.columns.size());
-  for (uint32_t entry = 0; entry < edges.weights.size(); ++entry) {
-    edges.weights[entry] = std::bit_cast<float>(entry);
-  }
-}
-
-// The weights of `edges` come from number_entries.
-EdgeCopy gather_features(const ModelContext& context, CsrMatrix edges) {
-  const size_t width = context.spec.edge_feature_count;
-  LargeVector<float> features(edges.columns.size() * width);
-  context.scheduler.run_tiles({0, edges.get_row_count()}, [&](const Tile& tile) {
-    const RowRange rows = tile.get_rows();
-    for (EdgeIndex entry = edges.offsets[rows.begin]; entry < edges.offsets[rows.end]; ++entry) {
-      std::copy_n(&context.edge_features[std::bit_cast<uint32_t>(edges.weights[entry]) * width], width,
-                  &features[entry * width]);
-    }
-  });
-  edges.weights = LargeVector<float>();
-  return {std::move(edges), std::move(features)};
-}
-
 struct LayerEdges {
   const CsrMatrix& in_edges;
   std::span<const float> in_edge_features;
-  const EdgeCopy& out_edges;
+  const EdgesWithFeatures& out_edges;
 };
 
 class EdgeConvolution final : public Layer {
@@ -148,18 +111,11 @@ class EdgeConvolutionFactory final : public LayerFactory {
     if (context.is_inference_only) {
       return;
     }
-    const auto make_out_edges = [&](const CsrMatrix& edges) {
-      return gather_features(context, transpose_matrix(edges, context.owned_count + context.halo_count,
-                                                       context.scheduler.get_pool()));
-    };
-    number_entries(in_edges_);
     if (context.spec.config.layers > 1) {
-      out_edges_ = make_out_edges(in_edges_);
+      out_edges_ = transpose_edges(context, in_edges_, context.edge_features);
     }
-    CsrMatrix training_edges = select_rows(in_edges_, context.training_rows);
-    in_edges_.weights = LargeVector<float>();
-    training_out_edges_ = make_out_edges(training_edges);
-    training_in_edges_ = gather_features(context, std::move(training_edges));
+    training_in_edges_ = select_training_edges(context, in_edges_, context.edge_features);
+    training_out_edges_ = transpose_edges(context, training_in_edges_.edges, training_in_edges_.features);
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
@@ -174,10 +130,10 @@ class EdgeConvolutionFactory final : public LayerFactory {
   const ModelContext& context_;
   EdgeConvolutionKeys keys_;
   CsrMatrix in_edges_;
-  EdgeCopy out_edges_;
+  EdgesWithFeatures out_edges_;
   // The edges into the training rows.
-  EdgeCopy training_in_edges_;
-  EdgeCopy training_out_edges_;
+  EdgesWithFeatures training_in_edges_;
+  EdgesWithFeatures training_out_edges_;
 };
 
 }  // namespace

@@ -110,9 +110,7 @@ json describe_extensions(const ModelSpec& spec) {
     arguments["input_projection"] = true;
   }
   Standardization standardization = spec.standardization;
-  if (architecture.uses_edge_features) {
-    arguments["edge_dim"] = spec.edge_feature_count;
-  } else {
+  if (!uses_edge_features(spec)) {
     standardization.edge_features.clear();
   }
   if (!standardization.is_identity()) {
@@ -212,11 +210,15 @@ json describe_model(const ModelSpec& spec) {
   if (has_linear_head(spec)) {
     arguments["jk"] = "last";
   }
+  if (uses_edge_features(spec)) {
+    arguments["edge_dim"] = spec.edge_feature_count;
+  }
   const json extensions = describe_extensions(spec);
   arguments.update(extensions);
   // PyTorch Geometric's own class may load these weights too, and would silently compute other outputs.
-  const bool is_extended = !extensions.empty() || (uses_edge_weights(spec) &&
-                                                   architecture.edge_weights == EdgeWeightSupport::kExtended);
+  const bool is_extended =
+      !extensions.empty() || architecture.edge_features == EdgeFeatureUse::kMessages ||
+      (uses_edge_weights(spec) && architecture.edge_weights == EdgeWeightSupport::kExtended);
   return {{"library", "torch_geometric"},
           {"version", "2.7.0"},
           {"class",

@@ -1,6 +1,7 @@
 // GAT. Per head, with messages z = lin(x): the sum over the in-neighbors j and the node i itself of
 // softmax_j(LeakyReLU(att_src . z_j + att_dst . z_i)) * z_j. Hidden layers concatenate their heads, and an
-// output layer averages them. kernels/attention.h derives the backward pass.
+// output layer averages them. Edge features add a term to the scores. kernels/attention.h derives the
+// backward pass.
 #include <algorithm>
 #include <optional>
 
@@ -10,6 +11,8 @@
 #include "kernels/sparse_features.h"
 #include "model/architecture.h"
 #include "model/destinations.h"
+#include "model/edge_attention.h"
+#include "model/edge_features.h"
 #include "model/edges.h"
 #include "model/input_sampler.h"
 #include "model/source_transform.h"
@@ -26,11 +29,19 @@ uint32_t get_head_width(const ModelSpec& spec, int layer_index) {
 std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
   const int64_t head_count = spec.config.heads;
   const int64_t head_width = get_head_width(spec, layer_index);
-  return {make_glorot_tensor(format_layer_key(layer_index, "lin.weight"),
-                             {head_count * head_width, get_input_width(spec, layer_index)}),
-          make_glorot_tensor(format_layer_key(layer_index, "att_src"), {1, head_count, head_width}),
-          make_glorot_tensor(format_layer_key(layer_index, "att_dst"), {1, head_count, head_width}),
-          {format_layer_key(layer_index, "bias"), {get_output_width(spec, layer_index)}}};
+  std::vector<TensorSpec> tensors = {
+      make_glorot_tensor(format_layer_key(layer_index, "lin.weight"),
+                         {head_count * head_width, get_input_width(spec, layer_index)}),
+      make_glorot_tensor(format_layer_key(layer_index, "att_src"), {1, head_count, head_width}),
+      make_glorot_tensor(format_layer_key(layer_index, "att_dst"), {1, head_count, head_width}),
+      {format_layer_key(layer_index, "bias"), {get_output_width(spec, layer_index)}}};
+  if (uses_edge_features(spec)) {
+    tensors.push_back(make_glorot_tensor(format_layer_key(layer_index, "lin_edge.weight"),
+                                         {head_count * head_width, spec.edge_feature_count}));
+    tensors.push_back(
+        make_glorot_tensor(format_layer_key(layer_index, "att_edge"), {1, head_count, head_width}));
+  }
+  return tensors;
 }
 
 // The constant linear map that adds up the columns of each head, and its transpose.
@@ -67,8 +78,8 @@ void average_heads(const AttentionHeads& heads, const MatrixView& rows, const Ma
 }
 
 struct AttentionEdges {
-  CsrMatrix sources;       // of each destination
-  CsrMatrix destinations;  // of each source
+  EdgesWithFeatures sources;       // of each destination
+  EdgesWithFeatures destinations;  // of each source
 };
 
 class AttentionLayer final : public Layer {
@@ -85,6 +96,7 @@ class AttentionLayer final : public Layer {
         source_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_src"))),
         destination_vector_(context.parameters.get_vector(format_layer_key(options.index, "att_dst"))),
         bias_(context.parameters.get_vector(format_layer_key(options.index, "bias"))),
+        edge_attention_(context, options.index, heads_),
         head_sums_(heads_),
         averages_heads_(bias_.layout.element_count != width_),
         messages_(context.element_type, context.owned_count + context.halo_count, width_),
@@ -115,7 +127,9 @@ class AttentionLayer final : public Layer {
     if (context_.training_step) {
       derivatives = tile.allocate_rows(kFloat32, width_);
     }
-    aggregate_attention(get_operands(edges_.sources, messages_), rows, aggregates, derivatives);
+    const AttentionEdgeTerms edge_terms = edge_attention_.make_forward_terms(tile, edges_.sources.features);
+    aggregate_attention(get_operands(edges_.sources.edges, messages_, edge_terms), rows, aggregates,
+                        derivatives);
     if (derivatives) {
       copy_rows(aggregates, aggregates_.get_rows(rows));
       copy_rows(*derivatives, derivatives_.get_rows(rows));
@@ -157,13 +171,15 @@ class AttentionLayer final : public Layer {
                                is_source);
   }
 
-  AttentionOperands get_operands(const CsrMatrix& edges, const Matrix& values) {
+  AttentionOperands get_operands(const CsrMatrix& edges, const Matrix& values,
+                                 const AttentionEdgeTerms& edge_terms) {
     return {heads_,
             edges,
             values.get_view(),
             source_terms_,
             destination_terms_,
-            context_.training_step ? static_cast<float>(context_.spec.config.dropout) : 0};
+            context_.training_step ? static_cast<float>(context_.spec.config.dropout) : 0,
+            edge_terms};
   }
 
   // The dot product of each head's columns, in scratch memory.
@@ -188,9 +204,12 @@ class AttentionLayer final : public Layer {
     tile.prefetch_next_rows(messages_);
     const MatrixView sloped_gradient = tile.allocate_rows(kFloat32, width_);
     const MatrixView offsets = tile.allocate_rows(kFloat32, heads_.count);
-    aggregate_attention_gradient(get_operands(edges_.destinations, aggregates_), tile.get_rows(),
-                                 message_gradient, sloped_gradient, offsets);
     const MatrixView messages = tile.convert_rows(messages_.get_rows(tile.get_rows()), kFloat32);
+    const AttentionEdgeTerms edge_terms =
+        edge_attention_.make_backward_terms(tile, edges_.destinations.features, messages);
+    aggregate_attention_gradient(get_operands(edges_.destinations.edges, aggregates_, edge_terms),
+                                 tile.get_rows(), message_gradient, sloped_gradient, offsets);
+    edge_attention_.add_gradients(tile, edge_terms);
     const MatrixView score_gradient = multiply_heads(tile, messages, sloped_gradient);
     copy_rows(offsets, score_gradient, {.accumulate = true});
     const auto apply_score_derivative = [&](VectorParameter& vector) {
@@ -218,6 +237,7 @@ class AttentionLayer final : public Layer {
   VectorParameter& source_vector_;
   VectorParameter& destination_vector_;
   VectorParameter& bias_;
+  EdgeAttention edge_attention_;
   HeadSums head_sums_;
   bool averages_heads_;
   Matrix messages_;
@@ -236,23 +256,21 @@ class AttentionFactory final : public LayerFactory {
         sparse_features_(has_hidden_input(context.spec, 0)
                              ? std::nullopt
                              : compress_if_sparse(context.features.get_view())) {
-    const uint32_t source_count = context.owned_count + context.halo_count;
-    owned_edges_.sources = add_self_loops(std::move(in_edges), ExistingSelfLoops::kReplace);
+    owned_edges_.sources = replace_self_loops(context, std::move(in_edges));
+    auto& [edges, features] = owned_edges_.sources;
     if (context.is_inference_only) {
       return;
     }
     if (context.input_sampler != nullptr) {
       // Uniform attention approximates the aggregate.
-      context.input_sampler->set_aggregation(owned_edges_.sources,
-                                             compute_inverse_degrees(owned_edges_.sources));
+      context.input_sampler->set_aggregation(edges, compute_inverse_degrees(edges));
     }
     if (context.spec.config.layers > 1) {
-      owned_edges_.destinations =
-          transpose_matrix(owned_edges_.sources, source_count, context.scheduler.get_pool());
+      owned_edges_.destinations = transpose_edges(context, edges, features);
     }
-    training_edges_.sources = select_rows(owned_edges_.sources, context.training_rows);
+    training_edges_.sources = select_training_edges(context, edges, features);
     training_edges_.destinations =
-        transpose_matrix(training_edges_.sources, source_count, context.scheduler.get_pool());
+        transpose_edges(context, training_edges_.sources.edges, training_edges_.sources.features);
   }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
@@ -281,6 +299,7 @@ const Architecture kGatArchitecture = {.name = "gat",
                                        .make_factory = make_factory,
                                        .keys = {.neighbor_weight = "lin.weight", .bias = "bias"},
                                        .edge_weights = EdgeWeightSupport::kNone,
+                                       .edge_features = EdgeFeatureUse::kAttention,
                                        .has_own_residual = true,
                                        .has_own_dropout = true};
 

@@ -89,7 +89,7 @@ const Architecture kGineArchitecture = {.name = "gine",
                                         .keys = kKeys,
                                         .dense_name = kSecondLinearName,
                                         .edge_weights = EdgeWeightSupport::kNone,
-                                        .uses_edge_features = true,
+                                        .edge_features = EdgeFeatureUse::kMessages,
                                         .prefers_linear_head = true,
                                         .validate_spec = validate_spec};
 

@@ -170,7 +170,7 @@ std::unique_ptr<Model> make_model(const ModelSpec& spec, LocalGraph graph, Stati
   if (graph.edge_offsets.empty()) {
     graph.edge_offsets = {0};
   }
-  if (get_architecture(spec).uses_edge_features) {
+  if (uses_edge_features(spec)) {
     check_invariant(graph.edge_features.size() == graph.edge_sources.size() * spec.edge_feature_count,
                     "every edge has edge_feature_count features");
   } else {

@@ -11,10 +11,15 @@ namespace {
 // Above this, Adam's updates deactivate most hidden units (journal/wide-variant.md). It gives 0.003 at width
 // 256.
 constexpr double kMaxRateTimesWidth = 0.768;
+// At 0.01, GINE became a constant on the road-sensor graph (journal/edge-features.md).
+constexpr double kGineLearningRate = 0.003;
 
 // The member initializers of JobConfig are Adam's defaults.
 JobConfig get_optimizer_defaults(const ModelSpec& spec) {
   JobConfig defaults;
+  if (spec.config.model == "gine") {
+    defaults.learning_rate = kGineLearningRate;
+  }
   defaults.learning_rate =
       std::min(defaults.learning_rate, kMaxRateTimesWidth / static_cast<double>(spec.config.hidden));
   if (spec.config.optimizer == "adamw") {

@@ -183,16 +183,18 @@ double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
       layers * (rows * (job.hidden * value_bytes + 16 * heads + 40) + matrix_bytes) +
       3 * rows * heads * job.outputs * value_bytes;
   // The features of the edges in both directions, and again of those into training rows.
-  const double gine_bytes =
-      layers * matrix_bytes + 8 * (1 + job.training_share) * job.edges * spec.edge_feature_count;
+  // GAT has one more copy, with self-loops.
+  const double edge_copy_count =
+      uses_edge_features(spec) ? 2 * (1 + job.training_share) + (is_gine ? 0 : 1) : 0;
   const double projection_bytes = config.input_projection ? rows * job.hidden * value_bytes : 0;
-  return matrix_count * matrix_bytes + projection_bytes + (is_gine ? gine_bytes : 0) +
-         (has_edge_weights ? 12 * job.edges : 0) + (config.model == "gat" ? attention_bytes : 0);
+  return matrix_count * matrix_bytes + projection_bytes + (is_gine ? layers * matrix_bytes : 0) +
+         4 * edge_copy_count * job.edges * spec.edge_feature_count + (has_edge_weights ? 12 * job.edges : 0) +
+         (config.model == "gat" ? attention_bytes : 0);
 }
 
 // The step time relative to GraphSAGE's.
 double get_relative_step_time(const JobConfig& config) {
-  static const std::map<std::string, double> times = {{"gat", 5.5}, {"gcn", 0.8}, {"gin", 1.4}, {"gine", 5}};
+  static const std::map<std::string, double> times = {{"gat", 5.5}, {"gcn", 0.8}, {"gin", 1.4}, {"gine", 4}};
   return times.contains(config.model) ? times.at(config.model) : 1;
 }
 

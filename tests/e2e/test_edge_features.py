@@ -1,4 +1,4 @@
-"""Edge features are imported, stored with their edges, and used by GINE."""
+"""Edge features are imported, stored with their edges, and used by GAT and GINE."""
 
 import dataclasses
 import json
@@ -86,7 +86,7 @@ def test_invalid_edge_features_are_refused(edge_features, message, road_graph, t
     )
 
 
-def test_only_gine_learns_labels_that_depend_on_edge_features(
+def test_gine_but_not_gin_learns_labels_that_depend_on_edge_features(
     road_dataset, small_dataset, shared_cluster, tmp_path
 ):
     runs = {}
@@ -122,9 +122,40 @@ def test_only_gine_learns_labels_that_depend_on_edge_features(
     assert "the model has 2 edge features, but the dataset has 0" in result.stderr
 
 
+def test_gat_attends_to_the_marked_edges_and_loads_into_the_stock_class(shared_cluster, tmp_path):
+    torch = pytest.importorskip("torch")
+    random = np.random.default_rng(2)
+    graph = make_community_graph(feature_count=1)
+    graph.features = random.choice([-1, 1], (1000, 1)).astype(np.float32)
+    is_marked = np.arange(8000) % 8 == 0
+    graph.edge_features = np.column_stack([is_marked, random.normal(size=8000)]).astype(np.float32)
+    graph.labels[graph.edge_index[1, is_marked]] = graph.features[graph.edge_index[0, is_marked], 0] > 0
+    dataset = prepare_graph(graph, tmp_path)
+
+    def run_job(setting):
+        flags = ("--model", "gat", "--layers", 1, "--steps", 100, "--learning-rate", 0.05, "--scores")
+        job_id = shared_cluster.submit_job(dataset, 4, *flags, "--edge-features", setting)
+        return shared_cluster.finish_job(job_id, tmp_path / setting, "--scores")
+
+    run = run_job("on")
+
+    assert run_job("off").read_summary()["validation_accuracy"] < 0.75
+    assert run.read_summary()["validation_accuracy"] > 0.95
+    description = json.loads((run.path / "model.json").read_text())
+    assert description["class"] == "torch_geometric.nn.models.GAT"
+    model = pytest.importorskip("torch_geometric.nn.models").GAT(**description["arguments"])
+    model.load_state_dict(pytest.importorskip("safetensors.torch").load_file(run.path / "model.safetensors"))
+    scores = model(
+        torch.tensor(graph.features),
+        torch.tensor(graph.edge_index),
+        edge_attr=torch.tensor(graph.edge_features),
+    )
+    np.testing.assert_allclose(run.read_array("scores"), scores.detach(), atol=1e-4)
+
+
 def test_plan_counts_edge_features_and_gine_requires_them(road_dataset, small_dataset):
     def estimate_memory(edge_feature_count):
-        sizes = ("--nodes", 10**6, "--edges", 10**8, "--edge-features", edge_feature_count)
+        sizes = ("--nodes", 10**6, "--edges", 10**8, "--edge-feature-count", edge_feature_count)
         result = run_halograph("plan", *sizes, "--workers", 1, "--model", "gine", "--skip-timing", "--json")
         return json.loads(result.stdout)["partitions"][0]["memory_bytes"]
 

@@ -167,7 +167,8 @@ def list_combinations():
         "--model gcn --input-projection --residual --layers 2",
         "--model gcn --input-projection --linear-residual --layer-norm --linear-head on",
         "--model gin --linear-residual --linear-head off",
-        "--model gat --heads 4 --edge-weights off --linear-residual",
+        "--model gat --heads 4 --edge-weights off --edge-features off --linear-residual",
+        "--model gat --edge-weights off",
         "--model gat --heads 4 --edge-weights off --input-projection --residual",
         "--model gine --edge-weights off",
         "--model gine --edge-weights off --layers 1 --linear-head off",
@@ -222,7 +223,9 @@ def test_optimizer_options_from_initial_weights_match_pytorch(model_name, datase
     ],
 )
 def test_the_whitened_optimizer_fits_a_model_with_additional_maps(flags, datasets, run_job):
-    run = run_job(datasets["multiclass"][1], *flags.split(), "--edge-weights=off", "--optimizer=whitened", "--steps=40")
+    run = run_job(
+        datasets["multiclass"][1], *flags.split(), "--edge-weights=off", "--optimizer=whitened", "--steps=40"
+    )
 
     assert run.read_summary()["train_accuracy"] > 0.95
 

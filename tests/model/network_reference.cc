@@ -51,6 +51,14 @@ Rows activate_rows(Rows rows, const Dropout& dropout) {
   return rows;
 }
 
+Rows list_edge_features(const std::vector<TestEdge>& edges) {
+  Rows features;
+  for (const TestEdge& edge : edges) {
+    std::ranges::copy(edge.features, begin(features.emplace_back(edge.features.size())));
+  }
+  return features;
+}
+
 class Network {
  public:
   Network(const ModelSpec& spec, const TestGraph& graph, std::span<const double> weights,
@@ -60,16 +68,21 @@ class Network {
       tensors_[layout.key] = Row(&weights[layout.offset], layout.element_count);
     }
     std::vector<float> loop_weights(graph.node_count, 1);
+    Rows feature_sums(graph.node_count, Row(spec.edge_feature_count));
+    std::vector<double> degrees(graph.node_count);
     for (TestEdge& edge : edges_) {
       edge.weight = graph.has_edge_weights && spec.config.edge_weights ? edge.weight : 1;
       if (edge.source == edge.destination) {
         loop_weights[edge.source] = edge.weight;
       } else {
         looped_edges_.push_back(edge);
+        feature_sums[edge.destination] += list_edge_features({edge})[0];
+        degrees[edge.destination] += 1;
       }
     }
     for (uint32_t node = 0; node < graph.node_count; ++node) {
-      looped_edges_.push_back({node, node, loop_weights[node]});
+      const Row mean = feature_sums[node] / std::max(degrees[node], 1.0);
+      looped_edges_.push_back({node, node, loop_weights[node], {begin(mean), end(mean)}});
     }
   }
 
@@ -137,11 +150,7 @@ class Network {
   }
 
   Rows sum_edge_messages(const Rows& input, const std::string& linear_name) const {
-    Rows features;
-    for (const TestEdge& edge : edges_) {
-      std::ranges::copy(edge.features, begin(features.emplace_back(edge.features.size())));
-    }
-    const Rows terms = apply_linear(features, linear_name);
+    const Rows terms = apply_linear(list_edge_features(edges_), linear_name);
     Rows sums(input.size(), Row(input[0].size()));
     for (size_t index = 0; index < edges_.size(); ++index) {
       const Row message = input[edges_[index].source] + terms[index];
@@ -192,18 +201,24 @@ class Network {
 
   void add_attention_head(int index, uint32_t head, const Rows& messages, Rows& output) const {
     const size_t width = messages[0].size() / spec_.config.heads;
-    const auto compute_scores = [&](std::string_view name) {
+    const auto compute_scores = [&](std::string_view name, const Rows& rows) {
       const double* vector = &tensors_.at(format_layer_key(index, name))[head * width];
       std::vector<double> scores;
-      for (const Row& message : messages) {
+      for (const Row& message : rows) {
         scores.push_back(std::inner_product(vector, vector + width, &message[head * width], 0.0));
       }
       return scores;
     };
-    const std::vector<double> source_scores = compute_scores("att_src");
-    const std::vector<double> destination_scores = compute_scores("att_dst");
+    const std::vector<double> source_scores = compute_scores("att_src", messages);
+    const std::vector<double> destination_scores = compute_scores("att_dst", messages);
+    const std::vector<double> edge_scores =
+        uses_edge_features(spec_)
+            ? compute_scores("att_edge", multiply_rows(list_edge_features(looped_edges_),
+                                                       format_layer_key(index, "lin_edge.weight")))
+            : std::vector<double>(looped_edges_.size());
     const auto compute_exponential = [&](const TestEdge& edge) {
-      const double score = source_scores[edge.source] + destination_scores[edge.destination];
+      const double score = source_scores[edge.source] + destination_scores[edge.destination] +
+                           edge_scores[&edge - looped_edges_.data()];
       return std::exp(score > 0 ? score : 0.2 * score);
     };
     std::vector<double> totals(messages.size());

@@ -1,8 +1,8 @@
 """Builds the PyTorch Geometric model that a run's model.json describes.
 
 Call a model as ``model(x, edge_index)``. Add ``edge_weight`` if the description's ``uses_edge_weights`` is
-true, and ``edge_attr`` for GINE. A call that lacks one of them, or has one that the model does not use,
-raises ValueError.
+true, and ``edge_attr`` if its arguments have ``edge_dim``. A call that lacks one of them, or has one that the
+model does not use, raises ValueError.
 """
 
 import functools

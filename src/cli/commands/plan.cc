@@ -207,7 +207,7 @@ void add_size_flags(CLI::App& command, CLI::Option* dataset_option, GraphSizes& 
   };
   CLI::Option* nodes = add_size_flag("--nodes", sizes.info.node_count, "Number of nodes", 1, kMaxNodeCount);
   nodes->needs(add_size_flag("--edges", sizes.info.edge_count, "Number of directed edges", 0, 1e14));
-  add_size_flag("--edge-features", sizes.info.edge_feature_count, "Features per edge", 0,
+  add_size_flag("--edge-feature-count", sizes.info.edge_feature_count, "Features per edge", 0,
                 kMaxEdgeFeatureCount);
   add_size_flag("--features", sizes.info.feature_count, "Features per node", 1, kMaxFeatureCount)
       ->capture_default_str();

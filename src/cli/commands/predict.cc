@@ -68,8 +68,8 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
                 "training input, such as --feature-columns and --label-columns",
                 training.feature_count, graph.feature_count);
   }
-  if (get_architecture({config}).uses_edge_features &&
-      graph.edge_feature_count != training.edge_feature_count) {
+  config.edge_features = uses_edge_features(make_model_spec(config, training));
+  if (config.edge_features && graph.edge_feature_count != training.edge_feature_count) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model has {} edge features, but the dataset has {}; repeat --edge-feature-columns of "
                 "the training input",
@@ -156,7 +156,7 @@ void run_predict_command(const PredictFlags& flags) {
   const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   if (!flags.allows_mismatch) {
-    check_edge_feature_names({config}, training, graph);
+    check_edge_feature_names(make_model_spec(config, training), training, graph);
     check_graph_matches_training(training, graph, flags.input.is_prepared());
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);

@@ -20,6 +20,7 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
           .input_projection = training.input_projection,
           .linear_head = training.linear_head,
           .edge_weights = training.edge_weights,
+          .edge_features = training.edge_features,
           .standardize = training.standardize,
           .model_outputs = training.model_outputs,
           .steps = 0,

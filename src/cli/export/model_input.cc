@@ -66,7 +66,7 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
 void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph) {
   const FeatureNameHashes& training_names = training.edge_feature_name_hashes;
   const FeatureNameHashes& graph_names = graph.edge_feature_name_hashes;
-  if (get_architecture(spec).uses_edge_features && training_names.has_names() && graph_names.has_names() &&
+  if (uses_edge_features(spec) && training_names.has_names() && graph_names.has_names() &&
       graph_names.ordered != training_names.ordered) {
     throw_error(
         ErrorCode::kInvalidArgument,
