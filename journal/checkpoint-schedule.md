@@ -33,3 +33,23 @@ A wrong guess: the caches are handed to the writer before `compute_results`, to 
 But the trainer ran that pass inside the last step, so nothing overlapped. The pass now runs in `compute_results`
 ([one-host-speed.md](one-host-speed.md)), and no longer in
 the last step. That pass is limited by the same link in any case.
+
+## The default period
+
+With five minutes, a crash repeated up to five minutes of work, although a checkpoint of the main job costs about 0.3 s.
+The period is now 20 s, which with a paced transfer of a third of it bounds the repeated work by 27 s, or 50 times the cost.
+
+| Measure of the cost | Outcome |
+|---|---|
+| Step times during a transfer, against those outside | Not built. Noise of 6% over a third of the period already equals 2%, at any period |
+| The `snapshot` phase of the statistics | Not built. It includes each step's bookkeeping, which grows with the period |
+| **The snapshot's time, plus 6 ms of processor time per MB** | The first part is measured in the job. The second is the [profile](checkpoint-replication.md#processor-time) of the network and storage threads, which cannot be told from the steps' own traffic |
+
+Any worker's request starts a checkpoint, so the cheapest partition would decide. The leader therefore passes the highest cost to all.
+
+## A replaced checkpoint took space
+
+The final checkpoint replaces a pending one, whose files stayed until the next commit: three checkpoints on a disk that is
+documented to need two, and a job that never ended. Waiting for the pending one would add its transfer to the job, and would not
+cover a move. Workers now report the checkpoint that they have begun, and the leader releases any earlier one for which a receipt
+is missing. A receiver also drops the partial upload of such a checkpoint, which had stayed for a minute.

@@ -304,3 +304,22 @@ Every change since 3b2554e was compared with the test that it replaced.
 | `HALOGRAPH_TEST_TIMEOUT_FACTOR` lengthens waits | It is 1 unless set. A run that sets it checks no timeout. |
 
 All other changes to fault tests add checks or follow an interface.
+
+## Totals of release 0.1.0
+
+| Setting | Faults | Jobs | Recoveries | Moves | Violations |
+|---|---|---|---|---|---|
+| Ten one-core virtual machines, for 19 minutes: power losses, pauses, partitions, slow links and replaced machines | 39 | 22 | 41 | 4 | None |
+| One host, seven runs | 236 | 134 | 130 | 11 | Promise 5, in one run |
+
+That run trained a GIN at `--learning-rate 0.05 --dropout 0.5`, and ended 24 points behind synchronous training, with and without faults. At those settings both modes end below 90% for 18 of 80 seeds, but not for the same seeds. [The third check](#the-third-check) has each run's commit and counts.
+
+The soak: with `--seed 31`, on 8 cores shared with other tests, an hour had 489 faults and 126 recoveries. All 135,250 steps had the undisturbed digest, and all 46 resource series passed. These are the peaks on the machine that is never restarted:
+
+| | First half | Second half |
+|---|---|---|
+| etcd's memory | 94 MB | 92 MB |
+| etcd's directory | 132 MB | 133 MB |
+| The coordinator's memory | 62 MB | 65 MB |
+| The worker's memory | 54 MB | 56 MB |
+| The worker's disk | 10 MB | 16 MB |

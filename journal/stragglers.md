@@ -142,7 +142,7 @@ is to the initial map, whose partitions have 101,000 halo rows on average where 
 
 ## Slowing a process from outside
 
-The table and the method are in [scheduling.md](../docs/scheduling.md#measured-on-one-host).
+The table and the method are [below](#release-010-on-one-host).
 
 - Stopping a worker for 8 ms of every 12 made it only 2.3 to 2.4 times slower. The controlling thread overslept, and a
   signal sent to the process is taken by its sleeping main thread, which first waits for the busy thread's time slice. The
@@ -213,3 +213,41 @@ kernel's count of such kills would be evidence, but only a worker that restarts 
 From the fourth crash without progress, the job waits in the queue for a doubling time. That allows 13 crashes in the first
 hour and about 17 in a day, and after real faults it adds a wait about as long as they lasted. Progress is a commit or a step
 above that of every crashed generation. Any step would not do, since a job may die at its first evaluation each time.
+
+## Release 0.1.0 on one host
+
+As root, `python -m bench.rebalance DATASET` produces this table. The job runs 400 steps at hidden width 32 on a 5-million-node road-sensor graph. Its 16 workers have one core and one 400 Mbit/s link each, and there is no spare. From step 50, a slow worker is stopped for two thirds of every 10 ms, and a slow link has 40 Mbit/s. [benchmarks.md](../docs/benchmarks.md) has the figures for 64 machines.
+
+| Scenario | Job, each run (s) | Median | Step in the last quarter (ms) | Median | Named after | Moved at step |
+|---|---|---|---|---|---|---|
+| Undisturbed | 55.8, 57.8, 58.9, 59.9 | | 129, 130, 145, 132 | | | Never |
+| One slow worker | 60.7, 67.0, 69.8 | 1.15x | 135, 147, 151 | 1.13x | 5 steps | 65 to 68 |
+| The same with `--rebalance off` | 132.0 | 2.26x | 358 | 2.73x | 5 steps | |
+| Three slow workers | 72.8, 73.7 | **1.26x** | 157, 148 | **1.17x** | 5 to 6 steps | 65 to 66 |
+| One slow worker until step 160 | 67.8, 68.2 | 1.17x | 125, 132 | 0.98x | 5 steps | 65, and back at 191 |
+| One slow link | 69.0, 69.9, 87.9 | 1.20x | 132, 150, 154 | 1.14x | 6 steps | 68 to 70 |
+| The same with `--rebalance off` | 121.2 | 2.08x | 261 | 1.99x | 7 steps | |
+
+The targets are 1.25x for the job and 1.15x for the step. Three slow workers miss both: they leave 14 of 16 workers' capacity, which alone is 1.14x. Both runs with `--rebalance off` have the undisturbed digest. Accuracy is 93.89% undisturbed and 93.94 to 93.99% after moves.
+
+The host is a 32-core Zen 5 virtual machine whose other 16 cores were busy. A core's speed varies by up to 1.6 times within a minute, so single runs differ by 10% or more.
+
+## The third detector
+
+A quorum hides a worker that is up to three times slower, and large jobs, where noise is worst, use one by default. So the
+parts of the second detector that followed the noise were deleted: the spread, the window and the threshold that grew with
+it, the window that grew with the move's pause, the dismissal of minor stragglers (the predicted gain covers it), the stepwise
+changes of a reduced share, and the record of why a share was reduced.
+
+| Rule for a slow processor in lockstep | Recorded machines, 3x slower, that never move | Modeled jobs: false moves | Moves later than 30 steps |
+|---|---|---|---|
+| 2.4 times the median for 20 steps | 3 of 64 | 0 of 100 | 13 of 100 |
+| 2 times the median for 26 steps | 0 | 2 | 2 |
+| **2.4 times the median, or 1.9 times its own baseline, for 24 steps** | 0 | 0 | 0 |
+
+A wrong guess was that the baseline per worker could go too. A fast machine that becomes three times slower is only twice as
+slow as the median, which noise also reaches. The last row was chosen on these same traces, and not checked on others.
+
+Under a quorum, a slow worker has one long pass and then skipped steps that take no time, so no window of its steps agreed. It
+now reports its longest recent pass for every step in which it is late. The leader takes lateness from those reports instead of
+from the job's settings, so a job that the guard has returned to lockstep gets the lockstep rules.

@@ -51,3 +51,31 @@ neighbors. `allocate_large_block` now aligns a plain allocation by hand.
 | Both | 62 MB, so the trim was removed |
 
 The remaining 0.4 KB a step is the history. The worker's directory stayed below 12 MB and its log below 4 KB.
+
+## Survivors keep their trainers
+
+On 64 machines, replacing one worker took 5 to 8 s, because every worker read its shards and set up again, and the slowest decided.
+
+| Option | Outcome |
+|---|---|
+| Survivors answer the replacement from their trainers | Not built. Every exchange of the set-up (node lists, features, degrees, class counts) would need a second implementation, and a trainer has converted its features |
+| **Each worker logs the messages that it sent, and resends them** | No knowledge of the set-up, relays and sums included. The messages travel while the replacement reads its shards. It costs the memory of the halo's features once more |
+| The same log on disk | Not built. It would cover partitions of any size, but adds disk space and a blocking write to each start |
+
+Logs above 128 MiB are dropped, and all then set up again. A real-size partition sends 1.1 to 1.7 GB, and its replacement loads for
+one to two minutes whatever the survivors do.
+
+The leader also remembers the last four partitions that each worker loaded, and gives a partition to such a worker. A member that is
+silent for 0.45 s gets a directive every 0.1 s instead of every 0.83 s, so that a rebooted machine resets the connection sooner. Neither
+was timed by itself.
+
+`python -m bench.recovery` on an idle 32-core host: 5 million nodes in the page cache, 16 workers, 400 Mbit/s links, three
+alternating runs of three recoveries. The newer build also has faster kernels, smaller caches and a faster set-up.
+
+| From SIGKILL to the next step | Seconds | Median |
+|---|---|---|
+| Release 0.1.0 | 2.46, 2.42, 2.44, 2.58, 2.47, 2.34, 2.36, 2.23, 2.23 | 2.42 |
+| With the log | 1.77, 1.59, 1.67, 1.60, 1.56, 1.54, 1.73, 1.73, 1.58 | 1.60 |
+
+The replacement's link is now the limit. It receives about 19 MB of set-up messages, 16 MB of caches and 12 MB of reference rows, which is
+0.94 s at 400 Mbit/s. A spare without cached shards adds 66 MB. Reading them during the failure timeout of a silent machine was not built.
