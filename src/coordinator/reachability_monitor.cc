@@ -99,7 +99,7 @@ std::string ReachabilityMonitor::diagnose_control_port() {
   const proto::FollowerStatus own_status = contacts_.get_status();
   for (const auto& [name, follower] : followers_) {
     if (follower.status && is_more_reachable(*follower.status, own_status)) {
-      return fmt::format("{} workers reach {}, but only {} this coordinator; check its control port",
+      return fmt::format("{} workers reach {}, and {} reach this coordinator; check its control port",
                          follower.status->worker_count(), name, own_status.worker_count());
     }
   }
