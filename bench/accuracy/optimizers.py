@@ -40,8 +40,8 @@ class Comparison:
     gap_to_synchronous: float
     # The steps after which each optimizer is within MAX_GAP_TO_ADAM of adam_score.
     adam_step_count: float
-    step_count: float
     synchronous_step_count: float
+    step_count: float
 
 
 def omit_settings(settings: Settings, names: frozenset[str]) -> Settings:

@@ -128,6 +128,7 @@ void InputSampler::sample_map(const AffineMap& map, std::span<const CsrMatrix* c
                               const Matrix& input, std::span<float> statistics) const {
   ThreadPool& pool = context_.scheduler.get_pool();
   std::vector<DenseMatrix> sums;
+  sums.reserve(map.blocks.size());
   for (const InputBlock& block : map.blocks) {
     sums.emplace_back(block.get_size() + 1, block.get_size() + 1);
   }
