@@ -1,6 +1,7 @@
 #include "model/optimizer_defaults.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "model/optimizer.h"
 #include "model/preconditioner.h"
@@ -28,7 +29,9 @@ JobConfig get_optimizer_defaults(const ModelSpec& spec) {
   if (is_whitened(spec.config)) {
     defaults.steps = 200;
     defaults.learning_rate = 0.2;
-    defaults.weight_decay = std::min(0.25, divide_by_train_count(4000, spec));
+    // Each label of a multilabel task adds evidence, and needs its own part of the weights' norm.
+    const double label_count = spec.task == Task::kMultilabel ? spec.output_count : 1;
+    defaults.weight_decay = std::min(0.25, divide_by_train_count(4000 / std::sqrt(label_count), spec));
     // Many labels delay overfitting, and across machines an evaluation costs several steps.
     defaults.evaluation_interval = spec.train_count < 100'000 ? 4 : 12;
     // A job whose steps the user gave runs all of them.
