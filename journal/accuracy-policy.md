@@ -1,0 +1,71 @@
+# One accuracy policy
+
+## Problem
+
+[The guard](guard.md) and [the spike damper](loss-spikes.md) had grown to 26 constants in five files, with three warm-up mechanisms and two copies of the smoothed loss. Both assumed Adam and knew nothing of a quorum. The matrix judged means over seeds against undamped synchronous runs, which hid single bad runs and credited staleness with the damper's gain.
+
+`AccuracyPolicy` now has all rules, and `AccuracyParameters` all constants. We had hoped to delete the rules for the first steps once the [oscillation](oscillation.md) was gone, but they were still needed, so there are no fewer constants.
+
+Figures are points against the plain synchronous run, over three seeds. "Worst step" is each run's lowest gap from step 100 on, evaluated every 10 steps, as the mean over the seeds.
+
+## Averaging
+
+A fixed average of 8 steps lags by 3.5, and road-sensor gains up to half a point per step around step 120. So the rate follows the loss: the lag may cost a fixed part of the loss scale.
+
+The first version shortened the average whenever the smoothed loss fell, which it also does while a spike decays. Allowing a lag in proportion to the loss's fluctuation moved the worst step of highcut-small with 4 layers from -7.5 to -1.1; the compensation's trigger changed in the same trial. Release 0.1.0 had -10.5. A synchronous run with the damping and a first version of the average was more than a point behind the plain one in 0.2% of its evaluations, so the lag costs little.
+
+Slowing the average further while the loss is above its baseline gained 0.2 to 1.5 points in spikes that later changes removed, and is not in the product.
+
+## Probation instead of trials
+
+A passed trial computed 32 steps twice. A failed one protected the weights from steps that were within half the limits until the last. With the average hiding such a step, a job now simply returns, with half the limits.
+
+| Variant, on 19 hard cases | Fresh steps | Evaluations over a point behind |
+|---|---|---|
+| Backoff times 3 | 44% | 8.8% |
+| **Times 2** | 40% | 9.0% |
+| Times 3, full limits on probation | 42% | 10.0% |
+
+far-signal, with 75% cut edges, had 84% fresh steps and its trials in 0.1.0, and 57% and none with the chosen variant. Forced fresh steps still do not overlap their exchange with interior rows.
+
+| Limit on negative curvature, on 15 cases with dropout | 6% | **9%** | 12% | 20% |
+|---|---|---|---|---|
+| Fresh steps | 68% | 61% | 56% | 54% |
+| Worst step of far-signal-half, dropout 0.3 | -0.3 | -0.6 | -1.3 | -1.5 |
+
+## The first updates
+
+The checker's `unstable` workload trains GIN without normalization at rate 0.05. Its first updates overshoot, and rounding then decides whether it ends at 95 or 72%.
+
+| First updates | That job: seeds of 30 over a point behind | far-signal-half at rate 0.03: worst step | road-small at rate 0.03: worst step, worst final |
+|---|---|---|---|
+| Full rate | 5 | -0.8 | -0.5, +0.2 |
+| Damped once the loss has risen by 15% | 1 | +8.9 | -0.1, +0.2 |
+| **Linear ramp over 4** | 0 | +19.4 | -4.8, +0.2 |
+| Over 8 | 0 | +19.3 | -9.4, -1.8 |
+
+The ramp is not free: road-small leaves its plateau later. It therefore applies only where rate times fan-in exceeds 1.
+
+Deleting the alarms for a first update that lowers the loss and for a collapsing loss made the worst step of supply-tiers -17.2 instead of -1.2. They stay, but an optimizer can declare that such a start is normal for it.
+
+## The whitened optimizer
+
+Without those two alarms it stays stale on road-sensor, and ends 80 steps 0.2 behind. On graphs with 87 to 94% cut edges it lost 1.7 to 4.8 points, most of it before any alarm. It now starts with 64 fresh steps if there are more halo rows than nodes. Only that threshold and length were tried.
+
+## The quorum
+
+With 16 to 20% late passes, Adam leaves road-sensor's plateau about three steps later than in lockstep. The lowest gap from step 100 to 200, over six graphs of 1 million nodes:
+
+| | Lockstep | Quorum | First 16 steps in lockstep | 32 | 48 | 80 |
+|---|---|---|---|---|---|---|
+| 16 partitions | -0.9 | -2.7 | -2.7 | -1.9 | -1.6 | -1.1 |
+| 64 partitions | -0.8 | -2.3 | -1.9 | -1.4 | -1.4 | -1.0 |
+
+At step 200 every variant is within 0.3. The loss is about twice as large on 200,000 nodes, and was -0.2 and -1.6 on two graphs of 5 million. The likely cause is that the predictions' errors inflate Adam's second moments; we did not verify it. **Wrong guess:** that late passes break the cancellation of the partitions' int8 weight roundings. Up to 16 roundings within each partition gained nothing at 64 partitions.
+
+A lockstep start that is long enough would slow every job. Only a job that ends during a steep rise is affected, so Adam jobs of fewer than 256 steps have no automatic quorum. That threshold fits this graph at rate 0.01. A longer job that ends in a steep rise can still be behind.
+
+## Defaults from the model's shape
+
+- Adam's rate is at most 0.768 / hidden, which gives the [0.003 that the wide variant needs](wide-variant.md) and leaves widths up to 76 alone. The feature count is left out, because it would give Cora's 1,433 sparse features a rate of 0.0005.
+- GIN gets layer normalization (83.5 against 96.1% on road-sensor in 0.1.0), and a GCN regression a linear head (RMSE 2.30 against 1.33 on Chameleon). Both are written into the settings at submission, so stored jobs keep their meaning.
