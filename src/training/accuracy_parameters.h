@@ -41,9 +41,12 @@ struct AccuracyParameters {
 
   // The gain of the delay compensation (weight_update.h) is proportional to the overshoot above a threshold.
   double min_compensated_overshoot = 0.002;
-  double gain_per_overshoot = 100;
+  double gain_per_overshoot = 200;
   double max_compensation_gain = 1;
   double gain_decrease_per_step = 0.001;
+  // Dropout's negative curvature would hide a small overshoot, so this share of its recent minimum is
+  // removed.
+  double dropout_bias_share = 0.9;
 
   double min_learning_rate_factor = 0.05;
   // The factor falls at once and recovers over this many steps. A factor without memory lets the loss sharpen

@@ -44,6 +44,7 @@ void StepSignals::restore_state(const proto::StepSignalsState& state) {
   }
   state_ = state;
   state_.mutable_curvatures()->Resize(point_count_, 0);
+  state_.mutable_curvature_baselines()->Resize(point_count_, 0);
 }
 
 double StepSignals::get_loss_scale() const { return std::max(state_.baseline_loss(), min_loss_scale_); }
@@ -52,8 +53,12 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
   const double loss = observation.loss;
   const double window_decay = 1 - 1 / window_step_count_;
   for (int point = 0; point < point_count_; ++point) {
-    state_.set_curvatures(
-        point, update_average(state_.curvatures(point), observation.curvatures.at(point), window_decay));
+    const double curvature =
+        update_average(state_.curvatures(point), observation.curvatures.at(point), window_decay);
+    const double baseline =
+        update_average(state_.curvature_baselines(point), curvature, parameters_.baseline_decay);
+    state_.set_curvatures(point, curvature);
+    state_.set_curvature_baselines(point, std::min({0.0, curvature, baseline}));
   }
   if (step == 0) {
     state_.set_average_loss(loss);
@@ -86,6 +91,7 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
 
 void StepSignals::start_period() {
   std::ranges::fill(*state_.mutable_curvatures(), 0);
+  std::ranges::fill(*state_.mutable_curvature_baselines(), 0);
   state_.set_lowest_loss(state_.average_loss());
 }
 
@@ -96,8 +102,9 @@ double StepSignals::get_explained_curvature() const {
 
 double StepSignals::get_overshoot() const {
   double max_curvature = 0;
-  for (const double curvature : state_.curvatures()) {
-    max_curvature = std::max(max_curvature, curvature / get_loss_scale());
+  for (int point = 0; point < point_count_; ++point) {
+    const double bias = dropout_ > 0 ? parameters_.dropout_bias_share * state_.curvature_baselines(point) : 0;
+    max_curvature = std::max(max_curvature, (state_.curvatures(point) - bias) / get_loss_scale());
   }
   return max_curvature - get_explained_curvature();
 }

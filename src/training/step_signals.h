@@ -38,7 +38,8 @@ class StepSignals {
   // How far the loss is above its baseline, beyond what noise explains.
   double get_loss_rise() const { return loss_rise_; }
 
-  // The largest curvature of any exchange point, less the part that the decrease of the loss explains.
+  // The largest curvature of any exchange point, less the parts that dropout and the decrease of the loss
+  // explain.
   double get_overshoot() const;
 
   // The average increase of the loss from one step to the next.

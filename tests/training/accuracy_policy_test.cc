@@ -269,6 +269,13 @@ TEST(AccuracyPolicyTest, CompensationIgnoresAFallingLossAndRestartsAfterAFreshPe
   EXPECT_THAT(std::span(run.gains).subspan(10), Each(0));
 }
 
+TEST(AccuracyPolicyTest, TheNegativeCurvatureOfDropoutDoesNotHideAnOvershoot) {
+  const Scenario scenario = observe_curvatures([](Step step) { return step < 100 ? -0.025 : -0.01; });
+  const std::vector<double> gains = run_policy(120, scenario, {.dropout = 0.1}).gains;
+  EXPECT_THAT(std::span(gains).first(100), Each(0));
+  EXPECT_GT(gains.back(), 0.5);
+}
+
 TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
   proto::ModelState state;
   state.set_step(95);
