@@ -320,7 +320,7 @@ class HeadGroup {
       const uint32_t later_neighbor = neighbors[edge + distance];
       __builtin_prefetch(neighbor_terms_.get_row(later_neighbor));
       for (size_t offset = 0; offset < kCount * kLaneCount; offset += kCacheLineBytes / sizeof(Element)) {
-        __builtin_prefetch(values_.get_row<Element>(later_neighbor) + column + offset, 0, kLevel2Locality);
+        __builtin_prefetch(values_.get_row<Element>(later_neighbor) + column + offset);
       }
       const Vectors<kCount> values =
           load_vectors<Format, kCount>(values_.get_row<Element>(neighbors[edge]) + column);

@@ -11,10 +11,6 @@
 namespace halograph {
 
 constexpr size_t kCacheLineBytes = 64;
-// The argument of __builtin_prefetch that leaves the level 1 cache to the current tile.
-constexpr int kLevel2Locality = 2;
-// Tiles of narrow 8-bit rows are small enough for the level 1 cache to hold the next one too.
-constexpr int kLevel1Locality = 3;
 
 // Prefetches at once those of `count` values from `begin` on that exist. A tile reads too few lines of an
 // array with one value per row for the processor to see a stream.
@@ -24,7 +20,7 @@ void prefetch_values(std::span<Value> values, size_t begin, size_t count) {
   const size_t end_offset = std::min(begin + count, values.size()) * sizeof(Value);
   for (size_t offset = begin * sizeof(Value) & -kCacheLineBytes; offset < end_offset;
        offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset, 0, kLevel1Locality);
+    __builtin_prefetch(bytes + offset);
     // GCC deletes a loop whose only effect is a prefetch.
     asm volatile("");
   }
@@ -41,7 +37,7 @@ class PrefetchQueue {
 
   void clear_rows() { begin_index_ = end_index_; }
 
-  template <size_t kLineCount, int kLocality = kLevel2Locality>
+  template <size_t kLineCount>
   void prefetch_lines() {
     if (begin_index_ == end_index_) {
       return;
@@ -50,7 +46,7 @@ class PrefetchQueue {
     const std::byte* begin = range.begin;
 #pragma GCC unroll 32
     for (size_t line = 0; line < kLineCount; ++line) {
-      __builtin_prefetch(begin + line * kCacheLineBytes, 0, kLocality);
+      __builtin_prefetch(begin + line * kCacheLineBytes);
     }
     range.begin = begin + kLineCount * kCacheLineBytes;
     begin_index_ += range.begin >= range.end ? 1 : 0;

@@ -218,8 +218,7 @@ struct RowProduct {
                        term.weights.words + (kIsNarrow ? column : term.weights.get_column_offset(column)),
                        kIsNarrow ? kNarrowDepth : term.weights.depth);
     };
-    get_prefetch_queue()
-        .prefetch_lines<kHas32Registers ? 16 : 4, kIsNarrow ? kLevel1Locality : kLevel2Locality>();
+    get_prefetch_queue().prefetch_lines<kHas32Registers ? 16 : 4>();
     add_term(first);
     if (has_second_term) {
       add_term(second);
@@ -298,10 +297,8 @@ struct TransposedProduct {
     if (output.stride > kPanelWidth) {
       visit_sums([](const float* address, size_t /*index*/, size_t /*part*/)
                      HALOGRAPH_INLINE { __builtin_prefetch(address); });
-      get_prefetch_queue().prefetch_lines<16>();
-    } else {
-      get_prefetch_queue().prefetch_lines<16, kLevel1Locality>();
     }
+    get_prefetch_queue().prefetch_lines<16>();
     Accumulators<Format, kRowCount, kCount> block(initial_sums ? initial_sums + column : nullptr);
     block.add_product(left_panel + row, 1, kPanelWidth, right.words + right.get_column_offset(column),
                       right.depth);

@@ -128,7 +128,7 @@ using ColumnSums = std::conditional_t<kIsQuantized<Format> && !kIsWeighted, Code
                                       FloatSums<Format, kIsWeighted, kCount>>;
 
 // Spreads a tile's prefetch_rows over its slices, or over its entries if there is one row for each.
-template <size_t kRowBytes, uint32_t kActiveSlotCount, int kLocality>
+template <size_t kRowBytes, uint32_t kActiveSlotCount>
 class SourcePrefetcher {
  public:
   HWY_INLINE SourcePrefetcher(const SparseMatrix::TileEntries& tile, const char* first_row,
@@ -165,7 +165,7 @@ class SourcePrefetcher {
     const char* address = first_row_ + *next_++ * entry_bytes_;
     HALOGRAPH_UNROLL
     for (size_t offset = 0; offset < kRowBytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(address + offset, 0, kLocality);
+      __builtin_prefetch(address + offset);
     }
   }
 
@@ -194,7 +194,7 @@ class ColumnProduct {
     RowFactors factors;
     ColumnProduct product(operands, column, factors);
     for (const Slice& slice : operands.tile.slices) {
-      get_prefetch_queue().prefetch_lines<8, kLocality>();
+      get_prefetch_queue().prefetch_lines<8>();
       if (slice.is_single_row) [[unlikely]] {
         product.multiply_single_row(slice);
       } else {
@@ -213,7 +213,6 @@ class ColumnProduct {
   static constexpr size_t kGroupWidth = size_t{kCount} * kLaneCount;
   static constexpr size_t kGroupBytes = kGroupWidth * sizeof(typename Source::Element);
   static constexpr size_t kRowBytes = kGroupCount * kGroupBytes;
-  static constexpr int kLocality = kShape == RowShape::kWhole ? kLevel1Locality : kLevel2Locality;
   static constexpr bool kIsStochastic = std::is_same_v<Output, Int8Format>;
   // Whether the sums of shared slices become codes without a conversion to fp32.
   static constexpr bool kStaysInteger = Sums::kRegisterCount == 1 && kIsQuantized<Output> && kCount == 2;
@@ -381,7 +380,7 @@ class ColumnProduct {
   typename Output::Element* output_;
   size_t output_stride_;
   int16_t scale_ratio_;
-  SourcePrefetcher<kRowBytes, kActiveSlotCount, kLocality> prefetcher_;
+  SourcePrefetcher<kRowBytes, kActiveSlotCount> prefetcher_;
   RoundingOffsets rounding_;
   CodeWriter writer_;
 };

@@ -117,13 +117,15 @@ LinearParameter& ParameterStore::get_linear(const std::string& key, bool needs_i
                                             bool has_quantized_operands) {
   const TensorLayout& layout = find_layout(key);
   if (!linears_.contains(key)) {
-    linears_.emplace(key, LinearParameter{layout,
-                                          {},
-                                          {},
-                                          rows_per_copy_,
-                                          GradientSums(layout, layout.shape.at(1),
-                                                       scheduler_.get_chunk_count(), /*is_transposed=*/true),
-                                          has_quantized_operands ? ElementType::kInt8 : element_type_});
+    linears_.emplace(key,
+                     LinearParameter{layout,
+                                     {},
+                                     {},
+                                     rows_per_copy_,
+                                     GradientSums(layout, layout.shape.at(has_quantized_operands ? 1 : 0),
+                                                  scheduler_.get_chunk_count(),
+                                                  /*is_transposed=*/has_quantized_operands),
+                                     has_quantized_operands ? ElementType::kInt8 : element_type_});
   }
   LinearParameter& linear = linears_.at(key);
   fill_copies(linear.forward_copies, linear.type, layout.shape.at(1), layout.shape.at(0));

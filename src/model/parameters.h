@@ -41,7 +41,9 @@ struct LinearParameter {
   // Adds transpose(output_gradient) * input. Both come from Tile::pack_operand, the first as
   // OperandSide::kRight.
   void add_gradient(const Tile& tile, const PackedMatrix& output_gradient, const PackedMatrix& input) {
-    add_transposed_product(input, output_gradient, gradient.get_sums(tile.get_chunk_index()));
+    const bool is_transposed = is_quantized(type);
+    add_transposed_product(is_transposed ? input : output_gradient, is_transposed ? output_gradient : input,
+                           gradient.get_sums(tile.get_chunk_index()));
   }
 
   const PackedWeights& get_forward(const Tile& tile) const { return forward_copies[get_copy_index(tile)]; }
