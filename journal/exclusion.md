@@ -50,7 +50,7 @@ A checkpoint every 20 s would have filled the 200 events within about an hour, s
 
 ## Measurements
 
-[scheduling.md](../docs/scheduling.md#exclusion) has the medians.
+`bench/faults.py` times 1,500 steps on 200,000 nodes and 4 workers, with one lasting fault, on a 32-core host.
 
 | Fault | With a spare (s) | Without (s) |
 |---|---|---|

@@ -66,3 +66,48 @@ Cut edges in percent on a shuffled 1,000 by 1,000 grid, one seed:
 20 million nodes take 28 s and 276 core-seconds on 32 idle cores, against a target of 180 s, so nothing was tuned.
 Core-seconds per edge are 0.75 us at 5M nodes, 0.78 at 20M, 0.92 at 40M and 1.0 at 123M, probably from cache misses
 on the per-node arrays. All these runs fit in the page cache; a run bound by the disk has not been measured.
+
+## Every size and graph
+
+Measured with release 0.1.0.
+
+### Speed
+
+`python -m bench.prepare.measure_scaling` prepares road-sensor graphs under a limit that the kernel enforces, and checks
+every edge and node of the result. On an otherwise idle 32-core AMD EPYC, with the files in the page cache:
+
+| Nodes | Edges | Features | Limit | Seconds | Peak memory | Peak disk |
+|---|---|---|---|---|---|---|
+| 1 million | 18 million | 32 | 4 GiB | 3.7 | 0.23 GiB | 0.2 GB |
+| 5 million | 88 million | 32 | 4 GiB | 9.9 | 0.64 GiB | 1.3 GB |
+| 20 million | 352 million | 32 | 4 GiB | 28.1 (6 runs, 26.5 to 35.4) | 1.24 GiB | 5.5 GB |
+| 20 million, 5.6 GB of input | 352 million | 32 | 1.25 GiB | 29.0 | 0.63 GiB | 5.5 GB |
+| 40 million | 704 million | 32 | 4 GiB | 65.8 | 1.40 GiB | 11.2 GB |
+| 123 million | 2,164 million | 2 | 6 GiB | 154.8 | 3.67 GiB | 19.7 GB |
+
+Projected, not measured: 300 million nodes, 6 billion edges and 256 features need `--memory-limit 16GiB` and
+about 360 GB of disk, 337 GB of it for the dataset. They take 20 minutes at the rates above, plus up to 30 minutes
+for 1.7 TB of traffic to a disk of 1 GB/s.
+
+### Cut
+
+`python -m bench.prepare.compare_cuts INPUT...` divides a job's cut edges by those of METIS 5.1 on the whole graph with
+the same node and edge loads. Halograph also balances halo rows, and to 1% instead of 3%.
+
+| Graph | Nodes | 4 workers | 16 | 48 | 64 | 256 | Cut at 64 | Imbalance at 64 |
+|---|---|---|---|---|---|---|---|---|
+| road-sensor | 1,000,000 | 0.77 | 0.76 | 0.76 | 0.74 | 0.79 | 9.8% | 1.01 |
+| districts with heavy corridors | 262,144 | 0.85 | 0.87 | 0.90 | 0.87 | 0.91 | 6.9% | 1.01 |
+| heavy-tailed block model | 100,000 | 1.13 | 1.02 | 1.00 | 1.00 | 1.03 | 67.8% | 1.00 |
+| sparse random, directed | 30,000 | 0.99 | 0.99 | 1.00 | 1.01 | 1.02 | 43.3% | 1.01 |
+| power-law with communities | 500,000 | 1.08 | 1.05 | 1.05 | 0.94 | 1.02 | 31.3% | 1.01 |
+| R-MAT | 524,288 | 1.05 | 1.04 | 1.04 | 1.03 | 1.02 | 89.9% | 1.01 |
+| 10 nearest neighbors in 2-D | 1,000,000 | 0.88 | 0.92 | 0.96 | 0.90 | 1.01 | 0.6% | 1.00 |
+| square grid | 1,000,000 | 1.23 | 1.21 | 1.20 | 1.15 | 1.34 | 1.0% | 1.01 |
+| Cora | 2,708 | 1.03 | 1.13 | 1.15 | 1.13 | 1.16 | 27.9% | 2.05 |
+| Amazon computers | 13,752 | 0.98 | 1.01 | 1.04 | 1.02 | 1.00 | 56.2% | 1.49 |
+| Minesweeper | 10,000 | 0.98 | 1.03 | 1.06 | 1.12 | 1.02 | 11.6% | 1.05 |
+| Tolokers | 11,758 | 0.93 | 1.00 | 1.00 | 1.00 | 1.00 | 82.5% | 1.03 |
+| Chameleon | 2,277 | 0.94 | 1.05 | 0.98 | 0.98 | 0.97 | 70.7% | 2.41 |
+
+A regular grid is the weak case: shards of 128 nodes cannot follow a straight line.
