@@ -27,7 +27,8 @@ which is half a standard deviation lower between nodes of one class. Hidden 32, 
 | Initial edge bias -1, -2, -3 | 57.0, 54.0, 50.2 |
 | Initial edge weights and bias 0; also with centered rows of `lins.0` | 38.8; 7.1 |
 | Mean instead of sum; without normalization; with a linear residual | 24.2; 33.8; 53.1 |
-| `--optimizer whitened`, step 60 (GIN: 71.7) | 6.6 |
+| `--optimizer whitened`, step 60 (GIN: 71.7), with the first map's statistics from step 0 | 6.6 |
+| The same with those statistics refreshed, since the edge weights change them | 44.7 |
 
 The likely cause is that every message is positive, so the sum follows the degree and hides the signal. The mean should have
 cured that, and did not, presumably because the node's own noisy row then dominates. GINE keeps PyTorch Geometric's formula and
@@ -38,3 +39,5 @@ initialization, and its default rate is 0.003.
 `GATConv(edge_dim=D)` adds `att_edge . lin_edge(e)` to each score. That is one dot product of D values per head, so the forward
 pass never forms the projected features. Its gradient needs a dot product per edge and head. The kernel adds per column instead, and the
 columns of a head are summed once per tile.
+
+With 4 heads and the settings above, it reaches 89.5 with the edge features and 87.0 without them.

@@ -44,7 +44,7 @@ class InputProjection final : public Layer {
     transform_.propagate_gradient(tile, gradient, /*input_gradient=*/std::nullopt);
   }
 
-  const Matrix& get_aggregated_rows(const Matrix& /*input*/) const override { return activations_; }
+  const Matrix* get_aggregated_rows(const Matrix* /*input*/) const override { return &activations_; }
   std::vector<const Matrix*> list_dense_inputs() const override { return inner_->list_dense_inputs(); }
 
  private:

@@ -119,7 +119,7 @@ void InputSampler::sample_layer(int layer_index, const Layer& layer, const Matri
       check_invariant(sample.aggregates.get_row_count() == sample.own_rows.get_row_count(),
                       "the layer factory has called set_aggregation");
       sample_map(map, std::array{&sample.aggregates, &sample.own_rows, &sample.own_rows},
-                 layer.get_aggregated_rows(input), statistics);
+                 *layer.get_aggregated_rows(&input), statistics);
     }
   }
 }

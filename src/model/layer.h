@@ -58,7 +58,7 @@ class Layer {
   virtual void propagate_gradient(Tile tile, const SourceGradients& gradients) = 0;
 
   // The rows that the edges read, given LayerOptions::input.
-  virtual const Matrix& get_aggregated_rows(const Matrix& input) const { return input; }
+  virtual const Matrix* get_aggregated_rows(const Matrix* input) const { return input; }
 
   // If pass 2, or pass 4 without remote messages, ends with a quantized product, a layer may do all before
   // that and return the product, with its operands in the tile's memory. With nullopt it does nothing.

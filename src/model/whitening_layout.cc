@@ -69,6 +69,10 @@ WhiteningLayout::WhiteningLayout(const ModelSpec& spec) : other_tensors(get_tens
       preconditioner_size += size_t{block.get_size()} * (block.get_size() + 1);
     }
   }
+  // A sum of edge messages depends on weights even in the first layer.
+  if (maps.front().input == AffineInput::kDenseInput) {
+    varying_statistic_count = statistic_count;
+  }
   target_statistics_offset = statistic_count;
   target_preconditioner_offset = preconditioner_size;
   statistic_count += spec.task == Task::kRegression ? kStatisticsPerTarget * spec.output_count : 0;

@@ -76,7 +76,8 @@ def derive_dataset(
 ) -> Dataset:
     """Makes a dataset with other labels, splits or features, which shares everything else with `dataset`.
 
-    The arrays are as for `prepare_arrays`, with rows in the order of `Dataset.read_node_ids`.
+    The arrays are as for `prepare_arrays`, with rows in the order of `Dataset.read_node_ids`. For files,
+    pass `dataset` to `prepare_files`.
     """
     parent = Dataset(dataset)
     arrays = {"labels": labels, "features": features, "add_features": add_features}

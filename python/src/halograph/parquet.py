@@ -14,7 +14,7 @@ from .options import StrPath
 
 
 class DataFrame(Protocol):
-    """A table of pandas, Polars or Arrow."""
+    """A pandas DataFrame, or any table that Arrow can import."""
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
 
