@@ -41,3 +41,11 @@ Both changes together, 200 steps of the main job on two different sets of 64 mac
 - Omitting unread rows was first on for every precision. The drift predictor then scored fewer rows, and a job continued
   from a checkpoint of 0.1.0 had losses 1.7e-4 from the stored ones, against a limit of 1e-4. Stale bf16 and fp32 jobs
   therefore still send them.
+
+## A wrong guess: exact rows cannot cost accuracy
+
+On 2 to 3 of 10 road-sensor graphs of a million nodes, a lockstep job was 1.4 to 1.9 points behind synchronous training
+at steps 97 to 117, where the accuracy rises fastest. It lagged by about three steps, and was within 0.4 points from step
+256 on. With point 0 exchanged, 9 of 9 were within 0.5: the two stale points' errors partly cancel. So Adam's stale passes
+exchange point 0 until step 256. A job in which timing has already changed a number stops at once, because only jobs of
+at least 256 steps get a quorum by default. The rule does not read `--steps`, so an extended job still equals a longer one.

@@ -70,6 +70,10 @@ class BoundaryExchange : public Boundary {
   // so calling this changes no result.
   void apply_pending_frames();
 
+  // Applies pending frames, and raises first_point by one. The other points keep their caches. No pass may be
+  // in flight.
+  void drop_first_point();
+
   // Whether a pass depends on earlier ones.
   bool has_state() const;
 
@@ -157,7 +161,7 @@ class BoundaryExchange : public Boundary {
   std::deque<Channel> channel_storage_;
   std::vector<Channel*> channels_;         // the embeddings of every point, then the gradients of every point
   std::deque<DriftPredictor> predictors_;  // by point, or empty
-  std::vector<CurvatureProbe> probes_;     // likewise
+  std::deque<CurvatureProbe> probes_;      // likewise
 
   bool has_rows_ = false;
   Step first_stale_step_ = 0;

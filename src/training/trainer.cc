@@ -115,12 +115,16 @@ class PartitionTrainer final : public Trainer {
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
     const Step step = state_.step();
+    const bool is_replay = !state_.replay_record().empty();
     const StepTotals totals = compute_gradient(requests);
     const UpdateDecision decision = update_weights(totals);
     const std::optional<Metrics> metrics = evaluate_if_due(step + 1);
     record_step(totals, decision);
     if (metrics) {
       record_evaluation(spec_, *metrics, state_);
+    }
+    if (is_replay && state_.replay_record().empty()) {
+      state_.set_stopped_early(state_.step() < spec_.config.steps);
     }
     apply_exchange_mode();
     is_checkpoint_deferred_ =
@@ -206,8 +210,8 @@ class PartitionTrainer final : public Trainer {
 
   template <typename Exchange = BoundaryExchange>
   std::unique_ptr<Exchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose), layout_, *all_to_all_,
-                                      pool_);
+    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose, state_), layout_,
+                                      *all_to_all_, pool_);
   }
 
   bool restore_caches(ByteView cache_state, std::vector<float>& previous_values) {
@@ -240,13 +244,18 @@ class PartitionTrainer final : public Trainer {
         {loss, exchange_->get_max_staleness(), requests, exchange_->take_effects()}, weights_digest_);
   }
 
-  // Whether a snapshot may follow the next update.
+  bool has_needless_point() const {
+    return exchange_->get_first_point() <
+           make_exchange_settings(spec_, *model_, purpose_, state_).first_point;
+  }
+
+  // Whether a snapshot or a change of the exchange may follow the next update.
   bool is_barrier_due(StepRequests requests) const {
     const JobConfig& config = spec_.config;
     const Step next_step = state_.step() + 1;
     const bool may_stop_early = (config.early_stopping_evaluations > 0 || config.target_metric != 0) &&
                                 next_step % config.evaluation_interval == 0;
-    return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ ||
+    return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ || has_needless_point() ||
            (requests.checkpoint && !requests.checkpoint_pending);
   }
 
@@ -286,6 +295,8 @@ class PartitionTrainer final : public Trainer {
       exchange_->apply_pending_frames();
       exchange_.reset();
       exchange_ = make_exchange(purpose_);
+    } else if (has_needless_point() && quorum_->is_update_complete()) {
+      exchange_->drop_first_point();
     }
   }
 

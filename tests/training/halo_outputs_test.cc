@@ -14,8 +14,13 @@ std::vector<float> get_first_moments(const JobOutcome& outcome) {
 // Adam's first moment after one step is a tenth of the gradient.
 TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
   const MemoryGraph graph = make_memory_graph(20'000);
-  JobConfig config = {
-      .hidden = 32, .dropout = 0.2, .steps = 1, .wire_bits = 16, .precision = "int8", .trace_rows = true};
+  JobConfig config = {.hidden = 32,
+                      .dropout = 0.2,
+                      .steps = 1,
+                      .staleness = 0,
+                      .wire_bits = 16,
+                      .precision = "int8",
+                      .trace_rows = true};
   const JobOutcome outcome = run_job(graph, config, 4);
   EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
   EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
@@ -35,6 +40,24 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
     ++checked_tensor_count;
   }
   EXPECT_EQ(checked_tensor_count, 9);
+}
+
+TEST(HaloOutputsTest, StaleJobStopsExchangingPointZeroAndIsRestoredOnEitherSide) {
+  const MemoryGraph graph = make_memory_graph(600);
+  const JobConfig config = {
+      .hidden = 16, .steps = 270, .guard = false, .precision = "int8", .trace_rows = true};
+  const JobOutcome outcome = run_job(graph, config, 3);
+  const auto has_line = [](const char* text) { return testing::Contains(testing::HasSubstr(text)); };
+  EXPECT_THAT(outcome.trace_lines, has_line(R"("step":255,"channel":"embeddings-0")"));
+  EXPECT_THAT(outcome.trace_lines, testing::Not(has_line(R"("step":256,"channel":"embeddings-0")")));
+  EXPECT_THAT(outcome.trace_lines, has_line(R"("step":256,"channel":"embeddings-1")"));
+  const JobOutcome restored = run_job(graph, config, 3, [](Trainer& trainer, Transport& transport) {
+    if (std::abs(trainer.get_model_state().step() - 256) <= 1) {
+      const Snapshot snapshot = trainer.take_snapshot();
+      EXPECT_TRUE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
+    }
+  });
+  EXPECT_EQ(restored.state.weights(), outcome.state.weights());
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ Bytes encode_participation(const json& entries, Step step) {
 // `line` describes update `step`.
 void add_history_line(const json& line, Step step, QuorumShape& shape, Replay& replay) {
   if (line.at("step") != step + 1) {
-    throw_error(ErrorCode::kInvalidArgument, "it has step={}; export the job without --recent-history", line.at("step").dump());
+    throw_error(ErrorCode::kInvalidArgument, "it has step={}; export the job without --recent-history",
+                line.at("step").dump());
   }
   if (line.contains("partition_map")) {
     replay.partition_maps.emplace_back(line.at("partition_map"))["first_step"] = step;
@@ -48,7 +49,8 @@ void add_history_line(const json& line, Step step, QuorumShape& shape, Replay& r
 
 void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& line) {
   if (record.partition_count() > 0) {
-    line["partition_map"] = {{"partition_count", record.partition_count()}, {"shard_partitions", record.shard_partitions()}};
+    line["partition_map"] = {{"partition_count", record.partition_count()},
+                             {"shard_partitions", record.shard_partitions()}};
   }
   if (record.late_share() > 0) {
     line["is_loss_estimated"] = true;
@@ -64,6 +66,11 @@ void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& 
 
 Replay read_replay(const std::filesystem::path& run_directory) {
   const json summary = read_json_file(run_directory / "summary.json");
+  if (summary.contains("exported_model") && summary.at("exported_model") != "final") {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} holds a job's best model, but a replay ends with the final one; replay an export of that",
+                run_directory.native());
+  }
   Replay replay;
   Step step = 0;
   try {
@@ -78,11 +85,9 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     if (step != summary.at("steps")) {
       throw_error(ErrorCode::kInvalidArgument, "summary.json has steps={}", summary.at("steps").dump());
     }
-    if (summary.at("is_finished") == false) {
-      replay.settings["steps"] = step;
-    }
   } catch (const std::exception& error) {
-    throw_error(ErrorCode::kInvalidArgument, "cannot replay {}, at line {} of history.jsonl: {}", run_directory.native(), step + 1, error.what());
+    throw_error(ErrorCode::kInvalidArgument, "cannot replay {}, at line {} of history.jsonl: {}",
+                run_directory.native(), step + 1, error.what());
   }
   // The record alone decides where work moves.
   replay.settings.update({{"rebalance", false}, {"archive_directory", ""}});

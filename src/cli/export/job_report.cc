@@ -8,7 +8,6 @@
 #include "cli/exit_status.h"
 #include "cli/export/text_writer.h"
 #include "cli/notice.h"
-#include "common/build_info.h"
 #include "common/checksum.h"
 #include "model/metrics.h"
 #include "training/model_state.h"
@@ -59,8 +58,7 @@ nlohmann::json make_summary(const SavedJob& job) {
     add_sealed_record(record, history);
   }
   const auto pass_count = static_cast<double>(std::max<int64_t>(state.scheduled_pass_count(), 1));
-  nlohmann::json summary = {{"build_commit", get_build_commit()}};
-  summary.update(job.description.at("summary"));
+  nlohmann::json summary = job.description.at("summary");
   summary.update({
       {"job_id", job.job_id},
       {"name", job.description.at("name")},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "common/build_info.h"
 #include "common/error.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
@@ -263,6 +264,7 @@ json format_job_summary(const ClusterState& state, const Job& job) {
   return {{"job_seconds", compute_job_seconds(state, job)},
           {"step_seconds_median", statistics.step_seconds_median()},
           {"step_seconds_p99", statistics.step_seconds_p99()},
+          {"build_commit", get_build_commit()},
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
           {"cache_rebuild_count", totals.cache_rebuild_count()},
