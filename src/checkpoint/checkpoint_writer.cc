@@ -18,6 +18,10 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kConfirmationInterval = 2s;
 // To write and send a piece and to receive a replica of its size. See journal/checkpoint-replication.md.
 constexpr double kCoreSecondsPerByte = 6e-9;
+// The retry of a large piece can take longer than the leader tolerates an error. So an interrupted transfer
+// stops being an error once its retry has sent this much, but only a few times for one checkpoint.
+constexpr uint64_t kMinRetryProgressBytes = uint64_t{8} << 20;
+constexpr int kMaxClearedErrorCount = 3;
 constexpr uint64_t kArchiveCopyBytes = uint64_t{4} << 20;
 
 bool is_same_member(const proto::Member& left, const proto::Member& right) {
@@ -67,6 +71,8 @@ struct CheckpointWriter::PendingCheckpoint {
   // Only the writer's thread uses these.
   bool is_archive_finished = false;
   Instant archive_deadline = kNoDeadline;
+  bool was_transfer_interrupted = false;
+  int cleared_error_count = 0;
   int64_t failure_count = 0;
 
   Duration take_retry_delay() { return compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count++); }
@@ -253,6 +259,8 @@ Instant CheckpointWriter::write_checkpoint() {
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
   }
+  checkpoint->was_transfer_interrupted =
+      failure && (failure->code == ErrorCode::kUnavailable || failure->code == ErrorCode::kTimeout);
   publish_status(*checkpoint, [&](CheckpointStatus& status) {
     status.error = failure ? failure->message : "";
     status.failed_replica_target = failure ? failure->failed_target : "";
@@ -370,9 +378,19 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
     }
     return checkpoint.is_urgent ? TransferPriority::kUrgent : TransferPriority::kBackground;
   };
+  const auto report_progress = [&](uint64_t offset) {
+    if (offset >= kMinRetryProgressBytes && std::exchange(checkpoint.was_transfer_interrupted, false) &&
+        checkpoint.cleared_error_count++ < kMaxClearedErrorCount) {
+      publish_status(checkpoint, [](CheckpointStatus& status) {
+        status.error.clear();
+        status.failed_replica_target.clear();
+      });
+    }
+  };
   const EncodedPiece& encoded = *pending.encoded;
-  const PieceTransfer transfer{target.address(), destination.job_id, encoded.piece, get_priority,
-                               pending.min_transfer_duration};
+  const PieceTransfer transfer{
+      target.address(), destination.job_id, encoded.piece, get_priority, pending.min_transfer_duration,
+      report_progress};
   ReplicaClient& client = *checkpoint.session->client;
   if (pending.remote_holder && is_same_member(*pending.remote_holder, target)) {
     try {

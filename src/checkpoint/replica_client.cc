@@ -203,6 +203,7 @@ void ReplicaClient::write_range(const PieceTransfer& transfer, uint64_t offset,
       const ByteView chunk = segment.substr(0, session.wait_for_window(ignore_chunk));
       session.send_write_request(offset, chunk);
       offset += chunk.size();
+      transfer.report_progress(offset);
       segment.remove_prefix(chunk.size());
     }
   }

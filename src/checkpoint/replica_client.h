@@ -27,6 +27,8 @@ struct PieceTransfer {
   std::function<TransferPriority()> get_priority = [] { return TransferPriority::kUrgent; };
   // At background priority, the piece's chunks are spread evenly over at least this time.
   Duration min_background_duration{};
+  // Called with the offset after each chunk that a write has sent. At most 4 MiB before it are unanswered.
+  std::function<void(uint64_t offset)> report_progress = [](uint64_t /*offset*/) {};
 };
 
 // Thread-safe. Each call blocks and uses its own connection. Calls throw kNotFound if the worker has no

@@ -68,7 +68,7 @@ Instant JobRunner::run_latest_assignment() {
     graph_.reset();
     environment_.release_memory();
     job_id_ = job_id;
-    last_snapshot_time_ = environment_.runtime.get_time();
+    last_snapshot_time_ = kNoDeadline;
   }
   if (run) {
     execute_run(*run);
@@ -134,6 +134,9 @@ void JobRunner::train_partition(RunState& run, PeerMesh& mesh) {
   }
   restore_trainer(run, mesh, config);
   checkpoint_writer_.start_generation(make_destination(assignment, config));
+  // The first period starts with the job's first step on this worker, because a long set-up leaves nothing to
+  // save.
+  last_snapshot_time_ = std::min(last_snapshot_time_, environment_.runtime.get_time());
   StepLoop({environment_.runtime, run, *graph_->trainer, mesh, checkpoint_writer_,
             graph_->pool->get_thread_count(), config.checkpoint_interval, options_.history_piece_record_count,
             last_snapshot_time_, notify_change_, environment_.get_thread_times})

@@ -3,6 +3,7 @@
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
+#include "replica.pb.h"
 #include "tests/checkpoint/storage_fixture.h"
 
 namespace halograph {
@@ -77,6 +78,31 @@ TEST_F(CheckpointWriterTest, LeavesASilentTargetForANewOne) {
   ASSERT_TRUE(wait_until([&] { return has_request.load(); }));
   writer_.set_replica_target(remote_.member);
   expect_receipt(remote_);
+}
+
+TEST_F(CheckpointWriterTest, ClearsAConnectionErrorWhileTheRetryOfALargePieceProgresses) {
+  // Confirms the first 12 MiB and then stays silent, so the transfer neither ends nor fails.
+  struct PartialTarget final : ConnectionHandler {
+    void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
+      byte_count += message.size();
+      if (byte_count < size_t{12} << 20) {
+        proto::ReplicaResponse response;
+        response.set_status(proto::ReplicaResponse::OK);
+        connection->send_message(response.SerializeAsString());
+      }
+    }
+    void handle_close(const std::shared_ptr<Connection>& /*connection*/, CloseReason /*reason*/) override {}
+
+    size_t byte_count = 0;
+  };
+  remote_.network->set_service_handler(Service::kReplica, nullptr);
+  writer_.set_replica_target(remote_.member);
+  writer_.begin_checkpoint(10, /*is_final=*/false);
+  writer_.add_pieces({{"cache-0", Bytes(size_t{16} << 20, 'c')}}, true);
+  expect_error_without_receipt("the connection to the worker", "remote");
+  remote_.network->set_service_handler(Service::kReplica, std::make_shared<PartialTarget>());
+  EXPECT_TRUE(wait_until([&] { return get_status().error.empty(); }));
+  EXPECT_FALSE(get_status().receipt);
 }
 
 TEST_F(CheckpointWriterTest, RecreatesCopiesThatAreLostBeforeTheCommit) {
