@@ -48,6 +48,21 @@ These did not help:
 | Prefetch a narrow product's next block and its output | Within 0.5 |
 | Replace `vpmovzxbw` by a broadcast and `vpmaddubsw` | 0.33 against 0.28 ns per entry |
 
+## Result
+
+Speed-ups over 0.1.0, with the range of three runs where there is one. The int8 candidates mostly ran 1.8 times as many steps, so the evaluations favor them by a few percent.
+
+| Shape | Loaded Zen 5 | The same limited to AVX2 | Idle Zen 3, before the shared sum and the level 1 prefetch |
+|---|---|---|---|
+| Hidden 32 | 1.75 to 1.84 | 1.85 to 2.02 | 1.57 to 1.67 |
+| 256 features, hidden 256 | 2.08 to 2.20 | | 1.98 to 1.99 |
+| Hidden 64 | 1.46 | | |
+| Power-law graph | 1.44 | | 1.73 to 1.82 |
+| Regression on heat-mesh | 1.37 | | |
+| GCN, GIN and GAT in bf16; GraphSAGE in fp32 | 1.04, 1.05, 1.05; 1.03 | | |
+
+The goal of 2 at hidden 32 was missed with VNNI. A whole job of 400 steps on 1.25 million nodes and 4 workers took 119 CPU seconds against 190, and reached 94.46% against 94.34% (one pair, side by side).
+
 ## Roofline
 
 A node needs 177 VNNI instructions and 47 aggregated entries. In the level 1 cache of this host those take 0.19 and 0.28 ns each, or 46 ns together, while a step of 0.1.0 took at least 176 ns. The weight gradients run near that limit and the fused row products at about 70% of it. Aggregation takes about three times its limit, in cache misses, row epilogues and, by count, mispredicted slice lengths. Dropout, packing, rounding and the loss are another third of the step.
@@ -67,6 +82,19 @@ Not built: 16-bit entries into a gathered copy of each tile's 317 distinct rows,
 | The same with exact zeros and rounding to nearest | -2.0 |
 
 With exact zeros and a bit mask, the two graphs are at -0.13 ± 0.08 and -0.14 ± 0.25 (8 seeds).
+
+With the final kernels and dropout 0.1, over 4 seeds:
+
+| Graph | Gap | Graph | Gap |
+|---|---|---|---|
+| road-sensor, 200,000 nodes | +0.02 ± 0.03 | supply-tiers (100 R²) | -0.21 ± 0.03 |
+| road-small | -0.02 ± 0.04 | hub-citations | -0.34 ± 0.27 |
+| far-signal | +0.29 ± 0.24 | airport-spokes | -0.03 ± 0.13 |
+| critical-bridges | -0.02 ± 0.03 | payments | -0.21 ± 0.05 |
+| river-network | -0.17 ± 0.25 | org-chart | 0.00 |
+| purchases | -0.05 ± 0.11 | relay-ring | -0.07 ± 0.04 |
+| highcut-small | +0.02 ± 0.18 | voter-blocks | +0.44 ± 0.17 |
+| heat-mesh (100 R²) | 0.00 ± 0.11 | keyword-links | +0.08 ± 0.18 |
 
 **Stored gradients are the largest remaining noise.** They are divided by the degree, so nodes of low degree set the scale. On road-sensor with 200,000 nodes at rate 0.003, where accuracy still climbs steeply, a synchronous int8 job lost 0.8 points, and 2.7 with that scale three times coarser; the other scales made no difference (one seed). Stale jobs lost 3 points there, and 5 on AVX2, until updates compensated the delay and the model became an average of the weights; then -0.1 and +0.4, and -0.3 on AVX2. With 256 instead of 16 roundings of the weights AVX2 was at +0.2, so a job now has at least 32. The output layer's own gradients are no longer divided by the degree. This noise is why the default needs 100,000 nodes.
 

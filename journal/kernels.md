@@ -151,4 +151,4 @@ The load was above 500 during these runs, which may favor dynamic scheduling at 
 
 ## A bug worth remembering
 
-When halo rows began to travel before the ReLU, a halo element that was both dropped and inactive in its stale copy was stored as +0, and its gradient reached the owner without the mask. Exact exchange hides this, because the owner's ReLU is then inactive too, so every comparison with the reference passed. `ZeroPriority` separates the two uses, and `HaloGradientTest` feeds a halo row that disagrees with its owner.
+When halo rows began to travel before the ReLU, a halo element that was both dropped and inactive in its stale copy was stored as +0, and its gradient reached the owner without the mask. Exact exchange hides this, because the owner's ReLU is then inactive too, so every comparison with the reference passed. Halo gradients now recompute the dropout mask, and `HaloGradientTest` feeds a halo row that disagrees with its owner.

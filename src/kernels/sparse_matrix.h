@@ -72,7 +72,7 @@ class SparseMatrix {
   void multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
                      const MatrixView& output) const;
 
-  // The same from a kInt8 `source` to a kInt8 `output`, with the rounding and the result of requantize_rows.
+  // The same from a kInt8 `source` to a kInt8 `output`, with the rounding and the result of quantize_rows.
   // The ratio of their scales is a power of two from 1 to kMaxScaleRatio.
   float multiply_gradient_tile(RowRange tile_rows, const Matrix& source, uint64_t rounding_key,
                                const MatrixView& output) const;

@@ -1,4 +1,4 @@
-// Rounds the weight matrices to bf16 in several ways, so that the rounding errors cancel in the gradient.
+// Rounds the weight matrices in several ways, so that the rounding errors cancel in the gradient.
 //
 // If all rows used the nearest values, the error would be the same for every node and would not average out
 // of the gradient. It then inflates Adam's second moments and slows training (journal/weight-rounding.md).
