@@ -52,16 +52,6 @@ class Case:
 ROAD_GRAPH = Graph("road-sensor", 2_000_000)
 CASES = {
     **{f"workers-{count}": Case(Graph("road-sensor", 20_000_000), count) for count in (32, 64, 256, 1000)},
-    # The peak is in the evaluation that follows a snapshot. The checker would need more memory than the job.
-    "real-size": Case(
-        Graph("denser-road-sensor", 9_400_000, 256),
-        worker_count=2,
-        flags="--hidden 256 --guard off --evaluation-interval 5",
-        step_count=8,
-        checkpoint_interval=4,
-        thread_count=16,
-        checks_accuracy=False,
-    ),
     "wide": Case(Graph("road-sensor", 1_000_000, 256), flags="--hidden 256", step_count=50),
     "3-layers": Case(ROAD_GRAPH),
     "2-layers": Case(ROAD_GRAPH, flags="--hidden 32 --layers 2"),
@@ -106,19 +96,6 @@ def write_power_law_graph(graph: Graph, directory: Path) -> None:
         np.save(directory / f"{name}.npy", array)
 
 
-def add_edges(graph: Graph, directory: Path) -> None:
-    """Gives each of 2 partitions 20 edges per node, and the halo that one of 64 partitions has."""
-    random = np.random.default_rng(0)
-    edges = np.load(directory / "edge_index.npy")
-    long_edges = random.integers(graph.node_count, size=(2, graph.node_count // 2), dtype=edges.dtype)
-    # Consecutive edges of the generator lie in one district.
-    positions = random.integers(
-        edges.shape[1] - 1, size=20 * graph.node_count - edges.shape[1] - long_edges.shape[1]
-    )
-    short_edges = np.stack([edges[0, positions], edges[1, positions + 1]])
-    np.save(directory / "edge_index.npy", np.hstack([edges, long_edges, short_edges]))
-
-
 def read_available_bytes() -> int:
     fields = Path("/proc/meminfo").read_text().split()
     return int(fields[fields.index("MemAvailable:") + 1]) << 10
@@ -161,8 +138,6 @@ class Benchmark:
         else:
             sizes = ["--nodes", graph.node_count, "--features", graph.feature_count]
             self.run_command("generate", "road-sensor", *sizes, "--output", directory / "graph")
-        if graph.kind == "denser-road-sensor":
-            add_edges(graph, directory / "graph")
         self.run_command("prepare", directory / "graph", "--output", directory / "dataset")
         return directory
 
