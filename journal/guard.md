@@ -1,5 +1,7 @@
 # The guard
 
+This entry describes release 0.1.0. [accuracy-policy.md](accuracy-policy.md) continues it.
+
 ## Problem
 
 Stale exchange matches synchronous training on road-like graphs and loses 3 to 50 points on some others. The guard must notice that on a graph it has never seen, from computed values alone. On the main job it may cost 8% of the time. At 400 Mbit/s a fresh 4-bit step there is estimated at 2.3 stale steps, so 8% buys about 16 fresh steps in all.

@@ -47,6 +47,7 @@ Final accuracy minus the synchronous run's, in points, with a constant gain, no 
 - **Too much gain only adds damping.** A constant gain of 0.5 removed road-sensor's oscillation, but the job left its plateau at 70% later and was 2 points behind at step 200. Moving the filter behind Adam, so that it could not inflate the second moments, changed nothing.
 - **The gain can follow the curvature.** That was right on road-sensor. Elsewhere a quickly falling loss has a high curvature too, and the gain then slowed stable jobs: the worst seed of highcut-small went from +0.2 to -1.5. Only curvature beyond twice the loss's decrease counts now.
 - **A job can keep its gain over a fresh period.** The first passes after it are still almost fresh, and Adam is then at its limit for a period of 2, which the filter amplifies. heat-mesh's loss rose by 41% in three steps.
+- **Curvature above zero is early enough.** Dropout adds about -2.5% of the loss scale, which hid the oscillation until the loss had risen by a third. That showed only on 2 million nodes, where a job under a quorum had 40 fresh steps. Measuring from the curvature's recent minimum cut its largest rise from 0.091 to 0.028, with no alarm. Doubling the gain's slope and limit gave 0.015; the limit alone gained nothing, so only the slope was kept.
 - **The exported weights can be extrapolated** to make up for the delay. Three steps ahead gained nothing at the end, and doubled the worst gap during spikes.
 
 With a gain that follows the overshoot, the filter on the update and the one on the gradient were equal over 35 cases of three seeds (8.7 and 8.6% of evaluations more than a point behind). The first was kept, because it leaves the optimizer's input and state alone. Halving the largest gain, a threefold slope or a tenfold decay changed no more than the noise.
