@@ -45,3 +45,19 @@ At 64 workers every partition of this graph has a million halo rows, so splittin
 
 Synchronous jobs with dropout on four partitions give the losses of one partition within 2e-5, for GraphSAGE, GCN and GIN, with
 and without edge weights. Removing the sources' gradient, or the exemption from dropout in the backward pass, fails that test.
+
+### On 64 machines
+
+100 steps at hidden 32 ran on one-core machines at 400 Mbit/s, alternately, first with empty dataset caches. The new build is that
+of [the full-size run](full-size-run.md), so it also has the quorum and 8-bit kernels. The splitting was not timed by itself.
+
+| | `job_seconds` | Median step | Set-up | Evaluations | Results | Validation accuracy |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 120.2, 115.9 | 0.68, 0.68 s | 14.5, 8.7 s | 7.8, 7.6 s | 16.4, 16.8 s | 21.69% |
+| New | 96.0, 90.1 | 0.50, 0.51 s | 13.7, 7.8 s | 7.1, 7.0 s | 13.3, 14.8 s | 22.87% |
+
+A forward pass in SciPy gave the same accuracies. The gain is 1.25 and 1.29 times, against a target of 2. The ordinary halo sets the
+time: a million rows need about 2.6 s on the link for their features, 0.17 s in each step, and 9 s for the final pass and caches.
+
+One split hub also keeps the whole job from computing its first layer's halo rows locally, because a partial mean has no inputs.
+Exchanging only the means at that point would halve this job's rows and caches. That was not built.
