@@ -67,7 +67,7 @@ A lockstep start that is long enough would slow every job. Only a job that ends 
 
 ## Ten new seeds
 
-The seeds for the final measurement found a miss in lockstep that the six above had not: four of ten were 1.4 to 1.9 points behind around step 110 on 16 partitions, and two on 64 and 1,000. With a quorum the worst was 4.4. Fresh int8 was within 0.4 and so was stale bf16, so neither precision nor staleness alone caused it. The cause was computing point 0 locally. Stale rows at point 0 happen to put this model about two points ahead there, which had covered the lag from point 1. With point 0 exchanged, the worst of the ten is -0.8, so Adam's first 256 lockstep steps now exchange it. Two errors cancel there, and these seeds are no longer independent of the design.
+The seeds for the final measurement found a miss in lockstep that the six above had not: four of ten were 1.4 to 1.9 points behind around step 110 on 16 partitions, and two on 64 and 1,000. With a quorum the worst was 4.4. Fresh int8 was within 0.4 and so was stale bf16, so neither precision nor staleness alone caused it. The cause was computing point 0 locally. Stale rows at point 0 happen to put this model about two points ahead there, which had covered the lag from point 1. With point 0 exchanged, the worst of the ten is -0.8, so Adam's first 256 lockstep steps now exchange it. Two errors cancel there, and these seeds are no longer independent of the design. It also has a cost: the 2-million-node job of generator seed 9176 is then 0.8 to 0.95 behind from step 175 to 350, and ends 0.46 behind instead of 0.17.
 
 ## Defaults from the model's shape
 
