@@ -23,7 +23,7 @@ MAX_GAP_TO_SYNCHRONOUS = 1.0
 # Adam's best model is chosen at its default interval, and its steps are counted at a finer one.
 ADAM_SELECTION_INTERVAL = 25
 ADAM_EVALUATION_INTERVAL = 5
-OPTIMIZER_SETTINGS = frozenset({"learning_rate", "steps"})
+OPTIMIZER_SETTINGS = frozenset({"optimizer", "learning_rate", "steps"})
 MODEL_GRAPHS = ("road-small", "purchases", "supply-tiers", "cora", "sensors-alarms")
 MODELS: tuple[Settings, ...] = (
     {"model": "gcn"},
