@@ -30,7 +30,7 @@ HALOGRAPH_VARIANTS = {
     "tuned-adam": "--learning-rate 0.12 --beta2 0.95 --warmup-steps 10 --evaluation-interval 10",
     "adam": "--learning-rate 0.01 --steps 1000",
 }
-SAMPLING_FLAGS = "--batch-size 128 --learning-rate 0.02"
+SAMPLING_FLAGS = "--batch-size 128 --learning-rate 0.05"
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -28,3 +28,11 @@ The first version sampled three hops with fanouts of 10 to 15 in one process. On
 | **128 seeds each, learning rate 0.02** | 550 to 650 | 23.0 to 27.7 s |
 
 Only these two settings were tried, so it may get faster still. Halograph at the same learning rate passes that accuracy between steps 200 and 225, at about 24 s. Sampling sees each training node about once, whereas whole-graph training makes 200 passes, and Halograph's kernels only make up for that. Its case is the graph that fits no host.
+
+## Sampling against the whitened optimizer
+
+The peer then got what helps Halograph's Adam: a warm-up, beta2 of 0.95, a weight average and evaluations every 20 steps. At rate 0.05 it reaches the higher target of 93.8% in 18.9, 21.8 and 51.7 s. The slow seed needed 1,060 steps. Five other settings, including 32 processes, were started with jemalloc preloaded and gave no result; the cause was not examined. So only one setting was timed.
+
+The whitened job needs 8.0 to 12.2 s with as many processes. A factor of 5 would be 4.4 s, but its fastest 48 steps alone take 6.3 s, and the rest 1.7 s. Evaluating every 12 steps wastes 6 steps on average, and stale rows cost a few more: synchronous runs stopped at step 36 in two of three seeds.
+
+Adam's rate was tuned on 1 million nodes. Steps to 94% were 149 at 0.025, 123 at 0.04, 92 to 103 at 0.06, about 90 at 0.09 and 81 to 87 at 0.13; 0.2 was unstable.

@@ -38,6 +38,54 @@ Eight graphs (`bench/accuracy/feature_graphs.py`) were written after the recipe 
 
 That floor, even at a fifteenth of its size, cost road-sensor 4 of 32 steps, and applying it only to the first steps cost more than 8. It therefore fades with the number of labels. The recipe was then frozen again, and six new graphs (`held_out_graphs.py`) were written.
 
+## The second held-out test and the matrix
+
+One of the six, product-tags with 30 labels, ended 5.3 points of F1 behind Adam. Weight decays of 0.25, 0.08 and 0.02 gave 68.1, 76.2 and 73.9, and the default is now divided by the square root of the label count. The tuning had scored multilabel tasks by accuracy, which hid this. The other five changed nothing.
+
+The tuning cells had 3 or 4 layers and, apart from road-sensor, no dropout. The matrix shows the cost. A weight decay of 0.06 instead of 0.25 repairs road-small (dropout 0.2: 97.6 to 99.4%; 2 layers: 81.8 to 86.9%) and critical-bridges (98.3 to 99.5%), but costs far-signal 1 to 2 points. No constant suits both, so the default stayed. A decay that follows the gap between training and validation loss is the next thing to try.
+
+These cells missed a limit; "inf" means that the job never came within half a point of Adam.
+
+| Cell | Adam | Mean gap | Worst gap | Worst gap to synchronous | Adam's steps | Steps |
+|---|---|---|---|---|---|---|
+| held-out survey-answers none | 56.6 | -0.1 | -0.6 | -0.1 | 95 | 8 |
+| features weather-stations none | 82.8 | -1.1 | -1.1 | -0.6 | 30 | inf |
+| models sensors-alarms model gcn | 36.2 | -8.9 | -8.9 | -0.3 | 310 | inf |
+| models supply-tiers model gat, heads 4 | 88.7 | -0.9 | -0.9 | -0.8 | 335 | inf |
+| models sensors-alarms model gat, heads 4 | 39.0 | -6.9 | -6.9 | -1.5 | 225 | inf |
+| models sensors-alarms model gin | 35.9 | -26.2 | -26.2 | -22.2 | 350 | inf |
+| models cora layers 4, layer_norm True, residual True | 72.7 | -4.1 | -4.1 | -2.5 | 10 | inf |
+| axes road-small staleness 11 | 95.0 | +0.4 | +0.4 | -1.3 | 290 | 64 |
+| axes road-small staleness 15 | 95.0 | +0.1 | +0.1 | -1.5 | 290 | 80 |
+| axes road-small staleness 20 | 95.0 | +0.4 | +0.4 | -1.3 | 290 | 92 |
+| axes critical-bridges dropout 0.2 | 99.6 | -1.5 | -1.5 | -0.0 | 250 | inf |
+| axes road-small dropout 0.2 | 98.8 | -3.3 | -3.3 | -2.1 | 250 | inf |
+| axes far-signal dropout 0.5 | 69.6 | -2.2 | -2.2 | -1.5 | 110 | inf |
+| axes critical-bridges dropout 0.5 | 97.3 | -2.2 | -2.2 | -0.1 | 230 | inf |
+| axes road-small dropout 0.5 | 97.7 | -3.2 | -3.2 | -0.7 | 250 | inf |
+| axes critical-bridges layers 2 | 57.1 | -2.0 | -2.0 | -0.9 | 375 | inf |
+| axes road-small layers 2 | 84.9 | -3.8 | -3.8 | -0.7 | 360 | inf |
+| axes far-signal layers 4 | 70.5 | -3.0 | -3.0 | -0.8 | 100 | inf |
+| axes critical-bridges staleness 5, dropout 0.1 | 99.8 | -0.9 | -0.9 | -0.2 | 215 | inf |
+| axes road-small staleness 5, dropout 0.1 | 98.9 | -2.2 | -2.2 | -0.7 | 255 | inf |
+| axes road-small precision int8 | 95.0 | +0.4 | +0.4 | -1.3 | 290 | 96 |
+| axes far-signal quorum 0.7, 16 partitions | 71.4 | -0.6 | -0.6 | -1.8 | 65 | 20 |
+| axes far-signal staleness 4, 16 partitions, 1 moves to 10 | 71.4 | -0.3 | -0.3 | -1.5 | 65 | 28 |
+| axes critical-bridges dropout 0.1, quorum 0.7, 64 partitions | 99.8 | -0.6 | -0.6 | +0.1 | 215 | inf |
+| axes critical-bridges dropout 0.1, 16 partitions, 10 moves to 16 | 99.8 | -1.0 | -1.0 | -0.3 | 215 | inf |
+| axes river-network staleness 4, 16 partitions, 1 moves to 10 | 72.5 | -0.6 | -0.6 | -0.0 | 50 | 28 |
+| axes road-small dropout 0.1, quorum 0.7, 64 partitions | 98.9 | -1.8 | -1.8 | -0.4 | 255 | inf |
+| axes road-small dropout 0.1, 16 partitions, 10 moves to 16 | 98.9 | -2.3 | -2.3 | -0.9 | 255 | inf |
+| combinations heat-mesh layers 4, dropout 0.2, staleness 20, 4 partitions | 94.1 | -1.0 | -1.0 | -0.1 | 130 | inf |
+| combinations supply-tiers hidden 64, layers 4, dropout 0.3, staleness 20, 32 partitions | 96.0 | -0.8 | -0.8 | +0.1 | 160 | inf |
+| combinations road-scattered layers 2, dropout 0.2, staleness 4, 16 partitions | 86.9 | -5.2 | -5.2 | +0.1 | 380 | inf |
+| combinations critical-bridges hidden 128, layers 2, dropout 0.3, staleness 8, 32 partitions | 72.6 | -3.0 | -3.0 | -0.2 | 390 | inf |
+| combinations payments hidden 64, layers 3, dropout 0.1, staleness 8, 32 partitions | 94.7 | -1.0 | -1.0 | -0.2 | 200 | inf |
+| combinations heat-mesh layers 2, dropout 0.2, staleness 8, 16 partitions | 79.0 | -3.2 | -3.2 | +0.4 | 305 | inf |
+| combinations voter-blocks layers 4, dropout 0.1, staleness 8, 32 partitions | 54.3 | -1.0 | -1.0 | -1.3 | 75 | inf |
+| combinations far-signal layers 4, dropout 0.5, staleness 20, 4 partitions | 57.5 | +0.8 | +0.8 | -2.1 | 240 | 124 |
+| combinations road-small hidden 64, layers 2, dropout 0.1, staleness 20, 16 partitions | 86.7 | -4.8 | -4.8 | -0.6 | 350 | inf |
+
 ## What did not help
 
 - **Damping that decays with the step**, so that early stopping would choose it. The guess was that weather-stations, whose signal is in weak directions, needed it. It gained nothing there and cost sensors-precise-many 1 to 3 points.
