@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <future>
 #include <vector>
 
+#include "common/cgroup.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -58,7 +60,8 @@ int get_core_count() {
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0) {
     throw_system_error("sched_getaffinity", "of this process");
   }
-  return CPU_COUNT(&cores);
+  return static_cast<int>(
+      std::min<double>(CPU_COUNT(&cores), std::ceil(get_cgroup_limits().core_count.value)));
 }
 
 }  // namespace halograph

@@ -29,6 +29,8 @@ constexpr double kSecondsPerCodedValue = 3.5e-10;
 constexpr double kPayloadHeaderBytes = 10;
 // These were fitted to the runs in journal/plan.md.
 constexpr double kProcessBytes = 24 << 20;
+constexpr double kMemoryMarginFactor = 1.1;
+constexpr double kBytesPerConnection = 128 << 10;
 constexpr double kIndexBytesPerNode = 30;
 constexpr double kIndexBytesPerSlot = 12;
 constexpr double kBytesPerListedEdge = 5;
@@ -313,18 +315,22 @@ ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& 
   const WhiteningSizes whitening = get_whitening_sizes(spec);
   // The weights, both moments, the best weights and the preconditioner.
   const double model_state_bytes = 16 * job.weights + whitening.state_bytes;
-  return {.memory_bytes = static_cast<uint64_t>(estimate_memory_bytes(spec, job) +
-                                                kPreconditionerCopyCount * whitening.state_bytes),
-          .checkpoint_bytes =
-              static_cast<uint64_t>(model_state_bytes + estimate_predictor_state_bytes(spec.config, job) +
-                                    job.get_saved_cache_bytes()),
-          .result_bytes = static_cast<uint64_t>(estimate_result_bytes(spec, job)),
-          .boundary_bytes_per_step = static_cast<uint64_t>(estimate_boundary_bytes(job, layout)),
-          .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
-                                       (layout.partition_count - 1) / layout.partition_count,
-          .connection_count = static_cast<uint64_t>(estimate_connection_count(job, layout)),
-          .core_seconds_per_step =
-              estimate_core_seconds(job, spec.config.correction) * get_relative_step_time(spec.config)};
+  const double memory_bytes =
+      estimate_memory_bytes(spec, job) + kPreconditionerCopyCount * whitening.state_bytes;
+  const double connection_count = estimate_connection_count(job, layout);
+  return {
+      .memory_bytes = static_cast<uint64_t>(memory_bytes),
+      .reserved_memory_bytes =
+          static_cast<uint64_t>(kMemoryMarginFactor * memory_bytes + kBytesPerConnection * connection_count),
+      .checkpoint_bytes = static_cast<uint64_t>(
+          model_state_bytes + estimate_predictor_state_bytes(spec.config, job) + job.get_saved_cache_bytes()),
+      .result_bytes = static_cast<uint64_t>(estimate_result_bytes(spec, job)),
+      .boundary_bytes_per_step = static_cast<uint64_t>(estimate_boundary_bytes(job, layout)),
+      .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
+                                   (layout.partition_count - 1) / layout.partition_count,
+      .connection_count = static_cast<uint64_t>(connection_count),
+      .core_seconds_per_step =
+          estimate_core_seconds(job, spec.config.correction) * get_relative_step_time(spec.config)};
 }
 
 }  // namespace halograph

@@ -22,6 +22,8 @@ double get_training_share(const DatasetInfo& info);
 
 struct ResourceEstimate {
   uint64_t memory_bytes = 0;  // peak resident size, with loading and checkpoints, without connections
+  // What admission requires: memory_bytes with a margin, and the connections.
+  uint64_t reserved_memory_bytes = 0;
   uint64_t checkpoint_bytes = 0;
   uint64_t result_bytes = 0;             // what the final checkpoint adds
   uint64_t boundary_bytes_per_step = 0;  // with those relayed for others

@@ -13,9 +13,11 @@
 #include <fstream>
 
 #include "common/build_info.h"
+#include "common/cgroup.h"
 #include "common/checksum.h"
 #include "common/files.h"
 #include "common/parallel.h"
+#include "common/random.h"
 #include "kernels/instruction_set.h"
 #include "model/model_spec.h"
 
@@ -58,7 +60,12 @@ proto::WorkerInfo describe_host() {
   info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
   info.set_build_commit(std::string(get_build_commit()));
   info.set_host_id(read_host_id());
-  info.set_core_set_id(hash_cpu_affinity());
+  const CgroupLimits& limits = get_cgroup_limits();
+  info.set_core_set_id(hash_keys(hash_cpu_affinity(), limits.core_count.cgroup_id));
+  if (limits.memory_bytes.value < static_cast<double>(info.memory_bytes())) {
+    info.set_memory_limit_bytes(static_cast<uint64_t>(limits.memory_bytes.value));
+    info.set_memory_cgroup_id(limits.memory_bytes.cgroup_id);
+  }
   return info;
 }
 

@@ -9,6 +9,7 @@
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/leader/worker_pool.h"
 #include "coordinator/leader/worker_registry.h"
 
 namespace halograph {
@@ -132,7 +133,7 @@ ApiResponse handle_list_workers(ApiCall& call) {
                          {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
                          {"partition", worker.partition ? json(*worker.partition) : json()},
                          {"core_count", worker.info.core_count()},
-                         {"memory_bytes", worker.info.memory_bytes()},
+                         {"memory_bytes", get_memory_limit(worker.info)},
                          {"instruction_set", worker.info.instruction_set()},
                          {"build_commit", worker.info.build_commit()}});
     }

@@ -157,9 +157,9 @@ void require_memory_for_layout(const ClusterState& state, const proto::Layout& l
     throw_error(
         ErrorCode::kResourceExhausted,
         "the job needs {} of memory on each of {} workers, but only {} of the cluster's {} workers can "
-        "have that at once, and the largest host has {}; use more machines or a smaller model",
+        "have that at once, and the largest host or cgroup has {}; use more machines or a smaller model",
         format_byte_count(layout.worker_memory_bytes()), partition_count, fitting_count,
-        capacity.get_worker_count(), format_byte_count(capacity.get_largest_host_memory_bytes()));
+        capacity.get_worker_count(), format_byte_count(capacity.get_largest_memory_limit()));
   }
 }
 

@@ -54,7 +54,7 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
         spec, sizes[partition], {map.partition_count, get_training_share(dataset.get_info())});
     layout.add_expected_seconds(static_cast<float>(estimate.core_seconds_per_step));
     layout.add_relative_speeds(targets.empty() ? 1 : static_cast<float>(targets[partition].relative_speed));
-    layout.set_worker_memory_bytes(std::max(layout.worker_memory_bytes(), estimate.memory_bytes));
+    layout.set_worker_memory_bytes(std::max(layout.worker_memory_bytes(), estimate.reserved_memory_bytes));
   }
   return layout;
 }

@@ -29,17 +29,38 @@ void subtract_memory(uint64_t& free_bytes, uint64_t byte_count) {
   free_bytes -= std::min(free_bytes, byte_count);
 }
 
-// By host, without what `job` itself uses.
-std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job) {
-  std::map<std::string, uint64_t> free_bytes;
+// Workers of one pool share the memory of a cgroup, or of a host.
+std::string get_memory_pool(const proto::WorkerInfo& info) {
+  return fmt::format("{}/{}", info.host_id(), info.memory_cgroup_id());
+}
+
+// By pool. Where a host's pools add up to more than its memory, each gets a proportional share.
+std::map<std::string, uint64_t> compute_pool_memory(const ClusterState& state) {
+  std::map<std::string, const proto::WorkerInfo*> pools;
+  std::map<std::string, double> host_totals;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status == WorkerStatus::kLost) {
-      continue;
+    if (worker.status != WorkerStatus::kLost &&
+        pools.emplace(get_memory_pool(worker.info), &worker.info).second) {
+      host_totals[worker.info.host_id()] += static_cast<double>(get_memory_limit(worker.info));
     }
-    uint64_t& host_bytes =
-        free_bytes.emplace(worker.info.host_id(), worker.info.memory_bytes()).first->second;
-    if (!worker.job_id.empty() && worker.job_id != job.record.job_id()) {
-      subtract_memory(host_bytes, state.jobs.at(worker.job_id).record.layout().worker_memory_bytes());
+  }
+  std::map<std::string, uint64_t> pool_bytes;
+  for (const auto& [pool, info] : pools) {
+    const double share = std::min(
+        static_cast<double>(info->memory_bytes()) / std::max(host_totals[info->host_id()], 1.0), 1.0);
+    pool_bytes[pool] = static_cast<uint64_t>(share * static_cast<double>(get_memory_limit(*info)));
+  }
+  return pool_bytes;
+}
+
+// By pool, without what `job` itself uses.
+std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, const Job& job) {
+  std::map<std::string, uint64_t> free_bytes = compute_pool_memory(state);
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status != WorkerStatus::kLost && !worker.job_id.empty() &&
+        worker.job_id != job.record.job_id()) {
+      subtract_memory(free_bytes[get_memory_pool(worker.info)],
+                      state.jobs.at(worker.job_id).record.layout().worker_memory_bytes());
     }
   }
   return free_bytes;
@@ -47,7 +68,7 @@ std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, c
 
 PlacementCandidate make_candidate(const ClusterState& state, const Worker& worker) {
   const proto::WorkerInfo& info = worker.info;
-  return {info.name(), info.machine(), info.host_id(), info.instruction_set(),
+  return {info.name(), info.machine(), get_memory_pool(info), info.instruction_set(),
           worker.faults.fault_count + (has_recent_fault(state, worker) ? 1 : 0)};
 }
 
@@ -76,7 +97,7 @@ std::vector<std::string> select_idle_workers(const ClusterState& state, const Jo
       .instruction_set = job.record.members().empty() ? "" : job.record.members(0).instruction_set()};
   std::map<std::string, uint64_t> free_bytes = compute_free_memory(state, job);
   for (const std::string& name : kept_workers) {
-    subtract_memory(free_bytes[state.workers.at(name).info.host_id()], request.worker_memory_bytes);
+    subtract_memory(free_bytes[get_memory_pool(state.workers.at(name).info)], request.worker_memory_bytes);
   }
   return select_workers(request, candidates, std::move(free_bytes));
 }
@@ -136,31 +157,37 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
              .size() == workers.size();
 }
 
+uint64_t get_memory_limit(const proto::WorkerInfo& info) {
+  return info.memory_limit_bytes() > 0 ? info.memory_limit_bytes() : info.memory_bytes();
+}
+
 ClusterCapacity::ClusterCapacity(const ClusterState& state) {
+  const std::map<std::string, uint64_t> pool_bytes = compute_pool_memory(state);
   for (const auto& [name, worker] : state.workers) {
     if (worker.status != WorkerStatus::kLost && !worker.is_shutting_down && !is_worker_faulty(worker) &&
         !is_machine_draining(state, worker.info.machine())) {
-      Host& host = hosts_[worker.info.host_id()];
-      host.memory_bytes = worker.info.memory_bytes();
-      ++host.worker_count;
+      const std::string pool_name = get_memory_pool(worker.info);
+      MemoryPool& pool = pools_[pool_name];
+      pool.memory_bytes = pool_bytes.at(pool_name);
+      ++pool.worker_count;
       ++worker_count_;
     }
   }
 }
 
-uint64_t ClusterCapacity::get_largest_host_memory_bytes() const {
+uint64_t ClusterCapacity::get_largest_memory_limit() const {
   uint64_t byte_count = 0;
-  for (const auto& [host_id, host] : hosts_) {
-    byte_count = std::max(byte_count, host.memory_bytes);
+  for (const auto& [name, pool] : pools_) {
+    byte_count = std::max(byte_count, pool.memory_bytes);
   }
   return byte_count;
 }
 
 size_t ClusterCapacity::count_fitting_workers(uint64_t worker_memory_bytes) const {
   size_t worker_count = 0;
-  for (const auto& [host_id, host] : hosts_) {
+  for (const auto& [name, pool] : pools_) {
     worker_count +=
-        std::min(host.worker_count, host.memory_bytes / std::max<uint64_t>(worker_memory_bytes, 1));
+        std::min(pool.worker_count, pool.memory_bytes / std::max<uint64_t>(worker_memory_bytes, 1));
   }
   return worker_count;
 }

@@ -26,24 +26,27 @@ void record_cached_partitions(ClusterState& state, const Job& job);
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                            const proto::Layout& layout);
 
+// The memory of the worker's cgroup, or of its host.
+uint64_t get_memory_limit(const proto::WorkerInfo& info);
+
 // What the cluster would offer without any job. It counts the workers that are not lost or leaving.
 class ClusterCapacity {
  public:
   explicit ClusterCapacity(const ClusterState& state);
 
   size_t get_worker_count() const { return worker_count_; }
-  uint64_t get_largest_host_memory_bytes() const;
+  uint64_t get_largest_memory_limit() const;
 
   // How many workers can each have `worker_memory_bytes` at once.
   size_t count_fitting_workers(uint64_t worker_memory_bytes) const;
 
  private:
-  struct Host {
+  struct MemoryPool {
     uint64_t memory_bytes = 0;
     uint64_t worker_count = 0;
   };
 
-  std::map<std::string, Host> hosts_;
+  std::map<std::string, MemoryPool> pools_;
   size_t worker_count_ = 0;
 };
 

@@ -35,7 +35,7 @@ std::vector<std::string> select_workers(const PlacementRequest& request,
   std::vector<size_t> indices;
   for (const auto& cost : costs) {
     const size_t index = std::get<4>(cost);
-    uint64_t& free_bytes = free_memory_bytes[candidates[index].host_id];
+    uint64_t& free_bytes = free_memory_bytes[candidates[index].memory_pool];
     if (indices.size() < request.worker_count && free_bytes >= request.worker_memory_bytes) {
       free_bytes -= request.worker_memory_bytes;
       indices.push_back(index);

@@ -11,7 +11,7 @@ namespace halograph {
 struct PlacementCandidate {
   std::string worker;
   std::string machine;
-  std::string host_id;
+  std::string memory_pool;
   std::string instruction_set;
   // How often the worker was recently lost or replaced. Reliable workers are chosen first.
   uint32_t fault_count = 0;
@@ -26,7 +26,7 @@ struct PlacementRequest {
 };
 
 // Returns up to request.worker_count of `candidates`, spread evenly over machines so that few of them fail
-// together, and in the order of `candidates`. The workers of a host share its entry in `free_memory_bytes`.
+// together, and in the order of `candidates`. The workers of a pool share its entry in `free_memory_bytes`.
 std::vector<std::string> select_workers(const PlacementRequest& request,
                                         const std::vector<PlacementCandidate>& candidates,
                                         std::map<std::string, uint64_t> free_memory_bytes);
