@@ -103,3 +103,9 @@ With the final kernels and dropout 0.1, over 4 seeds:
 **Feature outliers** cost the prototype 8.7 points at 730 times a column's median magnitude and nothing at 155. They would also set the activations' scale, so a partition with a ratio above 64 computes in bf16. Cora and chameleon-regression do.
 
 **GCN and GIN** stay in bf16 by default. On critical-bridges, int8 moved GCN by +6.0 ± 0.6 and GIN by -6.5 ± 1.0 (3 seeds, before the delay compensation); the cause was not found. Where a hub's aggregate is much larger than other rows, one scale cannot serve them, and they use bf16 even on request. They would need a scale per row, and so would GAT.
+
+## A wrong result after recoveries
+
+`RowStore` and `ScalePredictor` cleared their per-chunk scales at the end of a pass. Separately, survivors of a crash began to keep their models. A pass that an exception ended in a wait then left its scales to the first pass after the recovery. Each change passed its own tests. The promise checker found it, as 1 of 26 jobs that differed from its replay, and then in 2 of 8 lockstep recoveries. Its default workload is too small for `auto` to choose int8.
+
+Rebuilding the model would have cost the recovery its gain, and a reset method would need forwarding by every wrapping layer. `ChunkStates` instead stamps each state with the index of its pass. A test aborts every model at every wait, in every precision.

@@ -175,8 +175,6 @@ class InputConvolution final : public Convolution {
     return true;
   }
 
-  void finish_output_gradient() override { gradient_scales_.clear_scales(); }
-
   void propagate_gradient(Tile /*tile*/, const SourceGradients& /*gradients*/) override {}
 
  private:
@@ -254,10 +252,7 @@ class SourceSideConvolution final : public Convolution {
                                 gradients_);
   }
 
-  void finish_output_gradient() override {
-    gradients_.finish_pass();
-    operand_scales_.clear_scales();
-  }
+  void finish_output_gradient() override { gradients_.finish_pass(); }
 
   void compute_message_gradient(Tile tile, const MatrixView& gradient) override {
     aggregation_.aggregate_gradient(tile, gradients_.get_matrix(), gradient);

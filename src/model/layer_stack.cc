@@ -85,6 +85,7 @@ void LayerStack::run_feature_pass(RowForm form, const Body& body) {
 Layer& LayerStack::run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,
                                       Boundary& boundary, LargeVector<float>* embeddings) {
   training_step_ = training_step;
+  context_.scheduler.start_model_pass();
   context_.head_embeddings = has_linear_head(context_.spec) ? std::exchange(embeddings, nullptr) : nullptr;
   parameters_.load_weights(weights, training_step.has_value());
   run_feature_pass(boundary.get_row_form(), [&](Layer& layer, const Tile& tile) {

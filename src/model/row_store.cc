@@ -26,12 +26,10 @@ float get_larger_scale(float first, float second) {
 }  // namespace
 
 RowStore::RowStore(Matrix matrix, TileScheduler& scheduler)
-    : matrix_(std::move(matrix)),
-      pool_(scheduler.get_pool()),
-      chunks_(is_quantized(matrix_.get_view().type) ? scheduler.get_chunk_count() : 0) {}
+    : matrix_(std::move(matrix)), pool_(scheduler.get_pool()), tiles_(scheduler) {}
 
 MatrixView RowStore::add_tile(const Tile& tile, float min_scale, uint64_t rounding_key) {
-  std::vector<StoredTile>& tiles = chunks_[tile.get_chunk_index()].tiles;
+  std::vector<StoredTile>& tiles = tiles_.get_state(tile.get_chunk_index());
   MatrixView rows = matrix_.get_rows(tile.get_rows());
   rows.scale = get_larger_scale(round_scale_up(min_scale), tiles.empty() ? 0 : tiles.back().scale);
   tiles.push_back({tile.get_rows(), rows.scale, rounding_key});
@@ -41,7 +39,7 @@ MatrixView RowStore::add_tile(const Tile& tile, float min_scale, uint64_t roundi
 template <typename WriteRows>
 std::optional<MatrixView> RowStore::try_current_scale(const Tile& tile, float max_code, uint64_t rounding_key,
                                                       const WriteRows& write_rows) {
-  const std::vector<StoredTile>& tiles = chunks_[tile.get_chunk_index()].tiles;
+  const std::vector<StoredTile>& tiles = tiles_.get_state(tile.get_chunk_index());
   if (tiles.empty()) {
     return std::nullopt;
   }
@@ -62,7 +60,7 @@ std::optional<MatrixView> RowStore::store_product(const Tile& tile, const Deferr
 MatrixView RowStore::store_activations(const Tile& tile, const MatrixView& values, const Dropout& dropout,
                                        const InputNodeId* nodes, uint8_t* active_mask) {
   const MatrixView rows =
-      chunks_.empty()
+      !has_scale()
           ? matrix_.get_rows(tile.get_rows())
           : add_tile(tile, compute_scale(find_value_range(values).max_value * dropout.get_scale(), UINT8_MAX),
                      0);
@@ -72,7 +70,7 @@ MatrixView RowStore::store_activations(const Tile& tile, const MatrixView& value
 
 void RowStore::store_gradient(const Tile& tile, const MatrixView& gradient, const float* row_scales,
                               uint64_t rounding_key) {
-  if (chunks_.empty()) {
+  if (!has_scale()) {
     copy_rows(gradient, matrix_.get_rows(tile.get_rows()), {.row_scales = row_scales});
     return;
   }
@@ -86,12 +84,16 @@ void RowStore::store_gradient(const Tile& tile, const MatrixView& gradient, cons
 }
 
 void RowStore::finish_pass() {
-  float scale = 0;
-  for (const Chunk& chunk : chunks_) {
-    scale = get_larger_scale(scale, chunk.tiles.empty() ? 0 : chunk.tiles.back().scale);
+  if (!has_scale()) {
+    return;
   }
-  pool_.run_tasks(chunks_.size(), [&](size_t chunk_index, int /*thread_index*/) {
-    for (const StoredTile& tile : chunks_[chunk_index].tiles) {
+  float scale = 0;
+  for (size_t chunk_index = 0; chunk_index < tiles_.get_chunk_count(); ++chunk_index) {
+    const std::vector<StoredTile>& tiles = tiles_.get_state(chunk_index);
+    scale = get_larger_scale(scale, tiles.empty() ? 0 : tiles.back().scale);
+  }
+  pool_.run_tasks(tiles_.get_chunk_count(), [&](size_t chunk_index, int /*thread_index*/) {
+    for (const StoredTile& tile : tiles_.get_state(chunk_index)) {
       if (tile.scale == scale) {
         break;
       }
@@ -105,7 +107,6 @@ void RowStore::finish_pass() {
         quantize_rows(old_rows, nullptr, mix_bits(tile.rounding_key), new_rows);
       }
     }
-    chunks_[chunk_index].tiles.clear();
   });
   matrix_.set_scale(scale == 0 ? 1 : scale);
 }

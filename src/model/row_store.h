@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "kernels/quantized_product.h"
-#include "model/tile_scheduler.h"
+#include "model/chunk_states.h"
 
 namespace halograph {
 
@@ -42,9 +42,7 @@ class RowStore {
     uint64_t rounding_key = 0;
   };
 
-  struct alignas(kCacheLineBytes) Chunk {
-    std::vector<StoredTile> tiles;  // of this pass, with ascending scales
-  };
+  bool has_scale() const { return is_quantized(matrix_.get_view().type); }
 
   // Returns the tile's rows, with a scale of at least `min_scale`.
   MatrixView add_tile(const Tile& tile, float min_scale, uint64_t rounding_key);
@@ -57,7 +55,7 @@ class RowStore {
 
   Matrix matrix_;
   ThreadPool& pool_;
-  std::vector<Chunk> chunks_;  // empty unless the matrix is quantized
+  ChunkStates<std::vector<StoredTile>> tiles_;  // with ascending scales
 };
 
 }  // namespace halograph

@@ -23,6 +23,10 @@ class TileScheduler {
   // Every chunk index is below this count.
   uint32_t get_chunk_count() const { return chunk_count_; }
 
+  // Starts a forward pass of the whole model, with its backward pass if it has one.
+  void start_model_pass() { ++model_pass_index_; }
+  uint64_t get_model_pass_index() const { return model_pass_index_; }
+
   // Calls body(Tile) for the tiles of `rows`, the first of which starts at rows.begin.
   template <typename Body>
   void run_tiles(RowRange rows, const Body& body) {
@@ -41,6 +45,7 @@ class TileScheduler {
   ThreadPool& pool_;
   uint32_t tile_row_count_;
   uint32_t chunk_count_;
+  uint64_t model_pass_index_ = 0;
   std::vector<LargeVector<std::byte>> scratch_;  // per thread
 };
 

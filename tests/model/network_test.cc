@@ -121,12 +121,28 @@ TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
   expect_reference_results("fp32", {.first_nodes = first_nodes, .gradient_phase_count = 3});
 }
 
+TEST_P(NetworkTest, AnAbortedPassDoesNotChangeTheNextOne) {
+  std::vector<float> other_weights = weights_;
+  std::ranges::for_each(other_weights, [](float& weight) { weight *= 3; });
+  for (const char* precision : {"fp32", "bf16", "int8"}) {
+    spec_.config.precision = precision;
+    PartitionedModel model(spec_, graph_, {.first_nodes = {0, 130}});
+    const std::vector<float> expected = model.compute_gradient(weights_, kStep).gradient;
+    for (int64_t wait_index = 0; wait_index < 2 * (spec_.config.layers - 1); ++wait_index) {
+      model.run_aborted_pass(other_weights, wait_index);
+      EXPECT_TRUE(model.compute_gradient(weights_, kStep).gradient == expected)
+          << precision << ", wait_index=" << wait_index;
+    }
+  }
+}
+
 const TestGraphOptions kWeightedGraph = {.has_edge_weights = true};
 const TestGraphOptions kSparseGraph = {.feature_count = 150, .has_sparse_features = true};
 const TestGraphOptions kMultilabelGraph = {.class_count = 19, .task = Task::kMultilabel};
 const TestGraphOptions kRegressionGraph = {.class_count = 1, .task = Task::kRegression};
 
 const std::vector<NetworkCase> kCases = {
+    {"Sage", {.hidden = 32, .dropout = 0.25}},
     {"Gcn", {.model = "gcn", .hidden = 32, .dropout = 0.25}},
     {"GcnOneLayer", {.model = "gcn", .layers = 1}, kMultilabelGraph},
     {"GcnWithEveryOption",

@@ -113,6 +113,7 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
 
   void wait_for_embeddings(int /*point*/) override {
     expect_row_count(0);
+    count_wait();
     shared_.barrier.arrive_and_wait();
     for (const auto& owner : shared_.partitions) {
       for (const uint32_t node :
@@ -150,7 +151,12 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
     expect_row_count(ranges.back().end - ranges.front().begin);
   }
 
-  void wait_for_gradients(int /*point*/) override { shared_.barrier.arrive_and_wait(); }
+  void wait_for_gradients(int /*point*/) override {
+    count_wait();
+    shared_.barrier.arrive_and_wait();
+  }
+
+  void abort_at_wait(int64_t wait_index) { waits_until_abort_ = wait_index; }
 
   void add_remote_gradients(int point, const RowTile& tile, const uint8_t* active_mask) override {
     for (const auto& reader : shared_.partitions) {
@@ -193,6 +199,12 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   // Indexed by node. A row that was never written is empty.
   using NodeRows = std::vector<std::vector<float>>;
 
+  void count_wait() {
+    if (waits_until_abort_-- == 0) {
+      throw std::runtime_error("the generation has ended");
+    }
+  }
+
   void store_rows(int point, const RowTile& tile, NodeRows& output) const {
     const uint32_t width = model_->get_exchange_width(point, get_row_form());
     EXPECT_TRUE(tile.rows.get_row_count() <= kMaxTileRows && tile.stride % 16 == 0 && tile.stride >= width);
@@ -228,6 +240,7 @@ class PartitionedModel::Partition final : public Boundary, public StaticExchange
   std::vector<NodeRows> gradients_;  // per exchange point
   std::vector<double> summands_;
   std::atomic<uint32_t> written_row_count_ = 0;
+  int64_t waits_until_abort_ = -1;
   std::unique_ptr<Model> model_;
 };
 
@@ -276,6 +289,15 @@ GradientResult PartitionedModel::compute_gradient(std::span<const float> weights
     std::ranges::transform(total.statistics, share.statistics, total.statistics.begin(), std::plus());
   }
   return total;
+}
+
+void PartitionedModel::run_aborted_pass(std::span<const float> weights, int64_t wait_index) {
+  run_partitions([&](Partition& partition, size_t /*index*/) {
+    std::vector<float> gradient(weights.size());
+    partition.abort_at_wait(wait_index);
+    EXPECT_THROW(partition.get_model().compute_gradient(weights, 0, partition, gradient, {}),
+                 std::runtime_error);
+  });
 }
 
 EvaluationResult PartitionedModel::evaluate_nodes(std::span<const float> weights, bool has_outputs) {

@@ -41,6 +41,8 @@ class PartitionedModel {
   ~PartitionedModel();
 
   GradientResult compute_gradient(std::span<const float> weights, Step step, size_t statistic_count = 0);
+  // A training pass whose wait for other partitions with index `wait_index` throws.
+  void run_aborted_pass(std::span<const float> weights, int64_t wait_index);
   // Without `has_outputs`, only the sums are computed, at the precision of the spec instead of fp32.
   EvaluationResult evaluate_nodes(std::span<const float> weights, bool has_outputs = true);
 
