@@ -300,3 +300,30 @@ The output of `bench/accuracy.sh`, without its section on last steps. [accuracy.
 | tolokers | layers 2, dropout 0.5, learning_rate 0.01, steps 800, staleness 20, 16 partitions | 3 | 79.8 to 80.6 | +0.2, -0.1 | -0.1, -0.3 | 5% |  |
 | chameleon-regression | hidden 256, layers 2, dropout 0, learning_rate 0.01, steps 250, staleness 4, 4 partitions | 3 | 56.9 to 57.7 | +0.2, -0.4 | +0.0, -0.0 | 45% |  |
 | amazon-computers | layers 3, dropout 0.2, learning_rate 0.01, steps 250, staleness 20, 16 partitions | 10 | 25.7 to 92.5 | +14.4, +0.6 | +0.0, -0.4 | 37% |  |
+
+## The graphs
+
+The matrix generates those from road-sensor-1m to airport-spokes. Others are read from `DIR/NAME` in the [NumPy layout](../docs/datasets.md), with a `partition.npy`, and are skipped if absent. The guard was tuned on most of them.
+
+| Graph | Nodes | Cut edges | Kind |
+|---|---|---|---|
+| road-sensor-1m | 1,000,000 | 10% | `generate road-sensor`, with the product's partitioner |
+| road-sensor-wide | 100,000 | | The same with 256 features |
+| critical-bridges | 30,000 | 1% | Cliques whose label arrives over one cut edge each |
+| hub-citations | 40,000 | 94% | Acyclic, power-law out-degrees, labels on the newest nodes only |
+| river-network | 60,000 | | Directed trees; the label comes from two hops upstream |
+| purchases | 32,000 | | Bipartite with Zipf degrees; features on one side, labels on the other |
+| payments | 30,000 | 30% | Directed, log-normal in-degrees; the label is a product across edges |
+| heat-mesh | 25,600 | 5% | Regression on a grid, labeled only next to the cuts |
+| org-chart | 25,800 | 83% | Undirected trees with labels on the leaves and unnormalized features |
+| relay-ring | 24,000 | 98% | A directed ring; the label is a sum modulo 4 of two upstream symbols |
+| keyword-links | 22,000 | 87% | Undirected with hubs, 300 sparse features, Zipf classes, labels in two partitions only |
+| supply-tiers | 32,000 | 100% | Regression on four directed tiers, with skewed targets three hops from the signal |
+| voter-blocks | 21,000 | 83% | Dense and heterophilous, with few labels; half of the nodes have no features |
+| airport-spokes | 26,000 | 89% | Directed stars; all signal passes through 60 hubs |
+| far-signal, far-signal-half | 30,000 | 75%, 50% | Random, two in-edges per node; the label comes from three hops upstream |
+| highcut, highcut-small | 100,000, 20,000 | 50% | Heavy-tailed block model |
+| road, road-small, road-scattered | 262,144, 65,536, 25,600 | 9%, 9%, 94% | Districts on a grid with long-range sensor links |
+| cora, amazon-computers | 2,708, 13,752 | 14%, 53% | Sen et al. 2008; McAuley et al. 2015 and Shchur et al. 2018 |
+| minesweeper, tolokers | 10,000, 11,758 | 10%, 58% | Platonov et al. 2023 |
+| chameleon-regression | 2,277 | 15% | Rozemberczki et al. 2021 |

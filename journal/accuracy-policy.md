@@ -73,3 +73,32 @@ The seeds for the final measurement found a miss in lockstep that the six above 
 
 - Adam's rate is at most 0.768 / hidden, which gives the [0.003 that the wide variant needs](wide-variant.md) and leaves widths up to 76 alone. The feature count is left out, because it would give Cora's 1,433 sparse features a rate of 0.0005.
 - GIN gets layer normalization (83.5 against 96.1% on road-sensor in 0.1.0), and a GCN regression a linear head (RMSE 2.30 against 1.33 on Chameleon). Both are written into the settings at submission, so stored jobs keep their meaning.
+
+## The rules of release 0.2.0
+
+A falling loss explains a curvature of twice its decrease over S steps, and dropout adds a steady negative part. Once there is more, each update adds a multiple of its difference from the recent updates, which cancels the oscillation. The multiple reaches 1 at an excess of 0.7% of the loss scale, and falls by 0.001 per step. The *loss scale* is the recent minimum of the smoothed training loss, and for a multiclass task at least a third of log(classes). `--correction off` turns this off together with the predictor.
+
+| A stale job has an alarm when | Limit, relative to the loss scale |
+|---|---|
+| The curvature of a point, averaged over S steps, is too high | 4% x (1 - dropout), plus a part of what the falling loss explains. That part fades to zero at step 128, and at dropout 0.5 |
+| It is too negative. This is the loss that dropout noise in stale rows causes, which stale gradients cannot reduce | -9% x (1 - dropout) |
+| The smoothed training loss rises above its minimum, after the job's first 8 steps | 3%, plus a tenth of the share of late training nodes |
+| One of the first 7 updates raises the loss, or Adam's first one lowers it | 15% of the smoothed loss |
+| In Adam's first 32 steps, the smoothed loss falls far below its average over S steps. The caches would repeat gradients that have vanished | A third of that average |
+
+Late passes delay Adam by about three steps, which matters if a job ends while its accuracy rises quickly. With `--quorum auto`, an Adam job of fewer than 256 steps therefore stays in lockstep.
+
+An alarm suspends the quorum if a pass was late in the last 2S steps, and otherwise stale rows. A suspension lasts 32 steps, and ends at a multiple of S. Each further alarm doubles that, up to 6,400, and every 8 steps without one shorten it by one. A job that returns from fresh rows is on probation for 32 steps (at S = 8): it stays in lockstep, with half of the first three limits. No step is discarded.
+
+| A job starts fresh if | Until the first multiple of S from step |
+|---|---|
+| It has `--initial-weights` | 1 |
+| Its first updates overshoot: Adam's rate times the larger of `--hidden` and the feature count exceeds 1. Also a regression with the whitened optimizer | 8 |
+| It has the guard and dropout above 0.3, where harm comes before it can be measured | 0.32 / Adam's rate, at most 128; 8 with the whitened optimizer |
+| It has the guard, the whitened optimizer and more halo rows than nodes | 64 |
+
+Full-batch Adam can become unstable late in a job, in any mode, and lose tens of points within five steps. When a step's training loss is more than 3% of the loss scale above its recent minimum, the guard multiplies the learning rate by 3% over that rise, at least by 0.05. The factor then grows by 1/24 per step, back to 1. With dropout, late passes or the whitened optimizer, a rise counts only beyond six times the loss's average increase per step.
+
+This starts after update 9. Before it, an Adam job whose first updates overshoot has the factors 1/4, 1/2 and 3/4, without which rounding decides whether some models learn at all. A damped step has a `learning_rate_factor` in the history, and the summary counts them as `damped_step_count`. If many steps are damped, `--learning-rate` is too high.
+
+The average spans up to 8 steps. It is shorter while the loss falls, so that the loss falls by at most 0.1% of its scale over the average's lag, plus three times its average increase per step.

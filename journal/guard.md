@@ -6,7 +6,7 @@ This entry describes release 0.1.0. [accuracy-policy.md](accuracy-policy.md) con
 
 Stale exchange matches synchronous training on road-like graphs and loses 3 to 50 points on some others. The guard must notice that on a graph it has never seen, from computed values alone. On the main job it may cost 8% of the time. At 400 Mbit/s a fresh 4-bit step there is estimated at 2.3 stale steps, so 8% buys about 16 fresh steps in all.
 
-Figures are final validation accuracy minus the synchronous run's, in points, at hidden 32 and 400 steps unless stated. [Accuracy](../docs/accuracy.md) describes the graphs.
+Figures are final validation accuracy minus the synchronous run's, in points, at hidden 32 and 400 steps unless stated. [The matrix](accuracy-matrix.md#the-graphs) describes the graphs.
 
 ## Which direction does the damage
 

@@ -152,3 +152,17 @@ The load was above 500 during these runs, which may favor dynamic scheduling at 
 ## A bug worth remembering
 
 When halo rows began to travel before the ReLU, a halo element that was both dropped and inactive in its stale copy was stored as +0, and its gradient reached the owner without the mask. Exact exchange hides this, because the owner's ReLU is then inactive too, so every comparison with the reference passed. Halo gradients now recompute the dropout mask, and `HaloGradientTest` feeds a halo row that disagrees with its owner.
+
+## The passes of 3-layer GraphSAGE
+
+With `A` the mean over in-neighbors and `'` the transpose:
+
+| Pass | Rows | Computes | Stores |
+|---|---|---|---|
+| 1 | owned | `H0 = act([X, AX] W0)`; `AX` is computed once per partition map | `H0` |
+| 2 | owned | `H1 = act([H0, A H0] W1)` | `H1` |
+| 3 | training | logits from `[H1, A H1]`, their gradient `G2`, `dW2`, and `[S, U] = G2 W2'` | `S`, `U` |
+| 4 | owned | `G1 = mask(S + A'U)` | `G1`, over `H1` |
+| 5 | owned | `D = [G1, A'G1]`, `dW1 += H0'D`, `G0 = mask(D W1')`, `dW0 += [X, AX]'G0` | nothing |
+
+Halo rows are read and activated after passes 1 and 2, and their gradients are computed before passes 4 and 5. Where most nodes train, or a fresh exchange can send narrower rows, the output layer multiplies by its weight before it aggregates. A zero activation is the mask of the backward pass. Remote gradients use one more bit per value, which shows where the ReLU was active.

@@ -88,8 +88,10 @@ learn. GIN without normalization ends up to 5 points above or below the synchron
 
 ## Release 0.1.0: step times
 
-CPU milliseconds per training step on one core, as the median and range of three alternated rounds, by the method of
-docs/models.md. Halograph's time is that of all its processes, less that of a one-step job. GAT's kernel became about a fifth
+CPU milliseconds per training step on one core, as the median and range of three alternated rounds, from
+`PYTHONPATH=python/src python -m bench.models.speed GRAPH_DIRECTORY --clock cpu --dropout 0.1 --steps 20` on a heavily loaded Zen 5.
+Models have 3 layers, hidden 64 and 4 heads for GAT. PyTorch Geometric runs in fp32 with jemalloc, reordered nodes, cached GCN
+coefficients and the faster of an edge list and a CSR matrix. Halograph's time is that of all its processes, less that of a one-step job. GAT's kernel became about a fifth
 faster after these runs.
 
 | Graph | Model | PyTorch Geometric | fp32 | bf16 | fp32 gain | bf16 gain |

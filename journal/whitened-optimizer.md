@@ -98,3 +98,18 @@ These cells missed a limit; "inf" means that the job never came within half a po
 The update uses a product kernel without fused multiply-add and with a fixed order of terms, so its bits do not depend on the instruction set or the thread count. A library's Cholesky factorization promises neither. The factorization recurses on halves, which puts all of its work into that kernel.
 
 The sampler reads stored activations after the forward pass, so the layers' hot loops have no hook. The price is that fresh steps cannot exchange the last layer's narrower messages.
+
+## Accuracy by group of cells
+
+`python -m bench.accuracy.optimizers` compares a default whitened job, with stale rows, against the best model of 400 synchronous Adam steps and against its own synchronous run. The gain is the ratio of the steps that each needs to come within half a point of Adam's best. Each cell has one seed, and each held-out graph three.
+
+| Cells | Runs | Median gap to Adam | Over 0.5 behind Adam (worst) | Over 1 behind synchronous (worst) | Median gain |
+|---|---|---|---|---|---|
+| The [matrix's](../docs/accuracy.md) graphs, default model | 25 | +1.4 | 0 (-0.1) | 0 (-0.4) | 3.1 |
+| Correlated, sparse and skewed features | 15 | +2.5 | 1 (-1.1) | 0 (-0.6) | 2.2 |
+| Six held-out graphs, one of which led to the multilabel weight decay | 18 | +1.8 | 1 (-0.6) | 0 (-0.6) | 7.5 |
+| The matrix's axes: dropout, depth, staleness, quorum, moves | 132 | +0.8 | 16 (-3.8) | 8 (-2.1) | 3.3 |
+| Its random combinations | 40 | +0.2 | 8 (-5.2) | 2 (-2.1) | 2.8 |
+| GCN, GAT, GIN, normalization | 20 | +0.8 | 5 (-26.2) | 3 (-22.2) | 2.2 |
+
+Seventeen further cells, mostly wide models or many partitions, were not run. [Benchmarks](../docs/benchmarks.md) has the time to accuracy.
