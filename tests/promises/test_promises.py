@@ -43,6 +43,12 @@ def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_p
     run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
 
 
+def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
+    """With fresh rows, a crash usually aborts the other workers in the middle of a pass."""
+    flags = ["--no-namespaces", "--config", json.dumps({"precision": "int8", "staleness": 1})]
+    run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6)
+
+
 @pytest.mark.parametrize("workload", FALSIFICATIONS)
 def test_checker_reports_each_falsified_record(tmp_path, workload):
     flags = ["--no-namespaces", "--workload", workload, "--faults", "pause_worker_briefly"]
