@@ -24,11 +24,19 @@ check_job() {
   return "$exit_status"
 }
 
-for sanitizers in address,undefined thread; do
-  build_directory=build/${sanitizers%%,*}-sanitizer
-  cmake -S . -B "$build_directory" -G Ninja -DCMAKE_CXX_FLAGS='-O1 -g1' -DHALOGRAPH_SANITIZERS="$sanitizers" \
+build_binary() {
+  local build_directory=build/${1%%,*}-sanitizer
+  cmake -S . -B "$build_directory" -G Ninja -DCMAKE_CXX_FLAGS='-O1 -g1' -DHALOGRAPH_SANITIZERS="$1" \
     -DHALOGRAPH_BUILD_TESTS=OFF -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
-  cmake --build "$build_directory" --parallel "${HALOGRAPH_BUILD_JOBS:-$(nproc)}" --target halograph -- --quiet
+  cmake --build "$build_directory" --parallel $(((${HALOGRAPH_BUILD_JOBS:-$(nproc)} + 1) / 2)) --target halograph -- --quiet
+}
+
+# A few kernel files take most of each build's time, so the builds run side by side.
+build_binary thread &
+build_binary address,undefined
+wait $!
+
+for build_directory in build/address-sanitizer build/thread-sanitizer; do
   flags=(--hidden 16 --dropout 0.1 --steps 40 --checkpoint-interval 15)
   check_job "$build_directory/halograph" quorum "${flags[@]}" --workers 4 --threads 1 --precision int8 --quorum 0.5
   check_job "$build_directory/halograph" replay --replay "$directory/quorum"

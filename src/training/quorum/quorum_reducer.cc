@@ -141,6 +141,7 @@ ReducedUpdate QuorumReducer::merge_results(std::span<const Bytes> results, Step 
 ReducedUpdate QuorumReducer::reduce_update(Step step, const DecideUpdate& decide_update) {
   const PartitionId partition = transport_.get_partition();
   std::vector<PartitionId> owners;
+  owners.reserve(slices_.size());
   for (const Slice& slice : slices_) {
     owners.push_back(slice.owner);
   }
