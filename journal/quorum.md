@@ -91,9 +91,18 @@ that some machine has in every step.
 
 | Rows under a quorum | Estimated step |
 |---|---|
-| Direct, which `--quorum 0.65` does | 125 messages, 50 ms, before the slowest quarter is counted |
+| Direct, which an explicit `--quorum` does | 125 messages, 50 ms, before the slowest quarter is counted |
 | Through the deciders | 1 MB over three hops on the critical path: over 100 ms |
 | Relayed in the background, visible two steps later | About 60 ms, but at ages of 3 or more and a period of 3 to 4 |
+
+## Results
+
+[Benchmarks](../docs/benchmarks.md) has the final figures. The prediction from replayed machine speeds was 1.9 to 2.1
+times lockstep, and it was wrong. With the same rows in both, the median step fell from 208 to 176 ms in bf16, and from 145
+to 109 ms in int8. The pass that completes a quorum and the reduction's hops, both timed above, explain that step.
+
+A replay first refused every export of a best model. That also refused each default whitened job, whose result is its
+best model. The outside check found it.
 
 ## Checks
 

@@ -189,7 +189,7 @@ def test_a_new_tab_gets_the_token_of_an_open_one(shared_cluster, tmp_path):
 
 def test_pauses_are_shown_and_a_cancellation_loses_no_step(browser, start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", 600)
-    job = EndlessJob(cluster, small_dataset, 2)
+    job = EndlessJob(cluster, small_dataset, 2, "--checkpoint-interval", 1_000_000)
     job.advance_steps(10)
     sign_in(browser, get_url(cluster), cluster.token, job.job_id)
     wait_until(lambda: get_fact(browser, "Remaining") not in (None, "\N{EN DASH}"), "the remaining time")

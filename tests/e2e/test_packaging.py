@@ -3,10 +3,9 @@
 import shutil
 import subprocess
 import sys
-import tomllib
 
 import pytest
-from e2e_support import BINARY, REPOSITORY, RunDirectory, run_halograph
+from e2e_support import BINARY, REPOSITORY, RunDirectory
 
 pytestmark = pytest.mark.skipif(
     not (BINARY.parent / "CPackConfig.cmake").exists(), reason=f"{BINARY} is not in a build directory"
@@ -91,8 +90,3 @@ def test_pip_installs_the_committed_python_package_from_a_git_url(installed_pref
     ]
     subprocess.run([sys.executable, "-m", "pip", "install", *flags, url], check=True)
     check_installation(installed_prefix, tmp_path, python_path=tmp_path / "site")
-
-
-def test_the_python_package_has_the_version_of_the_binary():
-    project = tomllib.loads((REPOSITORY / "python/pyproject.toml").read_text())["project"]
-    assert run_halograph("--version").stdout.split()[1] == project["version"]

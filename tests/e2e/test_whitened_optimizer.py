@@ -26,6 +26,13 @@ def test_the_default_job_stops_by_itself_and_exports_its_best_model(small_graph,
     assert summary["validation_accuracy"] == pytest.approx(accuracy)
 
 
+def test_a_replay_of_the_default_job_returns_the_same_best_model(small_dataset, tmp_path):
+    original = train_graph(small_dataset, tmp_path / "original", 3, *WHITENED, "--quorum", 0.5)
+    assert original.read_summary()["exported_model"] == "best"
+    run_halograph("train", small_dataset, "--replay", original.path, "--output", tmp_path / "replay")
+    assert RunDirectory(tmp_path / "replay").read_digest() == original.read_digest()
+
+
 def test_synchronous_losses_do_not_depend_on_the_worker_count(small_dataset, tmp_path):
     flags = (*WHITENED, *EXACT, "--steps", 6, "--dropout", 0.1)
     runs = [train_graph(small_dataset, tmp_path / str(count), count, *flags) for count in (1, 4)]

@@ -66,7 +66,8 @@ void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& 
 
 Replay read_replay(const std::filesystem::path& run_directory) {
   const json summary = read_json_file(run_directory / "summary.json");
-  if (summary.contains("exported_model") && summary.at("exported_model") != "final") {
+  // Only an export that replaced the job's own result has this key.
+  if (summary.contains("final_metrics")) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{} holds a job's best model, but a replay ends with the final one; replay an export of that",
                 run_directory.native());
