@@ -11,6 +11,7 @@
 namespace halograph {
 
 // `config` is resolved. The first segment, if there is one, starts at step 0. Throws kInvalidArgument.
-std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps, const Dataset& dataset, const JobConfig& config);
+std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps,
+                                                       const Dataset& dataset, const JobConfig& config);
 
 }  // namespace halograph

@@ -21,8 +21,9 @@ bool advance_replay(ClusterState& state, Job& job) {
   // The next start is no recovery.
   job.record.set_first_generation(job.record.generation() + 1);
   segments.erase(segments.begin());
-  add_job_event(state, job, fmt::format("the replayed job rebuilt its caches at step {}, on {} workers", get_saved_step(job),
-                                        job.record.layout().partition_map().partition_count()));
+  add_job_event(state, job,
+                fmt::format("the replayed job rebuilt its caches at step {}, on {} workers",
+                            get_saved_step(job), job.record.layout().partition_map().partition_count()));
   return true;
 }
 

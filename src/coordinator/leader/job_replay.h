@@ -1,7 +1,7 @@
 // Takes a replay through the partition maps and cache rebuilds of its original job.
 //
-// The workers stop at the first step of the next JobRecord.replay_segments and save it. The job then starts again
-// from that checkpoint, with the segment's layout and without its caches.
+// The workers stop at the first step of the next JobRecord.replay_segments and save it. The job then starts
+// again from that checkpoint, with the segment's layout and without its caches.
 #pragma once
 
 #include "coordinator/leader/cluster_state.h"
@@ -11,7 +11,8 @@ namespace halograph {
 // The value of Assignment.stop_step.
 Step get_replay_stop_step(const Job& job);
 
-// Requeues the job with its next segment if it has saved that segment's first step, and returns whether it did.
+// Requeues the job with its next segment if it has saved that segment's first step, and returns whether it
+// did.
 bool advance_replay(ClusterState& state, Job& job);
 
 }  // namespace halograph
