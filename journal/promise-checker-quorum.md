@@ -15,7 +15,7 @@ The source was read only to explain failures.
 | How to make passes late | The host's noise, or slowed workers | **Two of eight workers run a quarter of the time.** A lock keeps their SIGCONT from ending an injected pause. |
 
 Eleven more falsified records must be reported, among them a lost and a doubled settlement. The replay runs the same
-arithmetic as the job, so neither check sees a settlement with a wrong value. Only the unit tests cover that.
+arithmetic as the job, so neither check sees a settlement with a wrong value. That is left to the unit tests.
 
 ## The promises
 
@@ -38,6 +38,7 @@ arithmetic as the job, so neither check sees a settlement with a wrong value. On
 | `train --resume-from` refused every checkpoint of 0.1.0, because of `warmup_steps` | The upgrade | Fixed |
 | The replay of a cancelled job with a cosine schedule failed at step 2 | A single case | Fixed |
 | `build_commit` in `summary.json` was the exporting client's, although a replay needs the workers' | A test whose binary was rebuilt while it ran | Open |
+| A fix that refused to replay an export of the best model also refused every default whitened job | A single case, repeated | Fixed |
 | The changelog had no upgrade step for the quorum and for int8 | Reading | Fixed |
 
 A run of int8 jobs in lockstep had passed with 28 recoveries, because stale jobs rarely wait inside a pass. With
@@ -61,6 +62,9 @@ All but one shared a 32-core host with a load average of 50 to 200. Each has two
 | ae9e6d8 | The same, whitened | 1 | 18 | 29 | 14 | 0 | Passed |
 | ae9e6d8 | `quorum`, int8, hidden 192 | 64 | 61 | 27 | 35 | 15 | Passed |
 | ae9e6d8 | `heavy`, whitened, S = 2 | 66 | 18 | 16 | 9 | 1 | Passed |
+| d46d298 | `small`, int8 | 70 | 52 | 69 | 31 | 2 | Passed |
+| d46d298 | `quorum`, AdamW | 71 | 55 | 58 | 33 | 2 | Passed |
+| d46d298 | `quorum`, int8, whitened | 72 | 53 | 44 | 36 | 2 | Passed |
 
 `long`, `damped` and `wide` were not run.
 
@@ -73,14 +77,27 @@ with an emptied disk), 9 partitions, 3 pauses, 7 slow or full disks and 7 slowed
 
 The failure is the set-up's. A synchronous reference held the 16 workers for nine minutes, so the recorder cancelled a job that had
 been queued for 300 s, and only two 16-worker quorum jobs met faults. Every other check passed: 10 replays, 1,208 pieces on two machines,
-and 17 jobs within 0.12 points of synchronous training. The clocks drifted by up to 42 ms; each machine's mean offset was applied,
+and 17 jobs at most 0.12 points behind synchronous training. The clocks drifted by up to 42 ms; each machine's mean offset was applied,
 with a tolerance of 5 ms. The run preceded the int8 fix, and was not repeated.
+
+### The hour
+
+`soak --seed 52` at 14b0b41, one job in lockstep and bf16, had 559 faults, 175 recoveries and 21 moves. All 217,400 steps had the
+undisturbed digest, and all 46 resource series passed. These are the peaks on the machine that is never restarted:
+
+| | First half | Second half |
+|---|---|---|
+| etcd's memory | 97 MB | 98 MB |
+| etcd's directory | 132 MB | 133 MB |
+| The coordinator's memory | 61 MB | 62 MB |
+| The worker's memory | 72 MB | 78 MB |
+| The worker's disk | 13 MB | 23 MB |
 
 ## The upgrade
 
 Release 0.1.0 made three datasets, six models with checkpoints, two archives, five interrupted `train` directories and a
 cluster of seven jobs: two finished, one cancelled, one queued and three running. One of those had 16 workers, and the guard
-had made one fresh. All of them open and continue at feac586.
+had made one fresh. All of them open and continue at d46d298.
 
 - Earlier history lines are unchanged, and scores from `predict` and `load_model` are within 0.0001 of the old ones.
 - A synchronous job that continues from step 60 has the digest that 0.1.0 gives.
