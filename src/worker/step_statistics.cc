@@ -39,13 +39,12 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   const bool is_first_step = !totals_.phase_seconds().contains("steps");
   recent_late_steps_[step_count_++ % recent_late_steps_.size()] = measurement.is_late;
   add_phase_time("snapshot", measurement.snapshot_time);
-  if (measurement.kind != StepMeasurement::Kind::kPlain) {
+  if (measurement.kind == StepMeasurement::Kind::kEvaluation) {
     // The update inside such a step is assumed to take the median time.
     const Duration update_time =
         std::min(measurement.step_time, convert_to_duration(get_step_seconds_quantile(0.5)));
     add_phase_time("steps", update_time);
-    add_phase_time(measurement.kind == StepMeasurement::Kind::kEvaluation ? "evaluation" : "guard",
-                   measurement.step_time - update_time);
+    add_phase_time("evaluation", measurement.step_time - update_time);
     return;
   }
   add_phase_time("steps", measurement.step_time);

@@ -117,7 +117,11 @@ TEST_F(ReplicaServiceTest, SurvivesMutatedRequests) {
     }
     EXPECT_LE(send_raw_request(message).data().size(), model.piece.byte_count());
   }
-  EXPECT_EQ(remote_.store.get_inventory().at(0).pieces_size(), 1);
+  int piece_count = 0;
+  for (const auto& job : remote_.store.get_inventory()) {
+    piece_count += job.pieces_size();
+  }
+  EXPECT_EQ(piece_count, 1);
   EXPECT_EQ(remote_.store.read_payload(kJobId, model.piece), model.payload);
 }
 

@@ -160,6 +160,22 @@ TEST_F(ExclusionTest, WorkerThatOneJobKeepsCrashingStaysAvailableToOthers) {
   EXPECT_EQ(get_directive("b").job_id(), "other");
 }
 
+TEST_F(ExclusionTest, DefaultJobCrashesOneWorkerAtMost13TimesInAnHour) {
+  int crash_count = 0;
+  for (int second = 0; second < 3600; ++second) {
+    if (second == 0 || get_directive("b").has_assignment()) {
+      start_workers({"b"});
+      ++crash_count;
+    }
+    advance_seconds(1);
+    if (get_job().generation.move) {
+      finish_shrinking();
+    }
+  }
+  EXPECT_THAT(crash_count, testing::AllOf(testing::Ge(3), testing::Le(13)));
+  EXPECT_TRUE(is_job_unfinished(get_job()));
+}
+
 TEST_F(ExclusionTest, CrashesWithProgressInBetweenCauseNoBackoff) {
   for (Step step = 1; step <= 20; ++step) {
     report_step("b", step);
