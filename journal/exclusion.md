@@ -65,3 +65,11 @@ A checkpoint every 20 s would have filled the 200 events within about an hour, s
 The host's load rose from 64 to over 200 during the later runs, so the first run of each row is the most comparable. A faulty disk costs
 what a silent machine does: one timeout more than a killed process. The failing writes come from a file size limit of 0, because a full disk
 gains space as checkpoints are deleted. Release 0.1.0 was not timed, since most of these jobs never end there.
+
+## 997 machines
+
+On 999 virtual machines whose tunnel opens a link on demand after 30 s of silence, two of three 400-step jobs never passed step 2, and a 2-step job needed four recoveries. The one that ran without a fault followed that 2-step job directly. The network's own monitor listed missing links on three or four machines during each stall.
+
+Each generation ended about 14 s after its start, when some pair could not connect for the 10 s of the failure timeout. The first two exclusions took the two spares, and both blamed the healthy side of a link to w0322. After the third, the job waited 30 s and shrank to 995 workers. A new partition map gives every worker new peers, whose links were cold, and three more workers were excluded within a second.
+
+Not built, and not tested: repeating a generation on the same workers before a broken link excludes one, counting a broken link against both ends across generations, and a longer `--failure-timeout`. 0.1.0 was not run on these machines, so it is unknown whether exclusion made this worse.
