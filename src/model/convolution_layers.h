@@ -1,0 +1,39 @@
+// The products of a convolution can be associated in several ways. Each layer here is the cheapest for one
+// position in the model; journal/kernels.md has the figures.
+#pragma once
+
+#include <memory>
+
+#include "model/aggregation.h"
+#include "model/convolution.h"
+#include "model/quantized_features.h"
+
+namespace halograph {
+
+// What the layers of one factory share.
+struct ConvolutionContext {
+  const ModelContext& model;
+  ConvolutionKeys keys;
+  bool is_quantized = false;
+  // If so, the factor by which an aggregate can exceed the largest of its sources.
+  float max_gain = 1;
+  bool has_halo_outputs = false;
+};
+
+std::unique_ptr<Layer> make_input_convolution(const ConvolutionContext& context, const LayerOptions& options,
+                                              const Aggregation& aggregation, const Matrix& aggregate);
+
+std::unique_ptr<Layer> make_quantized_input_convolution(const ConvolutionContext& context,
+                                                        LayerOptions options, const Aggregation& aggregation,
+                                                        const QuantizedFeatures& aggregate,
+                                                        const QuantizedFeatures& features);
+
+std::unique_ptr<Layer> make_source_side_convolution(const ConvolutionContext& context,
+                                                    const LayerOptions& options,
+                                                    const Aggregation& aggregation, bool transforms_first);
+
+std::unique_ptr<Layer> make_destination_side_convolution(const ConvolutionContext& context,
+                                                         const LayerOptions& options,
+                                                         const Aggregation& aggregation);
+
+}  // namespace halograph
