@@ -80,6 +80,13 @@ void BoundaryExchange::start_quorum_pass(Step step, PhaseSet phases, const RowTr
   start_planned_pass({step, /*is_immediate=*/false, phases, settings_.wire_bits}, trace);
 }
 
+void BoundaryExchange::send_deferred_frames() {
+  if (!deferred_frames_.empty()) {
+    all_to_all_.send_directly(kStaleGradientsTag, std::exchange(deferred_frames_, {}),
+                              TrafficClass::kBoundary);
+  }
+}
+
 // Each version is a round, so that a neighbor's frames are decoded in the order in which it sent them.
 void BoundaryExchange::admit_passes(Step step, std::span<const JoinedPass> passes) {
   const std::vector<PartitionId>& neighbors = layout_.neighbors;
@@ -236,6 +243,10 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   }
   for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
     trace_->trace_frame("send", plan_, channels, neighbor, frames[neighbor]);
+  }
+  if (is_quorum_pass_ && defers_frames()) {
+    deferred_frames_ = std::move(frames);
+    return;
   }
   if (is_quorum_pass_) {
     all_to_all_.send_directly(tag, std::move(frames), TrafficClass::kBoundary);

@@ -50,6 +50,9 @@ class BoundaryExchange : public Boundary {
   // skipped.
   void start_quorum_pass(Step step, PhaseSet phases, const RowTrace* trace);
 
+  // Follows each pass, once its gradient has been sent.
+  void send_deferred_frames();
+
   // Makes the rows of the quorum passes that joined update `step` visible to the following passes. It is
   // called for each such update in turn, after this partition's pass of `step` if it has one.
   void admit_passes(Step step, std::span<const JoinedPass> passes);
@@ -140,6 +143,10 @@ class BoundaryExchange : public Boundary {
     return settings_.first_point > 0 || (all_to_all_.is_relayed() && !is_quorum_round);
   }
 
+  // With one thread, sending takes its time from the pass. Rows that are not read before the middle of the
+  // next pass can leave during the wait for the update instead.
+  bool defers_frames() const { return settings_.first_point > 0 && pool_.get_thread_count() == 1; }
+
   void start_planned_pass(const PassPlan& plan, const RowTrace* trace);
   void start_round(uint8_t tag, std::span<Channel* const> channels);
   void apply_oldest_round();
@@ -171,6 +178,7 @@ class BoundaryExchange : public Boundary {
   std::vector<Step> sent_versions_;
   const RowTrace* trace_ = nullptr;
   std::deque<Round> pending_rounds_;
+  std::vector<Bytes> deferred_frames_;  // by neighbor, or empty
   int64_t max_staleness_ = 0;
   StalenessEffects effects_;
 };

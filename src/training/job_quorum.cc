@@ -76,11 +76,12 @@ bool JobQuorum::start_pass(Step step, bool allows_late_passes, bool is_barrier, 
   return true;
 }
 
-void JobQuorum::submit_pass(std::span<const float> values, const BoundaryExchange& exchange) {
+void JobQuorum::submit_pass(std::span<const float> values, BoundaryExchange& exchange) {
   if (options_.participation_source) {
     previous_values_.assign(values.data(), values.data() + options_.segments.deferred_end);
   }
   quorum_->submit_pass(values, exchange.get_sent_versions());
+  exchange.send_deferred_frames();
 }
 
 ReducedUpdate JobQuorum::wait_for_update(BoundaryExchange& exchange) {

@@ -36,7 +36,7 @@ class JobQuorum {
   // `allows_late_passes`, the update is a barrier too.
   bool start_pass(Step step, bool allows_late_passes, bool is_barrier, BoundaryExchange& exchange,
                   const RowTrace* trace);
-  void submit_pass(std::span<const float> values, const BoundaryExchange& exchange);
+  void submit_pass(std::span<const float> values, BoundaryExchange& exchange);
   ReducedUpdate wait_for_update(BoundaryExchange& exchange);
 
   // These describe the last update. A snapshot, a change of the exchange mode and the job's end need a

@@ -42,6 +42,7 @@ void PassCollector::post_receive(Member& member) {
     member.has_posted_receive = false;
     last_sender_ = &member;
     if (ReceivedPass pass = decode_pass(message); pass.header.step > member.last_joined_step) {
+      member.last_arrival = {pass.header.step, arrival_count_++};
       member.passes.try_emplace(pass.header.step, std::move(pass));
     }
   });
@@ -131,6 +132,15 @@ ReceivedPass PassCollector::take_pass(PartitionId partition, Step step) {
   ReceivedPass pass = std::move(member.passes.extract(step).mapped());
   member.deadline = pass.header.deadline;
   return pass;
+}
+
+std::vector<PartitionId> PassCollector::order_members_by_urgency() const {
+  std::vector<PartitionId> partitions(members_.size());
+  std::ranges::transform(members_, partitions.begin(), &Member::partition);
+  std::ranges::stable_sort(partitions, std::greater(), [&](PartitionId partition) {
+    return members_[partition - members_.front().partition].last_arrival;
+  });
+  return partitions;
 }
 
 void PassCollector::discard_joined_passes(const Participation& participation) {

@@ -53,6 +53,10 @@ class PassCollector {
   // Waits for a member's pass and removes it.
   ReceivedPass take_pass(PartitionId partition, Step step);
 
+  // The members in the order in which they need the result of the update whose passes have been taken: those
+  // on time from the last to arrive, which has the least slack, and then the late ones, which are still busy.
+  std::vector<PartitionId> order_members_by_urgency() const;
+
   // Follows each update, on every member. A member resends its passes to a new owner, so one may arrive
   // again.
   void discard_joined_passes(const Participation& participation);
@@ -67,6 +71,8 @@ class PassCollector {
     std::map<Step, ReceivedPass> passes;
     std::optional<Step> last_joined_step;
     Step deadline = 0;  // of the last joined pass
+    // Of the latest pass: its step, and its index among all arrivals.
+    std::pair<Step, uint64_t> last_arrival = {-1, 0};
     bool has_posted_receive = false;
     bool has_delayed_update = false;
   };
@@ -84,6 +90,7 @@ class PassCollector {
   uint8_t tag_;
   std::vector<Member> members_;
   Member* last_sender_ = nullptr;
+  uint64_t arrival_count_ = 0;
   bool was_group_on_time_ = true;
 };
 

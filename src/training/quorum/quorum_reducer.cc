@@ -79,10 +79,13 @@ void QuorumReducer::reduce_own_slice(size_t slice_index, Step step, const Decide
   Bytes result;
   ByteWriter(result).write_sized(record);
   ByteWriter(result).write_sized(sums);
-  // This partition comes last, because its next pass competes with the sending for the processor.
-  for (size_t offset = 1; offset <= group_.size(); ++offset) {
-    send_message(group_[(slice.owner - group_.front() + offset) % group_.size()], kResultTag, result);
+  for (const PartitionId member : slice.collector.order_members_by_urgency()) {
+    if (member != slice.owner) {
+      send_message(member, kResultTag, result);
+    }
   }
+  // This partition comes last, because its next pass competes with the sending for the processor.
+  send_message(slice.owner, kResultTag, result);
 }
 
 void QuorumReducer::move_slice(size_t slice_index, PartitionId new_owner) {

@@ -9,6 +9,8 @@ namespace {
 
 // On Lane::kReduction, the empty message with which the quorum thread announces an element of UpdateQueue.
 constexpr uint8_t kUpdateNoticeTag = 1;
+// Likewise, that it has sent a pass. Messages that follow the pass then cannot delay it.
+constexpr uint8_t kPassNoticeTag = 2;
 
 // From the quorum thread to the training thread.
 struct UpdateQueue {
@@ -17,10 +19,15 @@ struct UpdateQueue {
   std::exception_ptr error;  // follows the last update
 };
 
+void notify_training_thread(Transport& transport, uint8_t tag) {
+  transport.send_message(transport.get_partition(), Lane::kReduction, tag, {}, TrafficClass::kAllReduce);
+}
+
 void forward_own_passes(Transport& transport, QuorumReducer& reducer) {
   transport.post_receive({transport.get_partition(), Lane::kQuorum, kOwnPassTag},
                          [&transport, &reducer](const Bytes& message) {
                            reducer.send_pass(decode_pass(message));
+                           notify_training_thread(transport, kPassNoticeTag);
                            forward_own_passes(transport, reducer);
                          });
 }
@@ -28,10 +35,6 @@ void forward_own_passes(Transport& transport, QuorumReducer& reducer) {
 // Runs until the transport is aborted.
 void reduce_updates(Transport& transport, Runtime& runtime, const QuorumSettings& settings, double share,
                     UpdateQueue& queue) {
-  const auto notify_training_thread = [&] {
-    transport.send_message(transport.get_partition(), Lane::kReduction, kUpdateNoticeTag, {},
-                           TrafficClass::kAllReduce);
-  };
   try {
     QuorumReducer reducer(transport, settings.shape, settings.segments, settings.weights);
     forward_own_passes(transport, reducer);
@@ -45,13 +48,14 @@ void reduce_updates(Transport& transport, Runtime& runtime, const QuorumSettings
         const std::lock_guard lock(queue.mutex);
         queue.updates.push_back(std::move(update));
       }
-      notify_training_thread();
+      notify_training_thread(transport, kUpdateNoticeTag);
     }
   } catch (...) {
     const std::lock_guard lock(queue.mutex);
     queue.error = std::current_exception();
   }
-  notify_training_thread();
+  notify_training_thread(transport, kPassNoticeTag);
+  notify_training_thread(transport, kUpdateNoticeTag);
 }
 
 class TimedQuorum final : public Quorum {
@@ -85,6 +89,9 @@ class TimedQuorum final : public Quorum {
     header_.deadline = std::min(get_row_deadline(sent_versions), next_pass_step_ + shape_.get_max_lag());
     transport_.send_message(partition_, Lane::kQuorum, kOwnPassTag, encode_pass(header_, values),
                             TrafficClass::kAllReduce);
+    if (!has_failed()) {
+      transport_.receive_message(partition_, Lane::kReduction, kPassNoticeTag);
+    }
   }
 
   ReducedUpdate wait_for_update() override {
@@ -101,6 +108,11 @@ class TimedQuorum final : public Quorum {
   }
 
  private:
+  bool has_failed() const {
+    const std::lock_guard lock(queue_->mutex);
+    return queue_->error != nullptr;
+  }
+
   // Those that have closed during this pass.
   Step count_closed_updates() const {
     const std::lock_guard lock(queue_->mutex);
