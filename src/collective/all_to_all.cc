@@ -20,13 +20,6 @@ constexpr double kHopCost = 37'500;          // 0.75 ms of latency
 
 constexpr uint8_t kSetupTag = AllToAll::kTagCount;
 
-// The transport's tag of a round's direct messages. Those of its hops follow.
-uint8_t get_transport_tag(uint8_t tag) {
-  static_assert((kSetupTag + 1) * (kMaxHopCount + 1) <= kTransportTagCount);
-  check_invariant(tag <= kSetupTag, "tag < kTagCount");
-  return tag * (kMaxHopCount + 1);
-}
-
 // For payloads whose destinations are among `member_count` partitions.
 size_t choose_hop_count(uint32_t member_count, const RoundSize& size) {
   const double message_cost = size.is_single_use ? kConnectionCost : kMessageCost;
@@ -65,6 +58,12 @@ RoundSize get_setup_round_size(uint32_t partition_count) {
 }
 
 }  // namespace
+
+uint8_t get_transport_tag(uint8_t tag) {
+  static_assert((kSetupTag + 1) * (kMaxHopCount + 1) <= kTransportTagCount);
+  check_invariant(tag <= kSetupTag, "tag < kTagCount");
+  return tag * (kMaxHopCount + 1);
+}
 
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
                               bool is_single_use) {

@@ -22,6 +22,9 @@ struct RoundSize {
   bool is_single_use = false;
 };
 
+// The tag on Lane::kRows of the direct messages of an AllToAll's `tag`. Those of its hops follow.
+uint8_t get_transport_tag(uint8_t tag);
+
 // A collective call. Returns the means of every partition's `payload_count` and `byte_count`.
 RoundSize agree_on_round_size(Transport& transport, size_t payload_count, uint64_t byte_count,
                               bool is_single_use);

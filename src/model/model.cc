@@ -133,6 +133,10 @@ class TiledModel final : public Model {
     return std::move(sums[0]);
   }
 
+  void compute_hidden_layers(std::span<const float> weights, Boundary& boundary) override {
+    select_layers(training_type_).run_forward_passes(weights, std::nullopt, boundary, nullptr);
+  }
+
  private:
   // Only one precision is in memory at a time. A bf16 job switches once, for its final evaluation.
   LayerStack& select_layers(ElementType type) {

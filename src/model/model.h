@@ -46,6 +46,9 @@ class Model {
   // With `outputs` the pass is in fp32 whatever config.precision says, which may rebuild the layers.
   virtual std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
                                              NodeOutputs* outputs) = 0;
+
+  // The same pass without its output layer, for the rows that it writes to `boundary`.
+  virtual void compute_hidden_layers(std::span<const float> weights, Boundary& boundary) = 0;
 };
 
 // A collective call. It precomputes everything that depends on the graph and features alone.

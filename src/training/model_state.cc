@@ -104,8 +104,11 @@ std::vector<float> load_result_weights(const ModelSpec& spec, const proto::Model
                     get_weight_count(spec), "weights");
 }
 
-void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
-  state.mutable_history()->rbegin()->mutable_metrics()->insert(metrics.begin(), metrics.end());
+void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const Metrics& metrics,
+                       proto::ModelState& state) {
+  check_invariant(state.step() - step < state.history_size(), "state.history has the record of step");
+  state.mutable_history()->rbegin()[state.step() - step].mutable_metrics()->insert(metrics.begin(),
+                                                                                   metrics.end());
   const SelectionMetric selection = get_selection_metric(spec);
   const auto metric = metrics.find(selection.key);
   // Whether roc_auc is defined depends on the labels alone, so no later evaluation would have it.
@@ -121,8 +124,8 @@ void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::Mod
   if (best_metric == state.best_metrics().end() ||
       (selection.is_higher_better ? metric->second > best_metric->second
                                   : metric->second < best_metric->second)) {
-    state.set_best_step(state.step());
-    state.set_best_weights(state.weights());
+    state.set_best_step(step);
+    state.mutable_best_weights()->assign(weights);
     *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
     state.set_evaluations_since_best(0);
   } else {

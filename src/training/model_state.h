@@ -36,9 +36,10 @@ bool has_best_model_as_result(const JobConfig& config, const proto::ModelState& 
 // The weights of the job's result or, until it has finished, of its current model.
 std::vector<float> load_result_weights(const ModelSpec& spec, const proto::ModelState& state);
 
-// Appends `metrics` of the current weights to the last history record, and updates the best model and the
-// early-stopping state.
-void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state);
+// Appends `metrics` of the `weights` of `step` to its record in state.history, and updates the best model and
+// the early-stopping state.
+void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const Metrics& metrics,
+                       proto::ModelState& state);
 
 // Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
 Bytes serialize_message(const google::protobuf::MessageLite& message);

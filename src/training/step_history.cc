@@ -75,11 +75,10 @@ Bytes StepHistory::extract_records(ByteView model_state) {
   return other_fields;
 }
 
-proto::StepRecord& StepHistory::start_record(proto::ModelState& state) {
+void StepHistory::take_records(proto::ModelState& state) {
   proto::ModelState earlier_state;
   earlier_state.mutable_history()->Swap(state.mutable_history());
   records_.append(serialize_message(earlier_state));
-  return *state.add_history();
 }
 
 Bytes StepHistory::serialize_state(const proto::ModelState& state) const {
@@ -91,15 +90,16 @@ Bytes StepHistory::serialize_state(const proto::ModelState& state) const {
   }
   Bytes bytes;
   bytes.reserve(fields.size() + records_.size());
+  ByteView earlier_records = records_;
   visit_fields(fields, [&](bool is_record, ByteView field) {
-    bytes.append(is_record ? ByteView(records_) : ByteView()).append(field);
+    bytes.append(is_record ? std::exchange(earlier_records, {}) : ByteView()).append(field);
   });
   return bytes;
 }
 
 std::optional<HistorySegment> StepHistory::seal_records(int64_t min_record_count, proto::ModelState& state) {
   const int64_t first_step = state.sealed_history().step_count() + 1;
-  if (state.step() - first_step < min_record_count) {
+  if (state.step() + 1 - state.history_size() - first_step < min_record_count) {
     return std::nullopt;
   }
   visit_records(

@@ -24,14 +24,14 @@ void visit_step_records(ByteView records, const StepRecordVisitor& visit_record)
 void add_sealed_record(const proto::StepRecord& record, proto::SealedHistory& history);
 
 // A serialized record takes about 65 bytes and a parsed one five times that. So a running job's ModelState
-// holds only its last record, and this class holds the others until they are sealed.
+// holds only its last records, and this class holds the others until they are sealed.
 class StepHistory {
  public:
   // Keeps all records of `model_state` but the last, and returns the rest of it. Throws kCorruption.
   Bytes extract_records(ByteView model_state);
 
-  // Takes over the record of `state`, if it has one, and returns an empty one in its place.
-  proto::StepRecord& start_record(proto::ModelState& state);
+  // Takes over the records of `state`.
+  void take_records(proto::ModelState& state);
 
   // What serialize_message would give if `state` also had the earlier records.
   Bytes serialize_state(const proto::ModelState& state) const;

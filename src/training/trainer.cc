@@ -8,6 +8,7 @@
 #include "exchange/evaluation_exchange.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
+#include "training/deferred_evaluation.h"
 #include "training/exchange_settings.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
@@ -84,6 +85,7 @@ class PartitionTrainer final : public Trainer {
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
+    deferred_evaluation_.reset();
     exchange_.reset();
     evaluation_exchange_.reset();
     transport_ = &transport;
@@ -114,15 +116,11 @@ class PartitionTrainer final : public Trainer {
 
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
-    const Step step = state_.step();
     const bool is_replay = !state_.replay_record().empty();
     const StepTotals totals = compute_gradient(requests);
     const UpdateDecision decision = update_weights(totals);
-    const std::optional<Metrics> metrics = evaluate_if_due(step + 1);
     record_step(totals, decision);
-    if (metrics) {
-      record_evaluation(spec_, *metrics, state_);
-    }
+    evaluate_if_due();
     if (is_replay && state_.replay_record().empty()) {
       state_.set_stopped_early(state_.step() < spec_.config.steps);
     }
@@ -157,7 +155,7 @@ class PartitionTrainer final : public Trainer {
     const Metrics metrics = evaluate_exactly(outputs);
     // A job that stopped early, or was restored after its last step, has recorded that step's evaluation.
     if (!state_.history().empty() && state_.history().rbegin()->metrics().empty()) {
-      record_evaluation(spec_, metrics, state_);
+      record_evaluation(spec_, state_.step(), state_.weights(), metrics, state_);
     }
     *state_.mutable_final_metrics() = {metrics.begin(), metrics.end()};
     return encode_node_results(spec_, input_node_ids_, outputs);
@@ -267,6 +265,9 @@ class PartitionTrainer final : public Trainer {
       quorum_->submit_pass(compute_share(requests), *exchange_);
       max_staleness_ = exchange_->get_max_staleness();
     }
+    if (deferred_evaluation_) {
+      deferred_evaluation_->run_due_stages(state_.step());
+    }
     return reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
   }
 
@@ -305,7 +306,10 @@ class PartitionTrainer final : public Trainer {
     state_.clear_final_metrics();
     updater_->store_state(state_);
     policy_.store_state(state_);
-    proto::StepRecord& record = history_.start_record(state_);
+    if (!deferred_evaluation_) {
+      history_.take_records(state_);
+    }
+    proto::StepRecord& record = *state_.add_history();
     record.set_step(state_.step());
     record.set_generation(generation_);
     record.set_loss(totals.loss);
@@ -323,30 +327,55 @@ class PartitionTrainer final : public Trainer {
   }
 
   // The last step's evaluation is the exact one of compute_results, unless that may be of other weights.
-  std::optional<Metrics> evaluate_if_due(Step step) {
+  bool is_evaluation_due() const {
     const JobConfig& config = spec_.config;
-    if (step == config.steps ? !returns_best_model(config) : step % config.evaluation_interval != 0) {
-      return std::nullopt;
+    return state_.step() == config.steps ? returns_best_model(config)
+                                         : state_.step() % config.evaluation_interval == 0;
+  }
+
+  // Like a pass, no evaluation is in flight after a complete update.
+  void evaluate_if_due() {
+    const bool is_update_complete = quorum_->is_update_complete();
+    const bool is_due = is_evaluation_due();
+    if (deferred_evaluation_ &&
+        (deferred_evaluation_->has_run_all_stages() || is_update_complete || is_due)) {
+      const Step step = deferred_evaluation_->get_step();
+      record_evaluation(spec_, step, view_bytes(deferred_evaluation_->get_weights()),
+                        derive_metrics(deferred_evaluation_->finish_evaluation(), step), state_);
+      deferred_evaluation_.reset();
+    }
+    if (!is_due) {
+      return;
     }
     if (!evaluation_exchange_) {
       evaluation_exchange_ = make_exchange<EvaluationExchange>(ExchangePurpose::kEvaluation);
     }
-    evaluation_exchange_->start_evaluation_pass(step,
-                                                quorum_->is_update_complete() ? exchange_.get() : nullptr);
-    return evaluate_weights(updater_->get_model_weights(), step, *evaluation_exchange_, nullptr);
+    const Step step = state_.step();
+    const std::span<const float> weights = updater_->get_model_weights();
+    if (!is_update_complete && evaluation_exchange_->get_settings().widths.size() == 1 &&
+        !all_to_all_->is_relayed()) {
+      deferred_evaluation_.emplace(step, weights, *model_, *evaluation_exchange_, *transport_);
+      return;
+    }
+    evaluation_exchange_->start_evaluation_pass(step, is_update_complete ? exchange_.get() : nullptr);
+    record_evaluation(spec_, step, view_bytes(weights),
+                      evaluate_weights(weights, *evaluation_exchange_, nullptr), state_);
   }
 
   Metrics evaluate_exactly(NodeOutputs& outputs) {
     const auto exchange = make_exchange<EvaluationExchange>(ExchangePurpose::kExactEvaluation);
     exchange->start_evaluation_pass(state_.step(), nullptr);
-    return evaluate_weights(load_result_weights(spec_, state_), state_.step(), *exchange, &outputs);
+    return evaluate_weights(load_result_weights(spec_, state_), *exchange, &outputs);
   }
 
   // Runs the pass that `exchange` has started.
-  Metrics evaluate_weights(std::span<const float> weights, Step step, BoundaryExchange& exchange,
-                           NodeOutputs* outputs) {
+  Metrics evaluate_weights(std::span<const float> weights, BoundaryExchange& exchange, NodeOutputs* outputs) {
     std::vector<double> sums = model_->evaluate_nodes(weights, exchange, outputs);
     all_reduce(*transport_, sums, TrafficClass::kEvaluation);
+    return derive_metrics(sums, state_.step());
+  }
+
+  Metrics derive_metrics(std::span<const double> sums, Step step) const {
     Metrics metrics = compute_metrics(spec_, sums);
     if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {
       throw_non_finite("evaluation loss", step, loss->second);
@@ -373,6 +402,7 @@ class PartitionTrainer final : public Trainer {
   std::unique_ptr<BoundaryExchange> exchange_;
   ExchangePurpose purpose_ = ExchangePurpose::kFreshTraining;  // of exchange_
   std::unique_ptr<EvaluationExchange> evaluation_exchange_;    // kept, because new pages are slow to touch
+  std::optional<DeferredEvaluation> deferred_evaluation_;
 
   proto::ModelState state_;
   StepHistory history_;

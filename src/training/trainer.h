@@ -63,7 +63,8 @@ class Trainer {
                                 ByteView cache_state) = 0;
 
   // Applies exactly one update and appends it to the history. Evaluations that are due run
-  // inside the call, except the last step's evaluation, which compute_results adds. Returns the union of all
+  // inside the call, except the last step's evaluation, which compute_results adds. One that follows an
+  // update with late passes may end in a later call, but before a snapshot. Returns the union of all
   // partitions' requests; under a quorum, a checkpoint request may have to be repeated before it is returned.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
@@ -83,7 +84,8 @@ class Trainer {
   // True after config.steps updates, or after early stopping.
   virtual bool is_finished() const = 0;
 
-  // The contents of Snapshot::model_state, with only the last record of the history.
+  // The contents of Snapshot::model_state, with only the last record of the history or, up to the step in
+  // which an evaluation ends, those from its own step on.
   virtual const proto::ModelState& get_model_state() const = 0;
 
   // If the history has at least `min_record_count` records before its last one, removes them from it and from

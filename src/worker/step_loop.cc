@@ -229,7 +229,9 @@ void StepLoop::report_step(const StepMeasurement& measurement) {
     report.set_max_staleness(context_.trainer.get_max_staleness());
     if (report.partition() == 0) {
       report.mutable_summary()->set_depends_on_timing(context_.trainer.get_model_state().depends_on_timing());
-      update_summary(*report.mutable_summary(), get_last_record(context_.trainer.get_model_state()));
+      for (const proto::StepRecord& record : context_.trainer.get_model_state().history()) {
+        update_summary(*report.mutable_summary(), record);
+      }
       update_best_model(*report.mutable_summary(), context_.trainer.get_model_state());
     }
     statistics.add_step(measurement);

@@ -276,6 +276,18 @@ TEST(PassCollectorTest, WaitsForAShareOfTheTrainingNodesAndForADeadline) {
   });
 }
 
+TEST(LeadEstimatorTest, HasALargerLeadWhileThePartitionIsLate) {
+  const QuorumShape shape = {4, kPhaseCount};
+  LeadEstimator estimator(1, shape, 0);
+  estimator.observe_update({.step = 0, .passes = {shape.make_scheduled_pass(1, 0)}});
+  EXPECT_EQ(estimator.get_lead(), 0);
+  estimator.observe_update({.step = 1});
+  EXPECT_EQ(estimator.get_lead(), 3);
+  estimator.observe_update(
+      {.step = 2, .passes = {shape.make_scheduled_pass(1, 1), shape.make_scheduled_pass(1, 2)}});
+  EXPECT_EQ(estimator.get_lead(), 1);
+}
+
 TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {
   SliceOwners owners(48, 100);
   EXPECT_THAT(std::vector(owners.get_owners(0).begin(), owners.get_owners(0).end()),

@@ -115,6 +115,44 @@ TEST_F(QuorumTrainingTest, AWhitenedJobLearnsFromPartialStatisticsAndIsReplayed)
   EXPECT_EQ(parse_state(run_generation(checkpoint, nullptr)).weights(), original.weights());
 }
 
+// The intervals are shorter and longer than a deferred evaluation, and the barrier at step 40 interrupts one.
+TEST_F(QuorumTrainingTest, ADeferredEvaluationHasTheMetricsOfItsOwnStep) {
+  for (const int64_t interval : {3, 13}) {
+    config_ = {.hidden = 16,
+               .dropout = 0.1,
+               .steps = 60,
+               .guard = false,
+               .quorum = "0.7",
+               .evaluation_interval = interval};
+    config_.precision = "int8";
+    config_.metric = "loss";
+    const TimingModel timing(
+        {kPartitionCount, get_phase_count(config_)}, 0.7,
+        [](PartitionId partition, double start_time) { return start_time + (partition == 0 ? 1.7 : 1); });
+    const proto::ModelState state = parse_state(run_generation({}, timing));
+    for (const proto::StepRecord& record : state.history()) {
+      EXPECT_EQ(record.metrics().empty(), record.step() % interval != 0 || record.step() == config_.steps);
+    }
+    ASSERT_GT(state.history(static_cast<int>(state.best_step()) - 1).late_share(), 0);
+
+    // An update at this rate changes no weight, and in lockstep its evaluation is immediate.
+    config_.learning_rate = 1e-30;
+    config_.quorum = "1";
+    config_.steps = 2;
+    config_.evaluation_interval = 1;
+    proto::ModelState initial_state = parse_state({});
+    initial_state.set_weights(state.best_weights());
+    const proto::StepRecord expected =
+        parse_state(run_generation({initial_state.SerializeAsString()}, nullptr)).history(0);
+    ASSERT_EQ(state.best_metrics().size(), expected.metrics().size());
+    for (const auto& [name, value] : expected.metrics()) {
+      EXPECT_NEAR(state.best_metrics().at(name), value, 1e-12) << name;
+      EXPECT_EQ(state.history(static_cast<int>(state.best_step()) - 1).metrics().at(name),
+                state.best_metrics().at(name));
+    }
+  }
+}
+
 TEST_F(QuorumTrainingTest, AReplayNoticesALostPass) {
   proto::ModelState original = parse_state(run_generation({}, make_timing()));
   proto::StepRecord& record = *original.mutable_history(78);

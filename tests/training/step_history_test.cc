@@ -28,8 +28,13 @@ TEST(StepHistoryTest, SerializesLikeTheWholeMessageFromAnyRestoredStep) {
     proto::ModelState state;
     ASSERT_TRUE(state.ParseFromString(history.extract_records(serialize_message(make_state(restored_step)))));
     EXPECT_EQ(history.serialize_state(state), serialize_message(make_state(restored_step)));
+    proto::ModelState state_with_all_new_records = state;
+    state_with_all_new_records.mutable_history()->Add(expected.history().begin() + restored_step,
+                                                      expected.history().end());
+    EXPECT_EQ(history.serialize_state(state_with_all_new_records), serialize_message(expected));
     for (int index = restored_step; index < expected.history_size(); ++index) {
-      history.start_record(state) = expected.history(index);
+      history.take_records(state);
+      *state.add_history() = expected.history(index);
     }
     EXPECT_EQ(state.history_size(), 1);
     EXPECT_EQ(history.serialize_state(state), serialize_message(expected));
@@ -54,7 +59,8 @@ TEST(StepHistoryTest, SealsAllRecordsButTheLastAndKeepsTheirTotals) {
   std::vector<int64_t> sealed_steps;
   for (int step = 1; step <= 8; ++step) {
     state.set_step(step);
-    proto::StepRecord& record = history.start_record(state);
+    history.take_records(state);
+    proto::StepRecord& record = *state.add_history();
     record.set_step(step);
     record.set_is_fresh(step % 2 == 0);
     record.set_guard_decision(step == 2 ? "fresh" : "");

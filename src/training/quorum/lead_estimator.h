@@ -13,7 +13,9 @@ class LeadEstimator {
   LeadEstimator(PartitionId partition, QuorumShape shape, Step first_step)
       : partition_(partition), max_lead_(shape.get_max_lead()), last_joined_step_(first_step - 1) {}
 
-  int64_t get_lead() const { return static_cast<int64_t>(std::ceil(lead_)); }
+  int64_t get_lead() const {
+    return std::max(static_cast<int64_t>(std::ceil(lead_)), is_late_ ? std::min(kLateLead, max_lead_) : 0);
+  }
 
   // The rows of one pass must last until the next pass joins. An update that waited would have needed a step
   // more.
@@ -25,16 +27,20 @@ class LeadEstimator {
           participation.step - 1 - std::exchange(last_joined_step_, pass.step) + delay;
       lead_ = std::max(lead_, static_cast<double>(std::min(needed_lead, max_lead_)));
     }
+    is_late_ = last_joined_step_ < participation.step;
   }
 
  private:
   // A machine that was slow is likely to be slow again, and a small lead costs few rows (journal/quorum.md).
   static constexpr double kStepsPerDecrement = 32;
+  // A late partition may be falling further behind, and a larger lead takes effect only with its next pass.
+  static constexpr int64_t kLateLead = 3;
 
   PartitionId partition_;
   int64_t max_lead_;
   Step last_joined_step_;
   double lead_ = 0;
+  bool is_late_ = false;
 };
 
 }  // namespace halograph
