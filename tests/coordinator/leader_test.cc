@@ -247,6 +247,35 @@ TEST_F(RunningJobTest, FlappingStragglerCausesFewMoves) {
   EXPECT_THAT(get_job().record.generation() - 1, testing::AllOf(testing::Ge(2), testing::Le(9)));
 }
 
+class SevereStragglerTest : public RunningJobTest {
+ protected:
+  // The move that follows one window in which worker "b" has `work_share` and is `slowdown` times slower.
+  Move run_until_move(float work_share, float slowdown) {
+    get_job().record.mutable_layout()->set_relative_speeds(1, work_share);
+    get_job().record.mutable_layout()->set_expected_seconds(1, work_share);
+    for (Step step = 1; step <= 12; ++step) {
+      set_step_timing("a", step, 0.1);
+      set_step_timing("b", step, 0.1 * work_share * slowdown);
+      advance_seconds(1);
+    }
+    return get_job().generation.move.value();
+  }
+};
+
+TEST_F(SevereStragglerTest, FirstMoveLeavesItTheMinimumShare) {
+  const Move move = run_until_move(/*work_share=*/1, /*slowdown=*/15);
+  ASSERT_THAT(move.workers, testing::ElementsAre("a", "b"));
+  EXPECT_DOUBLE_EQ(move.targets[1].relative_speed, 0.05);
+}
+
+TEST_F(SevereStragglerTest, LeavesTheJobIfItDelaysStepsWithTheMinimumShare) {
+  EXPECT_THAT(run_until_move(/*work_share=*/0.05, /*slowdown=*/50).workers, testing::ElementsAre("a"));
+}
+
+TEST_F(SevereStragglerTest, GetsItsShareBackAlthoughFixedCostsMakeItLookSlow) {
+  EXPECT_EQ(run_until_move(/*work_share=*/0.05, /*slowdown=*/3).targets.at(1).relative_speed, 1);
+}
+
 TEST_F(RunningJobTest, NoMoveRepaysItsCostNearTheEnd) {
   const Step first_step = get_job().config.steps - 40;
   for (Step step = first_step; step < first_step + 30; ++step) {

@@ -155,21 +155,27 @@ std::vector<std::string> replace_stragglers(const ClusterState& state, const Job
 }
 
 // A worker with a slow link gives up all its shards: its halo and the all-reduce do not shrink with its
-// share.
+// share. One that computes slowly does so only if a reduced share did not suffice, because the leader can
+// observe the recovery of a member alone.
+bool should_leave_job(StragglerCause cause, double planned_speed, double speed) {
+  return cause == StragglerCause::kNetwork ||
+         (cause == StragglerCause::kCompute && planned_speed < 1 && speed < kMinimumUsefulSpeed);
+}
+
 Move make_straggler_move(const Job& job, const SpeedEstimate& estimate,
                          const std::vector<std::string>& workers) {
   Move move;
   std::vector<std::string> descriptions;
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {
     const double speed = estimate.speeds[partition];
-    if (speed != job.record.layout().relative_speeds(static_cast<int>(partition))) {
+    const double planned_speed = job.record.layout().relative_speeds(static_cast<int>(partition));
+    if (speed != planned_speed) {
       descriptions.push_back(describe_speed_change(job, estimate, partition));
     }
     const bool is_spare = workers[partition] != get_member_name(job, partition);
-    if (is_spare ||
-        (estimate.causes[partition] != StragglerCause::kNetwork && speed >= kMinimumUsefulSpeed)) {
+    if (is_spare || !should_leave_job(estimate.causes[partition], planned_speed, speed)) {
       move.workers.push_back(workers[partition]);
-      move.targets.push_back({partition, is_spare ? 1 : speed});
+      move.targets.push_back({partition, is_spare ? 1 : std::max(speed, kMinimumUsefulSpeed)});
     }
   }
   move.cause = fmt::format("{}", fmt::join(descriptions, ", "));
