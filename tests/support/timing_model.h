@@ -126,7 +126,8 @@ class TimingModel {
          machine.passes.pop_front()) {
       const SentPass& sent = machine.passes.front();
       entry.passes.push_back(sent.pass);
-      entry.has_delayed_update = sent.arrival_time > machine.quorum_time + kGracePeriod;
+      const double delay = sent.arrival_time - machine.quorum_time - kGracePeriod;
+      entry.delay = delay > 0 ? encode_delay(delay) : 0;
       machine.row_deadline = sent.row_deadline;
     }
     return entry;

@@ -276,7 +276,7 @@ TEST(PassCollectorTest, WaitsForAShareOfTheTrainingNodesAndForADeadline) {
   });
 }
 
-TEST(LeadEstimatorTest, HasALargerLeadWhileThePartitionIsLate) {
+TEST(LeadEstimatorTest, HasALargerLeadWhileThePartitionIsLateAndAfterALongDelay) {
   const QuorumShape shape = {4, kPhaseCount};
   LeadEstimator estimator(1, shape, 0);
   estimator.observe_update({.step = 0, .passes = {shape.make_scheduled_pass(1, 0)}});
@@ -286,6 +286,9 @@ TEST(LeadEstimatorTest, HasALargerLeadWhileThePartitionIsLate) {
   estimator.observe_update(
       {.step = 2, .passes = {shape.make_scheduled_pass(1, 1), shape.make_scheduled_pass(1, 2)}});
   EXPECT_EQ(estimator.get_lead(), 1);
+  estimator.observe_update(
+      {.step = 3, .passes = {shape.make_scheduled_pass(1, 3)}, .delays = {{1, encode_delay(1.9)}}});
+  EXPECT_EQ(estimator.get_lead(), 4);
 }
 
 TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {
@@ -294,7 +297,7 @@ TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {
               testing::ElementsAre(0, 16, 32));
   owners.replace_slow_owners({.late_partitions = {0, 17}});
   for (Step step = 1; step <= 3; ++step) {
-    owners.replace_slow_owners({.step = step, .late_partitions = {16}, .delaying_partitions = {32}});
+    owners.replace_slow_owners({.step = step, .late_partitions = {16}, .delays = {{32, 1}}});
   }
   EXPECT_THAT(std::vector(owners.get_owners(0).begin(), owners.get_owners(0).end()),
               testing::ElementsAre(0, 18, 33));
@@ -303,10 +306,10 @@ TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {
 TEST(ParticipationTest, RefusesRecordsThatNoJobWrites) {
   for (const PartitionEntry& entry :
        std::vector<PartitionEntry>{{4},
-                                   {1, false, {{1, 6, PhaseSet(1)}}},
-                                   {1, false, {{1, 10, PhaseSet()}}},
-                                   {1, false, {{1, 10, PhaseSet(256)}}},
-                                   {1, false, {{1, 9, PhaseSet(1)}, {1, 9, PhaseSet(2)}}}}) {
+                                   {1, 0, {{1, 6, PhaseSet(1)}}},
+                                   {1, 0, {{1, 10, PhaseSet()}}},
+                                   {1, 0, {{1, 10, PhaseSet(256)}}},
+                                   {1, 0, {{1, 9, PhaseSet(1)}, {1, 9, PhaseSet(2)}}}}) {
     Bytes record;
     append_partition_entry(entry, 10, record);
     EXPECT_THAT([&] { parse_participation(record, 10, {4, kPhaseCount}); },

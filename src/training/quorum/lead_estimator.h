@@ -17,11 +17,11 @@ class LeadEstimator {
     return std::max(static_cast<int64_t>(std::ceil(lead_)), is_late_ ? std::min(kLateLead, max_lead_) : 0);
   }
 
-  // The rows of one pass must last until the next pass joins. An update that waited would have needed a step
-  // more.
+  // The rows of one pass must last until the next pass joins. A pass that delayed its update by half a step
+  // needed a step more, since the next one may be as slow.
   void observe_update(const Participation& participation) {
     lead_ = std::max(lead_ - 1.0 / kStepsPerDecrement, 0.0);
-    const int64_t delay = std::ranges::count(participation.delaying_partitions, partition_);
+    const int64_t delay = participation.delays.contains(partition_) ? participation.delays.at(partition_) : 0;
     for (const JoinedPass& pass : participation.find_passes(partition_)) {
       const int64_t needed_lead =
           participation.step - 1 - std::exchange(last_joined_step_, pass.step) + delay;

@@ -1,5 +1,7 @@
 #include "training/quorum/participation.h"
 
+#include <cmath>
+
 namespace halograph {
 namespace {
 
@@ -19,10 +21,17 @@ void validate_entry(const PartitionEntry& entry, Step step, QuorumShape shape) {
 
 }  // namespace
 
+uint8_t encode_delay(double step_count) {
+  return static_cast<uint8_t>(std::min<double>(std::ceil(2 * step_count), UINT8_MAX));
+}
+
 void append_partition_entry(const PartitionEntry& entry, Step step, Bytes& record) {
   ByteWriter writer(record);
   writer.write_varint(entry.partition);
-  writer.write_varint(2 * entry.passes.size() + (entry.has_delayed_update ? 1 : 0));
+  writer.write_varint(2 * entry.passes.size() + (entry.delay > 0 ? 1 : 0));
+  if (entry.delay > 0) {
+    writer.write_value(entry.delay);
+  }
   for (const JoinedPass& pass : entry.passes) {
     writer.write_value(static_cast<uint8_t>(step - pass.step));
     writer.write_varint(pass.phases.get_bits());
@@ -35,7 +44,7 @@ std::vector<PartitionEntry> parse_partition_entries(ByteView record, Step step) 
     PartitionEntry& entry = entries.emplace_back();
     entry.partition = reader.read_varint();
     const uint64_t count_and_flag = reader.read_varint();
-    entry.has_delayed_update = count_and_flag % 2 == 1;
+    entry.delay = count_and_flag % 2 == 1 ? reader.read_value<uint8_t>() : 0;
     while (entry.passes.size() < count_and_flag / 2) {
       entry.passes.push_back(
           {entry.partition, step - reader.read_value<uint8_t>(), PhaseSet(reader.read_varint())});
@@ -65,8 +74,8 @@ Participation parse_participation(ByteView record, Step step, QuorumShape shape)
     if (entry->is_late(step)) {
       participation.late_partitions.push_back(partition);
     }
-    if (entry->has_delayed_update) {
-      participation.delaying_partitions.push_back(partition);
+    if (entry->delay > 0) {
+      participation.delays[partition] = entry->delay;
     }
     if (entry->passes != std::vector{scheduled_pass}) {
       append_partition_entry({.partition = partition, .passes = entry->passes}, step, participation.record);

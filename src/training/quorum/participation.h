@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "common/bytes.h"
@@ -29,12 +30,15 @@ struct QuorumShape {
 // One partition's part in an update, where that is not just its scheduled pass.
 struct PartitionEntry {
   PartitionId partition = 0;
-  // The update waited for it well beyond the quorum. This changes no number.
-  bool has_delayed_update = false;
+  // How long the update waited for it beyond the quorum; see encode_delay. This changes no number.
+  uint8_t delay = 0;
   std::vector<JoinedPass> passes;  // by ascending step
 
   bool is_late(Step step) const { return passes.empty() || passes.back().step < step; }
 };
+
+// A positive time in steps as a number of half steps, rounded up.
+uint8_t encode_delay(double step_count);
 
 // Entries are appended by ascending partition. An update in lockstep has none.
 void append_partition_entry(const PartitionEntry& entry, Step step, Bytes& record);
@@ -48,7 +52,7 @@ struct Participation {
   Step step = 0;
   std::vector<JoinedPass> passes;            // by partition, then by step
   std::vector<PartitionId> late_partitions;  // without a pass of `step`
-  std::vector<PartitionId> delaying_partitions;
+  std::map<PartitionId, uint8_t> delays;     // those that are not zero
   // The entries that change a number.
   Bytes record;
 

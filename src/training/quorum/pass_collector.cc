@@ -61,14 +61,17 @@ bool PassCollector::has_quorum(Step step, double share) const {
          std::ranges::any_of(members_, [&](const Member& member) { return member.passes.contains(step); });
 }
 
-PassCollector::Member* PassCollector::find_awaited_member(Step step, bool needs_all) {
-  const bool is_barrier = std::ranges::any_of(members_, [&](const Member& member) {
+bool PassCollector::is_barrier(Step step) const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
     return member.passes.contains(step) && member.passes.at(step).header.is_barrier != 0;
   });
+}
+
+PassCollector::Member* PassCollector::find_awaited_member(Step step, bool needs_all) {
   for (Member& member : members_) {
     const Step deadline =
         member.passes.empty() ? member.deadline : member.passes.rbegin()->second.header.deadline;
-    if (!member.passes.contains(step) && (needs_all || is_barrier || deadline <= step)) {
+    if (!member.passes.contains(step) && (needs_all || deadline <= step)) {
       return &member;
     }
   }
@@ -89,7 +92,8 @@ Bytes PassCollector::decide_update(Step step, double share, Runtime& runtime) {
       grace_end = now + std::max(kMinGracePeriod,
                                  convert_to_duration(kGraceShare * convert_to_seconds(now - start_time)));
     }
-    Member* awaited_member = find_awaited_member(step, /*needs_all=*/grace_end == kNoDeadline);
+    Member* awaited_member =
+        find_awaited_member(step, /*needs_all=*/grace_end == kNoDeadline || is_barrier(step));
     Instant deadline = kNoDeadline;
     if (awaited_member == nullptr) {
       // A member that was late in the last update began this pass late, so waiting for it would be in vain.
@@ -101,8 +105,11 @@ Bytes PassCollector::decide_update(Step step, double share, Runtime& runtime) {
       transport_.wait_for_receives(
           get_queue(*awaited_member), [&] { return last_sender_ != nullptr; }, deadline);
     }
-    if (last_sender_ != nullptr && runtime.get_time() > grace_end) {
-      last_sender_->has_delayed_update = true;
+    if (const Instant now = runtime.get_time(); last_sender_ != nullptr && now > grace_end) {
+      // A barrier also waits for the lag that earlier updates allowed.
+      last_sender_->delay = is_barrier(step) ? 1
+                                             : encode_delay(convert_to_seconds(now - grace_end) /
+                                                            convert_to_seconds(grace_end - start_time));
     }
   } while (last_sender_ != nullptr);
   return describe_passes(step);
@@ -111,12 +118,11 @@ Bytes PassCollector::decide_update(Step step, double share, Runtime& runtime) {
 Bytes PassCollector::describe_passes(Step step) {
   Bytes record;
   for (Member& member : members_) {
-    PartitionEntry entry = {member.partition, std::exchange(member.has_delayed_update, false)};
+    PartitionEntry entry = {member.partition, std::exchange(member.delay, 0)};
     for (const auto& [pass_step, pass] : member.passes) {
       entry.passes.push_back({member.partition, pass_step, pass.header.phases});
     }
-    if (entry.has_delayed_update ||
-        entry.passes != std::vector{shape_.make_scheduled_pass(member.partition, step)}) {
+    if (entry.delay > 0 || entry.passes != std::vector{shape_.make_scheduled_pass(member.partition, step)}) {
       append_partition_entry(entry, step, record);
     }
   }

@@ -74,12 +74,13 @@ class PassCollector {
     // Of the latest pass: its step, and its index among all arrivals.
     std::pair<Step, uint64_t> last_arrival = {-1, 0};
     bool has_posted_receive = false;
-    bool has_delayed_update = false;
+    uint8_t delay = 0;
   };
 
   QueueId get_queue(const Member& member) const { return {member.partition, Lane::kQuorum, tag_}; }
   void post_receive(Member& member);
   bool has_quorum(Step step, double share) const;
+  bool is_barrier(Step step) const;
   // A member whose next pass update `step` needs; with `needs_all`, any without a pass of `step`.
   Member* find_awaited_member(Step step, bool needs_all);
   Bytes describe_passes(Step step);

@@ -47,10 +47,11 @@ void SliceOwners::replace_slow_owners(const Participation& participation) {
   for (float& slowness : slowness_) {
     slowness *= kSlownessDecay;
   }
-  for (const auto* partitions : {&participation.late_partitions, &participation.delaying_partitions}) {
-    for (const PartitionId partition : *partitions) {
-      slowness_[partition] += 1 - kSlownessDecay;
-    }
+  for (const PartitionId partition : participation.late_partitions) {
+    slowness_[partition] += 1 - kSlownessDecay;
+  }
+  for (const auto& [partition, delay] : participation.delays) {
+    slowness_[partition] += 1 - kSlownessDecay;
   }
   for (size_t group_index = 0; group_index < owners_.front().size(); ++group_index) {
     const auto get_rank = [&](PartitionId member) {
