@@ -71,7 +71,6 @@ run on all machines at once, took 44 ms on the median one and 31 on the fastest.
 ends after about 89 ms. The three hops of the reduction then take 14 to 21 ms, in which a decider sends 18 messages of
 21 KB on one core.
 
-
 - **A wrong guess: a lane of its own.** The quorum first had separate connections, like the all-reduce, and an owner
   moved whenever it was late. One step in five then took 70 ms longer, which fits the 14 TLS handshakes of a new owner.
   It now uses the row connections, and an owner moves only when it is slow much more often than another member. Those
@@ -82,6 +81,44 @@ ends after about 89 ms. The three hops of the reduction then take 14 to 21 ms, i
   (153 against 158 ms), which would also have changed the layout of stored caches.
 - **The fleet's noise is mostly per step, not per machine.** A machine's mean processor time per pass was 48 to 79 ms,
   while within one step the passes took 32 to 105 ms. So over 99% of the passes are computed, and few are skipped.
+
+## Where a step's time went
+
+Every worker then logged its events in jobs of 100 steps, on a third set of 64 machines. Each variant ran once, and
+runs differ by about 2 ms. A pass took a median of 49 ms of processor time.
+
+| Variant | Mean step | Median pass |
+|---|---|---|
+| Rows leave in the middle of the pass | 104.3 ms | 63 ms |
+| **Rows leave after the gradient; results go first to the member that arrived last** | **100.6 ms** | 55 ms |
+| That with a lead of at least 1 everywhere | 99.9 ms | 56 ms |
+| That with gradients and results in bf16 | 100.1 ms | 56 ms |
+| That with half as many owners per phase | 99.0 ms | 55 ms |
+| That with 2 groups; with 6 | 103.2; 102.5 ms | 57; 54 ms |
+| That with a quorum of 50% | 91.6 ms | 58 ms |
+
+The guess had been that sending in the wait saves 10 ms. But the early partitions' rows now interrupt exactly the passes
+that complete the quorum. Of the 100 ms, 70% of all passes had ended after 66. The slowest of the four groups added 11,
+waits for expiring rows another 11, and the three hops 14.
+
+An event model replayed those pass times. It gave 103.7 ms with 12 ms of such waits, and 95.6 ms at 50%, so it was used to
+choose the next changes. The first column has 22% shorter passes. In the second, two of the otherwise equal machines are
+three times slower, a new pair every 2 s, and lockstep takes 264 ms.
+
+| Rule, in the model | Measured machines | A slow pair |
+|---|---|---|
+| A delay raises the lead by 1 | 85.9 ms | 177 ms |
+| And a late partition has a lead of at least 3 | 82.9 ms | 145 ms |
+| **And a delay raises the lead by 1 per half step** | **83.3 ms** | **120 ms** |
+| A lead of at least 1 everywhere, and one more while late | 81.6 ms | |
+| The same with one quorum over all groups | 78.2 ms | |
+| A late partition has a lead of 3, and 11 of 16 suffice | 80.4 ms | |
+
+- A new lead takes effect one pass later, so raising it by 1 made a suddenly slow machine delay three updates in a row.
+- A lead everywhere would blind the guard: the curvature probe and the predictor's scores need partitions on the fixed
+  schedule. On these machines 22% of the passes were.
+- One quorum over all groups needs about 30 more messages per step on each decider, which the model does not charge. It
+  gains little more than a smaller share does, so it was not built.
 
 ## Why relayed jobs stay in lockstep
 
