@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/cgroup.h"
+#include "common/compute_progress.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -21,6 +22,7 @@ struct ThreadPool::Arena : tbb::task_arena {
 
 ThreadPool::ThreadPool(int thread_count) : thread_count_(thread_count) {
   check_invariant(thread_count >= 1, "thread_count >= 1");
+  register_compute_thread();
   if (thread_count > 1) {
     arena_ = std::make_unique<Arena>(std::min(thread_count, get_core_count()));
   }
@@ -32,7 +34,9 @@ void ThreadPool::run_erased_tasks(size_t task_count, const void* context,
                                   void (*run_task)(const void*, size_t, int)) {
   std::atomic<size_t> next_task_index = 0;
   const auto run_remaining_tasks = [&](int thread_index) {
+    register_compute_thread();
     for (size_t task_index = next_task_index++; task_index < task_count; task_index = next_task_index++) {
+      record_task_start();
       run_task(context, task_index, thread_index);
     }
   };

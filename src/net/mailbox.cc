@@ -43,7 +43,9 @@ bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>
   while (!is_done()) {
     std::unique_lock lock(mutex_);
     if (deadline) {
+      wait_deadline_ = *deadline;
       condition_->wait_until(lock, *deadline, [&] { return is_aborted_ || !matches_.empty(); });
+      wait_deadline_ = Instant::min();
     }
     if (is_aborted_) {
       throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
@@ -69,6 +71,11 @@ void Mailbox::abort_waits() {
   const std::lock_guard lock(mutex_);
   is_aborted_ = true;
   condition_->notify_all();
+}
+
+bool Mailbox::is_consumer_waiting(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return now < wait_deadline_ && !is_aborted_ && matches_.empty();
 }
 
 TrafficCounts TrafficCounter::get_counts() const {

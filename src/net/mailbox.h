@@ -28,14 +28,18 @@ class Mailbox {
 
   void abort_waits();
 
+  // Whether the consumer waits and has no reason to wake up.
+  bool is_consumer_waiting(Instant now) const;
+
  private:
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::unique_ptr<ConditionVariable> condition_;
   // A queue has entries in one of these two at most. Equal keys keep their insertion order.
   std::multimap<QueueId, Bytes> unmatched_messages_;
   std::multimap<QueueId, ReceiveHandler> unmatched_handlers_;
   std::deque<std::pair<ReceiveHandler, Bytes>> matches_;
   bool is_aborted_ = false;
+  Instant wait_deadline_ = Instant::min();
 };
 
 // The mailboxes of a Transport's two receiving threads.

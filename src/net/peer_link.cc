@@ -189,8 +189,11 @@ Instant PeerLink::get_connect_time() const {
   }
   // Only the awaited link repeats an attempt that is still pending. If every link did, the handshakes of an
   // overloaded machine would multiply until none finished.
-  const bool needs_connection = is_connection_requested_ || !unacknowledged_chunks_.empty();
-  return is_awaited_ || (needs_connection && connections_.empty()) ? next_connect_time_ : kNoDeadline;
+  return is_awaited_ || (is_connecting() && connections_.empty()) ? next_connect_time_ : kNoDeadline;
+}
+
+bool PeerLink::is_connecting() const {
+  return !current_connection_ && (is_connection_requested_ || !unacknowledged_chunks_.empty());
 }
 
 Duration PeerLink::get_silence(Instant now) const {

@@ -50,6 +50,8 @@ class PeerLink {
   void probe_if_silent(Instant now);
   // When the owner must next open a connection, or kNoDeadline.
   Instant get_connect_time() const;
+  // Whether the link has something to send or receive, and no connection.
+  bool is_connecting() const;
   // For how long the link has been awaited without a frame from the peer.
   Duration get_silence(Instant now) const;
   // Does not count `pause`, during which this process did not run, as silence of the peer.

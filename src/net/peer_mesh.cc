@@ -56,7 +56,7 @@ class LinkTable final : public ConnectionPool::User {
         last_maintenance_time_(runtime.get_time()) {}
 
   const MeshMembership& get_membership() const { return membership_; }
-  LaneMailboxes& get_mailboxes() { return mailboxes_; }
+  LaneMailboxes& get_mailboxes() const { return mailboxes_; }
 
   void send_message(LinkId id, uint8_t tag, ByteView message, TrafficClass traffic) {
     const std::lock_guard lock(mutex_);
@@ -127,6 +127,7 @@ class LinkTable final : public ConnectionPool::User {
     }
     const Instant now = runtime_.get_time();
     get_link(id, now).stream.add_answered_connection(connection, now);
+    ++opened_connection_count_;
     return true;
   }
 
@@ -187,13 +188,15 @@ class LinkTable final : public ConnectionPool::User {
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
     std::vector<PartitionId> peers;
+    bool has_silent_link = false;
     for (const auto& [id, link] : links_) {
-      if (link.stream.get_silence(now) - get_pause(now) >= timeout &&
-          (peers.empty() || peers.back() != id.first)) {
+      const bool is_silent = link.stream.get_silence(now) - get_pause(now) >= timeout;
+      has_silent_link |= is_silent;
+      if ((is_silent || link.stream.is_connecting()) && (peers.empty() || peers.back() != id.first)) {
         peers.push_back(id.first);
       }
     }
-    return peers;
+    return has_silent_link ? peers : std::vector<PartitionId>();
   }
 
   MeshStatistics get_statistics() const {
@@ -204,7 +207,8 @@ class LinkTable final : public ConnectionPool::User {
     return {
         .wait_time = finished_wait_time_ + (wait_start_ ? runtime_.get_time() - *wait_start_ : Duration{}),
         .round_trip_time = std::max(samples[sample_count / 2], Duration{}),
-        .boundary_byte_count = traffic_.get_counts()[static_cast<size_t>(TrafficClass::kBoundary)]};
+        .boundary_byte_count = traffic_.get_counts()[static_cast<size_t>(TrafficClass::kBoundary)],
+        .opened_connection_count = opened_connection_count_};
   }
 
   // What the sockets carried beyond the messages (handshakes, acknowledgments, resends) counts as set-up.
@@ -268,7 +272,7 @@ class LinkTable final : public ConnectionPool::User {
   ConnectionPool& pool_;
   Runtime& runtime_;
   const MeshMembership membership_;
-  LaneMailboxes mailboxes_;
+  mutable LaneMailboxes mailboxes_;
   TrafficCounter traffic_;
 
   mutable std::mutex mutex_;
@@ -281,6 +285,7 @@ class LinkTable final : public ConnectionPool::User {
   Duration finished_wait_time_{};
   std::array<Duration, kRoundTripSampleCount> round_trip_times_{};
   size_t round_trip_count_ = 0;
+  uint64_t opened_connection_count_ = 0;
 };
 
 class NetworkMesh final : public PeerMesh {
@@ -327,6 +332,7 @@ class NetworkMesh final : public PeerMesh {
 
   void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
     check_invariant(!quorum_thread_, "a transport has one quorum thread");
+    has_quorum_thread_ = true;
     quorum_thread_ =
         runtime_.start_thread("quorum", [this, body = std::move(body)] { body(*this, runtime_); });
   }
@@ -339,6 +345,13 @@ class NetworkMesh final : public PeerMesh {
     return links_.get_unreachable_peers(timeout);
   }
 
+  bool is_waiting_for_messages() const override {
+    const auto is_waiting = [&](Lane lane) {
+      return links_.get_mailboxes().get_mailbox(lane).is_consumer_waiting(runtime_.get_time());
+    };
+    return is_waiting(Lane::kRows) && (!has_quorum_thread_ || is_waiting(Lane::kQuorum));
+  }
+
   MeshStatistics get_statistics() const override { return links_.get_statistics(); }
 
  private:
@@ -347,6 +360,7 @@ class NetworkMesh final : public PeerMesh {
   LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
   std::unique_ptr<Thread> quorum_thread_;
+  std::atomic<bool> has_quorum_thread_ = false;
 };
 
 }  // namespace

@@ -27,6 +27,8 @@ struct MeshStatistics {
   Duration round_trip_time{};
   // The element of get_sent_byte_counts for TrafficClass::kBoundary.
   uint64_t boundary_byte_count = 0;
+  // Connections on which a peer has answered, new or taken from the pool.
+  uint64_t opened_connection_count = 0;
 };
 
 // Connects to a peer when it is first used, reconnects, and resends by sequence number. It accepts only
@@ -35,8 +37,12 @@ struct MeshStatistics {
 class PeerMesh : public Transport {
  public:
   // The peers that this partition waits for and from which nothing has arrived for `timeout`, although they
-  // were probed. A peer that merely computes for a long time answers probes. Thread-safe.
+  // were probed. A peer that merely computes for a long time answers probes. If there are any, the peers
+  // to which it is still connecting are listed too, which shows the end at fault. Thread-safe.
   virtual std::vector<PartitionId> get_unreachable_peers(Duration timeout) const = 0;
+
+  // Whether every receiving thread waits for a message that has not arrived. Thread-safe.
+  virtual bool is_waiting_for_messages() const = 0;
 
   // Thread-safe, and cheap enough for every step.
   virtual MeshStatistics get_statistics() const = 0;

@@ -40,6 +40,7 @@ JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& envi
       checkpoint_writer_(checkpoint_writer),
       shard_loader_(shard_loader),
       notify_change_(std::move(notify_change)),
+      hang_detector_(options.failure_timeout),
       trace_writer_(worker_file_system, options.directory),
       connection_pool_(environment.network),
       loop_(environment.runtime, "training") {
@@ -59,11 +60,27 @@ void JobRunner::replace_run(std::string job_id, std::shared_ptr<RunState> run) {
   loop_.wake_loop();
 }
 
+void JobRunner::fill_heartbeat(proto::Heartbeat& heartbeat) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = environment_.runtime.get_time();
+  const bool is_waiting =
+      current_run_ ? current_run_->is_waiting(now) : is_latest_run_started_ && !is_thread_busy_;
+  hang_detector_.add_sample(now, is_waiting, environment_.get_compute_progress());
+  heartbeat.set_hang_reason(hang_detector_.get_hang_reason());
+}
+
 Instant JobRunner::run_latest_assignment() {
   std::unique_lock lock(mutex_);
   const std::string job_id = latest_job_id_;
   const std::shared_ptr<RunState> run = std::exchange(is_latest_run_started_, true) ? nullptr : latest_run_;
+  current_run_ = run;
+  is_thread_busy_ = true;
   lock.unlock();
+  const ScopeExit end_iteration([&] {
+    lock.lock();
+    current_run_.reset();
+    is_thread_busy_ = false;
+  });
   if (job_id != job_id_) {
     graph_.reset();
     environment_.release_memory();
@@ -148,7 +165,7 @@ void JobRunner::restore_trainer(RunState& run, PeerMesh& mesh, const JobConfig& 
   SnapshotFetcher fetcher(environment_, store_, run, options_.failure_timeout);
   prepare_graph(run, mesh, config);
   const Instant start_time = environment_.runtime.get_time();
-  const Snapshot snapshot = fetcher.wait_for_snapshot();
+  const Snapshot snapshot = run.wait_for_input([&] { return fetcher.wait_for_snapshot(); });
   const bool has_restored_caches = graph_->trainer->start_generation(
       mesh, assignment.generation(), snapshot.model_state, snapshot.cache_state);
   if (const Step step = graph_->trainer->get_model_state().step(); step != snapshot.step) {
@@ -185,7 +202,8 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   LoadedGraph graph{assignment.dataset_checksum(), config, get_partition_map(assignment),
                     assignment.partition(),
                     std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1)))};
-  LoadedShards shards = shard_loader_.load_shards(assignment, graph.pool->get_thread_count());
+  LoadedShards shards = run.wait_for_input(
+      [&] { return shard_loader_.load_shards(assignment, graph.pool->get_thread_count()); });
   const Instant setup_start_time = record_phase(run, "load", start_time);
   run.throw_if_aborted();
 

@@ -5,6 +5,7 @@
 
 #include "checkpoint/checkpoint_writer.h"
 #include "training/setup_log.h"
+#include "worker/hang_detector.h"
 #include "worker/run_state.h"
 #include "worker/shard_loader.h"
 #include "worker/trace_writer.h"
@@ -24,6 +25,9 @@ class JobRunner {
   // Aborts the current run and starts `run`, which may be null. The graph stays in memory for as long as
   // `job_id` is the same.
   void replace_run(std::string job_id, std::shared_ptr<RunState> run);
+
+  // Sets hang_reason, from the progress between the calls.
+  void fill_heartbeat(proto::Heartbeat& heartbeat);
 
  private:
   // A trainer, and what it was built from.
@@ -63,6 +67,10 @@ class JobRunner {
   std::string latest_job_id_;
   std::shared_ptr<RunState> latest_run_;
   bool is_latest_run_started_ = false;
+  bool is_thread_busy_ = false;
+  std::shared_ptr<RunState>
+      current_run_;  // of the training thread, which may not have reached the latest one
+  HangDetector hang_detector_;
 
   // Only the training thread uses these.
   std::string job_id_;

@@ -13,7 +13,7 @@ RunState::RunState(Runtime& runtime, proto::Assignment assignment)
 void RunState::set_controls(const RunControls& controls) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(controls_, controls) != controls) {
-    condition_->notify_all();
+    wake_training_thread();
   }
 }
 
@@ -23,7 +23,7 @@ void RunState::abort_run() {
   if (mesh_ != nullptr) {
     mesh_->abort_transport();
   }
-  condition_->notify_all();
+  wake_training_thread();
 }
 
 void RunState::throw_if_aborted_locked() const {
@@ -46,15 +46,33 @@ RunControls RunState::get_controls() const {
 
 bool RunState::wait_for_controls(Instant deadline, const std::function<bool(const RunControls&)>& is_ready) {
   std::unique_lock lock(mutex_);
-  const bool result =
-      condition_->wait_until(lock, deadline, [&] { return is_aborted_ || is_ready(controls_); });
+  const bool result = wait_until(lock, deadline, [&] { return is_ready(controls_); });
   throw_if_aborted_locked();
   return result;
 }
 
 void RunState::wait_for_abort() {
   std::unique_lock lock(mutex_);
-  condition_->wait_until(lock, kNoDeadline, [&] { return is_aborted_; });
+  wait_until(lock, kNoDeadline, [] { return false; });
+}
+
+void RunState::wake_training_thread() {
+  wait_deadline_ = Instant::min();
+  condition_->notify_all();
+}
+
+bool RunState::wait_until(std::unique_lock<std::mutex>& lock, Instant deadline,
+                          const std::function<bool()>& is_ready) {
+  return condition_->wait_until(lock, deadline, [&] {
+    const bool is_done = is_aborted_ || is_ready();
+    wait_deadline_ = is_done ? Instant::min() : deadline;
+    return is_done;
+  });
+}
+
+bool RunState::is_waiting(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return now < wait_deadline_ || is_reading_input_ || (mesh_ != nullptr && mesh_->is_waiting_for_messages());
 }
 
 void RunState::set_mesh(PeerMesh* mesh) {
@@ -96,7 +114,9 @@ proto::RunReport RunState::get_report(Duration unreachable_timeout) const {
   const TrafficCounts counts = mesh_ == nullptr ? TrafficCounts{} : mesh_->get_sent_byte_counts();
   report.mutable_statistics()->mutable_sent_byte_counts()->Add(counts.begin(), counts.end());
   if (mesh_ != nullptr) {
-    report.set_round_trip_seconds(convert_to_seconds(mesh_->get_statistics().round_trip_time));
+    const MeshStatistics statistics = mesh_->get_statistics();
+    report.set_round_trip_seconds(convert_to_seconds(statistics.round_trip_time));
+    report.set_opened_connection_count(statistics.opened_connection_count);
     for (const PartitionId peer : mesh_->get_unreachable_peers(unreachable_timeout)) {
       report.add_unreachable_partitions(peer);
     }

@@ -1,10 +1,12 @@
 // What the control thread and the training thread share about one run: one generation of one partition.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 
 #include "common/runtime.h"
+#include "common/scope_exit.h"
 #include "control.pb.h"
 #include "net/peer_mesh.h"
 #include "training/history_sample.h"
@@ -42,6 +44,17 @@ class RunState {
 
   void wait_for_abort();
 
+  // Returns `read_input()`, which must have a timeout of its own.
+  template <typename ReadInput>
+  auto wait_for_input(const ReadInput& read_input) {
+    is_reading_input_ = true;
+    const ScopeExit end_wait([&] { is_reading_input_ = false; });
+    return read_input();
+  }
+
+  // Whether the training thread is in one of those waits or in one of the mesh, and has no reason to wake up.
+  bool is_waiting(Instant now) const;
+
   // The mesh must stay alive until it is replaced with null.
   void set_mesh(PeerMesh* mesh);
 
@@ -58,12 +71,18 @@ class RunState {
 
  private:
   void throw_if_aborted_locked() const;
+  void wake_training_thread();
+  // Also ends when the run is aborted.
+  bool wait_until(std::unique_lock<std::mutex>& lock, Instant deadline,
+                  const std::function<bool()>& is_ready);
 
   const proto::Assignment assignment_;
   mutable std::mutex mutex_;
   std::unique_ptr<ConditionVariable> condition_;
   RunControls controls_;
   bool is_aborted_ = false;
+  Instant wait_deadline_ = Instant::min();
+  std::atomic<bool> is_reading_input_ = false;
   PeerMesh* mesh_ = nullptr;
   proto::RunReport report_;
   StepStatistics statistics_;

@@ -64,7 +64,8 @@ Bytes SnapshotFetcher::fetch_payload(const proto::Piece& piece) {
     return TransferPriority::kUrgent;
   };
   std::vector<proto::Member> holders = get_holders(piece);
-  const Instant deadline = runtime_.get_time() + failure_timeout_ / 2;
+  // The links to the holders may be new, and a failed run counts against this worker.
+  const Instant deadline = runtime_.get_time() + 2 * failure_timeout_;
   while (!holders.empty() && runtime_.get_time() < deadline) {
     for (auto holder = holders.begin(); holder != holders.end();) {
       try {

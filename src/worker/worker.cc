@@ -184,6 +184,7 @@ class Worker::Implementation {
     *heartbeat.mutable_worker() = options_.info;
     heartbeat.set_is_shutting_down(is_shutting_down);
     shard_loader_.fill_heartbeat(heartbeat);
+    runner_.fill_heartbeat(heartbeat);
     if (run_) {
       *heartbeat.mutable_run() = make_run_report();
     }

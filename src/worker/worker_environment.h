@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "checkpoint/file_system.h"
+#include "common/compute_progress.h"
 #include "common/runtime.h"
 #include "control.pb.h"
 #include "dataset/dataset.h"
@@ -53,6 +54,7 @@ struct WorkerEnvironment {
   std::function<void()> release_memory = [] {};
   // The totals of the calling thread.
   std::function<ThreadTimes()> get_thread_times = [] { return ThreadTimes{}; };
+  std::function<ComputeProgress()> get_compute_progress = read_compute_progress;
 };
 
 // An environment with the product's datasets, trainer and mesh, and without the memory and thread functions.

@@ -30,6 +30,7 @@ class LeaderTest : public testing::Test {
     const Instant now = state_.now + std::chrono::seconds(1);
     state_ = ClusterState();
     state_.now = state_.guard.start_time = now;
+    state_.wall_time = convert_to_seconds(now.time_since_epoch());
     state_.guard.trust = StoreTrust::kContinuous;
     load_cluster_state(store_, state_);
     state_.guard.previous_leader_term = state_.record.leader_term();
@@ -85,6 +86,7 @@ class LeaderTest : public testing::Test {
   void advance_seconds(int second_count) {
     for (int second = 0; second < second_count; ++second) {
       state_.now += std::chrono::seconds(1);
+      ++state_.wall_time;
       for (const auto& [name, worker] : state_.workers) {
         if (worker.status == WorkerStatus::kLive) {
           send_heartbeat(name);

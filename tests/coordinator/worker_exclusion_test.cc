@@ -21,12 +21,54 @@ class ExclusionTest : public RunningJobTest {
     advance_seconds(1);
   }
 
-  // Each crash is the first fault of its worker, as when a job kills one machine after another.
-  void crash_reliable_workers(std::initializer_list<std::string> names) {
-    for (const std::string& name : names) {
-      clear_worker_faults(state_, state_.workers.at(name));
-      start_workers({name});
+  // The job crashes the worker of its last partition in every generation, at step 7. Returns the crash count.
+  int crash_every_generation(int second_count) {
+    int crash_count = 0;
+    for (int second = 0; second < second_count; ++second) {
+      const proto::JobRecord& record = get_job().record;
+      if (std::exchange(crashed_generation_, record.generation()) != record.generation()) {
+        const std::string name = get_member_name(get_job(), record.members_size() - 1);
+        report_step(name, 7);
+        start_workers({name});
+        ++crash_count;
+      }
+      advance_seconds(1);
+      if (get_job().generation.move) {
+        finish_shrinking();
+      }
     }
+    return crash_count;
+  }
+
+  void wait_for_fault_expiry() { advance_seconds(620); }
+
+  void fail_over() {
+    start_term();
+    for (const auto& [name, heartbeat] : heartbeats_) {
+      send_heartbeat(name);
+    }
+  }
+
+  // A worker sends this report once the link has been silent for the failure timeout.
+  void report_unreachable_peer(const std::string& name, const std::string& peer) {
+    for (const proto::JobMember& member : get_job().record.members()) {
+      edit_run(member.member().worker());
+    }
+    edit_run(name).add_unreachable_partitions(state_.workers.at(peer).partition.value());
+    send_heartbeat(name);
+  }
+
+  void report_new_connection(const std::string& name) {
+    edit_run(name).set_opened_connection_count(edit_run(name).opened_connection_count() + 1);
+    send_heartbeat(name);
+  }
+
+  std::string join_member_names() {
+    std::string names;
+    for (const proto::JobMember& member : get_job().record.members()) {
+      names += member.member().worker();
+    }
+    return names;
   }
 
   void fail_run(PartitionId partition, bool is_dataset_damaged) {
@@ -49,6 +91,8 @@ class ExclusionTest : public RunningJobTest {
       return event.message().find(text) != std::string::npos;
     });
   }
+
+  Generation crashed_generation_ = 0;
 };
 
 TEST_F(ExclusionTest, SpareReplacesAMemberWithFailedStorageAndTheJobSaysSo) {
@@ -128,17 +172,123 @@ TEST_F(ExclusionTest, QueuedJobNamesAnExcludedWorkerAndTakesItOnceItIsRepaired) 
   EXPECT_EQ(get_directive("b").job_id(), "other");
 }
 
-TEST_F(ExclusionTest, JobThatCrashesEveryWorkerBacksOffAndFreesItsWorkers) {
-  int crash_count = 0;
-  for (int second = 0; second < 3600; ++second) {
-    if (get_directive("b").job_id() == kJobId) {
-      report_step("b", 7);
-      crash_reliable_workers({"b"});
-      ++crash_count;
-    }
+TEST_F(ExclusionTest, SpareReplacesOneEndOfACutLinkWithoutAnExclusion) {
+  start_workers({"c"});
+  report_unreachable_peer("a", "b");
+  advance_seconds(3);
+  EXPECT_EQ(join_member_names(), "ac");
+  EXPECT_FALSE(is_excluded("a") || is_excluded("b"));
+}
+
+TEST_F(ExclusionTest, JobWithoutASpareDropsOneEndOfACutLinkAfterTheGracePeriod) {
+  report_unreachable_peer("a", "b");
+  advance_seconds(32);
+  EXPECT_FALSE(is_excluded("a") || is_excluded("b"));
+  advance_seconds(1);
+  finish_shrinking();
+  EXPECT_EQ(join_member_names(), "a");
+  EXPECT_TRUE(is_excluded("b"));
+}
+
+TEST_F(ExclusionTest, SilentLinkIsNotBrokenWhileOtherLinksOpen) {
+  start_workers({"c"});
+  report_unreachable_peer("a", "b");
+  for (int connection_count = 0; connection_count < 10; ++connection_count) {
+    report_new_connection("b");
+    advance_seconds(9);
+  }
+  EXPECT_EQ(join_member_names(), "ab");
+  advance_seconds(1);
+  EXPECT_EQ(join_member_names(), "ac");
+}
+
+TEST_F(ExclusionTest, LinkThatKeepsReopeningHidesABrokenOneForTwoMinutes) {
+  start_workers({"c"});
+  report_unreachable_peer("a", "b");
+  for (int second = 0; second < 120; ++second) {
+    report_new_connection("b");
     advance_seconds(1);
   }
+  EXPECT_EQ(join_member_names(), "ac");
+}
+
+TEST_F(ExclusionTest, BrokenLinksOfEarlierGenerationsAndLeadersCountAgainstTheCommonEnd) {
+  start_workers({"c"});
+  report_unreachable_peer("a", "b");
+  advance_seconds(3);
+  ASSERT_EQ(join_member_names(), "ac");
+  fail_over();
+  report_unreachable_peer("a", "c");
+  advance_seconds(10);
+  EXPECT_EQ(join_member_names(), "bc");
+}
+
+TEST_F(ExclusionTest, EachRestartWithoutProgressDoublesTheDeadlineOfLinks) {
+  start_workers({"c"});
+  for (const int second_count : {3, 10, 30, 30}) {
+    const Generation generation = get_job().record.generation();
+    report_unreachable_peer(get_member_name(get_job(), 0), get_member_name(get_job(), 1));
+    advance_seconds(second_count - 1);
+    ASSERT_EQ(get_job().record.generation(), generation);
+    advance_seconds(1);
+    ASSERT_EQ(get_job().record.generation(), generation + 1);
+  }
+}
+
+TEST_F(ExclusionTest, HungWorkerIsReplacedAndStaysExcludedWhileItHangs) {
+  start_workers({"c"});
+  heartbeats_.at("b").set_hang_reason("no progress");
+  advance_seconds(1);
+  EXPECT_EQ(join_member_names(), "ac");
+  advance_seconds(1000);
+  EXPECT_EQ(get_exclusion_reason(state_.workers.at("b")), "worker b hangs: no progress");
+}
+
+TEST_F(ExclusionTest, NewLeaderKeepsAnExclusionAndItsBackoff) {
+  start_workers({"c"});
+  set_storage_error("b", "disk full");
+  set_storage_error("b", "");
+  fail_over();
+  advance_seconds(79);
+  EXPECT_THAT(get_exclusion_reason(state_.workers.at("b")), HasSubstr("disk full"));
+  advance_seconds(1);
+  EXPECT_FALSE(is_excluded("b"));
+  fail_over();
+  EXPECT_FALSE(is_excluded("b"));
+}
+
+TEST_F(ExclusionTest, NewLeaderCountsEarlierCrashes) {
+  start_workers({"b", "b"});
+  fail_over();
+  start_workers({"b"});
+  EXPECT_TRUE(is_excluded("b"));
+}
+
+TEST_F(ExclusionTest, LastingFaultWritesNothingToTheStore) {
+  start_workers({"c"});
+  set_storage_error("b", "disk full");
+  advance_seconds(100);
+  written_byte_count_ = 0;
+  advance_seconds(1000);
+  EXPECT_EQ(written_byte_count_, 0);
+}
+
+TEST_F(ExclusionTest, NewLeaderKeepsTheBackoffOfACrashingJob) {
+  int crash_count = 0;
+  for (int term_count = 0; term_count < 6; ++term_count) {
+    crash_count += crash_every_generation(600);
+    fail_over();
+  }
   EXPECT_EQ(crash_count, 13);
+}
+
+TEST_F(ExclusionTest, JobThatCrashesEveryWorkerCrashesNoMoreWithSpares) {
+  start_workers({"c", "d", "e", "f"});
+  EXPECT_EQ(crash_every_generation(3600), 13);
+}
+
+TEST_F(ExclusionTest, JobThatCrashesEveryWorkerBacksOffAndFreesItsWorkers) {
+  EXPECT_EQ(crash_every_generation(3600), 13);
   EXPECT_EQ(get_progress()["state"], "stalled");
   EXPECT_THAT(get_reason(), HasSubstr("crashed 13 times without progress beyond step 7"));
   submit_job(2, {}, "other");
@@ -180,14 +330,17 @@ TEST_F(ExclusionTest, CrashesWithProgressInBetweenCauseNoBackoff) {
   for (Step step = 1; step <= 20; ++step) {
     report_step("b", step);
     // The second and third crash hit the recovery.
-    crash_reliable_workers({"b", "a", "b"});
+    start_workers({"b", "a", "b"});
     ASSERT_EQ(get_progress()["generation"], 1 + 3 * step);
+    wait_for_fault_expiry();
   }
 }
 
 TEST_F(ExclusionTest, CheckpointEndsACrashLoop) {
   report_step("b", 50);
-  crash_reliable_workers({"b", "b", "b", "b"});
+  start_workers({"b", "b", "b"});
+  wait_for_fault_expiry();
+  start_workers({"b"});
   EXPECT_EQ(get_progress()["state"], "stalled");
   advance_seconds(5);
   save_checkpoint(10);

@@ -39,14 +39,31 @@ FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, Sim
     for (const FaultKind& kind : get_fault_kinds()) {
       const bool is_in_mix =
           scenario.fault_mix == FaultMix::kAny || std::ranges::count(kind.mixes, scenario.fault_mix) > 0;
-      if (is_in_mix && random_.draw_chance(enabled_share)) {
+      if (scenario.fault_kind.empty() ? is_in_mix && random_.draw_chance(enabled_share)
+                                      : scenario.fault_kind == kind.name) {
         enabled_kinds_.insert(enabled_kinds_.end(), kind.weight, &kind);
       }
     }
   }
   set_event_listener([this](const std::string& name) { handle_event(name); });
-  if (scenario.straggler == Straggler::kNone) {
+  if (scenario.link_open_time > 0s) {
+    impair_worker_links();
+  }
+  if (scenario.straggler == Straggler::kNone && scenario.fault_count > 0) {
     schedule_next_fault();
+  }
+}
+
+void FaultInjector::impair_worker_links() {
+  std::vector<std::string> hosts;
+  std::ranges::transform(cluster_.get_workers(), std::back_inserter(hosts), &Node::name);
+  Fabric& fabric = cluster_.get_fabric();
+  fabric.open_links_on_demand(hosts, scenario_.link_open_time);
+  const int index = scenario_.partly_connected_worker;
+  for (size_t offset = 1; index >= 0 && offset < hosts.size(); offset += 2) {
+    const std::string& peer = hosts[(index + offset) % hosts.size()];
+    fabric.cut_link(hosts[index], peer);
+    fabric.cut_link(peer, hosts[index]);
   }
 }
 

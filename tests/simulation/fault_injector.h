@@ -40,6 +40,7 @@ class FaultInjector {
 
   void schedule_next_fault();
   void start_straggler();
+  void impair_worker_links();
   void handle_event(const std::string& name);
   void inject_fault(Node* suggested_node);
   // Runs `undo` after a time that may be far below or above the failure timeout.
@@ -71,6 +72,7 @@ class FaultInjector {
   bool pause_worker(Node& worker);
   bool pause_coordinator(Node& worker);
   bool slow_down_worker(Node& worker);
+  bool hang_training_thread(Node& worker);
   bool isolate_machine(Node& worker);
   bool isolate_minority(Node& worker);
   bool cut_one_direction(Node& worker);

@@ -39,6 +39,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"pause of a worker", &FaultInjector::pause_worker, 4, {kBrief, kLasting}},
       {"pause of a coordinator", &FaultInjector::pause_coordinator, 3, {kBrief, kControlPlane, kLasting}},
       {"slow worker", &FaultInjector::slow_down_worker, 3},
+      {"hung training thread", &FaultInjector::hang_training_thread, 3, {kBrief, kLasting}},
       {"isolated machine", &FaultInjector::isolate_machine, 2, {kBrief, kLasting}},
       {"minority with the leader", &FaultInjector::isolate_minority, 2, {kBrief}},
       {"one-way cut", &FaultInjector::cut_one_direction, 2, {kBrief, kLasting}},
@@ -247,6 +248,12 @@ bool FaultInjector::slow_down_worker(Node& worker) {
   if (random_.draw_chance(0.7)) {
     undo_later([&worker] { worker.slowdown = 1; });
   }
+  return true;
+}
+
+bool FaultInjector::hang_training_thread(Node& worker) {
+  ++worker.hang_count;
+  undo_later([&worker] { --worker.hang_count; });
   return true;
 }
 

@@ -127,10 +127,16 @@ class ObservedTrainer final : public Trainer {
   }
 
   void spend_step_times(double step_count) {
+    while (node_.hang_count > 0) {
+      node_.process->sleep_for(100ms);
+    }
     const Duration time = convert_to_duration(convert_to_seconds(observers_.scenario.step_time) * step_count *
                                               node_share_ * node_.slowdown) +
                           1ms;
-    node_.process->sleep_for(node_.process->get_scheduler().get_random().draw_duration(time, time * 11 / 10));
+    const Duration drawn_time =
+        node_.process->get_scheduler().get_random().draw_duration(time, time * 11 / 10);
+    node_.computation_end_time = node_.process->get_time() + drawn_time;
+    node_.process->sleep_for(drawn_time);
   }
 
   Bytes apply_hidden_update(Transport& transport, Generation generation, ByteView model_state,
@@ -210,6 +216,9 @@ void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvi
       throw_error(ErrorCode::kCorruption, "the copy of the dataset on {} fails its checksum", node.machine);
     }
     return open_dataset(location, options);
+  };
+  environment.get_compute_progress = [&node] {
+    return ComputeProgress{std::min(node.process->get_time(), node.computation_end_time).time_since_epoch()};
   };
   environment.make_trainer = [observers, &node, job_id](const TrainerOptions& options,
                                                         const DatasetInfo& dataset, ShardData shards,

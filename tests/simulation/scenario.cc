@@ -85,6 +85,23 @@ void add_quorum(Scenario& scenario, Random& random) {
   }
 }
 
+// All links of a worker together take 1 to 6 failure timeouts to open.
+void slow_down_link_opening(Scenario& scenario, Random& random) {
+  const bool has_missing_links = scenario.seed >= kFirstMissingLinkSeed;
+  scenario.machine_count = scenario.worker_count = random.draw_integer(has_missing_links ? 10 : 4, 16);
+  scenario.partly_connected_worker =
+      has_missing_links ? random.draw_integer(0, scenario.worker_count - 1) : -1;
+  scenario.failure_timeout = 10s;
+  scenario.link_open_time = random.draw_duration(10s, 60s) / (scenario.worker_count - 1);
+  scenario.initial_slowdown = 1;
+  scenario.fault_mix = FaultMix::kAny;
+  scenario.fault_count = 0;
+  scenario.jobs.resize(1);
+  JobScenario& job = scenario.jobs[0];
+  // Without spares the job shrinks, and the new partition map needs links that have closed meanwhile.
+  job.worker_count = scenario.worker_count - (has_missing_links && job.config.rebalance ? 0 : 2);
+}
+
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed) {
@@ -117,7 +134,9 @@ Scenario draw_scenario(uint64_t seed) {
   if (scenario.fault_mix == FaultMix::kAny && random.draw_chance(0.08)) {
     add_straggler(scenario);
   }
-  if (seed >= kFirstQuorumSeed) {
+  if (seed >= kFirstSlowLinkSeed) {
+    slow_down_link_opening(scenario, random);
+  } else if (seed >= kFirstQuorumSeed) {
     add_quorum(scenario, random);
   } else if (seed >= kFirstStragglerSeed) {
     aim_faults_at_move(scenario, random);

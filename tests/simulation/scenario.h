@@ -41,6 +41,10 @@ enum class Straggler : uint8_t { kNone, kCompute, kNetwork };
 constexpr uint64_t kFirstStragglerSeed = 1'000'000;
 // From this seed on, jobs have a quorum and one worker is slow throughout.
 constexpr uint64_t kFirstQuorumSeed = 2'000'000;
+// From this seed on, links between workers are slow to open, and nothing else is faulty.
+constexpr uint64_t kFirstSlowLinkSeed = 3'000'000;
+// From this seed on, one machine also lacks several of its links for good.
+constexpr uint64_t kFirstMissingLinkSeed = 4'000'000;
 
 struct JobScenario {
   JobConfig config;
@@ -71,11 +75,17 @@ struct Scenario {
   int history_piece_record_count = 0;
 
   FaultMix fault_mix = FaultMix::kAny;
+  // Unless it is empty, the name of the only kind of fault.
+  std::string fault_kind;
   int fault_count = 0;
   Duration max_fault_interval{};
   // Whether faults may destroy the last replica of a cache piece.
   bool may_lose_caches = false;
   Straggler straggler = Straggler::kNone;
+  // Unless it is 0, links between workers open on demand.
+  Duration link_open_time{};
+  // The index of a worker that never reaches half of the others, or -1.
+  int partly_connected_worker = -1;
 };
 
 Scenario draw_scenario(uint64_t seed);

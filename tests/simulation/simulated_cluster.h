@@ -33,6 +33,9 @@ struct Node {
   // Of a worker.
   SimulatedDisk disk;
   double slowdown = 1;
+  // When the computation that the training thread has begun ends, and the faults that block its next one.
+  Instant computation_end_time;
+  int hang_count = 0;
   // Of the worker's copy of the dataset.
   int dataset_damage_count = 0;
   int dataset_blockage_count = 0;

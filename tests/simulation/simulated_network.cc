@@ -12,6 +12,7 @@ namespace halograph::simulation {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kLinkIdleTimeout = 30s;
 constexpr double kLatencySpikeProbability = 0.002;
 
 }  // namespace
@@ -121,6 +122,10 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
         !peer_ && fabric_.blocked_connections_.contains({network_.address.host, remote_host_});
     if (!segments_.empty() && (is_blocked || !fabric_.can_deliver(network_.address.host, remote_host_))) {
       fabric_.blocked_endpoints_.emplace_back(shared_from_this(), fabric_.scheduler_.get_time());
+      return;
+    }
+    if (const Duration delay = fabric_.open_link(network_.address.host, remote_host_); delay > 0s) {
+      transmit_after(delay);
       return;
     }
     // A burst arrives together, so that latency does not limit throughput.
@@ -291,6 +296,34 @@ void Fabric::reset_connections(const std::string& host, double probability) {
 void Fabric::slow_down_link(const std::string& host, Duration delay) {
   slow_host_ = host;
   slow_link_delay_ = delay;
+}
+
+void Fabric::open_links_on_demand(const std::vector<std::string>& hosts, Duration open_time) {
+  link_open_time_ = open_time;
+  for (const std::string& host : hosts) {
+    link_queue_end_times_[host] = scheduler_.get_time();
+  }
+}
+
+Duration Fabric::open_link(const std::string& source, const std::string& destination) {
+  if (!link_queue_end_times_.contains(source) || !link_queue_end_times_.contains(destination)) {
+    return {};
+  }
+  const Instant now = scheduler_.get_time();
+  Instant& use_time = link_use_times_[std::minmax(source, destination)];
+  if (now > use_time + kLinkIdleTimeout) {
+    for (const std::string& host : {source, destination}) {
+      Instant& end_time = link_queue_end_times_.at(host);
+      end_time = std::max(end_time, now) +
+                 scheduler_.get_random().draw_duration(link_open_time_ / 2, link_open_time_ * 3 / 2);
+      use_time = std::max(use_time, end_time);
+    }
+    if (use_time > now + kHandshakeTimeout) {
+      record_event("link took over 10 s to open");
+    }
+  }
+  use_time = std::max(use_time, now);
+  return use_time - now;
 }
 
 Duration Fabric::draw_latency(const std::string& source, const std::string& destination) {

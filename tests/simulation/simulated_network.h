@@ -37,6 +37,10 @@ class Fabric {
   // Adds `delay` to every segment from or to the host. One host has a slow link at a time.
   void slow_down_link(const std::string& host, Duration delay);
 
+  // As an overlay network does: a link between two of `hosts` opens at its first segment, and again after 30
+  // s without one. A host opens one link at a time, each in about `open_time`.
+  void open_links_on_demand(const std::vector<std::string>& hosts, Duration open_time);
+
   // Resets each connection of the host with `probability`.
   void reset_connections(const std::string& host, double probability);
 
@@ -46,11 +50,18 @@ class Fabric {
 
   Duration draw_latency(const std::string& source, const std::string& destination);
   void retransmit_blocked_segments();
+  // Returns the time until the link is open.
+  Duration open_link(const std::string& source, const std::string& destination);
 
   Scheduler& scheduler_;
   Duration max_latency_;
   std::string slow_host_;
   Duration slow_link_delay_{};
+  Duration link_open_time_{};
+  // By on-demand host: when it has opened all the links that were requested so far.
+  std::map<std::string, Instant> link_queue_end_times_;
+  // By pair of on-demand hosts: when the link opens, or when it last carried a segment.
+  std::map<std::pair<std::string, std::string>, Instant> link_use_times_;
   // Of the running processes, by host.
   std::map<std::string, HostNetwork*> networks_;
   std::vector<std::shared_ptr<HostNetwork>> all_networks_;

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kDefaultSeedCount = 300;
 constexpr uint64_t kStragglerSeedCount = 40;
 constexpr uint64_t kQuorumSeedCount = 80;
+constexpr uint64_t kLinkSeedCount = 10;
 
 // Branches of the recovery code that the seeds must reach, besides every kind of fault.
 const std::vector<std::string> kRequiredEvents = {
@@ -111,6 +112,53 @@ TEST(SimulationTest, QuorumJobsSurviveFaults) {
       expect_no_violation(draw_scenarios(kFirstQuorumSeed, kFirstQuorumSeed + kQuorumSeedCount - 1)),
       {"late pass", "skipped pass", "history continues across a recovery", "digest after a move or rebuild",
        "finished job extended"});
+}
+
+TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
+  expect_events(
+      expect_no_violation(draw_scenarios(kFirstSlowLinkSeed, kFirstSlowLinkSeed + kLinkSeedCount - 1)),
+      {"link took over 10 s to open"});
+}
+
+TEST(SimulationTest, MissingLinksExcludeOnlyTheirCommonEnd) {
+  expect_events(
+      expect_no_violation(draw_scenarios(kFirstMissingLinkSeed, kFirstMissingLinkSeed + kLinkSeedCount - 1)),
+      {"link took over 10 s to open", "state recovering"});
+}
+
+// One job on three of four machines.
+std::vector<Scenario> draw_scenarios_with_spare(uint64_t seed_count) {
+  std::vector<Scenario> scenarios = draw_scenarios(1, seed_count);
+  for (Scenario& scenario : scenarios) {
+    scenario.machine_count = scenario.worker_count = 4;
+    scenario.initial_slowdown = 1;
+    scenario.jobs.resize(1);
+    scenario.jobs[0].worker_count = 3;
+    scenario.fault_mix = FaultMix::kLasting;
+    scenario.fault_count = 0;
+  }
+  return scenarios;
+}
+
+TEST(SimulationTest, JobFinishesWhileATrainingThreadHangs) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(8);
+  for (Scenario& scenario : scenarios) {
+    scenario.fault_kind = "hung training thread";
+    scenario.fault_count = 1;
+    scenario.jobs[0].config.quorum = scenario.seed % 2 == 0 ? "0.5" : "1";
+    scenario.jobs[0].config.staleness = 4;
+  }
+  expect_events(expect_no_violation(scenarios), {"success despite a lasting fault", "state recovering"});
+}
+
+TEST(SimulationTest, StepsOfTenFailureTimeoutsExcludeNoWorker) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(2);
+  for (Scenario& scenario : scenarios) {
+    JobScenario& job = scenario.jobs[0];
+    scenario.step_time = 10 * scenario.failure_timeout * job.worker_count;
+    job.config.steps = job.submitted_step_count = 3;
+  }
+  expect_events(expect_no_violation(scenarios), {"digest of the undisturbed run"});
 }
 
 TEST(SimulationTest, ASeedReplaysExactly) {

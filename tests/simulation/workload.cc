@@ -55,6 +55,9 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
       }
     }
     send_drain_requests(coordinator);
+    if (scenario_.fault_count == 0) {
+      check_exclusions(coordinator);
+    }
   }
 }
 
@@ -169,6 +172,16 @@ void Workload::send_drain_requests(Coordinator& coordinator) {
   for (const auto& [machine, is_draining] : std::map(drain_requests_)) {
     send_request(coordinator,
                  {is_draining ? "POST" : "DELETE", fmt::format("/v1/machines/{}/drain", machine)});
+  }
+}
+
+void Workload::check_exclusions(Coordinator& coordinator) const {
+  const auto [status, body] = send_request(coordinator, {"GET", "/v1/workers"});
+  for (const json& worker : status == 200 ? body.at("workers") : json::array()) {
+    if (worker.at("exclusion_reason") != "" &&
+        worker.at("name") != fmt::format("worker-{}", scenario_.partly_connected_worker)) {
+      report_violation("availability", "a healthy worker is excluded: {}", worker.dump());
+    }
   }
 }
 

@@ -69,6 +69,8 @@ class Workload {
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void handle_missing_job(Job& job);
   void send_drain_requests(Coordinator& coordinator);
+  // For a scenario without random faults.
+  void check_exclusions(Coordinator& coordinator) const;
 
   const Scenario& scenario_;
   DurabilityChecker& durability_checker_;

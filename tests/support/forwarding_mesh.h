@@ -26,6 +26,7 @@ class ForwardingMesh : public PeerMesh {
   void abort_transport() override { mesh_->abort_transport(); }
   TrafficCounts get_sent_byte_counts() const override { return mesh_->get_sent_byte_counts(); }
   MeshStatistics get_statistics() const override { return mesh_->get_statistics(); }
+  bool is_waiting_for_messages() const override { return mesh_->is_waiting_for_messages(); }
   std::vector<PartitionId> get_unreachable_peers(Duration timeout) const override {
     return mesh_->get_unreachable_peers(timeout);
   }

@@ -22,6 +22,10 @@ Duration get_failure_timeout(const ClusterState& state) {
 
 Duration get_grace_period(const ClusterState& state) { return 3 * get_failure_timeout(state); }
 
+bool has_lasted(const ClusterState& state, Instant start_time, Duration duration) {
+  return start_time != kNoDeadline && state.now - start_time >= duration;
+}
+
 uint64_t take_sequence_number(ClusterState& state) {
   state.record.set_sequence_number(state.record.sequence_number() + 1);
   state.pending.is_cluster_record_changed = true;

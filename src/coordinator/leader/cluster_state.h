@@ -27,9 +27,11 @@ enum class WorkerStatus : uint8_t {
   kLost,
 };
 
-// Of this term. See worker_exclusion.h.
+// See worker_exclusion.h. All but last_fault_time is stored, so a new leader restarts the same backoff.
 struct WorkerFaults {
   uint32_t fault_count = 0;
+  // The worker's links that were broken at the end of a generation, whichever end was at fault.
+  uint32_t broken_link_count = 0;
   Instant last_fault_time = Instant::min();
   bool is_excluded = false;
   std::string cause;
@@ -54,6 +56,7 @@ struct Worker {
   std::pair<std::string, Generation> prepared_run;
   std::string storage_error;
   bool has_storage_failed = false;
+  std::string hang_reason;
   // The jobs of which its inventory shows a manifest that is later than the leader's.
   std::set<std::string> unknown_manifest_job_ids;
   uint64_t machine_list_version = 0;
@@ -131,6 +134,9 @@ Duration get_failure_timeout(const ClusterState& state);
 
 // How long a job waits for a lost worker or replica before it continues without it.
 Duration get_grace_period(const ClusterState& state);
+
+// False if `start_time` is kNoDeadline.
+bool has_lasted(const ClusterState& state, Instant start_time, Duration duration);
 
 uint64_t take_sequence_number(ClusterState& state);
 

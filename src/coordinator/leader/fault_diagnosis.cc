@@ -6,23 +6,13 @@
 
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
 
 PartitionId get_running_partition_count(const Job& job) { return job.generation.partitions.size(); }
-
-bool has_lasted(const ClusterState& state, Instant start_time, Duration duration) {
-  return start_time != kNoDeadline && state.now - start_time >= duration;
-}
-
-bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition) {
-  const std::vector<PartitionStatus>& partitions = job.generation.partitions;
-  return partition < partitions.size() && partitions[partition].report &&
-         !has_lasted(state, partitions[partition].report_time, get_failure_timeout(state) / 4) &&
-         find_member_process(state, job, partition) != nullptr;
-}
 
 std::optional<Fault> find_failed_run(const Job& job, bool is_permanent) {
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
@@ -54,24 +44,12 @@ std::optional<Fault> find_missing_member(const ClusterState& state, const Job& j
   return std::nullopt;
 }
 
-// The peers of each partition to which its link stays broken, although both report to the leader.
-std::map<PartitionId, std::set<PartitionId>> find_broken_links(const ClusterState& state, const Job& job) {
-  const std::vector<PartitionStatus>& partitions = job.generation.partitions;
-  std::map<PartitionId, std::set<PartitionId>> broken_links;
-  for (PartitionId partition = 0; partition < partitions.size(); ++partition) {
-    // The delay lets a worker that was paused reconnect.
-    if (!has_lasted(state, partitions[partition].unreachable_time, get_failure_timeout(state) / 4) ||
-        !has_recent_report(state, job, partition)) {
-      continue;
-    }
-    for (const PartitionId peer : partitions[partition].report->unreachable_partitions()) {
-      if (has_recent_report(state, job, peer)) {
-        broken_links[peer].insert(partition);
-        broken_links[partition].insert(peer);
-      }
-    }
+std::optional<Fault> find_unreachable_member(const ClusterState& state, const Job& job) {
+  const std::vector<BrokenLink> links = find_broken_links(state, job);
+  if (links.empty()) {
+    return std::nullopt;
   }
-  return broken_links;
+  return Fault{.cause = describe_broken_link(job, links.front()), .partition = links.front().suspect};
 }
 
 std::string format_checkpoint_error(const Job& job, PartitionId partition) {
@@ -111,14 +89,11 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
   const auto exclude_member = [&](PartitionId partition, const std::string& cause) {
     exclude_worker(state, state.workers.at(get_member_name(job, partition)), cause);
   };
-  if (const auto broken_links = find_broken_links(state, job); !broken_links.empty()) {
-    const auto& [partition, peers] = *std::ranges::max_element(broken_links, {}, [&](const auto& item) {
-      return std::pair(item.second.size(),
-                       state.workers.at(get_member_name(job, item.first)).faults.is_excluded);
-    });
-    exclude_member(partition,
-                   fmt::format("workers {} and {} cannot reach each other", get_member_name(job, partition),
-                               get_member_name(job, *peers.begin())));
+  // Until then a suspect only changes places with a spare, since its link may be slow or its peer at fault.
+  if (job.generation.outage && state.now >= job.generation.outage->grace_deadline) {
+    for (const BrokenLink& link : find_broken_links(state, job)) {
+      exclude_member(link.suspect, describe_broken_link(job, link));
+    }
   }
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     if (has_lasted(state, job.generation.partitions[partition].unexplained_error_time,
@@ -134,7 +109,8 @@ std::optional<Fault> diagnose_fault(const ClusterState& state, const Job& job) {
   fault = fault ? fault : find_missing_member(state, job);
   fault = fault ? fault : find_failed_run(job, /*is_permanent=*/false);
   fault = fault ? fault : find_lost_uncommitted_piece(state, job);
-  return fault ? fault : find_excluded_member(state, job);
+  fault = fault ? fault : find_excluded_member(state, job);
+  return fault ? fault : find_unreachable_member(state, job);
 }
 
 std::string diagnose_storage(const ClusterState& state, const Job& job) {

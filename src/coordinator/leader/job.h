@@ -69,6 +69,7 @@ struct Outage {
 struct FailureSeries {
   uint32_t failure_count = 0;
   Step highest_step = 0;
+  uint32_t link_restart_count = 0;  // generations that ended with a broken link
   // The workers that reported a failed run, and their machines.
   std::set<std::string> failed_workers;
   std::set<std::string> failed_machines;
@@ -94,6 +95,8 @@ struct GenerationStatus {
   std::string start_cause;
   bool has_trained = false;
   std::vector<PartitionStatus> partitions;
+  // When a member last reported a new connection to a peer.
+  Instant last_connection_time = Instant::min();
   CommitTracker commit_tracker;
   // When the tracker's latest checkpoint became complete.
   Instant receipts_complete_time;

@@ -57,7 +57,7 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
     // An idle worker does not read the dataset, so its time without a fault shows nothing.
     if (!is_crash && worker->faults.is_excluded &&
         job.generation.partitions[fault.partition].report->is_dataset_damaged()) {
-      extend_exclusion(*worker);
+      extend_exclusion(state, *worker);
     }
   }
   attribute_failed_runs(state, job);

@@ -89,7 +89,7 @@ void drop_excluded_members(ClusterState& state, Job& job) {
   for (const proto::JobMember& member : job.record.members()) {
     Worker* worker = find_worker(state, member.member().worker());
     if (worker != nullptr && worker->job_id == job.record.job_id() && worker->faults.is_excluded) {
-      extend_exclusion(*worker);
+      extend_exclusion(state, *worker);
       causes.push_back(fmt::format("{} ({})", worker->info.name(), worker->faults.cause));
     }
   }
@@ -322,6 +322,13 @@ const Worker* find_member_process(const ClusterState& state, const Job& job, Par
   const bool is_same_process = worker != nullptr && worker->info.incarnation() == member.incarnation() &&
                                worker->job_id == job.record.job_id();
   return is_same_process ? worker : nullptr;
+}
+
+bool has_recent_report(const ClusterState& state, const Job& job, PartitionId partition) {
+  const std::vector<PartitionStatus>& partitions = job.generation.partitions;
+  return partition < partitions.size() && partitions[partition].report &&
+         !has_lasted(state, partitions[partition].report_time, get_failure_timeout(state) / 4) &&
+         find_member_process(state, job, partition) != nullptr;
 }
 
 }  // namespace halograph

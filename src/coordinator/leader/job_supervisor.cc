@@ -9,6 +9,7 @@
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
+#include "coordinator/leader/link_diagnosis.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -88,6 +89,9 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
       workers[partition] = worker->info.name();
     }
   }
+  for (const BrokenLink& link : find_broken_links(state, job)) {
+    workers[link.suspect].clear();
+  }
   if (fault.kind == Fault::Kind::kFailedRun && !workers[fault.partition].empty() &&
       job.generation.partitions[fault.partition].report->is_dataset_damaged()) {
     retry_on_another_machine(state, job, fault.partition, workers);
@@ -109,6 +113,7 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
   if (!is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
     totals.set_rebalance_count(totals.rebalance_count() + 1);
   }
+  record_broken_links(state, job, workers);
   start_generation(state, job, workers, std::move(layout), plan.restores_caches, cause);
 }
 

@@ -46,6 +46,34 @@ void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
                                         record.cached_partition_hashes().end());
   worker.status = record.is_lost() ? WorkerStatus::kLost : WorkerStatus::kUnconfirmed;
   worker.status_time = state.now;
+  if (record.fault_count() > 0 || record.broken_link_count() > 0) {
+    worker.faults = {.fault_count = record.fault_count(),
+                     .broken_link_count = record.broken_link_count(),
+                     .last_fault_time = state.now,
+                     .is_excluded = record.is_excluded(),
+                     .cause = record.fault_cause()};
+  }
+}
+
+proto::FailureRecord make_failure_record(const ClusterState& state, const FailureSeries& failures) {
+  proto::FailureRecord record;
+  record.set_failure_count(failures.failure_count);
+  record.set_highest_step(failures.highest_step);
+  if (state.now < failures.backoff_deadline) {
+    record.set_reason(failures.reason);
+    record.set_remaining_backoff_seconds(convert_to_seconds(failures.backoff_deadline - state.now));
+    record.set_backoff_end_time(state.wall_time + record.remaining_backoff_seconds());
+  }
+  return record;
+}
+
+FailureSeries load_failure_series(const ClusterState& state, const proto::FailureRecord& record) {
+  const double backoff_seconds =
+      std::clamp(record.backoff_end_time() - state.wall_time, 0.0, record.remaining_backoff_seconds());
+  return {.failure_count = record.failure_count(),
+          .highest_step = record.highest_step(),
+          .backoff_deadline = state.now + convert_to_duration(backoff_seconds),
+          .reason = record.reason()};
 }
 
 std::string get_segment_key(const std::string& job_id, const std::string& checksum) {
@@ -70,6 +98,7 @@ void load_job_entry(ClusterState& state, const std::map<std::string, Bytes>& con
   const auto entry = parse_record<proto::JobEntry>(key, contents.at(key));
   if (key.starts_with(kJobPrefix)) {
     job.record = join_job_record(entry, read_segment);
+    job.failures = load_failure_series(state, entry.failures());
   } else {
     job.previous_manifest = std::exchange(job.manifest, join_manifest(entry, read_segment));
   }
@@ -100,7 +129,7 @@ std::set<std::string> list_stored_keys(const Job& job) {
 }
 
 // Writes only the segments that the store lacks, and deletes those that no entry needs any more.
-Transaction make_job_transaction(Job& job) {
+Transaction make_job_transaction(const ClusterState& state, Job& job) {
   const std::string& job_id = job.record.job_id();
   std::set<std::string> present_keys = list_stored_keys(job);
   Transaction writes;
@@ -114,7 +143,11 @@ Transaction make_job_transaction(Job& job) {
       }
     }
   };
-  write_entry(kJobPrefix + job_id, split_job_record(job.record));
+  SplitEntry split_record = split_job_record(job.record);
+  if (job.failures.failure_count > 0) {
+    *split_record.entry.mutable_failures() = make_failure_record(state, job.failures);
+  }
+  write_entry(kJobPrefix + job_id, std::move(split_record));
   if (std::exchange(job.is_manifest_changed, false)) {
     write_entry(get_manifest_key(*job.manifest), split_manifest(*job.manifest));
   }
@@ -144,6 +177,10 @@ MetadataWrite make_worker_write(const ClusterState& state, const std::string& na
   record.mutable_cached_partition_hashes()->Assign(worker->cached_partition_hashes.begin(),
                                                    worker->cached_partition_hashes.end());
   record.set_is_lost(worker->status == WorkerStatus::kLost);
+  record.set_fault_count(worker->faults.fault_count);
+  record.set_broken_link_count(worker->faults.broken_link_count);
+  record.set_is_excluded(worker->faults.is_excluded);
+  record.set_fault_cause(worker->faults.cause);
   return {kWorkerPrefix + name, record.SerializeAsString()};
 }
 
@@ -221,7 +258,7 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
     transactions.push_back({make_worker_write(state, name)});
   }
   for (const std::string& job_id : std::exchange(state.pending.changed_job_ids, {})) {
-    transactions.push_back(make_job_transaction(state.jobs.at(job_id)));
+    transactions.push_back(make_job_transaction(state, state.jobs.at(job_id)));
   }
   std::ranges::move(std::exchange(state.pending.transactions, {}), std::back_inserter(transactions));
   return merge_transactions(std::move(transactions));

@@ -21,10 +21,15 @@ Instant get_backoff_deadline(const ClusterState& state, const WorkerFaults& faul
                                                   int64_t{faults.fault_count} - kExcludingFaultCount);
 }
 
+void mark_faults_changed(ClusterState& state, const Worker& worker) {
+  state.pending.changed_workers.insert(worker.info.name());
+}
+
 void set_excluded(ClusterState& state, Worker& worker, bool is_excluded) {
   if (std::exchange(worker.faults.is_excluded, is_excluded) != is_excluded) {
     spdlog::warn("worker {} is {}", worker.info.name(),
                  is_excluded ? "excluded: " + worker.faults.cause : "no longer excluded");
+    mark_faults_changed(state, worker);
     mark_membership_changed(state);
   }
 }
@@ -46,14 +51,26 @@ void record_worker_fault(ClusterState& state, Worker& worker, const std::string&
   if (!faults.is_excluded) {
     faults.cause = abbreviate_text(cause, kMaxReasonBytes);
     set_excluded(state, worker, ++faults.fault_count >= kExcludingFaultCount);
+    mark_faults_changed(state, worker);
   }
 }
 
-void extend_exclusion(Worker& worker) { worker.faults.fault_count += kExtensionFaultCount; }
+void count_broken_link(ClusterState& state, Worker& worker) {
+  worker.faults.last_fault_time = state.now;
+  ++worker.faults.broken_link_count;
+  mark_faults_changed(state, worker);
+}
+
+void extend_exclusion(ClusterState& state, Worker& worker) {
+  worker.faults.fault_count += kExtensionFaultCount;
+  mark_faults_changed(state, worker);
+}
 
 void clear_worker_faults(ClusterState& state, Worker& worker) {
   set_excluded(state, worker, false);
-  worker.faults = {};
+  if (std::exchange(worker.faults, {}).last_fault_time != Instant::min()) {
+    mark_faults_changed(state, worker);
+  }
 }
 
 bool has_recent_fault(const ClusterState& state, const Worker& worker) {
@@ -84,6 +101,8 @@ void update_exclusions(ClusterState& state) {
     const Instant deadline = get_backoff_deadline(state, worker.faults);
     if (worker.has_storage_failed) {
       exclude_worker(state, worker, describe_storage_error(worker));
+    } else if (!worker.hang_reason.empty()) {
+      exclude_worker(state, worker, fmt::format("worker {} hangs: {}", name, worker.hang_reason));
     } else if (state.now >= deadline + kFaultExpiryTimeouts * get_failure_timeout(state)) {
       clear_worker_faults(state, worker);
     } else if (state.now >= deadline) {

@@ -17,8 +17,11 @@ void exclude_worker(ClusterState& state, Worker& worker, const std::string& caus
 // For a fault that may be a single event, such as a crash. The third one excludes the worker.
 void record_worker_fault(ClusterState& state, Worker& worker, const std::string& cause);
 
+// Excludes no worker. The count expires with the faults.
+void count_broken_link(ClusterState& state, Worker& worker);
+
 // Multiplies the backoff by eight, for a worker whose next trial would cost a job much.
-void extend_exclusion(Worker& worker);
+void extend_exclusion(ClusterState& state, Worker& worker);
 
 // Ends the exclusion and forgets the faults.
 void clear_worker_faults(ClusterState& state, Worker& worker);
@@ -30,7 +33,8 @@ bool has_recent_fault(const ClusterState& state, const Worker& worker);
 // that enough of those workers have no recent fault.
 void readmit_workers(ClusterState& state, const Job& job, size_t worker_count);
 
-// Excludes the workers whose storage has failed, and ends the exclusions that are over. Call it periodically.
+// Excludes the workers whose storage has failed or whose computation hangs, and ends the exclusions that are
+// over. Call it periodically.
 void update_exclusions(ClusterState& state);
 
 // Why the live worker gets no partition although its machine is in service, or empty.

@@ -69,7 +69,8 @@ std::map<std::string, uint64_t> compute_free_memory(const ClusterState& state, c
 PlacementCandidate make_candidate(const ClusterState& state, const Worker& worker) {
   const proto::WorkerInfo& info = worker.info;
   return {info.name(), info.machine(), get_memory_pool(info), info.instruction_set(),
-          worker.faults.fault_count + (has_recent_fault(state, worker) ? 1 : 0)};
+          worker.faults.fault_count + worker.faults.broken_link_count +
+              (has_recent_fault(state, worker) ? 1 : 0)};
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
     state.pending.changed_workers.insert(info.name());
     spdlog::info("worker {} on machine {} is live at {}", info.name(), info.machine(), info.address());
   }
-  if (worker.was_lost_in_term) {
+  if (worker.was_lost_in_term || worker.faults.is_excluded) {
     worker.faults.last_fault_time = state.now;
   }
   worker.info = info;
@@ -101,6 +101,7 @@ void apply_heartbeat(ClusterState& state, proto::Heartbeat heartbeat) {
     state.pending.outdated_job_ids.insert(worker.job_id);
   }
   apply_storage_status(state, worker, heartbeat);
+  worker.hang_reason = heartbeat.hang_reason();
   if (heartbeat.has_inventory() || !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty()) {
     apply_inventory(state, worker, heartbeat);
   }
