@@ -63,7 +63,7 @@ class Cluster:
 
 @contextmanager
 def start_cluster(
-    binary: Path, topology: Topology, directory: Path, dataset_root: Path, pins_workers: bool = True
+    binary: Path, topology: Topology, directory: Path, dataset_root: Path | str, pins_workers: bool = True
 ) -> Iterator[Cluster]:
     cluster = Cluster(binary, directory / "cluster.json", topology.switch)
     init_flags = [

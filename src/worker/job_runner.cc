@@ -262,6 +262,8 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
 
 Instant JobRunner::record_phase(RunState& run, const std::string& phase, Instant start_time) const {
   const Instant now = environment_.runtime.get_time();
+  spdlog::info("job {}: {} took {:.3f} s", run.get_assignment().job_id(), phase,
+               convert_to_seconds(now - start_time));
   run.update_report([&](proto::RunReport& /*report*/, StepStatistics& statistics) {
     statistics.add_phase_time(phase, now - start_time);
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/scope_exit.h"
 #include "dataset/byte_source.h"
 
 namespace halograph {
@@ -32,26 +33,35 @@ ShardLoader::ShardLoader(const WorkerEnvironment& environment, std::filesystem::
       cache_directory_(std::move(cache_directory)),
       read_timeout_(read_timeout),
       notify_change_(std::move(notify_change)),
+      prefetch_condition_(environment.runtime.make_condition_variable()),
       executor_(environment.runtime),
       loop_(environment.runtime, "prefetch") {}
 
 LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int thread_count) {
-  {
-    const std::lock_guard lock(mutex_);
-    const std::shared_ptr<Prefetch> prefetch = std::exchange(prefetch_, nullptr);
-    if (prefetch && prefetch->shards && has_same_shards(prefetch->assignment, assignment)) {
-      return std::move(*prefetch->shards);
-    }
-  }
   if (is_http_url(assignment.dataset_location())) {
-    return read_shards(assignment, thread_count);  // Each request has its own timeout.
+    return take_or_read_shards(assignment, thread_count);  // Each request has its own timeout.
   }
   executor_.throw_if_overdue();
   const auto shards = std::make_shared<LoadedShards>();
   executor_.run_operation(
       "read dataset " + assignment.dataset_location(), read_timeout_,
-      [=, this] { *shards = read_shards(assignment, thread_count); }, &read_block_count_);
+      [=, this] { *shards = take_or_read_shards(assignment, thread_count); }, &read_block_count_);
   return std::move(*shards);
+}
+
+LoadedShards ShardLoader::take_or_read_shards(const proto::Assignment& assignment, int thread_count) {
+  {
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<Prefetch> prefetch = std::exchange(prefetch_, nullptr);
+    if (prefetch && has_same_shards(prefetch->assignment, assignment)) {
+      // A second read would share the link or the disk with the first.
+      prefetch_condition_->wait_until(lock, kNoDeadline, [&] { return !prefetch->is_reading; });
+      if (prefetch->shards) {
+        return std::move(*prefetch->shards);
+      }
+    }
+  }
+  return read_shards(assignment, thread_count);
 }
 
 LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, int thread_count) {
@@ -104,12 +114,18 @@ Instant ShardLoader::run_prefetch() {
   if (!prefetch || std::exchange(prefetch->is_attempted, true)) {
     return kNoDeadline;
   }
+  prefetch->is_reading = true;
   lock.unlock();
-  LoadedShards shards = read_shards(prefetch->assignment, /*thread_count=*/1);
-  lock.lock();
-  prefetch->shards = std::move(shards);
-  lock.unlock();
-  notify_change_();
+  std::optional<LoadedShards> shards;
+  const ScopeExit publish_shards([&] {
+    lock.lock();
+    prefetch->shards = std::move(shards);
+    prefetch->is_reading = false;
+    lock.unlock();
+    prefetch_condition_->notify_all();
+    notify_change_();
+  });
+  shards = read_shards(prefetch->assignment, /*thread_count=*/1);
   return kNoDeadline;
 }
 

@@ -31,7 +31,7 @@ class ShardLoader {
   ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
               Duration read_timeout, std::function<void()> notify_change);
 
-  // Takes the prefetched shards if they are the right ones. Throws DamagedDatasetError, and kTimeout if no
+  // Waits for a prefetch of the same shards, if there is one. Throws DamagedDatasetError, and kTimeout if no
   // block could be read from a directory for `read_timeout`.
   LoadedShards load_shards(const proto::Assignment& assignment, int thread_count);
 
@@ -46,9 +46,11 @@ class ShardLoader {
   struct Prefetch {
     proto::Assignment assignment;
     bool is_attempted = false;
+    bool is_reading = false;
     std::optional<LoadedShards> shards;
   };
 
+  LoadedShards take_or_read_shards(const proto::Assignment& assignment, int thread_count);
   LoadedShards read_shards(const proto::Assignment& assignment, int thread_count);
   Instant run_prefetch();
 
@@ -57,10 +59,11 @@ class ShardLoader {
   Duration read_timeout_;
   std::function<void()> notify_change_;
   std::atomic<uint64_t> read_block_count_ = 0;
-  DeadlineExecutor executor_;
   mutable std::mutex mutex_;
+  std::unique_ptr<ConditionVariable> prefetch_condition_;
   std::shared_ptr<Prefetch> prefetch_;
   bool is_loop_started_ = false;
+  DeadlineExecutor executor_;
   BackgroundLoop loop_;
 };
 

@@ -235,6 +235,17 @@ TEST_F(ExclusionTest, EachRestartWithoutProgressDoublesTheDeadlineOfLinks) {
   }
 }
 
+TEST_F(ExclusionTest, SpareReadsTheShardsOfAMemberWhileItIsSilent) {
+  start_workers({"c"});
+  state_.now += std::chrono::seconds(3);
+  send_heartbeat("a");
+  run_periodic_checks(state_);
+  EXPECT_EQ(get_directive("c").upcoming_assignment().partition(), 1);
+  EXPECT_EQ(state_.workers.at("c").job_id, "");
+  advance_seconds(1);
+  EXPECT_FALSE(get_directive("c").has_upcoming_assignment());
+}
+
 TEST_F(ExclusionTest, HungWorkerIsReplacedAndStaysExcludedWhileItHangs) {
   start_workers({"c"});
   heartbeats_.at("b").set_hang_reason("no progress");

@@ -24,6 +24,15 @@ class WorkerRecoveryTest : public WorkerFixture {
     EXPECT_FALSE(get_heartbeat(members_[0]).run().rebuilt_caches());
   }
 
+  void order_prefetch_by_spare() {
+    members_[1] = kSpareIndex;
+    proto::Assignment upcoming = make_assignment(1);
+    upcoming.set_generation(generation_ + 1);
+    leader_->update_directive(get_name(kSpareIndex), [&](proto::Directive& directive) {
+      *directive.mutable_upcoming_assignment() = upcoming;
+    });
+  }
+
   void damage_piece(size_t index, const proto::Piece& piece) {
     nodes_[index].file_system.overwrite_file(get_job_path() / get_piece_file_name(piece),
                                              Bytes(piece.byte_count(), 'x'));
@@ -174,18 +183,26 @@ TEST_F(WorkerRecoveryTest, AFailedRunLeavesTheWorkerUsable) {
 
 TEST_F(WorkerRecoveryTest, UsesShardsThatItReadAheadOfAMove) {
   const proto::Manifest manifest = run_until_checkpoint(17);
-  members_[1] = kSpareIndex;
-  proto::Assignment upcoming = make_assignment(1);
-  upcoming.set_generation(generation_ + 1);
-  leader_->update_directive(get_name(kSpareIndex), [&](proto::Directive& directive) {
-    *directive.mutable_upcoming_assignment() = upcoming;
-  });
+  order_prefetch_by_spare();
   ASSERT_TRUE(
       wait_until([&] { return get_heartbeat(kSpareIndex).prepared_generation() == generation_ + 1; }));
   dataset_open_count_ = 0;
   start_generation(manifest);
   expect_reference_result();
   EXPECT_EQ(dataset_open_count_, 0);
+}
+
+TEST_F(WorkerRecoveryTest, WaitsForAnUnfinishedPrefetchOfItsShards) {
+  const proto::Manifest manifest = run_until_checkpoint(17);
+  dataset_open_count_ = 0;
+  run_open_hook_ = [this] {
+    EXPECT_TRUE(wait_until([&] { return get_heartbeat(kSpareIndex).run().opened_connection_count() > 0; }));
+  };
+  order_prefetch_by_spare();
+  ASSERT_TRUE(wait_until([&] { return dataset_open_count_ == 1; }));
+  start_generation(manifest);
+  expect_reference_result();
+  EXPECT_EQ(dataset_open_count_, 1);
 }
 
 }  // namespace

@@ -37,6 +37,9 @@ struct WorkerFaults {
   std::string cause;
 };
 
+// A job ID, which is empty for none, and a partition of that job.
+using JobPartition = std::pair<std::string, PartitionId>;
+
 struct Worker {
   proto::WorkerInfo info;
   WorkerStatus status = WorkerStatus::kUnconfirmed;
@@ -48,6 +51,7 @@ struct Worker {
   // The job of which the worker is a member, or for whose next generation it is reserved.
   std::string job_id;
   std::optional<PartitionId> partition;
+  JobPartition prefetched_partition;  // see spare_prefetch.h
 
   // From the latest heartbeat. A run is a job ID and a generation.
   uint64_t highest_leader_term = 0;

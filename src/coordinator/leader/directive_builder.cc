@@ -105,6 +105,14 @@ void add_upcoming_assignment(const Job& job, const Worker& worker, proto::Direct
   }
 }
 
+void add_spare_prefetch(const Job& job, PartitionId partition, proto::Directive& directive) {
+  // The job may have shrunk since the prefetch was planned.
+  if (partition < job.record.layout().partition_map().partition_count()) {
+    *directive.mutable_upcoming_assignment() =
+        make_assignment(job, job.record.generation() + 1, partition, job.record.layout());
+  }
+}
+
 void add_repairs(const ClusterState& state, const Job& job, const Worker& worker,
                  proto::Directive& directive) {
   if (job.repair.manifest_targets.contains(worker.info.name()) &&
@@ -203,6 +211,9 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     if (job.generation.move) {
       add_upcoming_assignment(job, worker, directive);
     }
+  } else if (const auto& [job_id, partition] = worker.prefetched_partition;
+             state.unfinished_job_ids.contains(job_id)) {
+    add_spare_prefetch(state.jobs.at(job_id), partition, directive);
   }
   for (const std::string& job_id : state.repair_job_ids) {
     add_repairs(state, state.jobs.at(job_id), worker, directive);

@@ -8,6 +8,7 @@
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/scheduler.h"
+#include "coordinator/leader/spare_prefetch.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
@@ -96,6 +97,7 @@ void run_periodic_checks(ClusterState& state) {
   for (const std::string& job_id : std::set(state.unfinished_job_ids)) {
     consider_rebalance(state, state.jobs.at(job_id));
   }
+  plan_spare_prefetches(state);
   repair_replicas(state);
   forget_expired_workers(state);
   update_machine_list(state);
