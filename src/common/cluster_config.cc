@@ -44,9 +44,14 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path) {
   return config;
 }
 
-const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name) {
+const CoordinatorConfig* find_coordinator_config(const ClusterConfig& cluster, const std::string& name) {
   const auto entry = std::ranges::find(cluster.coordinators, name, &CoordinatorConfig::name);
-  if (entry == cluster.coordinators.end()) {
+  return entry == cluster.coordinators.end() ? nullptr : &*entry;
+}
+
+const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name) {
+  const CoordinatorConfig* entry = find_coordinator_config(cluster, name);
+  if (entry == nullptr) {
     throw_error(ErrorCode::kInvalidArgument, "the cluster file lists no coordinator named '{}'", name);
   }
   return *entry;

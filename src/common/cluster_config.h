@@ -43,6 +43,8 @@ ClusterConfig read_cluster_config(const std::filesystem::path& path);
 
 // Throws kInvalidArgument if `cluster` has no coordinator with that name.
 const CoordinatorConfig& get_coordinator_config(const ClusterConfig& cluster, const std::string& name);
+// Returns null instead.
+const CoordinatorConfig* find_coordinator_config(const ClusterConfig& cluster, const std::string& name);
 
 nlohmann::json format_cluster_config(const ClusterConfig& config);
 

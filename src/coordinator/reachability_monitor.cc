@@ -88,10 +88,9 @@ Instant ReachabilityMonitor::check_reachability() {
 }
 
 void ReachabilityMonitor::probe_leader(const Leadership& leadership) {
-  const auto leader =
-      std::ranges::find(cluster_.coordinators, leadership.leader_name, &CoordinatorConfig::name);
+  const CoordinatorConfig* leader = find_coordinator_config(cluster_, leadership.leader_name);
   const bool is_unreachable =
-      leader != cluster_.coordinators.end() && !environment_.is_api_reachable(*leader, failure_timeout_ / 10);
+      leader != nullptr && !environment_.is_api_reachable(*leader, failure_timeout_ / 10);
   contacts_.set_unreachable_api_term(is_unreachable ? leadership.term : 0);
 }
 

@@ -32,7 +32,7 @@ constexpr size_t kMaxPendingHandshakes = 4096;
 void set_close_on_exec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
 
 // A step sends short bursts to peers that are computing and acknowledge late. BBR, the default on some
-// systems, takes that for a slow link and paces a frame over a whole step (journal/congestion-control.md).
+// systems, takes that for a slow link and spreads a frame over a whole step (journal/congestion-control.md).
 // Reno is permitted to every user. Accepted sockets inherit the listener's choice.
 void select_congestion_control(int descriptor) {
   for (const std::string_view name : {"cubic", "reno"}) {

@@ -117,7 +117,7 @@ TEST_F(RunningJobTest, LostWorkerThatWakesUpBeforeItIsReplacedCausesNoRollback) 
   EXPECT_EQ(get_progress()["step"], 7);
 }
 
-TEST_F(RunningJobTest, StepNeverFallsAcrossFailoversThatHearDifferentWorkers) {
+TEST_F(RunningJobTest, StepNeverFallsAcrossFailoversWithReportsFromDifferentWorkers) {
   report_step("a", 8);
   report_step("b", 7);
   EXPECT_EQ(get_progress()["step"], 7);

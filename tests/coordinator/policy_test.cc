@@ -21,12 +21,13 @@ using testing::SizeIs;
 
 class FailureDetectorTest : public testing::Test {
  protected:
-  // Checks once a second, with heartbeats from `heard_workers`, and returns the last verdict.
-  FailureDetector::Verdict advance_seconds(int second_count, const std::vector<std::string>& heard_workers) {
+  // Checks once a second, with heartbeats from `reporting_workers`, and returns the last verdict.
+  FailureDetector::Verdict advance_seconds(int second_count,
+                                           const std::vector<std::string>& reporting_workers) {
     FailureDetector::Verdict verdict;
     for (int second = 0; second < second_count; ++second) {
       now_ += 1s;
-      for (const std::string& worker : heard_workers) {
+      for (const std::string& worker : reporting_workers) {
         detector_.record_heartbeat(worker, now_);
       }
       verdict = detector_.check_timeouts(now_);

@@ -9,7 +9,7 @@ namespace {
 using testing::ElementsAre;
 using EdgeListImportTest = ImportFixture;
 
-TEST_F(EdgeListImportTest, GivesOneGraphForEveryUsualWayOfSavingIt) {
+TEST_F(EdgeListImportTest, GivesOneGraphForEveryCommonFileFormat) {
   for (const char* text : {
            "900,7,0.5\n7,42,2\n42,900,1\n",
            "900,7,0.5\r\n7,42,2\r\n42,900,1",

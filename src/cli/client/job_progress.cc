@@ -9,7 +9,7 @@
 namespace halograph {
 namespace {
 
-// The coordinator answers early when the job ends, so this only paces the progress bar.
+// The coordinator answers early when the job ends, so this is only the progress bar's refresh interval.
 constexpr double kPollSeconds = 0.2;
 
 std::string describe_validation(const nlohmann::json& progress) {
