@@ -1,10 +1,12 @@
 #include "coordinator/coordinator.h"
 
+#include "common/background_loop.h"
 #include "common/error.h"
 #include "coordinator/api/router.h"
 #include "coordinator/leader/leader.h"
 #include "coordinator/leader/worker_registry.h"
 #include "coordinator/reachability_monitor.h"
+#include "coordinator/record_migration.h"
 
 namespace halograph {
 namespace {
@@ -117,6 +119,8 @@ class ElectedCoordinator : public Coordinator {
     if (wait_for_stop(Duration::zero())) {
       leader->stop_term();
     }
+    BackgroundLoop migration_loop(environment_.runtime, "migration");
+    migration_loop.start_loop([&] { return migrate_job_records(environment_, *leader); });
     leader->run_term();
     control_handler_->set_leader(nullptr);
   }

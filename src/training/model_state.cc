@@ -6,6 +6,7 @@
 #include <climits>
 #include <cmath>
 
+#include "common/build_info.h"
 #include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "model/optimizer_defaults.h"
@@ -146,6 +147,13 @@ void record_partition_map(const PartitionMap& map, proto::ModelState& state) {
     proto::StepRecord& record = *state.mutable_history()->rbegin();
     record.set_partition_count(map.partition_count);
     record.mutable_shard_partitions()->Add(map.shard_partitions.begin(), map.shard_partitions.end());
+  }
+}
+
+void record_release(proto::ModelState& state) {
+  if (state.release() != get_version()) {
+    state.set_spans_releases(state.history().rbegin()->step() > 1);
+    state.set_release(std::string(get_version()));
   }
 }
 

@@ -47,4 +47,7 @@ Bytes serialize_message(const google::protobuf::MessageLite& message);
 // Adds `map` to the last record unless it has state.partition_map_hash.
 void record_partition_map(const PartitionMap& map, proto::ModelState& state);
 
+// Notes that this release computed the last record's step.
+void record_release(proto::ModelState& state);
+
 }  // namespace halograph

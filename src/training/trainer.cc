@@ -324,6 +324,7 @@ class PartitionTrainer final : public Trainer {
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
     quorum_->record_update(state_);
     record_partition_map(partition_map_, state_);
+    record_release(state_);
   }
 
   // The last step's evaluation is the exact one of compute_results, unless that may be of other weights.

@@ -1,6 +1,7 @@
 #include "worker/step_loop.h"
 
 #include "training/quorum/participation.h"
+#include "training/step_summary.h"
 
 namespace halograph {
 namespace {
@@ -23,13 +24,6 @@ void update_summary(proto::StepSummary& summary, const proto::StepRecord& record
     *summary.mutable_metrics() = record.metrics();
     summary.set_metrics_step(record.step());
   }
-}
-
-void update_best_model(proto::StepSummary& summary, const proto::ModelState& state) {
-  summary.set_best_step(state.best_step());
-  *summary.mutable_best_metrics() = state.best_metrics();
-  summary.set_evaluations_since_best(state.evaluations_since_best());
-  summary.set_stopped_early(state.stopped_early());
 }
 
 const proto::StepRecord& get_last_record(const proto::ModelState& state) {
@@ -56,7 +50,7 @@ void StepLoop::run_to_completion() {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::TRAINING);
     if (report.partition() == 0) {
-      report.mutable_summary()->set_depends_on_timing(context_.trainer.get_model_state().depends_on_timing());
+      summarize_model_state(context_.trainer.get_model_state(), *report.mutable_summary());
       if (const auto& sealed = context_.trainer.get_model_state().sealed_history(); sealed.step_count() > 0) {
         update_summary(*report.mutable_summary(), sealed.latest_results());
       }
@@ -215,7 +209,7 @@ void StepLoop::save_final_checkpoint() {
     report.set_phase(proto::RunReport::FINISHED);
     if (const auto& state = context_.trainer.get_model_state(); partition == 0 && !state.history().empty()) {
       update_summary(*report.mutable_summary(), get_last_record(state));
-      update_best_model(*report.mutable_summary(), state);
+      summarize_model_state(state, *report.mutable_summary());
     }
     statistics.add_phase_time("snapshot", results_start_time - start_time);
     statistics.add_phase_time("results", context_.runtime.get_time() - results_start_time);
@@ -228,11 +222,10 @@ void StepLoop::report_step(const StepMeasurement& measurement) {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_max_staleness(context_.trainer.get_max_staleness());
     if (report.partition() == 0) {
-      report.mutable_summary()->set_depends_on_timing(context_.trainer.get_model_state().depends_on_timing());
+      summarize_model_state(context_.trainer.get_model_state(), *report.mutable_summary());
       for (const proto::StepRecord& record : context_.trainer.get_model_state().history()) {
         update_summary(*report.mutable_summary(), record);
       }
-      update_best_model(*report.mutable_summary(), context_.trainer.get_model_state());
     }
     statistics.add_step(measurement);
   });

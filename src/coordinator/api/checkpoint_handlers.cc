@@ -3,10 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/manifest.h"
-#include "checkpoint/replica_client.h"
 #include "checkpoint/transfer_server.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/api/piece_reader.h"
 #include "coordinator/leader/download_leases.h"
 #include "training.pb.h"
 
@@ -14,14 +14,6 @@ namespace halograph {
 namespace {
 
 using nlohmann::json;
-
-// A larger piece is not downloaded for a chart, which then shows only what heartbeats gave.
-constexpr uint64_t kMaxHistoryPieceBytes = uint64_t{256} << 20;
-
-struct PieceSources {
-  proto::Piece piece;
-  std::vector<proto::WorkerInfo> holders;
-};
 
 proto::Manifest read_saved_manifest(ApiCall& call) {
   proto::Manifest manifest;
@@ -66,16 +58,6 @@ std::optional<proto::Piece> find_retained_piece(const ClusterState& state, const
   return std::nullopt;
 }
 
-PieceSources locate_piece(const ClusterState& state, const Job& job, proto::Piece piece) {
-  piece.clear_replicas();
-  const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
-  PieceSources sources{std::move(piece)};
-  for (const proto::Member& member : list_source_members(state, holders, 0)) {
-    sources.holders.push_back(state.workers.at(member.worker()).info);
-  }
-  return sources;
-}
-
 // The piece that the path and the query name.
 PieceSources locate_requested_piece(ApiCall& call) {
   const std::optional<int64_t> step = call.get_query_number<int64_t>("step", 0, INT64_MAX);
@@ -96,24 +78,6 @@ PieceSources locate_requested_piece(ApiCall& call) {
   return sources;
 }
 
-Bytes read_piece_range(const ApiCall& call, const PieceSources& sources, uint64_t offset,
-                       uint64_t byte_count) {
-  const CoordinatorEnvironment& environment = call.get_environment();
-  ReplicaClient client(environment.network, environment.runtime,
-                       convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
-  std::string failure = "no live worker holds it";
-  for (const proto::WorkerInfo& holder : sources.holders) {
-    try {
-      return client.read_range({holder.address(), call.get_path_parameter(0), sources.piece}, offset,
-                               byte_count);
-    } catch (const Error& error) {
-      failure = fmt::format("worker {}: {}", holder.name(), error.what());
-    }
-  }
-  throw_error(ErrorCode::kUnavailable, "cannot read piece {} of step {}: {}", sources.piece.name(),
-              sources.piece.step(), failure);
-}
-
 // The pieces that hold the records of the saved steps after job.history_step, in order.
 std::vector<PieceSources> locate_unread_history(const ClusterState& state, const Job& job) {
   std::vector<PieceSources> sources;
@@ -132,22 +96,15 @@ std::vector<PieceSources> locate_unread_history(const ClusterState& state, const
   return sources;
 }
 
-// Returns nothing if a piece cannot be read now.
+// Returns nothing if a piece cannot be downloaded. The chart then shows only what heartbeats gave.
 HistorySample download_history(const ApiCall& call, const std::vector<PieceSources>& pieces) {
   HistorySample history;
   for (const PieceSources& sources : pieces) {
-    const uint64_t byte_count = sources.piece.byte_count();
-    proto::ModelState model;
-    try {
-      if (byte_count > kMaxHistoryPieceBytes ||
-          !model.ParseFromString(
-              decode_piece(sources.piece, read_piece_range(call, sources, 0, byte_count)))) {
-        return {};
-      }
-    } catch (const Error&) {
+    const std::optional<proto::ModelState> model = download_model_state(call.get_environment(), sources);
+    if (!model) {
       return {};
     }
-    for (const proto::StepRecord& record : model.history()) {
+    for (const proto::StepRecord& record : model->history()) {
       proto::HistoryPoint& point = history[record.step()];
       point.set_loss(record.loss());
       point.set_max_staleness(record.max_staleness());
@@ -219,7 +176,7 @@ ApiResponse handle_get_piece(ApiCall& call) {
                 sources.piece.name(), sources.piece.byte_count());
   }
   return {.content_type = "application/octet-stream",
-          .body = read_piece_range(call, sources, offset, byte_count)};
+          .body = read_piece_range(call.get_environment(), sources, offset, byte_count)};
 }
 
 ApiResponse handle_get_piece_urls(ApiCall& call) {

@@ -8,7 +8,6 @@
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "dataset/format.h"
-#include "model/metrics.h"
 #include "net/transport.h"
 
 namespace halograph {
@@ -69,15 +68,6 @@ json estimate_remaining_seconds(const Job& job, Step step) {
   return make_nullable(
       statistics.step_seconds_median() > 0,
       statistics.step_seconds_median() * (1 + added_share) * static_cast<double>(job.config.steps - step));
-}
-
-SelectionMetric get_job_metric(const Job& job) {
-  if (!job.record.selection_metric().empty()) {
-    return {job.record.selection_metric(), job.record.is_higher_metric_better()};
-  }
-  // The record is from release 0.1.0. Later ones spare this parsing of up to 128 KB.
-  const std::string task = json::parse(job.record.dataset_info_json()).at("task");
-  return get_selection_metric({.config = job.config, .task = parse_task(task)});
 }
 
 json format_model_selection(const Job& job) {
@@ -149,6 +139,15 @@ json format_bytes_per_step(uint64_t byte_count, uint64_t step_count) {
 }
 
 }  // namespace
+
+SelectionMetric get_job_metric(const Job& job) {
+  if (!job.record.selection_metric().empty()) {
+    return {job.record.selection_metric(), job.record.is_higher_metric_better()};
+  }
+  // The record is from release 0.1.0. Later ones spare this parsing of up to 128 KB.
+  const std::string task = json::parse(job.record.dataset_info_json()).at("task");
+  return get_selection_metric({.config = job.config, .task = parse_task(task)});
+}
 
 std::string_view get_job_state_name(const Job& job) {
   switch (job.record.state()) {
@@ -260,6 +259,7 @@ json format_partitions(const ClusterState& state, const Job& job) {
 
 json format_job_summary(const ClusterState& state, const Job& job) {
   const proto::JobTotals& totals = job.record.totals();
+  const proto::StepSummary& summary = job.record.summary();
   const proto::RunStatistics statistics = compute_job_statistics(job);
   return {{"job_seconds", compute_job_seconds(state, job)},
           {"step_seconds_median", statistics.step_seconds_median()},
@@ -268,7 +268,8 @@ json format_job_summary(const ClusterState& state, const Job& job) {
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
           {"cache_rebuild_count", totals.cache_rebuild_count()},
-          {"digest_comparable", !totals.has_numerical_change() && !job.record.summary().depends_on_timing()},
+          {"digest_comparable",
+           !totals.has_numerical_change() && !summary.depends_on_timing() && !summary.spans_releases()},
           {"archive_error", job.record.archive_error()},
           {"peak_worker_memory_bytes", statistics.peak_memory_bytes()},
           {"estimated_worker_memory_bytes", job.record.layout().worker_memory_bytes()},

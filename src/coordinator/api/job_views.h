@@ -7,11 +7,14 @@
 
 #include "coordinator/leader/cluster_state.h"
 #include "dataset/dataset.h"
+#include "model/metrics.h"
 
 namespace halograph {
 
 constexpr std::array<std::string_view, 8> kJobStateNames = {"queued",  "starting",  "running", "recovering",
                                                             "stalled", "succeeded", "failed",  "cancelled"};
+
+SelectionMetric get_job_metric(const Job& job);
 
 // One of the states of docs/api.md.
 std::string_view get_job_state_name(const Job& job);
