@@ -61,8 +61,8 @@ def measure_recovery(cluster: Cluster, job_id: str, partition: int, is_silent: b
     step_time = time.monotonic()
     spare_log = (directory / f"{after['partitions'][partition]['worker']}.log").read_text()
     return (
-        f"{detection_time - fault_time:.2f} s to the detection, then {step_time - detection_time:.2f} s to the "
-        f"next step; on the spare, {', '.join(re.findall('[a-z]+ took [0-9.]+ s', spare_log))}"
+        f"{detection_time - fault_time:.2f} s to the detection, then {step_time - detection_time:.2f} s "
+        f"to the next step; on the spare, {', '.join(re.findall('[a-z]+ took [0-9.]+ s', spare_log))}"
     )
 
 

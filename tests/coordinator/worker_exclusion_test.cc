@@ -81,7 +81,7 @@ class ExclusionTest : public RunningJobTest {
   }
 
   void finish_shrinking() {
-    apply_move_layout(state_, get_job(), make_test_layout(get_job().generation.move.value().workers.size()),
+    apply_move_layout(state_, get_job(), make_test_layout(get_job().generation.move.value().targets.size()),
                       "");
     commit_changes();
   }
