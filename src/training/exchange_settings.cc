@@ -7,10 +7,10 @@
 
 namespace halograph {
 
-// The whitened optimizer samples the inputs of all nodes. The drift predictor scores only rows that travel,
-// so omitting some would change how a stored stale job in bf16 or fp32 continues.
+// The drift predictor scores only rows that travel, so omitting some would change how a stored stale job
+// in bf16 or fp32 continues.
 bool omits_unread_rows(const JobConfig& config, bool is_stale) {
-  return !is_whitened(config) && (!is_stale || config.precision == "int8");
+  return !is_stale || config.precision == "int8";
 }
 
 ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose,
