@@ -10,6 +10,7 @@
 #include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "model/optimizer_defaults.h"
+#include "training/evaluation_schedule.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -23,6 +24,17 @@ std::vector<float> load_array(ByteView bytes, size_t weight_count, std::string_v
   std::vector<float> values(weight_count);
   bytes.copy(reinterpret_cast<char*>(values.data()), bytes.size());
   return values;
+}
+
+// Returns whether `metrics` have a new minimum.
+bool update_min_validation_loss(const Metrics& metrics, proto::ModelState& state) {
+  const auto loss = metrics.find("validation_loss");
+  if (loss == metrics.end() ||
+      (state.has_min_validation_loss() && loss->second >= state.min_validation_loss())) {
+    return false;
+  }
+  state.set_min_validation_loss(loss->second);
+  return true;
 }
 
 }  // namespace
@@ -129,8 +141,15 @@ void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const
     state.mutable_best_weights()->assign(weights);
     *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
     state.set_evaluations_since_best(0);
-  } else {
+  } else if (step != state.target_forecast().predicted_step()) {
     state.set_evaluations_since_best(state.evaluations_since_best() + 1);
+  }
+  // F1 can stay at 0 long after the loss has begun to fall, and this job stops early by default.
+  if (returns_best_model(spec.config) && update_min_validation_loss(metrics, state)) {
+    state.set_evaluations_since_best(0);
+  }
+  if (spec.config.target_metric != 0) {
+    update_target_forecast(spec, step, metric->second, *state.mutable_target_forecast());
   }
   const int64_t limit = spec.config.early_stopping_evaluations;
   const double target = spec.config.target_metric;

@@ -9,6 +9,7 @@
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "training/deferred_evaluation.h"
+#include "training/evaluation_schedule.h"
 #include "training/exchange_settings.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
@@ -252,7 +253,7 @@ class PartitionTrainer final : public Trainer {
     const JobConfig& config = spec_.config;
     const Step next_step = state_.step() + 1;
     const bool may_stop_early = (config.early_stopping_evaluations > 0 || config.target_metric != 0) &&
-                                next_step % config.evaluation_interval == 0;
+                                is_evaluation_scheduled(config, state_.target_forecast(), next_step);
     return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ || has_needless_point() ||
            (requests.checkpoint && !requests.checkpoint_pending);
   }
@@ -330,8 +331,9 @@ class PartitionTrainer final : public Trainer {
   // The last step's evaluation is the exact one of compute_results, unless that may be of other weights.
   bool is_evaluation_due() const {
     const JobConfig& config = spec_.config;
-    return state_.step() == config.steps ? returns_best_model(config)
-                                         : state_.step() % config.evaluation_interval == 0;
+    return state_.step() == config.steps
+               ? returns_best_model(config)
+               : is_evaluation_scheduled(config, state_.target_forecast(), state_.step());
   }
 
   // Like a pass, no evaluation is in flight after a complete update.

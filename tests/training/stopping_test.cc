@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "tests/support/error_matchers.h"
 #include "tests/training/training_job.h"
+#include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -46,6 +48,61 @@ TEST_F(StoppingTest, StopsAtTheFirstEvaluationThatReachesTheTargetMetric) {
   }
   EXPECT_THAT([&] { validate_model_spec(make_model_spec({.target_metric = 95}, graph_.get_info())); },
               throws_error(ErrorCode::kInvalidArgument, "target_metric is 95"));
+}
+
+TEST_F(StoppingTest, EvaluatesBeforeTheIntervalEndsIfTheTargetIsPredicted) {
+  nlohmann::json settings = {{"steps", 20}, {"evaluation_interval", 20}, {"learning_rate", 0.003}};
+  const double accuracy = run_with_settings(settings).final_metrics().at("validation_accuracy");
+  settings.update({{"steps", 100}, {"target_metric", accuracy + 0.01}});
+  const proto::ModelState state = run_with_settings(settings);
+  EXPECT_GT(state.step(), 20);
+  EXPECT_LT(state.step(), 40);
+}
+
+// Returns the steps that a job evaluates if its model has get_metrics(step).
+std::vector<Step> list_evaluated_steps(const ModelSpec& spec,
+                                       const std::function<Metrics(double)>& get_metrics) {
+  std::vector<Step> steps;
+  proto::ModelState state;
+  while (!is_training_finished(spec.config, state)) {
+    state.set_step(state.step() + 1);
+    state.add_history();
+    if (is_evaluation_scheduled(spec.config, state.target_forecast(), state.step())) {
+      steps.push_back(state.step());
+      record_evaluation(spec, state.step(), {}, get_metrics(static_cast<double>(state.step())), state);
+    }
+  }
+  return steps;
+}
+
+TEST(EvaluationScheduleTest, PredictsTheStepOfTheTargetForAnAccuracyAndForAnError) {
+  const auto get_metrics = [](double step) {
+    const double error = 100 / (step * step);
+    return Metrics{{"validation_accuracy", 1 - error}, {"validation_rmse", error}};
+  };
+  EXPECT_THAT(list_evaluated_steps({.config = {.target_metric = 0.97}}, get_metrics),
+              testing::ElementsAre(25, 50, 58));
+  EXPECT_THAT(
+      list_evaluated_steps({.config = {.metric = "rmse", .target_metric = 0.03}, .task = Task::kRegression},
+                           get_metrics),
+      testing::ElementsAre(25, 50, 58));
+  EXPECT_THAT(list_evaluated_steps({.config = {.steps = 80}}, get_metrics), testing::ElementsAre(25, 50, 75));
+}
+
+TEST(EvaluationScheduleTest, APlateauBelowTheTargetCostsOneEvaluationThatEarlyStoppingIgnores) {
+  const ModelSpec spec = {.config = {.early_stopping_evaluations = 2, .target_metric = 0.901}};
+  EXPECT_THAT(list_evaluated_steps(spec, [](double) { return Metrics{{"validation_accuracy", 0.9}}; }),
+              testing::ElementsAre(25, 28, 50, 75));
+}
+
+TEST(EvaluationScheduleTest, OnlyAWhitenedJobContinuesWhileItsValidationLossFalls) {
+  const auto get_metrics = [](double step) {
+    return Metrics{{"validation_accuracy", 0.5}, {"validation_loss", std::abs(step - 100)}};
+  };
+  ModelSpec spec = {.config = {.early_stopping_evaluations = 2}};
+  EXPECT_EQ(list_evaluated_steps(spec, get_metrics).back(), 75);
+  spec.config.optimizer = "whitened";
+  EXPECT_EQ(list_evaluated_steps(spec, get_metrics).back(), 150);
 }
 
 }  // namespace
