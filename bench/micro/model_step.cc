@@ -4,13 +4,15 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <ctime>
+#include <limits>
 #include <map>
-#include <numeric>
 
 #include "bench/micro/synthetic_partition.h"
 #include "common/median.h"
 #include "common/runtime.h"
 #include "dataset/dataset.h"
+#include "dataset/partition/partition_map.h"
 #include "kernels/instruction_set.h"
 #include "model/model.h"
 #include "model/optimizer.h"
@@ -66,9 +68,12 @@ class IdleBoundary final : public Boundary, public StaticExchange {
   void add_remote_gradients(int /*point*/, const RowTile& /*tile*/, const uint8_t* /*active_mask*/) override {
   }
 
-  void fetch_halo_rows(std::span<const std::byte> /*owned_rows*/, std::span<std::byte> halo_rows,
+  void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,
                        size_t /*row_bytes*/) override {
-    std::ranges::fill(halo_rows, std::byte{0});
+    for (size_t offset = 0; offset < halo_rows.size(); offset += owned_rows.size()) {
+      std::copy_n(owned_rows.begin(), std::min(owned_rows.size(), halo_rows.size() - offset),
+                  &halo_rows[offset]);
+    }
   }
   void sum_over_partitions(std::span<double> /*values*/) override {}
 
@@ -89,21 +94,53 @@ struct BenchmarkOptions {
   bool is_fresh = false;
   bool computes_halo_outputs = false;
   std::string dataset_location;
+  uint32_t partition_count = 1;
 };
 
-// The whole dataset as one partition.
-LocalGraph read_whole_graph(const Dataset& dataset, ThreadPool& pool) {
-  const DatasetInfo& info = dataset.get_info();
-  std::vector<ShardId> shards(info.shard_offsets.size() - 1);
-  std::iota(shards.begin(), shards.end(), 0);
+// Renumbers the sources of `graph`, whose owned rows are `shards`.
+void assign_local_rows(const DatasetInfo& info, std::span<const ShardId> shards, LocalGraph& graph) {
+  // Among 64 partitions, the halo rows of an owner alternate between two phases.
+  constexpr size_t kPhaseCount = 2;
+  constexpr LocalRowId kNoRow = std::numeric_limits<LocalRowId>::max();
+  std::vector<LocalRowId> node_rows(info.node_count, kNoRow);
+  LocalRowId row_count = 0;
+  for (const ShardId shard : shards) {
+    for (size_t node = info.shard_offsets[shard]; node < info.shard_offsets[shard + 1]; ++node) {
+      node_rows[node] = row_count++;
+    }
+  }
+  std::vector<GlobalNodeId> halo_nodes;
+  std::ranges::copy_if(graph.edge_sources, std::back_inserter(halo_nodes),
+                       [&](GlobalNodeId node) { return node_rows[node] == kNoRow; });
+  std::ranges::sort(halo_nodes);
+  graph.halo_count = std::ranges::unique(halo_nodes).begin() - halo_nodes.begin();
+  for (size_t phase = 0; phase < kPhaseCount; ++phase) {
+    for (size_t index = phase; index < graph.halo_count; index += kPhaseCount) {
+      node_rows[halo_nodes[index]] = row_count++;
+      graph.input_node_ids.push_back(halo_nodes[index]);
+    }
+  }
+  for (LocalRowId& source : graph.edge_sources) {
+    source = node_rows[source];
+  }
+}
+
+LocalGraph read_first_partition(const Dataset& dataset, uint32_t partition_count, ThreadPool& pool) {
+  const std::vector<ShardId> shards =
+      get_partition_shards(compute_partition_map(dataset, partition_count), 0);
   ShardData data = dataset.read_shards(shards, pool);
-  return {.owned_count = static_cast<LocalRowId>(info.node_count),
-          .input_node_ids = std::move(data.input_node_ids),
-          .edge_offsets = std::move(data.edge_offsets),
-          .edge_sources = std::move(data.edge_sources),
-          .feature_count = info.feature_count,
-          .features = std::move(data.features),
-          .targets = std::move(data.targets)};
+  const auto owned_count = static_cast<LocalRowId>(data.input_node_ids.size());
+  LocalGraph graph{.owned_count = owned_count,
+                   .interior_begin = partition_count > 1 ? owned_count : 0,
+                   .input_node_ids = std::move(data.input_node_ids),
+                   .edge_offsets = std::move(data.edge_offsets),
+                   .edge_sources = std::move(data.edge_sources),
+                   .feature_count = dataset.get_info().feature_count,
+                   .features = std::move(data.features),
+                   .targets = std::move(data.targets),
+                   .position = {0, partition_count}};
+  assign_local_rows(dataset.get_info(), shards, graph);
+  return graph;
 }
 
 void run_benchmark(const BenchmarkOptions& options) {
@@ -117,7 +154,7 @@ void run_benchmark(const BenchmarkOptions& options) {
     const std::unique_ptr<Dataset> dataset = open_dataset(options.dataset_location);
     spec = {config, dataset->get_info().feature_count, dataset->get_info().output_count,
             dataset->get_info().task};
-    graph = read_whole_graph(*dataset, pool);
+    graph = read_first_partition(*dataset, options.partition_count, pool);
   }
   const double to_ns_per_node = 1e9 / graph.owned_count;
   fmt::print("instruction_set={} owned_count={} halo_count={} edge_count={}\n",
@@ -138,13 +175,16 @@ void run_benchmark(const BenchmarkOptions& options) {
   OptimizerState state{0, gradient, gradient};
   std::vector<double> step_seconds;
   double loss = 0;
+  std::vector<double> step_cpu_seconds;
   for (Step step = 0; step < config.steps; ++step) {
     const double start = get_seconds();
+    const std::clock_t cpu_start = std::clock();
     boundary.start_step(step);
     loss = model->compute_gradient(weights, step, boundary, gradient);
     optimizer->apply_update({gradient}, 1, state, weights);
     boundary.finish_pass("rest");
     step_seconds.push_back(get_seconds() - start);
+    step_cpu_seconds.push_back(static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
   }
   for (const std::string& name : boundary.get_pass_names()) {
     fmt::print("{}={:.1f} ", name, std::ranges::min(boundary.get_pass_seconds(name)) * to_ns_per_node);
@@ -164,11 +204,10 @@ void run_benchmark(const BenchmarkOptions& options) {
   getrusage(RUSAGE_SELF, &usage);
   fmt::print(
       "\nloss={:.4f} peak_rss_mib={} ns per node: setup={:.0f} final_evaluation={:.0f} evaluation={:.1f} "
-      "step_min={:.1f} "
-      "step={:.1f}\n",
+      "step_cpu={:.1f} step_min={:.1f} step={:.1f}\n",
       loss, usage.ru_maxrss / 1024, setup_seconds * to_ns_per_node, final_seconds * to_ns_per_node,
-      compute_median(evaluation_seconds) * to_ns_per_node, std::ranges::min(step_seconds) * to_ns_per_node,
-      compute_median(step_seconds) * to_ns_per_node);
+      compute_median(evaluation_seconds) * to_ns_per_node, compute_median(step_cpu_seconds) * to_ns_per_node,
+      std::ranges::min(step_seconds) * to_ns_per_node, compute_median(step_seconds) * to_ns_per_node);
 }
 
 }  // namespace
@@ -180,6 +219,8 @@ int main(int argument_count, char** arguments) {
       "Times the model's step on one partition. Times are nanoseconds per owned node; passes show minima.");
   app.option_defaults()->always_capture_default();
   app.add_option("--dataset", options.dataset_location, "A prepared dataset instead of a synthetic graph");
+  app.add_option("--workers", options.partition_count, "Time the first of this many partitions of --dataset")
+      ->check(CLI::PositiveNumber);
   app.add_option("--graph", options.graph.shape)->check(CLI::IsMember({"road-sensor", "power-law"}));
   app.add_option("--nodes", options.graph.node_count)->check(CLI::Range(64, 100'000'000));
   app.add_option("--features", options.graph.feature_count);
