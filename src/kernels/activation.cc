@@ -1,5 +1,6 @@
 #include "kernels/activation.h"
 
+#include <cmath>
 #include <vector>
 
 #include "common/random.h"
@@ -126,19 +127,15 @@ HWY_NOINLINE void mask_typed_gradient(MatrixView output, float scale, MatrixView
 }
 
 HWY_NOINLINE void rectify_rows(MatrixView values, float factor, MatrixView output) {
-  visit_column_count(values.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
-#pragma GCC unroll 4
-    for (size_t row = 0; row < values.row_count; ++row) {
-      visit_column_groups(column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-        Vectors<kCount> codes = load_vectors<Float32Format, kCount>(values.get_row(row) + column);
-        HALOGRAPH_UNROLL
-        for (FloatVector& part : codes.parts) {
-          part = rectify_codes(hn::Mul(part, hn::Set(kFloats, factor)));
-        }
-        store_vectors<Uint8Format>(codes, output.get_row<uint8_t>(row) + column);
-      });
-    }
-  });
+  const FloatVector factors = hn::Set(kFloats, kRectifiedFactor * factor);
+  convert_to_codes<Float32Format, Rounding::kRectified>(values, output,
+                                                        [&](auto vectors, size_t /*row*/) HALOGRAPH_INLINE {
+                                                          HALOGRAPH_UNROLL
+                                                          for (FloatVector& part : vectors.parts) {
+                                                            part = hn::Mul(part, factors);
+                                                          }
+                                                          return vectors;
+                                                        });
 }
 
 HWY_INLINE void record_active_codes(const uint8_t* codes, size_t count, uint8_t* active_mask) {
@@ -174,10 +171,9 @@ HWY_INLINE void drop_block(uint32_t node_hash, size_t block_column, uint32_t thr
                                         1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31};
   const __m512i halves =
       _mm512_permutexvar_epi16(load_words(kOrder).raw, hash_columns(node_hash, block_column).raw);
-  _mm256_storeu_si256(
-      reinterpret_cast<__m256i*>(codes),
-      _mm256_maskz_loadu_epi8(
-          _mm512_cmpge_epu16_mask(halves, _mm512_set1_epi16(static_cast<int16_t>(threshold >> 16))), codes));
+  _mm256_mask_storeu_epi8(
+      codes, _mm512_cmplt_epu16_mask(halves, _mm512_set1_epi16(static_cast<int16_t>(threshold >> 16))),
+      _mm256_setzero_si256());
 #elif HWY_TARGET == HWY_AVX2
   const auto compare_halves = [&](size_t offset) HALOGRAPH_INLINE {
     const __m256i halves = hash_columns(node_hash, block_column + offset).raw;
@@ -209,19 +205,21 @@ void drop_codes(MatrixView output, Dropout dropout, const InputNodeId* nodes, ui
   }
   const uint32_t threshold = get_threshold(dropout);
   const uint32_t* hashes = hash_nodes(dropout, nodes, output.row_count);
-  visit_column_count(output.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
-    const size_t pair_end = column_count / kHashBlockWidth * kHashBlockWidth;
-#pragma GCC unroll 4
-    for (size_t row = 0; row < output.row_count; ++row) {
-      uint8_t* codes = output.get_row<uint8_t>(0) + row * column_count;
-      for (size_t block = 0; block < pair_end; block += kHashBlockWidth) {
-        drop_block(hashes[row], block, threshold, codes + block);
-      }
-      if (pair_end < column_count) {
-        drop_half_block(hashes[row], pair_end, 0, threshold, codes + pair_end);
+  constexpr size_t kRowsPerPrefetch = 16;
+  const size_t pair_end = size_t{output.column_count} / kHashBlockWidth * kHashBlockWidth;
+  for (size_t first_row = 0; first_row < output.row_count; first_row += kRowsPerPrefetch) {
+    const size_t end_row = std::min<size_t>(first_row + kRowsPerPrefetch, output.row_count);
+    for (size_t block = 0; block < pair_end; block += kHashBlockWidth) {
+      get_prefetch_queue().prefetch_lines<8>();
+      uint8_t* codes = output.get_row<uint8_t>(first_row) + block;
+      for (size_t row = first_row; row < end_row; ++row, codes += output.stride) {
+        drop_block(hashes[row], block, threshold, codes);
       }
     }
-  });
+    for (size_t row = first_row; row < end_row && pair_end < output.column_count; ++row) {
+      drop_half_block(hashes[row], pair_end, 0, threshold, output.get_row<uint8_t>(row) + pair_end);
+    }
+  }
 }
 
 void activate_rows(const MatrixView& values, const Dropout& dropout, const InputNodeId* nodes,
@@ -244,18 +242,23 @@ void drop_values(const MatrixView& values, const Dropout& dropout, const InputNo
 }
 
 void rescale_codes(MatrixView output, float new_scale) {
-  const FloatVector ratio = hn::Set(kFloats, output.scale / new_scale);
-  for (uint32_t row = 0; row < output.row_count; ++row) {
-    visit_column_groups(output.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-      uint8_t* address = output.get_row<uint8_t>(row) + column;
-      Vectors<kCount> codes = load_vectors<Uint8Format, kCount>(address);
-      HALOGRAPH_UNROLL
-      for (FloatVector& part : codes.parts) {
-        part = hn::Max(hn::Mul(part, ratio), hn::Min(part, hn::Set(kFloats, 1)));
-      }
-      store_vectors<Uint8Format>(codes, address);
-    });
-  }
+  const float ratio = output.scale / new_scale;
+  // In 15 fractional bits. With a scale of NaN, only the mask matters.
+  const auto fraction =
+      static_cast<int16_t>(ratio < 1 ? std::min(std::round(ratio * 0x1p15F), float{INT16_MAX}) : INT16_MAX);
+  const auto rescale_vector = [&](auto shorts, uint8_t* address) HALOGRAPH_INLINE {
+    const hn::Rebind<uint8_t, decltype(shorts)> bytes;
+    const auto codes = hn::PromoteTo(shorts, hn::LoadU(bytes, address));
+    const auto products = hn::MulFixedPoint15(codes, hn::Set(shorts, fraction));
+    hn::StoreU(hn::DemoteTo(bytes, hn::Max(products, hn::Min(codes, hn::Set(shorts, 1)))), bytes, address);
+  };
+  visit_code_vectors(output, [&]<typename Tag>(Tag /*tag*/, size_t offset) HALOGRAPH_INLINE {
+    constexpr hn::CappedTag<int16_t, hn::MaxLanes(Tag())> kCodes;
+    rescale_vector(kCodes, output.get_row<uint8_t>(0) + offset);
+    if constexpr (hn::MaxLanes(kCodes) < hn::MaxLanes(Tag())) {
+      rescale_vector(kCodes, output.get_row<uint8_t>(0) + offset + hn::MaxLanes(kCodes));
+    }
+  });
 }
 
 void mask_gradient(const Dropout& dropout, const MatrixView& output, const MatrixView& gradient) {
@@ -305,7 +308,7 @@ void apply_dropout_to_codes(const MatrixView& output, const Dropout& dropout, co
 }
 
 void rescale_activations(const MatrixView& output, float new_scale) {
-  HALOGRAPH_DISPATCH(rescale_codes)(output.is_contiguous() ? output.get_flattened() : output, new_scale);
+  HALOGRAPH_DISPATCH(rescale_codes)(output, new_scale);
 }
 
 void apply_activation_derivative(const Dropout& dropout, const MatrixView& output,

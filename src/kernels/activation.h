@@ -1,7 +1,7 @@
 // ReLU and dropout, with their derivatives.
 //
 // The output doubles as the mask of the backward pass: an element is zero only if it is inactive or dropped,
-// so in kUint8 any other has at least code 1.
+// so in kUint8 any other has at least code 1. There, a value up to 1/256 of the scale counts as inactive.
 #pragma once
 
 #include <cstdint>

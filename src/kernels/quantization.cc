@@ -41,68 +41,84 @@ struct RangeAccumulator {
   }
 };
 
-// Calls body(vectors, factor, row, column) for each group of columns. The factor is the product of `scale`
-// and the optional row scale.
-template <typename Format, typename Body>
-HWY_INLINE void visit_scaled_groups(const MatrixView& values, float scale, const float* row_scales,
-                                    const Body& body) {
-  visit_column_count(values.column_count, [&](size_t column_count) HALOGRAPH_INLINE {
-    const auto visit_row = [&](size_t row, FloatVector factor) HALOGRAPH_INLINE {
-      visit_column_groups(column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
-        body(load_vectors<Format, kCount>(values.get_row<typename Format::Element>(row) + column), factor,
-             row, column);
+template <typename Format>
+HWY_NOINLINE void quantize_typed_rows(MatrixView values, const float* row_scales, uint64_t rounding_key,
+                                      MatrixView output) {
+  static constexpr float kNoScale = 1;
+  const float* scales = row_scales != nullptr ? row_scales : &kNoScale;
+  const size_t scale_stride = row_scales != nullptr ? 1 : 0;
+  const FloatVector factor = hn::Set(kFloats, values.scale / output.scale);
+  RoundingOffsets rounding(rounding_key);
+  convert_to_codes<Format, Rounding::kTowardZero>(
+      values, output, [&](auto vectors, size_t row) HALOGRAPH_INLINE {
+        return rounding.add_offsets(vectors, hn::Mul(factor, hn::Set(kFloats, scales[row * scale_stride])));
       });
-    };
-    const FloatVector factor = hn::Set(kFloats, scale);
-    if (row_scales != nullptr) {
-#pragma GCC unroll 4
-      for (size_t row = 0; row < values.row_count; ++row) {
-        visit_row(row, hn::Mul(factor, hn::Set(kFloats, row_scales[row])));
-      }
-    } else {
-#pragma GCC unroll 4
-      for (size_t row = 0; row < values.row_count; ++row) {
-        visit_row(row, factor);
-      }
-    }
-  });
 }
 
-template <typename Format>
-HWY_NOINLINE float quantize_typed_rows(MatrixView values, const float* row_scales, uint64_t rounding_key,
-                                       MatrixView output) {
-  RoundingOffsets rounding(rounding_key);
-  CodeWriter writer;
-  visit_scaled_groups<Format>(
-      values, values.scale / output.scale, row_scales,
-      [&](auto vectors, FloatVector factor, size_t row, size_t column) HALOGRAPH_INLINE {
-        writer.store_values<Rounding::kTowardZero>(rounding.add_offsets(vectors, factor),
-                                                   output.get_row<uint8_t>(row) + column);
-      });
-  return writer.get_max_distance(get_zero_code(ElementType::kInt8));
+HWY_INLINE uint32_t find_max_byte(hn::Vec<hn::ScalableTag<uint8_t>> bytes) {
+#if HWY_TARGET == HWY_SCALAR
+  return hn::GetLane(bytes);
+#else
+  WordVector words = hn::BitCast(kWords, bytes);
+  words = hn::Max(hn::Max(words, hn::ShiftLeft<8>(words)),
+                  hn::Max(hn::ShiftLeft<16>(words), hn::ShiftLeft<24>(words)));
+  return hn::GetLane(hn::MaxOfLanes(kWords, words)) >> 24;
+#endif
 }
 
 }  // namespace
 
 ValueRange find_range(MatrixView values, const float* row_scales) {
   RangeAccumulator range;
-  visit_scaled_groups<Float32Format>(values, 1, row_scales,
-                                     [&](auto vectors, FloatVector factor, size_t /*row*/, size_t /*column*/)
-                                         HALOGRAPH_INLINE {
-                                           HALOGRAPH_UNROLL
-                                           for (FloatVector& part : vectors.parts) {
-                                             part = hn::Mul(part, factor);
-                                           }
-                                           range.add_values(vectors);
-                                         });
+  for (size_t row = 0; row < values.row_count; ++row) {
+    const FloatVector factor = hn::Set(kFloats, row_scales != nullptr ? row_scales[row] : 1);
+    visit_column_groups(values.column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      Vectors<kCount> vectors = load_vectors<Float32Format, kCount>(values.get_row(row) + column);
+      HALOGRAPH_UNROLL
+      for (FloatVector& part : vectors.parts) {
+        part = hn::Mul(part, factor);
+      }
+      range.add_values(vectors);
+    });
+  }
   return range.get_range();
 }
 
-float round_stochastically(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
-                           const MatrixView& output) {
+float find_max_code_distance(const MatrixView& rows) {
+  constexpr hn::ScalableTag<uint8_t> kBytes;
+  const uint32_t zero_code = get_zero_code(rows.type);
+  const uint8_t* codes = rows.get_row<uint8_t>(0);
+  const size_t byte_count = size_t{rows.row_count} * rows.stride;
+  auto minima = hn::Set(kBytes, zero_code);
+  auto maxima = minima;
+  constexpr size_t kVectorBytes = hn::MaxLanes(kBytes);
+  size_t offset = 0;
+  for (; offset + 4 * kVectorBytes <= byte_count; offset += 4 * kVectorBytes) {
+    const auto load_bytes = [&](size_t index) HALOGRAPH_INLINE {
+      return hn::LoadU(kBytes, codes + offset + index * kVectorBytes);
+    };
+    maxima = hn::Max(maxima,
+                     hn::Max(hn::Max(load_bytes(0), load_bytes(1)), hn::Max(load_bytes(2), load_bytes(3))));
+    if (zero_code > 0) {
+      minima = hn::Min(minima,
+                       hn::Min(hn::Min(load_bytes(0), load_bytes(1)), hn::Min(load_bytes(2), load_bytes(3))));
+    }
+  }
+  for (; offset < byte_count; offset += kColumnAlignment) {
+    maxima = hn::Max(maxima, hn::LoadDup128(kBytes, codes + offset));
+    minima = hn::Min(minima, hn::LoadDup128(kBytes, codes + offset));
+  }
+  const uint32_t max_code = find_max_byte(maxima);
+  const uint32_t min_code = UINT8_MAX - find_max_byte(hn::Not(minima));
+  return static_cast<float>(
+      std::max(max_code + (max_code == UINT8_MAX ? 1 : 0) - zero_code, zero_code - min_code));
+}
+
+void round_stochastically(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
+                          const MatrixView& output) {
   const auto quantize = values.type == ElementType::kInt8 ? quantize_typed_rows<Int8Format>
                                                           : quantize_typed_rows<Float32Format>;
-  return quantize(values, row_scales, rounding_key, output);
+  quantize(values, row_scales, rounding_key, output);
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -112,10 +128,18 @@ HWY_AFTER_NAMESPACE();
 namespace halograph {
 
 HWY_EXPORT(find_range);
+HWY_EXPORT(find_max_code_distance);
 HWY_EXPORT(round_stochastically);
 
 ValueRange find_value_range(const MatrixView& values, const float* row_scales) {
-  return HALOGRAPH_DISPATCH(find_range)(values, row_scales);
+  return HALOGRAPH_DISPATCH(find_range)(
+      row_scales == nullptr && values.is_contiguous() ? values.get_flattened() : values, row_scales);
+}
+
+float find_max_multiple(const MatrixView& rows) {
+  check_invariant(is_quantized(rows.type) && rows.is_contiguous(),
+                  "find_max_multiple receives contiguous codes");
+  return HALOGRAPH_DISPATCH(find_max_code_distance)(rows);
 }
 
 float compute_scale(float max_magnitude, float max_multiple) {
@@ -124,13 +148,13 @@ float compute_scale(float max_magnitude, float max_multiple) {
   return std::max(max_magnitude / max_multiple, kMinScale);
 }
 
-float quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
-                    const MatrixView& output) {
+void quantize_rows(const MatrixView& values, const float* row_scales, uint64_t rounding_key,
+                   const MatrixView& output) {
   check_invariant((values.type == ElementType::kFloat32 || values.type == ElementType::kInt8) &&
                       output.type == ElementType::kInt8 && values.row_count == output.row_count &&
                       values.column_count == output.column_count,
                   "the operands of quantize_rows have matching types and shapes");
-  return HALOGRAPH_DISPATCH(round_stochastically)(values, row_scales, rounding_key, output);
+  HALOGRAPH_DISPATCH(round_stochastically)(values, row_scales, rounding_key, output);
 }
 
 }  // namespace halograph

@@ -65,8 +65,11 @@ HWY_INLINE Element* make_opaque(Element* address) {
   return address;
 }
 
-// An epilogue receives a block of the product, its position, and the stride of all output rows.
+// An epilogue receives a block of the product, its position, and the stride of all output rows. With
+// kAppliesScales, it receives unscaled sums and the scales of their columns.
 struct StoringEpilogue {
+  static constexpr bool kAppliesScales = false;
+
   float* output;
   bool accumulate;
 
@@ -83,11 +86,23 @@ struct StoringEpilogue {
   }
 };
 
+template <Rounding kRounding, uint32_t kRowCount, uint32_t kCount>
+HWY_INLINE void store_code_block(const Vectors<kCount> (&block)[kRowCount], uint8_t* codes, size_t stride) {
+  constexpr size_t kRowStep = kRowCount > 1 ? 1 : 0;
+  codes = make_opaque(codes);
+  HALOGRAPH_UNROLL
+  for (size_t row = 0; row < kRowCount; row += 2, codes += 2 * stride) {
+    store_codes<kRounding>(block[row], block[row + kRowStep], {codes, codes + kRowStep * stride});
+  }
+}
+
+// Its blocks are in the units of Rounding::kRectified.
 struct ReluEpilogue {
+  static constexpr bool kAppliesScales = false;
+
   uint8_t* output;
   float* values;
   float value_factor;
-  CodeWriter* shared_writer;
 
   template <uint32_t kRowCount, uint32_t kCount>
   HWY_INLINE void finish_block(Vectors<kCount> (&block)[kRowCount], size_t row, size_t column,
@@ -100,71 +115,49 @@ struct ReluEpilogue {
                    kFloats, address + index / kCount * stride + index % kCount * kLaneCount);
       }
     }
-    uint8_t* codes = make_opaque(output + row * stride + column);
-    CodeWriter writer = *shared_writer;
-    HALOGRAPH_UNROLL
-    for (size_t index = 0; index < kRowCount; ++index) {
-      HALOGRAPH_UNROLL
-      for (FloatVector& part : block[index].parts) {
-        part = rectify_codes(part);
-      }
-      writer.store_values<Rounding::kToNearest>(block[index], codes + index * stride);
-    }
-    shared_writer->copy_max_code(writer);
+    store_code_block<Rounding::kRectified>(block, output + row * stride + column, stride);
   }
 };
 
 struct GradientEpilogue {
-  const uint8_t* activations;
+  static constexpr bool kAppliesScales = true;
+
   uint8_t* output;
-  float* column_sums;
-  CodeWriter* shared_writer;
   RoundingOffsets* shared_rounding;
-  float factor;
 
   template <uint32_t kRowCount, uint32_t kCount>
-  HWY_INLINE void finish_block(Vectors<kCount> (&block)[kRowCount], size_t row, size_t column,
-                               size_t stride) const {
-    const uint8_t* masks = make_opaque(activations + row * stride + column);
-    uint8_t* codes = make_opaque(output + row * stride + column);
-    CodeWriter writer = *shared_writer;
+  HWY_INLINE void finish_block(Vectors<kCount> (&block)[kRowCount], const Vectors<kCount>& scales, size_t row,
+                               size_t column, size_t stride) const {
     RoundingOffsets rounding = *shared_rounding;
-    Vectors<kCount> sums = load_vectors<Float32Format, kCount>(column_sums + column);
     HALOGRAPH_UNROLL
     for (size_t index = 0; index < kRowCount; ++index) {
-      HALOGRAPH_UNROLL
-      for (size_t part = 0; part < kCount; ++part) {
-        const WordVector mask =
-            hn::PromoteTo(kWords, hn::LoadU(Uint8Format::kCodes, masks + index * stride + part * kLaneCount));
-        FloatVector& values = block[index].parts[part];
-        values = hn::IfThenElseZero(
-            hn::RebindMask(kFloats, hn::Gt(hn::BitCast(kIntegers, mask), hn::Zero(kIntegers))), values);
-        sums.parts[part] = hn::Add(sums.parts[part], values);
-      }
-      writer.store_values<Rounding::kTowardZero>(rounding.add_offsets(block[index], hn::Set(kFloats, factor)),
-                                                 codes + index * stride);
+      block[index] = rounding.add_offsets(block[index], scales);
     }
-    store_vectors<Float32Format>(sums, column_sums + column);
-    *shared_writer = writer;
     *shared_rounding = rounding;
+    store_code_block<Rounding::kTowardZero>(block, output + row * stride + column, stride);
   }
 };
 
 // The constants of a product by output column, for all terms together.
 struct ColumnConstants {
-  LargeVector<float> initial_sums;  // as the bits of integers
-  LargeVector<float> scales;
-  LargeVector<float> biases;
+  float* initial_sums;  // as the bits of integers
+  float* scales;
+  float* biases;
 };
 
 // The result is valid until the thread's next call.
-const ColumnConstants& compute_constants(std::span<const ProductTerm> terms, const float* bias,
-                                         float factor) {
-  static thread_local ColumnConstants constants;
-  const size_t column_count = terms[0].weights->get_matrix().column_count;
-  for (LargeVector<float>* values : {&constants.initial_sums, &constants.scales, &constants.biases}) {
-    values->resize(std::max(values->size(), column_count));
+float* reserve_column_values(size_t count) {
+  static thread_local LargeVector<float> values;
+  if (values.size() < count) [[unlikely]] {
+    values.resize(count);
   }
+  return values.data();
+}
+
+ColumnConstants compute_constants(std::span<const ProductTerm> terms, const float* bias, float factor) {
+  const size_t column_count = terms[0].weights->get_matrix().column_count;
+  float* values = reserve_column_values(3 * column_count);
+  const ColumnConstants constants{values, values + column_count, values + 2 * column_count};
   for (size_t column = 0; column < column_count; column += kLaneCount) {
     WordVector sums = hn::Zero(kWords);
     for (const ProductTerm& term : terms) {
@@ -202,9 +195,9 @@ struct RowProduct {
       : first(terms.front()),
         second(terms.back()),
         has_second_term(terms.size() > 1),
-        initial_sums(constants.initial_sums.data()),
-        scales(constants.scales.data()),
-        biases(constants.biases.data()),
+        initial_sums(constants.initial_sums),
+        scales(constants.scales),
+        biases(constants.biases),
         output(rows),
         epilogue(last_step) {}
 
@@ -218,20 +211,28 @@ struct RowProduct {
                        term.weights.words + (kIsNarrow ? column : term.weights.get_column_offset(column)),
                        kIsNarrow ? kNarrowDepth : term.weights.depth);
     };
-    get_prefetch_queue().prefetch_lines<kHas32Registers ? 16 : 4>();
+    get_prefetch_queue().prefetch_lines<kHas32Registers ? 12 : 4>();
     add_term(first);
     if (has_second_term) {
       add_term(second);
     }
+    const Vectors<kCount> block_scales = load_vectors<Float32Format, kCount>(scales + column);
+    const Vectors<kCount> block_biases = load_vectors<Float32Format, kCount>(biases + column);
     Vectors<kCount> block[kRowCount];
     HALOGRAPH_UNROLL
     for (size_t index = 0; index < size_t{kRowCount} * kCount; ++index) {
-      const size_t offset = column + index % kCount * kLaneCount;
-      block[index / kCount].parts[index % kCount] =
-          hn::MulAdd(convert_sums(sums.sums[index / kCount][index % kCount]),
-                     hn::LoadU(kFloats, scales + offset), hn::LoadU(kFloats, biases + offset));
+      const size_t part = index % kCount;
+      const FloatVector values = convert_sums(sums.sums[index / kCount][part]);
+      block[index / kCount].parts[part] =
+          Epilogue::kAppliesScales ? values
+                                   : hn::MulAdd(values, block_scales.parts[part], block_biases.parts[part]);
     }
-    epilogue.finish_block(block, row, column, kIsNarrow ? kPanelWidth : output.stride);
+    const size_t stride = kIsNarrow ? kPanelWidth : output.stride;
+    if constexpr (Epilogue::kAppliesScales) {
+      epilogue.finish_block(block, block_scales, row, column, stride);
+    } else {
+      epilogue.finish_block(block, row, column, stride);
+    }
   }
 
   Term first;
@@ -265,7 +266,7 @@ HWY_NOINLINE void multiply_terms(std::span<const ProductTerm> terms, const float
                     "the operands of a quantized product have matching types and shapes");
     is_narrow &= term.rows.column_count == kPanelWidth && term.rows.is_contiguous();
   }
-  const ColumnConstants& constants = compute_constants(terms, bias, factor);
+  const ColumnConstants constants = compute_constants(terms, bias, factor);
   visit_byte_product([&]<typename Format>(Format) {
     if (is_narrow) {
       compute_blocks<Format>(RowProduct<true, Epilogue>(terms, constants, output, epilogue));
@@ -298,10 +299,16 @@ struct TransposedProduct {
       visit_sums([](const float* address, size_t /*index*/, size_t /*part*/)
                      HALOGRAPH_INLINE { __builtin_prefetch(address); });
     }
-    get_prefetch_queue().prefetch_lines<16>();
     Accumulators<Format, kRowCount, kCount> block(initial_sums ? initial_sums + column : nullptr);
-    block.add_product(left_panel + row, 1, kPanelWidth, right.words + right.get_column_offset(column),
-                      right.depth);
+    constexpr size_t kDepthPerPrefetch = 32;
+    size_t depth = 0;
+    do {
+      get_prefetch_queue().prefetch_lines<kHas32Registers ? 16 : 8>();
+      block.add_product(left_panel + depth * kPanelWidth + row, 1, kPanelWidth,
+                        right.words + right.get_column_offset(column) + depth * kPanelWidth,
+                        std::min(kDepthPerPrefetch, right.depth - depth));
+      depth += kDepthPerPrefetch;
+    } while (depth < right.depth);
     visit_sums([&](float* address, size_t index, size_t part) HALOGRAPH_INLINE {
       hn::StoreU(hn::MulAdd(convert_sums(block.sums[index][part]), hn::Set(kFloats, scale),
                             hn::LoadU(kFloats, address)),
@@ -322,8 +329,11 @@ HWY_INLINE void store_row_quad(const uint8_t* const (&rows)[4], size_t column, W
   hn::StoreU(hn::Xor(hn::Or(lower, upper), mask), kWords, words + column);
 }
 
-// The same for kPanelWidth columns.
-HWY_INLINE void store_panel_quad(const uint8_t* const (&rows)[4], WordVector mask, uint32_t* words) {
+// The same for kPanelWidth columns of the four rows from `first_row` on.
+template <bool kIsContiguous>
+HWY_INLINE void store_panel_quad(const uint8_t* first_row, size_t stride, WordVector mask, uint32_t* words) {
+  const uint8_t* const rows[4] = {first_row, first_row + stride, first_row + 2 * stride,
+                                  first_row + 3 * stride};
 #ifdef HALOGRAPH_X86
   const auto load_row = [&](size_t row) HALOGRAPH_INLINE {
     return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(rows[row]));
@@ -333,8 +343,12 @@ HWY_INLINE void store_panel_quad(const uint8_t* const (&rows)[4], WordVector mas
   };
 #endif
 #if HWY_TARGET == HWY_AVX3
-  const __m512i first = _mm512_inserti64x4(_mm512_castsi256_si512(load_row(0)), load_row(1), 1);
-  const __m512i second = _mm512_inserti64x4(_mm512_castsi256_si512(load_row(2)), load_row(3), 1);
+  const auto load_rows = [&](size_t row) HALOGRAPH_INLINE {
+    return kIsContiguous ? load_words(rows[row]).raw
+                         : _mm512_inserti64x4(_mm512_castsi256_si512(load_row(row)), load_row(row + 1), 1);
+  };
+  const __m512i first = load_rows(0);
+  const __m512i second = load_rows(2);
   const __m512i word_order = _mm512_setr_epi32(0, 8, 16, 24, 1, 9, 17, 25, 2, 10, 18, 26, 3, 11, 19, 27);
   const __m512i byte_order = _mm512_setr4_epi32(0x0c080400, 0x0d090501, 0x0e0a0602, 0x0f0b0703);
   HALOGRAPH_UNROLL
@@ -360,23 +374,39 @@ HWY_INLINE void store_panel_quad(const uint8_t* const (&rows)[4], WordVector mas
 #endif
 }
 
+template <typename Format>
+HWY_NOINLINE void multiply_zero_codes(const PackedMatrix& right, float* sums) {
+  const WordVector zero_codes = hn::Set(kWords, get_zero_code(ElementType::kInt8) * 0x01010101U);
+  for (uint32_t column = 0; column < right.column_count; column += kLaneCount) {
+    const uint32_t* words = right.words + right.get_column_offset(column);
+    // Independent sums, because one would wait for the latency of each product.
+    FloatVector first = hn::Zero(kFloats);
+    FloatVector second = first;
+    FloatVector third = first;
+    FloatVector fourth = first;
+    static_assert(PackedMatrix::kQuantizedDepthAlignment == 4);
+    for (const uint32_t* end = words + size_t{right.depth} * kPanelWidth; words != end;) {
+      const auto add_words = [&](FloatVector& part) HALOGRAPH_INLINE {
+        part = Format::add_products(zero_codes, load_words(words), part);
+        words += kPanelWidth;
+      };
+      add_words(first);
+      add_words(second);
+      add_words(third);
+      add_words(fourth);
+    }
+    const WordVector total =
+        hn::Add(hn::Add(get_bits(first), get_bits(second)), hn::Add(get_bits(third), get_bits(fourth)));
+    hn::StoreU(get_floats(hn::Sub(hn::Zero(kWords), total)), kFloats, sums + column);
+  }
+}
+
 }  // namespace
 
 // Writes the bits of the product of a row of kInt8 codes 0 and each column of `right`. Sums that start there
 // can treat the codes of a kInt8 left operand as unsigned values.
 void sum_zero_codes(const PackedMatrix& right, float* sums) {
-  visit_byte_product([&]<typename Format>(Format) {
-    visit_column_groups(right.column_count, [&]<uint32_t kCount>(size_t column) {
-      static constexpr uint32_t kZeroCodes = get_zero_code(ElementType::kInt8) * 0x01010101U;
-      Accumulators<Format, 1, kCount> block(nullptr);
-      block.add_product(&kZeroCodes, 0, 0, right.words + right.get_column_offset(column), right.depth);
-      HALOGRAPH_UNROLL
-      for (FloatVector& part : block.sums[0]) {
-        part = get_floats(hn::Sub(hn::Zero(kWords), get_bits(part)));
-      }
-      block.store_sums(view_matrix(sums, 1, right.column_count), 0, column);
-    });
-  });
+  visit_byte_product([&]<typename Format>(Format) { multiply_zero_codes<Format>(right, sums); });
 }
 
 // Raises `magnitudes` to the largest one in each column of the fp32 `source`.
@@ -420,14 +450,24 @@ void round_columns(const PackedMatrix& source, const float* scales, uint32_t off
 }
 
 // `rows` has at most kPanelWidth quantized columns. Missing rows are zero in a right operand.
-void interleave_row_quads(MatrixView rows, OperandSide side, uint32_t* panel) {
+void interleave_row_quads(const MatrixView& rows, OperandSide side, uint32_t* panel) {
   const WordVector mask = hn::Set(kWords, side == OperandSide::kRight ? 0x80808080 : 0);
-  size_t row = 0;
-  for (; row + 4 <= rows.row_count && rows.column_count == kPanelWidth; row += 4, panel += kPanelWidth) {
-    store_panel_quad({rows.get_row<uint8_t>(row), rows.get_row<uint8_t>(row + 1),
-                      rows.get_row<uint8_t>(row + 2), rows.get_row<uint8_t>(row + 3)},
-                     mask, panel);
+  const size_t quad_count = rows.column_count == kPanelWidth ? rows.row_count / 4 : 0;
+  const auto store_quads = [&]<bool kIsContiguous>(size_t stride, WordVector quad_mask) HALOGRAPH_INLINE {
+    const uint8_t* codes = rows.get_row<uint8_t>(0);
+#pragma GCC unroll 2
+    for (size_t quad = 0; quad < quad_count; ++quad, codes += 4 * stride, panel += kPanelWidth) {
+      store_panel_quad<kIsContiguous>(codes, stride, quad_mask, panel);
+    }
+  };
+  if (rows.stride != kPanelWidth) {
+    store_quads.operator()<false>(rows.stride, mask);
+  } else if (side == OperandSide::kRight) {
+    store_quads.operator()<true>(kPanelWidth, mask);
+  } else {
+    store_quads.operator()<true>(kPanelWidth, hn::Zero(kWords));
   }
+  size_t row = 4 * quad_count;
   std::array<uint8_t, kPanelWidth> zero_row;
   zero_row.fill(get_zero_code(rows.type));
   const auto get_codes = [&](size_t index) {
@@ -451,45 +491,50 @@ void multiply_and_store(std::span<const ProductTerm> terms, const MatrixView& ou
   }
 }
 
-float activate_product(std::span<const ProductTerm> terms, const float* bias,
-                       const ActivationOutput& output) {
+bool activate_product(std::span<const ProductTerm> terms, const float* bias, const ActivationOutput& output) {
   if (!have_equal_scales(terms)) {
-    return std::numeric_limits<float>::infinity();
+    return false;
   }
-  CodeWriter writer;
-  const float factor = output.dropout.get_scale() / output.rows.scale;
+  const float factor = kRectifiedFactor * output.dropout.get_scale() / output.rows.scale;
   multiply_terms(terms, bias, factor, output.rows,
-                 ReluEpilogue{output.rows.get_row<uint8_t>(0), output.values, 1 / factor, &writer});
+                 ReluEpilogue{output.rows.get_row<uint8_t>(0), output.values, 1 / factor});
   apply_dropout_to_codes(output.rows, output.dropout, output.nodes, output.active_mask);
-  return writer.get_max_code();
+  return true;
 }
 
-float quantize_product(std::span<const ProductTerm> terms, const GradientOutput& output) {
+bool quantize_product(std::span<const ProductTerm> terms, const GradientOutput& output) {
   if (!have_equal_scales(terms)) {
-    return std::numeric_limits<float>::infinity();
+    return false;
   }
-  CodeWriter writer;
   RoundingOffsets rounding(output.rounding_key);
-  const std::span column_sums(output.column_sums, output.rows.column_count);
-  std::ranges::fill(column_sums, 0);
-  const float gain = output.dropout.get_scale();
-  multiply_terms(terms, nullptr, 1, output.rows,
-                 GradientEpilogue{output.activations.get_row<uint8_t>(0), output.rows.get_row<uint8_t>(0),
-                                  output.column_sums, &writer, &rounding, gain / output.rows.scale});
-  for (size_t column = 0; column < column_sums.size(); column += kLaneCount) {
-    hn::StoreU(hn::Mul(hn::LoadU(kFloats, &column_sums[column]), hn::Set(kFloats, gain)), kFloats,
-               &column_sums[column]);
+  uint8_t* codes = output.rows.get_row<uint8_t>(0);
+  multiply_terms(terms, nullptr, output.dropout.get_scale() / output.rows.scale, output.rows,
+                 GradientEpilogue{codes, &rounding});
+  const uint8_t* activations = output.activations.get_row<uint8_t>(0);
+  visit_code_vectors(output.rows, [&](auto tag, size_t offset) HALOGRAPH_INLINE {
+    hn::StoreU(
+        hn::IfThenElse(hn::Eq(hn::LoadU(tag, activations + offset), hn::Zero(tag)),
+                       hn::Set(tag, get_zero_code(ElementType::kInt8)), hn::LoadU(tag, codes + offset)),
+        tag, codes + offset);
+  });
+  return true;
+}
+
+void sum_packed_columns(const PackedMatrix& right, float* sums) {
+  float* zero_code_sums = reserve_column_values(right.column_count);
+  sum_zero_codes(right, zero_code_sums);
+  const FloatVector factor = hn::Set(kFloats, right.scale / -Int8Format::kZeroCode);
+  for (size_t column = 0; column < right.column_count; column += kLaneCount) {
+    const FloatVector values = convert_sums(hn::LoadU(kFloats, zero_code_sums + column));
+    hn::StoreU(hn::MulAdd(values, factor, hn::LoadU(kFloats, sums + column)), kFloats, sums + column);
   }
-  return writer.get_max_distance(get_zero_code(ElementType::kInt8));
 }
 
 void multiply_transposed_codes(const PackedMatrix& left, const PackedMatrix& right, const MatrixView& sums) {
-  static thread_local LargeVector<float> buffer;
-  const float* initial_sums = nullptr;
+  float* initial_sums = nullptr;
   if (left.type == ElementType::kInt8) {
-    buffer.resize(right.column_count);
-    sum_zero_codes(right, buffer.data());
-    initial_sums = buffer.data();
+    initial_sums = reserve_column_values(right.column_count);
+    sum_zero_codes(right, initial_sums);
   }
   visit_byte_product([&]<typename Format>(Format) {
     for (uint32_t row = 0; row < left.column_count; row += kPanelWidth) {
@@ -513,6 +558,7 @@ HWY_EXPORT(round_columns);
 HWY_EXPORT(multiply_and_store);
 HWY_EXPORT(activate_product);
 HWY_EXPORT(quantize_product);
+HWY_EXPORT(sum_packed_columns);
 HWY_EXPORT(multiply_transposed_codes);
 
 float get_max_right_operand() { return get_instruction_set() >= InstructionSet::kAvx512Vnni ? 127 : 63; }
@@ -537,13 +583,17 @@ void PackedWeights::quantize_weights(std::span<const WeightCopies> terms, Roundi
   }
 }
 
-float multiply_and_activate(std::span<const ProductTerm> terms, const float* bias,
-                            const ActivationOutput& output) {
+bool multiply_and_activate(std::span<const ProductTerm> terms, const float* bias,
+                           const ActivationOutput& output) {
   return HALOGRAPH_DISPATCH(activate_product)(terms, bias, output);
 }
 
-float multiply_and_quantize_gradient(std::span<const ProductTerm> terms, const GradientOutput& output) {
+bool multiply_and_quantize_gradient(std::span<const ProductTerm> terms, const GradientOutput& output) {
   return HALOGRAPH_DISPATCH(quantize_product)(terms, output);
+}
+
+void add_column_sums(const PackedMatrix& right, float* sums) {
+  HALOGRAPH_DISPATCH(sum_packed_columns)(right, sums);
 }
 
 void internal::pack_quantized_panel(const MatrixView& rows, OperandSide side, uint32_t* panel) {

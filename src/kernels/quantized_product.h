@@ -1,6 +1,6 @@
 // Products of 8-bit operands whose results become 8-bit codes while they are in registers. They need the
-// scale of their output in advance, and return the largest magnitude before saturation, in multiples of that
-// scale. If two terms differ in the scale of their rows or weights, they compute nothing and return infinity.
+// scale of their output in advance, and saturate; see find_max_multiple. If two terms differ in the scale of
+// their rows or weights, they compute nothing and return false.
 #pragma once
 
 #include <span>
@@ -21,21 +21,22 @@ struct ActivationOutput {
 };
 
 // multiply_rows of one or two terms, followed by apply_relu_and_dropout.
-float multiply_and_activate(std::span<const ProductTerm> terms, const float* bias,
-                            const ActivationOutput& output);
+bool multiply_and_activate(std::span<const ProductTerm> terms, const float* bias,
+                           const ActivationOutput& output);
 
 // The arguments of apply_activation_derivative and quantize_rows.
 struct GradientOutput {
   Dropout dropout;
-  MatrixView activations;  // kUint8, with the stride of `rows`
+  MatrixView activations;  // kUint8, contiguous like `rows`
   uint64_t rounding_key = 0;
   MatrixView rows;  // kInt8
-  // Receives the sum of all rows before they are rounded.
-  float* column_sums = nullptr;
 };
 
 // multiply_rows of one or two terms, followed by apply_activation_derivative and quantize_rows.
-float multiply_and_quantize_gradient(std::span<const ProductTerm> terms, const GradientOutput& output);
+bool multiply_and_quantize_gradient(std::span<const ProductTerm> terms, const GradientOutput& output);
+
+// Adds the sum of all rows of a quantized right operand to `sums`, which has right.column_count values.
+void add_column_sums(const PackedMatrix& right, float* sums);
 
 // The parts of gemm.h for quantized operands.
 namespace internal {

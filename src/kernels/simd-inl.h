@@ -14,6 +14,7 @@
 #include "common/error.h"
 #include "kernels/instruction_set.h"
 #include "kernels/matrix.h"
+#include "kernels/prefetch.h"
 
 // The version of `function` for get_instruction_set(), which applies the limit at its first call.
 #define HALOGRAPH_DISPATCH(function) (get_instruction_set(), HWY_DYNAMIC_DISPATCH(function))
@@ -208,8 +209,6 @@ template <typename Format>
 constexpr bool kIsNativeBfloat16 = false;
 #endif
 
-enum class Rounding : uint8_t { kToNearest, kTowardZero };
-
 HWY_INLINE auto is_positive_or_nan(FloatVector values) {
 #if HWY_TARGET == HWY_AVX3
   return FloatMask{_mm512_cmp_ps_mask(values.raw, _mm512_setzero_ps(), _CMP_NLE_UQ)};
@@ -220,95 +219,110 @@ HWY_INLINE auto is_positive_or_nan(FloatVector values) {
 #endif
 }
 
-// ReLU in multiples of a scale, where an active element is at least 1. On x86, the order of operands keeps
-// NaN.
-HWY_INLINE FloatVector rectify_codes(FloatVector multiples) {
-  return hn::IfThenElseZero(is_positive_or_nan(multiples), hn::Max(hn::Set(kFloats, 1), multiples));
+// kRectified is a ReLU that rounds to nearest, but a value above 1/256 to at least 1. It expects each value
+// multiplied by kRectifiedFactor. The sign bit of that fixed-point number marks an active
+// value, and x86 converts NaN and overflows to the number of the largest code.
+enum class Rounding : uint8_t { kToNearest, kTowardZero, kRectified };
+constexpr float kRectifiedFactor = -128;
+
+// The addresses of two groups of codes, which may be equal. One register holds the bytes of both.
+struct CodeAddresses {
+  uint8_t* first;
+  uint8_t* second;
+};
+
+#ifdef HALOGRAPH_X86
+constexpr hn::Repartition<int16_t, decltype(kFloats)> kShorts;
+using ShortVector = hn::Vec<decltype(kShorts)>;
+
+// Packing alternates between its operands in each 128 bits, and `word_order` restores the columns.
+template <uint32_t kCount>
+HWY_INLINE void pack_codes(ShortVector first, ShortVector second, const uint32_t* word_order,
+                           CodeAddresses addresses) {
+  const WordVector words =
+      hn::TableLookupLanes(WordVector{HALOGRAPH_X86(packus_epi16)(first.raw, second.raw)},
+                           hn::SetTableIndices(kWords, word_order));
+  const ptrdiff_t distance = addresses.second - addresses.first;
+  if (kCount == 2 && __builtin_constant_p(distance) && distance == ptrdiff_t{2} * kLaneCount) {
+    return hn::StoreU(words, kWords, reinterpret_cast<uint32_t*>(addresses.first));
+  }
+  constexpr hn::Half<decltype(kWords)> kHalf;
+  const auto first_words = hn::LowerHalf(kHalf, words);
+  std::memcpy(addresses.first, &first_words.raw, size_t{kCount} * kLaneCount);
+  if (!__builtin_constant_p(distance) || distance != 0) {
+    const auto second_words = hn::UpperHalf(kHalf, words);
+    std::memcpy(addresses.second, &second_words.raw, size_t{kCount} * kLaneCount);
+  }
 }
 
-// Stores codes as bytes, clamped to [0, 255], and records their range before that.
-class CodeWriter {
- public:
-#ifdef HALOGRAPH_X86
-  static constexpr hn::Repartition<int16_t, decltype(kFloats)> kCodes{};
-#else
-  static constexpr auto kCodes = kIntegers;
+// Stores each vector as bytes, clamped to [0, 255].
+HWY_INLINE void store_codes(ShortVector first, ShortVector second, CodeAddresses addresses) {
+  static constexpr uint32_t kWideOrder[] = {0, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15};
+  static constexpr uint32_t kNarrowOrder[] = {0, 1, 4, 5, 2, 3, 6, 7};
+  pack_codes<2>(first, second, kHas32Registers ? kWideOrder : kNarrowOrder, addresses);
+}
 #endif
-  using Codes = hn::Vec<decltype(kCodes)>;
 
-  HWY_INLINE CodeWriter() : minima_(hn::Set(kCodes, UINT8_MAX)), maxima_(hn::Zero(kCodes)) {}
-
-  // A negative code, which is also that of NaN or an overflow, counts as a large one.
-  HWY_INLINE float get_max_code() const { return find_maximum(maxima_); }
-
-  HWY_INLINE void copy_max_code(const CodeWriter& other) { maxima_ = other.maxima_; }
-
-  HWY_INLINE float get_max_distance(int code) const {
-    const Codes codes = hn::Set(kCodes, code);
-    return std::max(get_max_code() - static_cast<float>(code),
-                    find_maximum(hn::Sub(codes, hn::Min(minima_, codes))));
-  }
-
+// Rounds each group of values to bytes, clamped to [0, 255]. NaN becomes 0 or 255.
+template <Rounding kRounding, uint32_t kCount>
+HWY_INLINE void store_codes(const Vectors<kCount>& first, const Vectors<kCount>& second,
+                            CodeAddresses addresses) {
 #ifdef HALOGRAPH_X86
-  template <Rounding kRounding, uint32_t kCount>
-  HWY_INLINE void store_values(const Vectors<kCount>& values, uint8_t* address) {
-    const auto round_part = [&](uint32_t part) HALOGRAPH_INLINE {
-      return kRounding == Rounding::kToNearest ? HALOGRAPH_X86(cvtps_epi32)(values.parts[part].raw)
-                                               : HALOGRAPH_X86(cvttps_epi32)(values.parts[part].raw);
-    };
-    // Packing alternates between its operands in each 128 bits.
-    static constexpr uint32_t kWideOrder[kColumnAlignment] = {0, 4, 8, 12, 1, 5, 9, 13};
-    static constexpr uint32_t kNarrowOrder[kColumnAlignment] = {0, 4, 1, 5};
-    store_words<kCount>({HALOGRAPH_X86(packs_epi32)(round_part(0), round_part(kCount - 1))},
-                        kHas32Registers ? kWideOrder : kNarrowOrder, address);
-  }
-
-  // Stores 2 * kLaneCount codes.
-  HWY_INLINE void store_codes(Codes codes, uint8_t* address) {
-    static constexpr uint32_t kOrder[kColumnAlignment] = {0, 1, 4, 5, 8, 9, 12, 13};
-    store_words<2>(codes, kOrder, address);
-  }
-
- private:
-  template <uint32_t kCount>
-  HWY_INLINE void store_words(Codes codes, const uint32_t* order, uint8_t* address) {
-    record_range(codes);
-    const WordVector words = hn::TableLookupLanes(
-        WordVector{HALOGRAPH_X86(packus_epi16)(codes.raw, codes.raw)}, hn::SetTableIndices(kWords, order));
-    std::memcpy(address, &words.raw, size_t{kCount} * kLaneCount);
-  }
-#else
-  template <Rounding kRounding, uint32_t kCount>
-  HWY_INLINE void store_values(const Vectors<kCount>& values, uint8_t* address) {
-    constexpr hn::Rebind<uint8_t, decltype(kFloats)> kBytes;
-    const FloatVector limit = hn::Set(kFloats, INT16_MAX);
-    for (uint32_t part = 0; part < kCount; ++part) {
-      const FloatVector numbers =
-          hn::IfThenElse(hn::Lt(hn::Abs(values.parts[part]), limit), values.parts[part], limit);
-      const Codes codes = hn::NearestInt(kRounding == Rounding::kToNearest ? numbers : hn::Trunc(numbers));
-      record_range(codes);
-      hn::StoreU(hn::DemoteTo(kBytes, codes), kBytes, address + size_t{part} * kLaneCount);
+  const auto round_part = [](FloatVector part) HALOGRAPH_INLINE {
+    return kRounding == Rounding::kTowardZero ? HALOGRAPH_X86(cvttps_epi32)(part.raw)
+                                              : HALOGRAPH_X86(cvtps_epi32)(part.raw);
+  };
+  const auto round_values = [&](const Vectors<kCount>& values) HALOGRAPH_INLINE {
+    const ShortVector numbers = {
+        HALOGRAPH_X86(packs_epi32)(round_part(values.parts[0]), round_part(values.parts[kCount - 1]))};
+    if constexpr (kRounding == Rounding::kRectified) {
+      return hn::Max(
+          hn::MulFixedPoint15(numbers, hn::Set(kShorts, static_cast<int16_t>(0x1p15F / kRectifiedFactor))),
+          ShortVector{HALOGRAPH_X86(srli_epi16)(numbers.raw, 15)});
     }
+    return numbers;
+  };
+  static constexpr uint32_t kWideOrder[] = {0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+  static constexpr uint32_t kNarrowOrder[] = {0, 4, 1, 5, 2, 6, 3, 7};
+  pack_codes<kCount>(round_values(first), round_values(second), kHas32Registers ? kWideOrder : kNarrowOrder,
+                     addresses);
+#else
+  constexpr hn::Rebind<uint8_t, decltype(kFloats)> kBytes;
+  const auto store_part = [&](FloatVector part, uint8_t* address) {
+    if constexpr (kRounding == Rounding::kRectified) {
+      part = hn::Div(hn::Round(part), hn::Set(kFloats, kRectifiedFactor));
+      part = hn::IfThenElseZero(is_positive_or_nan(part),
+                                hn::IfThenElse(hn::Lt(part, hn::Set(kFloats, 1)), hn::Set(kFloats, 1), part));
+    }
+    const FloatVector limit = hn::Set(kFloats, INT16_MAX);
+    part = hn::IfThenElse(hn::Lt(hn::Abs(part), limit), part, limit);
+    hn::StoreU(
+        hn::DemoteTo(kBytes, hn::NearestInt(kRounding == Rounding::kTowardZero ? hn::Trunc(part) : part)),
+        kBytes, address);
+  };
+  for (size_t part = 0; part < kCount; ++part) {
+    store_part(first.parts[part], addresses.first + part * kLaneCount);
+    store_part(second.parts[part], addresses.second + part * kLaneCount);
   }
-
- private:
 #endif
+}
 
-  static HWY_INLINE float find_maximum(Codes codes) {
-    const WordVector pairs = hn::BitCast(kWords, codes);
-    const WordVector maxima = hn::Max(hn::ShiftRight<16>(pairs), hn::And(pairs, hn::Set(kWords, 0xffff)));
-    return static_cast<float>(hn::GetLane(hn::MaxOfLanes(kWords, maxima)));
+// Calls body(tag, offset) for vectors of bytes that cover the contiguous, quantized `rows`.
+template <typename Body>
+HWY_INLINE void visit_code_vectors(const MatrixView& rows, const Body& body) {
+  check_invariant(is_quantized(rows.type) && rows.is_contiguous(), "quantized output rows are contiguous");
+  constexpr hn::ScalableTag<uint8_t> kWideBytes;
+  constexpr hn::CappedTag<uint8_t, kColumnAlignment> kNarrowBytes;
+  const size_t byte_count = size_t{rows.row_count} * rows.stride;
+  const size_t wide_end = byte_count - byte_count % hn::MaxLanes(kWideBytes);
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < wide_end; offset += hn::MaxLanes(kWideBytes)) {
+    body(kWideBytes, offset);
   }
-
-  HWY_INLINE void record_range(Codes codes) {
-    constexpr hn::RebindToUnsigned<decltype(kCodes)> kUnsigned;
-    minima_ = hn::Min(minima_, codes);
-    maxima_ = hn::BitCast(kCodes, hn::Max(hn::BitCast(kUnsigned, maxima_), hn::BitCast(kUnsigned, codes)));
+  for (size_t offset = wide_end; offset < byte_count; offset += hn::MaxLanes(kNarrowBytes)) {
+    body(kNarrowBytes, offset);
   }
-
-  Codes minima_;
-  Codes maxima_;
-};
+}
 
 // In each lane, an additive recurrence of 16-bit fractions with a random start. Every fraction is uniform,
 // and the errors of consecutive roundings cancel faster than independent ones would.
@@ -324,17 +338,24 @@ class RoundingOffsets {
     return bits_ = hn::Add(bits_, hn::Set(kWords, kGoldenRatioFraction * 0x10001));
   }
 
-  // Multiplies `values` by `factor` and adds offsets in [128, 129), so that truncation yields their kInt8
+  // Multiplies `values` by `factors` and adds offsets in [128, 129), so that truncation yields their kInt8
   // codes.
   template <uint32_t kCount>
-  HWY_INLINE Vectors<kCount> add_offsets(Vectors<kCount> values, FloatVector factor) {
+  HWY_INLINE Vectors<kCount> add_offsets(Vectors<kCount> values, const Vectors<kCount>& factors) {
     const WordVector zero_code = get_bits(hn::Set(kFloats, get_zero_code(ElementType::kInt8)));
     const FloatVector offsets = get_floats(hn::OrAnd(zero_code, hn::Set(kWords, 0xffff), draw_fractions()));
     HALOGRAPH_UNROLL
-    for (FloatVector& part : values.parts) {
-      part = hn::MulAdd(part, factor, offsets);
+    for (uint32_t part = 0; part < kCount; ++part) {
+      values.parts[part] = hn::MulAdd(values.parts[part], factors.parts[part], offsets);
     }
     return values;
+  }
+
+  template <uint32_t kCount>
+  HWY_INLINE Vectors<kCount> add_offsets(const Vectors<kCount>& values, FloatVector factor) {
+    Vectors<kCount> factors;
+    factors.parts[0] = factors.parts[kCount - 1] = factor;
+    return add_offsets(values, factors);
   }
 
  private:
@@ -354,12 +375,14 @@ struct QuantizedFormat {
   }
 
   static HWY_INLINE void store_values(FloatVector values, uint8_t* address) {
-    CodeWriter().store_values<Rounding::kToNearest, 1>({{add_offset(values, kZeroCode)}}, address);
+    const Vectors<1> codes = {{add_offset(values, kZeroCode)}};
+    store_codes<Rounding::kToNearest>(codes, codes, {address, address});
   }
 
   static HWY_INLINE void store_pair(const Vectors<2>& values, uint8_t* address) {
-    CodeWriter().store_values<Rounding::kToNearest, 2>(
-        {{add_offset(values.parts[0], kZeroCode), add_offset(values.parts[1], kZeroCode)}}, address);
+    const Vectors<2> codes = {
+        {add_offset(values.parts[0], kZeroCode), add_offset(values.parts[1], kZeroCode)}};
+    store_codes<Rounding::kToNearest>(codes, codes, {address, address});
   }
 
   static HWY_INLINE FloatVector add_offset(FloatVector values, float offset) {
@@ -393,6 +416,37 @@ HWY_INLINE void store_vectors(const Vectors<kCount>& values, typename Format::El
     for (uint32_t part = 0; part < kCount; ++part) {
       Format::store_values(values.parts[part], address + part * kLaneCount);
     }
+  }
+}
+
+// Rounds convert(vectors, row) for each group of columns of `values` into `output`, which may be in their
+// memory.
+template <typename Format, Rounding kRounding, typename Convert>
+HWY_INLINE void convert_to_codes(MatrixView values, MatrixView output, const Convert& convert) {
+  const auto convert_rows = [&](size_t first_row, size_t row_step, size_t column_count, size_t input_stride,
+                                size_t output_stride) HALOGRAPH_INLINE {
+    visit_column_groups(column_count, [&]<uint32_t kCount>(size_t column) HALOGRAPH_INLINE {
+      const auto* input = values.get_row<typename Format::Element>(0) + first_row * input_stride + column;
+      uint8_t* codes = output.get_row<uint8_t>(0) + first_row * output_stride + column;
+      const Vectors<kCount> first = convert(load_vectors<Format, kCount>(input), first_row);
+      const Vectors<kCount> second =
+          convert(load_vectors<Format, kCount>(input + row_step * input_stride), first_row + row_step);
+      store_codes<kRounding>(first, second, {codes, codes + row_step * output_stride});
+    });
+  };
+  constexpr size_t kNarrowWidth = size_t{2} * kColumnAlignment;
+  size_t row = 0;
+  if (values.column_count == kNarrowWidth && values.is_contiguous() && output.is_contiguous()) {
+    for (; row + 8 <= values.row_count; row += 8) {
+      get_prefetch_queue().prefetch_lines<4>();
+      HALOGRAPH_UNROLL
+      for (size_t offset = 0; offset < 8; offset += 2) {
+        convert_rows(row + offset, 1, kNarrowWidth, kNarrowWidth, kNarrowWidth);
+      }
+    }
+  }
+  for (; row < values.row_count; row += 2) {
+    convert_rows(row, row + 1 < values.row_count ? 1 : 0, values.column_count, values.stride, output.stride);
   }
 }
 

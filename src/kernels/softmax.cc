@@ -15,83 +15,138 @@ HWY_BEFORE_NAMESPACE();
 namespace halograph::HWY_NAMESPACE {
 namespace {
 
-// Padding columns read as negative infinity.
-HWY_INLINE FloatVector load_logits(const float* row, uint32_t column, uint32_t class_count) {
-  return hn::IfThenElse(hn::FirstN(kFloats, HWY_MIN(class_count - column, kLaneCount)),
-                        hn::LoadU(kFloats, row + column),
-                        hn::Set(kFloats, -std::numeric_limits<float>::infinity()));
+// Lane i of the result combines all lanes of get_vector(first_row + i). Reducing the rows together takes a
+// third of the instructions of reducing each alone.
+template <uint32_t kRowCount = kLaneCount, typename GetVector, typename Combine>
+HWY_INLINE FloatVector reduce_rows(const GetVector& get_vector, [[maybe_unused]] const Combine& combine,
+                                   uint32_t first_row = 0) {
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (kRowCount > 1) {
+    const FloatVector lower = reduce_rows<kRowCount / 2>(get_vector, combine, first_row);
+    const FloatVector upper = reduce_rows<kRowCount / 2>(get_vector, combine, first_row + kRowCount / 2);
+    return combine(hn::ConcatEven(kFloats, upper, lower), hn::ConcatOdd(kFloats, upper, lower));
+  }
+#endif
+  return get_vector(first_row);
 }
 
-// Every lane has the row's maximum.
-HWY_INLINE FloatVector find_maximum(const float* row, uint32_t class_count) {
-  FloatVector maximum = load_logits(row, 0, class_count);
-  for (uint32_t column = kLaneCount; column < class_count; column += kLaneCount) {
-    maximum = hn::Max(maximum, load_logits(row, column, class_count));
+// At most kLaneCount rows of logits. Each stage covers all of them, so that their latencies overlap.
+class LogitGroup {
+ public:
+  HWY_INLINE LogitGroup(const MatrixView& logits, uint32_t first_row, uint32_t class_count,
+                        float (&maxima)[kLaneCount])
+      : values_(logits.get_row(first_row)),
+        stride_(logits.stride),
+        row_count_(std::min(kLaneCount, logits.row_count - first_row)),
+        class_count_(class_count),
+        maxima_(maxima) {
+    get_prefetch_queue().prefetch_lines<16>();
+    const auto get_logits = [](FloatVector row_logits, size_t /*row*/, size_t /*column*/)
+                                HALOGRAPH_INLINE { return row_logits; };
+    hn::StoreU(reduce_logits(get_logits, [](FloatVector first, FloatVector second)
+                                             HALOGRAPH_INLINE { return hn::Max(first, second); }),
+               kFloats, maxima_);
   }
-  return hn::MaxOfLanes(kFloats, maximum);
-}
 
-// Replaces each logit with exp(logit - maximum) and returns their sum.
-HWY_INLINE float exponentiate_row(float* row, uint32_t class_count, float maximum) {
-  FloatVector sum = hn::Zero(kFloats);
-  for (uint32_t column = 0; column < class_count; column += kLaneCount) {
-    const FloatVector shifted = hn::Sub(load_logits(row, column, class_count), hn::Set(kFloats, maximum));
-    const FloatVector exponential = compute_probability(shifted);
-    hn::StoreU(exponential, kFloats, row + column);
-    sum = hn::Add(sum, exponential);
-  }
-  return hn::GetLane(hn::SumOfLanes(kFloats, sum));
-}
-
-// Processes at most kLaneCount rows. Each stage covers all of them, so that their latencies overlap.
-HWY_INLINE void compute_group_losses(MatrixView logits, uint32_t class_count, const int32_t* classes,
-                                     const float* row_weights, float* losses) {
-  float maxima[kLaneCount];
-  float totals[kLaneCount];
-  float logarithms[kLaneCount];
-  hn::StoreU(hn::Set(kFloats, 1), kFloats, totals);
-  for (uint32_t row = 0; row < logits.row_count; ++row) {
-    maxima[row] = hn::GetLane(find_maximum(logits.get_row(row), class_count));
-    losses[row] = maxima[row] - logits.get_row(row)[classes[row]];
-  }
-  for (uint32_t row = 0; row < logits.row_count; ++row) {
-    totals[row] = exponentiate_row(logits.get_row(row), class_count, maxima[row]);
-  }
-  const FloatVector total = hn::LoadU(kFloats, totals);
-  hn::StoreU(hn::IfThenElse(hn::IsNaN(total), total, hn::Log(kFloats, total)), kFloats, logarithms);
-  for (uint32_t row = 0; row < logits.row_count; ++row) {
-    float* values = logits.get_row(row);
-    const FloatVector scale = hn::Set(kFloats, row_weights[row] / totals[row]);
-    for (uint32_t column = 0; column < class_count; column += kLaneCount) {
-      hn::StoreU(hn::Mul(hn::LoadU(kFloats, values + column), scale), kFloats, values + column);
+  HWY_INLINE void compute_losses(const int32_t* classes, const float* row_weights, float* losses) const {
+    for (size_t row = 0; row < row_count_; ++row) {
+      losses[row] = maxima_[row] - get_row(row)[classes[row]];
     }
-    values[classes[row]] -= row_weights[row];
-    losses[row] += logarithms[row];
+    const auto exponentiate_logits = [&](FloatVector logits, size_t row, size_t column) HALOGRAPH_INLINE {
+      const FloatVector exponentials = compute_probability(hn::Sub(logits, hn::Set(kFloats, maxima_[row])));
+      hn::StoreU(exponentials, kFloats, get_row(row) + column);
+      return exponentials;
+    };
+    const FloatVector totals =
+        reduce_logits(exponentiate_logits, [](FloatVector first, FloatVector second)
+                                               HALOGRAPH_INLINE { return hn::Add(first, second); });
+    float inverses[kLaneCount];
+    float logarithms[kLaneCount];
+    hn::StoreU(hn::Div(hn::Set(kFloats, 1), totals), kFloats, inverses);
+    hn::StoreU(hn::IfThenElse(hn::IsNaN(totals), totals, hn::Log(kFloats, totals)), kFloats, logarithms);
+    get_prefetch_queue().prefetch_lines<16>();
+    for (size_t column = 0; column < class_count_; column += kLaneCount) {
+      const WordVector columns = hn::Add(get_lane_indices(), hn::Set(kWords, column));
+      for (size_t row = 0; row < row_count_; ++row) {
+        const FloatMask is_label = hn::RebindMask(kFloats, hn::Eq(columns, broadcast_word(classes + row)));
+        const FloatVector errors =
+            hn::MulSub(hn::LoadU(kFloats, get_row(row) + column), hn::Set(kFloats, inverses[row]),
+                       hn::IfThenElseZero(is_label, hn::Set(kFloats, 1)));
+        hn::StoreU(hn::Mul(errors, hn::Set(kFloats, row_weights[row])), kFloats, get_row(row) + column);
+      }
+    }
+#pragma omp simd
+    for (size_t row = 0; row < row_count_; ++row) {
+      losses[row] += logarithms[row];
+    }
   }
-}
+
+  // A row without a maximum, because it has NaN, gets class 0.
+  HWY_INLINE void find_first_maxima(int32_t* classes) const {
+    const FloatVector no_match = hn::Set(kFloats, std::numeric_limits<float>::infinity());
+    const auto find_matches = [&](FloatVector logits, size_t row, size_t column) HALOGRAPH_INLINE {
+      const auto columns = hn::BitCast(kIntegers, hn::Add(get_lane_indices(), hn::Set(kWords, column)));
+      return hn::IfThenElse(hn::Eq(logits, hn::Set(kFloats, maxima_[row])), hn::ConvertTo(kFloats, columns),
+                            no_match);
+    };
+    const FloatVector columns =
+        reduce_logits(find_matches, [](FloatVector first, FloatVector second)
+                                        HALOGRAPH_INLINE { return hn::Min(first, second); });
+    int32_t results[kLaneCount];
+    hn::StoreU(hn::ConvertTo(kIntegers, hn::IfThenElseZero(hn::Lt(columns, no_match), columns)), kIntegers,
+               results);
+    std::copy_n(results, row_count_, classes);
+  }
+
+ private:
+  HWY_INLINE float* get_row(size_t row) const { return values_ + row * stride_; }
+
+  // Lane i combines transform(logits, i, column) over all columns. Padding reads as negative infinity.
+  template <typename Transform, typename Combine>
+  HWY_INLINE FloatVector reduce_logits(const Transform& transform, const Combine& combine) const {
+    float results[kLaneCount][kLaneCount];
+    const auto load_result = [&](size_t row) HALOGRAPH_INLINE { return hn::LoadU(kFloats, results[row]); };
+    const auto add_columns = [&](size_t column) HALOGRAPH_INLINE {
+      const FloatMask is_class = hn::FirstN(kFloats, std::min<size_t>(class_count_ - column, kLaneCount));
+      for (size_t row = 0; row < row_count_; ++row) {
+        const FloatVector logits = hn::IfThenElse(is_class, hn::LoadU(kFloats, get_row(row) + column),
+                                                  hn::Set(kFloats, -std::numeric_limits<float>::infinity()));
+        const FloatVector values = transform(logits, row, column);
+        hn::StoreU(column == 0 ? values : combine(load_result(row), values), kFloats, results[row]);
+      }
+    };
+    add_columns(0);
+    for (size_t column = kLaneCount; column < class_count_; column += kLaneCount) {
+      add_columns(column);
+    }
+    for (size_t row = row_count_; row < kLaneCount; ++row) {
+      hn::StoreU(hn::Set(kFloats, 1), kFloats, results[row]);
+    }
+    return reduce_rows(load_result, combine);
+  }
+
+  float* values_;
+  size_t stride_;
+  size_t row_count_;
+  size_t class_count_;
+  float* maxima_;
+};
 
 }  // namespace
 
 void compute_row_losses(const MatrixView& logits, uint32_t class_count, const int32_t* classes,
                         const float* row_weights, float* losses) {
   for (uint32_t row = 0; row < logits.row_count; row += kLaneCount) {
-    compute_group_losses(logits.get_rows({row, std::min(row + kLaneCount, logits.row_count)}), class_count,
-                         classes + row, row_weights + row, losses + row);
+    float maxima[kLaneCount];
+    LogitGroup(logits, row, class_count, maxima)
+        .compute_losses(classes + row, row_weights + row, losses + row);
   }
 }
 
-void find_row_maxima(MatrixView logits, uint32_t class_count, int32_t* classes) {
-  for (uint32_t row = 0; row < logits.row_count; ++row) {
-    const float* values = logits.get_row(row);
-    const FloatVector maximum = find_maximum(values, class_count);
-    intptr_t first_match = 0;
-    for (uint32_t group = divide_rounding_up(class_count, kLaneCount); group > 0; --group) {
-      const uint32_t column = (group - 1) * kLaneCount;
-      const intptr_t lane =
-          hn::FindFirstTrue(kFloats, hn::Eq(load_logits(values, column, class_count), maximum));
-      first_match = lane >= 0 ? column + lane : first_match;
-    }
-    classes[row] = static_cast<int32_t>(first_match);
+void find_row_maxima(const MatrixView& logits, uint32_t class_count, int32_t* classes) {
+  for (uint32_t row = 0; row < logits.row_count; row += kLaneCount) {
+    float maxima[kLaneCount];
+    LogitGroup(logits, row, class_count, maxima).find_first_maxima(classes + row);
   }
 }
 

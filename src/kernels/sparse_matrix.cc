@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "common/error.h"
 #include "common/numa.h"
@@ -201,7 +202,7 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
   for (size_t tile_index = 0; tile_index < tile_count; ++tile_index) {
     tile_offsets_[tile_index + 1].uncached_column += tile_offsets_[tile_index].uncached_column;
   }
-  uncached_columns_.reserve(tile_offsets_.back().uncached_column);
+  uncached_columns_.reserve(tile_offsets_.back().uncached_column + 32);
   for (const std::vector<uint32_t>& columns : lists) {
     uncached_columns_.insert(uncached_columns_.end(), columns.begin(), columns.end());
   }
@@ -211,6 +212,7 @@ std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matri
                                                           size_t end_tile) {
   // The last tile that read each column, plus kCachedTileCount. A wrapped value only costs a prefetch.
   LargeVector<uint16_t> expiry_tiles(std::min(column_count_, kMaxTrackedColumnCount), 0);
+  LargeVector<uint16_t> pair_expiry_tiles(std::min(column_count_ / 2 + 1, kMaxTrackedColumnCount), 0);
   std::vector<uint32_t> uncached_columns;
   std::vector<uint32_t> columns;
   for (size_t tile_index = first_tile; tile_index < end_tile; ++tile_index) {
@@ -218,14 +220,25 @@ std::vector<uint32_t> SparseMatrix::find_uncached_columns(const CsrMatrix& matri
     const EdgeIndex end = matrix.offsets[rows.end];
     const EdgeIndex entry_count = end - matrix.offsets[rows.begin];
     columns.resize(std::max(columns.size(), entry_count));
+    // Returns whether `index` was uncached.
+    const auto record_use = [&](std::span<uint16_t> table, uint32_t index) {
+      const uint16_t expiry_tile =
+          std::exchange(table[index % kMaxTrackedColumnCount], tile_index + kCachedTileCount);
+      return static_cast<uint16_t>(expiry_tile - tile_index - 1) >= kCachedTileCount;
+    };
     size_t count = 0;
     for (EdgeIndex entry = matrix.offsets[rows.begin]; entry < end; ++entry) {
       columns[count] = matrix.columns[entry] * kEntriesPerColumn;
-      uint16_t& expiry_tile = expiry_tiles[matrix.columns[entry] % kMaxTrackedColumnCount];
-      count += static_cast<uint16_t>(expiry_tile - tile_index - 1) >= kCachedTileCount ? 1 : 0;
-      expiry_tile = tile_index + kCachedTileCount;
+      count += record_use(expiry_tiles, matrix.columns[entry]) ? 1 : 0;
     }
     if (count * kSlotCount <= entry_count * kMaxListedPrefetchRate) {
+      size_t unpaired_count = 0;
+      for (size_t index = 0; index < count; ++index) {
+        const bool is_unpaired = record_use(pair_expiry_tiles, columns[index] / (2 * kEntriesPerColumn));
+        std::swap(columns[index], columns[unpaired_count]);
+        unpaired_count += is_unpaired ? 1 : 0;
+      }
+      tile_offsets_[tile_index].paired_column_count = count - unpaired_count;
       uncached_columns.insert(uncached_columns.end(), columns.data(), columns.data() + count);
       tile_offsets_[tile_index + 1].uncached_column = count;
     }
@@ -271,9 +284,9 @@ SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, con
   const TileOffsets& next_end = tile_offsets_[std::min(tile_index + 2, tile_offsets_.size() - 1)];
   const TileOffsets& later_end = tile_offsets_[std::min(tile_index + 3, tile_offsets_.size() - 1)];
   prefetch_values(std::span(tile_offsets_), tile_index + 6, 1);
-  prefetch_values(std::span(slices_), end.slice, next_end.slice - end.slice);
-  prefetch_values(std::span(uncached_columns_), next_end.uncached_column,
-                  later_end.uncached_column - next_end.uncached_column);
+  get_prefetch_queue().add_values(std::span(slices_), end.slice, next_end.slice - end.slice);
+  get_prefetch_queue().add_values(std::span(uncached_columns_), next_end.uncached_column,
+                                  later_end.uncached_column - next_end.uncached_column);
   TileEntries tile{std::span(slices_).subspan(begin.slice, end.slice - begin.slice),
                    columns_.data() + begin.entry, weights_.empty() ? nullptr : weights_.data() + begin.entry};
   if (begin.uncached_column == end.uncached_column) {
@@ -283,9 +296,17 @@ SparseMatrix::TileEntries SparseMatrix::get_tile_entries(RowRange tile_rows, con
         first_entry, std::min(end.entry - begin.entry, columns_.size() - first_entry));
     tile.prefetches_every_entry = true;
   } else {
-    tile.prefetch_rows = std::span(uncached_columns_)
-                             .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column);
+    const size_t row_bytes = source.get_stride_bytes();
+    const size_t skipped_count = 2 * row_bytes <= kCacheLineBytes ? end.paired_column_count : 0;
+    const std::span rows =
+        std::span(uncached_columns_)
+            .subspan(end.uncached_column, next_end.uncached_column - end.uncached_column - skipped_count);
+    // The aggregation of narrow rows is too short for more than one cache miss per output row.
+    tile.prefetch_rows =
+        row_bytes <= kCacheLineBytes ? rows.first(std::min<size_t>(rows.size(), tile_row_count_)) : rows;
+    tile.queued_rows = rows.subspan(tile.prefetch_rows.size());
   }
+  tile.next_columns = std::span(columns_).subspan(end.entry, next_end.entry - end.entry);
   return tile;
 }
 

@@ -59,6 +59,9 @@ class SparseMatrix {
     // Whether prefetch_rows are the columns of all entries, some distance ahead. Their count is then a
     // multiple of kSlotCount.
     bool prefetches_every_entry = false;
+    // For the prefetch queue: the other source rows of the following tile, and its entries.
+    std::span<const uint32_t> queued_rows;
+    std::span<const uint32_t> next_columns;
   };
 
   SparseMatrix() = default;
@@ -72,10 +75,10 @@ class SparseMatrix {
   void multiply_tile(RowRange tile_rows, const Matrix& source, const float* row_scales,
                      const MatrixView& output) const;
 
-  // The same from a kInt8 `source` to a kInt8 `output`, with the rounding and the result of quantize_rows.
+  // The same from a kInt8 `source` to a kInt8 `output`, with the rounding of quantize_rows.
   // The ratio of their scales is a power of two from 1 to kMaxScaleRatio.
-  float multiply_gradient_tile(RowRange tile_rows, const Matrix& source, uint64_t rounding_key,
-                               const MatrixView& output) const;
+  void multiply_gradient_tile(RowRange tile_rows, const Matrix& source, uint64_t rounding_key,
+                              const MatrixView& output) const;
 
   // Whether a row of the tile has more than kMaxSharedLength entries.
   bool has_long_row(RowRange tile_rows) const;
@@ -85,6 +88,8 @@ class SparseMatrix {
     size_t slice = 0;
     EdgeIndex entry = 0;
     size_t uncached_column = 0;
+    // The tile's last this many uncached columns share a cache line with another, if rows have 32 bytes.
+    size_t paired_column_count = 0;
   };
 
   size_t get_tile_index(RowRange tile_rows) const {

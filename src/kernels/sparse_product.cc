@@ -1,4 +1,6 @@
 // SparseMatrix::multiply_tile, the neighbor aggregation kernel.
+#include <bit>
+
 #include "common/error.h"
 #include "kernels/prefetch.h"
 #include "kernels/sparse_matrix.h"
@@ -35,7 +37,8 @@ constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
 constexpr uint32_t kSumCount = kHas32Registers ? 16 : 8;
 // The pairs of vectors per row and pass. With AVX2, two pairs cover a cache line of bf16 values.
 constexpr uint32_t kMaxPairCount = kLaneCount == 8 ? 2 : 1;
-constexpr size_t kEntryPrefetchDistance = 1024;
+// Covers the latency of the level 2 cache, which has the entries that the preceding tile queued.
+constexpr size_t kEntryPrefetchDistance = 256;
 
 // Sums kCount * kLaneCount consecutive columns of source rows in fp32.
 template <typename Format, bool kIsWeighted, uint32_t kCount>
@@ -189,12 +192,11 @@ template <typename Source, typename Output, bool kIsWeighted, uint32_t kCount, u
           RowShape kShape>
 class ColumnProduct {
  public:
-  // Returns the largest magnitude of a kInt8 output.
-  static HWY_NOINLINE float multiply_columns(const TileProduct& operands, size_t column) {
+  static HWY_NOINLINE void multiply_columns(const TileProduct& operands, size_t column) {
     RowFactors factors;
     ColumnProduct product(operands, column, factors);
     for (const Slice& slice : operands.tile.slices) {
-      get_prefetch_queue().prefetch_lines<8>();
+      get_prefetch_queue().prefetch_lines<kIsQuantized<Source> ? 4 : 8>();
       if (slice.is_single_row) [[unlikely]] {
         product.multiply_single_row(slice);
       } else {
@@ -203,7 +205,6 @@ class ColumnProduct {
       product.entries_ += size_t{slice.length} * kSlotCount;
       product.weights_ += kIsWeighted ? size_t{slice.length} * kSlotCount : 0;
     }
-    return kIsStochastic ? product.writer_.get_max_distance(get_zero_code(ElementType::kInt8)) : 0;
   }
 
  private:
@@ -218,11 +219,13 @@ class ColumnProduct {
   static constexpr bool kStaysInteger = Sums::kRegisterCount == 1 && kIsQuantized<Output> && kCount == 2;
   using SlotSums = Sums[kActiveSlotCount * kGroupCount];
 
-  // By row, from sums to the output.
-  struct RowFactors {
-    float values[SparseMatrix::kMaxTileRowCount];
-    // With kStaysInteger, in 15 fractional bits, in both halves of a word.
-    uint32_t fractions[kStaysInteger ? SparseMatrix::kMaxTileRowCount : 1];
+  // By row, from sums to the output. With kStaysInteger, both halves of a word have it in 15 fractional bits.
+  using RowFactors = uint32_t[SparseMatrix::kMaxTileRowCount];
+
+  // Of one group of one row.
+  struct Target {
+    const uint32_t* factor;
+    typename Output::Element* output;
   };
 
   HWY_INLINE ColumnProduct(const TileProduct& operands, size_t column, RowFactors& factors)
@@ -235,25 +238,30 @@ class ColumnProduct {
         factors_(factors),
         output_(operands.output.get_row<typename Output::Element>(0) + column),
         output_stride_(kShape == RowShape::kWhole ? kGroupCount * kGroupWidth : operands.output.stride),
-        scale_ratio_(kIsStochastic ? static_cast<int16_t>(operands.output.scale / operands.source.scale) : 0),
+        scale_(operands.source.scale / operands.output.scale),
+        row_scales_(operands.row_scales),
+        scale_ratio_(kIsStochastic ? static_cast<uint16_t>(operands.output.scale / operands.source.scale)
+                                   : 0),
+        scale_shift_(std::countr_zero(scale_ratio_)),
         // Columns that begin inside a cache line were prefetched with the preceding ones.
         prefetcher_(operands.tile, first_row_, entry_bytes_,
                     column * sizeof(typename Source::Element) % kCacheLineBytes == 0),
         rounding_(operands.rounding_key + column * RoundingOffsets::kGoldenRatioFraction) {
-    const float scale = operands.source.scale / operands.output.scale;
-    const size_t row_count = operands.output.row_count;
+    // Gradients have one factor for all rows.
+    const size_t row_count = kIsStochastic ? 1 : operands.output.row_count;
     for (size_t row = 0; row < row_count; row += kLaneCount) {
-      FloatVector values = hn::Set(kFloats, scale);
-      if (operands.row_scales != nullptr) {
-        values = hn::Mul(values, load_first_values(operands.row_scales + row, row_count - row));
+      FloatVector values = hn::Set(kFloats, scale_);
+      if (row_scales_ != nullptr) {
+        values = hn::Mul(values, load_first_values(row_scales_ + row, row_count - row));
       }
-      hn::StoreU(values, kFloats, factors.values + row);
+      WordVector words = get_bits(values);
       if constexpr (kStaysInteger) {
-        const auto fractions = hn::Min(hn::NearestInt(hn::Mul(values, hn::Set(kFloats, 0x1p15F))),
-                                       hn::Set(kIntegers, INT16_MAX));
-        hn::StoreU(hn::BitCast(kWords, hn::Or(fractions, hn::ShiftLeft<16>(fractions))), kWords,
-                   factors.fractions + row);
+        // The sum has the fraction in its lowest bits.
+        words = hn::ShiftLeft<16>(
+            get_bits(hn::Add(hn::Min(values, hn::Set(kFloats, 1 - 0x1p-15F)), hn::Set(kFloats, 0x1p8F))));
+        words = hn::Or(words, hn::ShiftRight<16>(words));
       }
+      hn::StoreU(words, kWords, factors + row);
     }
   }
 
@@ -268,12 +276,13 @@ class ColumnProduct {
   }
 
   // Sums the entries from `begin` to `end` of the current slice's kActiveSlotCount slots from `first_slot`
-  // on.
-  HWY_INLINE void sum_entries(uint32_t first_slot, size_t begin, size_t end, SlotSums& sums) {
+  // on. Integer sums also include `kept_zero_count` times the source's zero code.
+  HWY_INLINE void sum_entries(uint32_t first_slot, size_t begin, size_t end, size_t kept_zero_count,
+                              SlotSums& sums) {
     prefetcher_.start_slots();
     HALOGRAPH_UNROLL
     for (Sums& group_sums : sums) {
-      group_sums.start_sum(end - begin);
+      group_sums.start_sum(end - begin - kept_zero_count);
     }
     for (size_t entry = begin * kSlotCount + first_slot; entry < end * kSlotCount; entry += kSlotCount) {
       __builtin_prefetch(entries_ + entry + kEntryPrefetchDistance);
@@ -299,51 +308,53 @@ class ColumnProduct {
     return output_ + row * output_stride_ + group * kGroupWidth;
   }
 
-  HWY_INLINE void store_values(Vectors<kCount> values, size_t row, size_t group) {
-    const FloatVector factor = hn::Set(kFloats, factors_.values[row]);
+  HWY_INLINE void store_values(Vectors<kCount> values, FloatVector factor, typename Output::Element* output) {
     if constexpr (kIsStochastic) {
-      writer_.store_values<Rounding::kTowardZero>(rounding_.add_offsets(values, factor),
-                                                  get_output(row, group));
+      values = rounding_.add_offsets(values, factor);
+      store_codes<Rounding::kTowardZero>(values, values, {output, output});
     } else {
       HALOGRAPH_UNROLL
       for (FloatVector& part : values.parts) {
         part = hn::Mul(part, factor);
       }
-      store_vectors<Output>(values, get_output(row, group));
+      store_vectors<Output>(values, output);
     }
   }
 
-  HWY_INLINE void store_sums(const Sums& sums, size_t row, size_t group) {
+  HWY_INLINE void store_sums(const Sums& first, const Sums& second, Target first_target,
+                             Target second_target) {
 #ifdef HALOGRAPH_X86
     if constexpr (kStaysInteger) {
-      CodeWriter::Codes values = sums.sums;
-      if constexpr (kIsStochastic) {
-        // The multiplication below adds half of the ratio before it divides by it.
-        constexpr hn::RebindToUnsigned<decltype(CodeWriter::kCodes)> kFractions;
-        const auto offsets = hn::MulHigh(hn::BitCast(kFractions, rounding_.draw_fractions()),
-                                         hn::Set(kFractions, scale_ratio_));
-        const auto zero_code =
-            hn::Set(kFractions, get_zero_code(ElementType::kInt8) * scale_ratio_ - scale_ratio_ / 2);
-        values = hn::Add(values, hn::BitCast(CodeWriter::kCodes, hn::Add(offsets, zero_code)));
-      }
-      const auto factor = hn::BitCast(CodeWriter::kCodes, broadcast_word(factors_.fractions + row));
-      return writer_.store_codes(hn::MulFixedPoint15(values, factor), get_output(row, group));
+      const auto round_sums = [&](ShortVector sums, Target target) HALOGRAPH_INLINE {
+        if constexpr (kIsStochastic) {
+          constexpr hn::RebindToUnsigned<decltype(kShorts)> kFractions;
+          const auto offsets = hn::MulHigh(hn::BitCast(kFractions, rounding_.draw_fractions()),
+                                           hn::Set(kFractions, scale_ratio_));
+          return hn::ShiftRightSame(hn::Add(sums, hn::BitCast(kShorts, offsets)), scale_shift_);
+        } else {
+          return hn::MulFixedPoint15(sums, hn::BitCast(kShorts, broadcast_word(target.factor)));
+        }
+      };
+      const ShortVector first_codes = round_sums(first.sums, first_target);
+      return store_codes(first_codes, round_sums(second.sums, second_target),
+                         {first_target.output, second_target.output});
     }
 #endif
-    store_values(sums.get_values(), row, group);
+    store_values(first.get_values(), get_floats(broadcast_word(first_target.factor)), first_target.output);
+    store_values(second.get_values(), get_floats(broadcast_word(second_target.factor)), second_target.output);
   }
 
   HWY_INLINE void multiply_shared_slice(const Slice& slice) {
     for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
       SlotSums sums;
-      sum_entries(first_slot, 0, slice.length, sums);
+      sum_entries(first_slot, 0, slice.length, kStaysInteger ? scale_ratio_ : 0, sums);
+      const auto get_target = [&](size_t index) HALOGRAPH_INLINE {
+        const size_t row = slice.rows[first_slot + index / kGroupCount];
+        return Target{factors_ + (kIsStochastic ? 0 : row), get_output(row, index % kGroupCount)};
+      };
       HALOGRAPH_UNROLL
-      for (uint32_t slot = 0; slot < kActiveSlotCount; ++slot) {
-        const size_t row = slice.rows[first_slot + slot];
-        HALOGRAPH_UNROLL
-        for (uint32_t group = 0; group < kGroupCount; ++group) {
-          store_sums(sums[slot * kGroupCount + group], row, group);
-        }
+      for (size_t index = 0; index < size_t{kActiveSlotCount} * kGroupCount; index += 2) {
+        store_sums(sums[index], sums[index + 1], get_target(index), get_target(index + 1));
       }
     }
   }
@@ -358,7 +369,7 @@ class ColumnProduct {
       const size_t end = std::min<size_t>(begin + SparseMatrix::kMaxSharedLength, slice.length);
       for (uint32_t first_slot = 0; first_slot < kSlotCount; first_slot += kActiveSlotCount) {
         SlotSums sums;
-        sum_entries(first_slot, begin, end, sums);
+        sum_entries(first_slot, begin, end, 0, sums);
         HALOGRAPH_UNROLL
         for (uint32_t index = 0; index < kActiveSlotCount * kGroupCount * kCount; ++index) {
           FloatVector& part = totals[index / kCount % kGroupCount].parts[index % kCount];
@@ -368,7 +379,8 @@ class ColumnProduct {
     }
     HALOGRAPH_UNROLL
     for (uint32_t group = 0; group < kGroupCount; ++group) {
-      store_values(totals[group], slice.rows[0], group);
+      store_values(totals[group], hn::Set(kFloats, scale_ * (row_scales_ ? row_scales_[slice.rows[0]] : 1)),
+                   get_output(slice.rows[0], group));
     }
   }
 
@@ -376,22 +388,23 @@ class ColumnProduct {
   size_t entry_bytes_;
   const uint32_t* entries_;  // of the current slice
   const float* weights_;
-  const RowFactors& factors_;
+  const uint32_t* factors_;
   typename Output::Element* output_;
   size_t output_stride_;
-  int16_t scale_ratio_;
+  float scale_;
+  const float* row_scales_;
+  uint16_t scale_ratio_;
+  int scale_shift_;
   SourcePrefetcher<kRowBytes, kActiveSlotCount> prefetcher_;
   RoundingOffsets rounding_;
-  CodeWriter writer_;
 };
 
 template <typename Source, typename Output, bool kIsWeighted>
-float multiply_typed_entries(const TileProduct& operands) {
+void multiply_typed_entries(const TileProduct& operands) {
   constexpr bool kHasCodeSums = ColumnSums<Source, kIsWeighted, 2>::kRegisterCount == 1;
   constexpr size_t kLineWidth = kCacheLineBytes / sizeof(typename Source::Element);
   const size_t column_count = operands.output.column_count;
   size_t column = 0;
-  float max_magnitude = 0;
   const auto multiply_groups = [&]<uint32_t kCount, uint32_t kGroupCount>() {
     constexpr size_t kWidth = size_t{kGroupCount} * kCount * kLaneCount;
     constexpr RowShape kShape = kCount != 2 || kGroupCount != kMaxPairCount ? RowShape::kAny
@@ -406,7 +419,7 @@ float multiply_typed_entries(const TileProduct& operands) {
               ? ColumnProduct<Source, Output, kIsWeighted, kCount, kGroupCount, kShape>::multiply_columns
               : ColumnProduct<Source, Output, kIsWeighted, kCount, kGroupCount,
                               RowShape::kAny>::multiply_columns;
-      max_magnitude = std::max(max_magnitude, multiply(operands, column));
+      multiply(operands, column);
     }
   };
   if constexpr (kHasCodeSums) {
@@ -416,18 +429,15 @@ float multiply_typed_entries(const TileProduct& operands) {
   multiply_groups.template operator()<2, kMaxPairCount>();
   // Covers the remaining multiple of kColumnAlignment.
   multiply_groups.template operator()<kLaneCount == kColumnAlignment ? 1 : 2, 1>();
-  return max_magnitude;
 }
 
 }  // namespace
 
-float multiply_entries(const TileProduct& operands) {
-  float max_magnitude = 0;
+void multiply_entries(const TileProduct& operands) {
   visit_any_format(operands.source.type, [&]<typename Source>(Source) {
     const auto multiply_into = [&]<typename Output>(Output) {
-      max_magnitude = operands.tile.weights != nullptr
-                          ? multiply_typed_entries<Source, Output, true>(operands)
-                          : multiply_typed_entries<Source, Output, false>(operands);
+      operands.tile.weights != nullptr ? multiply_typed_entries<Source, Output, true>(operands)
+                                       : multiply_typed_entries<Source, Output, false>(operands);
     };
     if (operands.output.type == ElementType::kFloat32) {
       multiply_into(Float32Format());
@@ -435,7 +445,9 @@ float multiply_entries(const TileProduct& operands) {
       multiply_into(std::conditional_t<std::is_same_v<Source, Bfloat16Format>, FastBfloat16Format, Source>());
     }
   });
-  return max_magnitude;
+  get_prefetch_queue().add_lines(operands.source.data, operands.tile.queued_rows,
+                                 operands.source.get_stride_bytes() / SparseMatrix::kEntriesPerColumn);
+  get_prefetch_queue().add_values(operands.tile.next_columns, 0, SIZE_MAX);
 }
 
 }  // namespace halograph::HWY_NAMESPACE
@@ -454,10 +466,10 @@ void SparseMatrix::multiply_tile(RowRange tile_rows, const Matrix& source, const
       {get_tile_entries(tile_rows, rows, output), rows, row_scales, 0, output});
 }
 
-float SparseMatrix::multiply_gradient_tile(RowRange tile_rows, const Matrix& source, uint64_t rounding_key,
-                                           const MatrixView& output) const {
+void SparseMatrix::multiply_gradient_tile(RowRange tile_rows, const Matrix& source, uint64_t rounding_key,
+                                          const MatrixView& output) const {
   const MatrixView& rows = source.get_view();
-  return HALOGRAPH_DISPATCH(multiply_entries)(
+  HALOGRAPH_DISPATCH(multiply_entries)(
       {get_tile_entries(tile_rows, rows, output), rows, nullptr, rounding_key, output});
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 // Also prefetches those of the following destinations.
 const float* get_scales(const LargeVector<float>& scales, RowRange destinations) {
-  prefetch_values(std::span(scales), destinations.end, destinations.get_row_count());
+  get_prefetch_queue().add_values(std::span(scales), destinations.end, destinations.get_row_count());
   return scales.empty() ? nullptr : scales.data() + destinations.begin;
 }
 
@@ -74,15 +74,15 @@ void Aggregation::aggregate_gradient(const Tile& tile, const Matrix& scaled_grad
   get_transpose(tile).multiply_tile(tile.get_rows(), scaled_gradients, nullptr, output);
 }
 
-float Aggregation::aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients,
-                                                uint64_t rounding_key, const MatrixView& output) const {
-  return get_transpose(tile).multiply_gradient_tile(tile.get_rows(), scaled_gradients, rounding_key, output);
+void Aggregation::aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients,
+                                               uint64_t rounding_key, const MatrixView& output) const {
+  get_transpose(tile).multiply_gradient_tile(tile.get_rows(), scaled_gradients, rounding_key, output);
 }
 
-float Aggregation::load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
-                                               uint64_t rounding_key, const MatrixView& output) const {
-  return quantize_rows(scaled_gradients.get_rows(tile.get_rows()),
-                       get_scales(inverse_scales_, tile.get_rows()), rounding_key, output);
+void Aggregation::load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients,
+                                              uint64_t rounding_key, const MatrixView& output) const {
+  quantize_rows(scaled_gradients.get_rows(tile.get_rows()), get_scales(inverse_scales_, tile.get_rows()),
+                rounding_key, output);
 }
 
 void Aggregation::scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,
@@ -97,8 +97,8 @@ void Aggregation::scatter_own_rows(const Tile& tile, const Matrix& values, const
     const RowRange next{destinations.end,
                         tile_destinations_[std::min(tile_index + 2, tile_destinations_.size() - 1)]};
     const MatrixView next_rows = values.get_rows(next);
-    prefetch_values(context_.training_rows, next.begin, next.get_row_count());
-    prefetch_values(next_rows.get_bytes(), 0, next_rows.get_bytes().size());
+    get_prefetch_queue().add_values(context_.training_rows, next.begin, next.get_row_count());
+    get_prefetch_queue().add_values(next_rows.get_bytes(), 0, next_rows.get_bytes().size());
     if (!accumulate) {
       fill_with_zeros(output);
     }

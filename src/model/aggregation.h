@@ -53,10 +53,10 @@ class Aggregation {
   bool has_hub(const Tile& tile) const { return get_transpose(tile).has_long_row(tile.get_rows()); }
   // aggregate_gradient and load_own_gradient for a kInt8 `output`; see SparseMatrix::multiply_gradient_tile.
   // Every owned row must be a destination.
-  float aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
-                                     const MatrixView& output) const;
-  float load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
+  void aggregate_quantized_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
                                     const MatrixView& output) const;
+  void load_quantized_own_gradient(const Tile& tile, const Matrix& scaled_gradients, uint64_t rounding_key,
+                                   const MatrixView& output) const;
 
  private:
   void scatter_own_rows(const Tile& tile, const Matrix& values, const MatrixView& output,

@@ -74,14 +74,15 @@ class Convolution : public Layer {
   }
 
   // The derivative of make_output_product with respect to the weights. `gradient` comes from
-  // convert_gradient.
-  void add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
-                            const MatrixView& own_rows) {
+  // convert_gradient. Returns it as a right operand, which is valid until the next allocation from `tile`.
+  PackedMatrix add_weight_gradients(Tile tile, const MatrixView& gradient, const MatrixView& aggregate,
+                                    const MatrixView& own_rows) {
     const PackedMatrix packed_gradient = tile.pack_operand(gradient, OperandSide::kRight);
     neighbor_weight_.add_gradient(tile, packed_gradient, Tile(tile).pack_operand(aggregate));
     if (self_weight_ != nullptr) {
       self_weight_->add_gradient(tile, packed_gradient, Tile(tile).pack_operand(own_rows));
     }
+    return packed_gradient;
   }
 
   const ModelContext& context_;
@@ -134,6 +135,7 @@ class InputConvolution final : public Convolution {
   }
 
   void accept_output_gradient(Tile tile, const MatrixView& gradient) override {
+    prefetch_inputs(tile);
     add_column_sums(gradient, bias_.get_gradient(tile));
     const MatrixView converted_gradient = convert_gradient(tile, gradient);
     gradient_scales_.restart_prediction(tile, converted_gradient.scale);
@@ -142,17 +144,15 @@ class InputConvolution final : public Convolution {
 
   bool accept_deferred_gradient(Tile tile, const DeferredProduct& product, const Dropout& dropout,
                                 const MatrixView& activations) override {
-    const std::span column_sums = tile.allocate_values<float>(pad_column_count(output_width_));
+    prefetch_inputs(tile);
     GradientOutput output{dropout, activations, make_rounding_key(tile, RoundedRows::kOutputGradient),
-                          tile.allocate_rows(ElementType::kInt8, output_width_), column_sums.data()};
+                          tile.allocate_rows(ElementType::kInt8, output_width_)};
     output.rows.scale = gradient_scales_.get_scale(tile);
-    if (!(output.rows.scale > 0) ||
-        !gradient_scales_.accept_tile(tile, output.rows.scale,
-                                      multiply_and_quantize_gradient(product.get_terms(), output))) {
+    if (!(output.rows.scale > 0) || !multiply_and_quantize_gradient(product.get_terms(), output) ||
+        !gradient_scales_.accept_tile(tile, output.rows.scale, find_max_multiple(output.rows))) {
       return false;
     }
-    add_column_sums(view_matrix(column_sums.data(), 1, column_sums.size()), bias_.get_gradient(tile));
-    multiply_by_inputs(tile, output.rows);
+    add_column_sums(multiply_by_inputs(tile, output.rows), bias_.get_gradient(tile));
     return true;
   }
 
@@ -164,11 +164,10 @@ class InputConvolution final : public Convolution {
     return make_output_product(tile, select_rows(tile, aggregate_), select_rows(tile, input_));
   }
 
-  void multiply_by_inputs(Tile tile, const MatrixView& converted_gradient) {
-    prefetch_inputs(tile);
+  PackedMatrix multiply_by_inputs(Tile tile, const MatrixView& converted_gradient) {
     const MatrixView aggregate = select_rows(tile, aggregate_);
     const MatrixView own_rows = select_rows(tile, input_);
-    add_weight_gradients(tile, converted_gradient, aggregate, own_rows);
+    return add_weight_gradients(tile, converted_gradient, aggregate, own_rows);
   }
 
   void prefetch_inputs(const Tile& tile) const {
@@ -319,12 +318,13 @@ class SourceSideConvolution final : public Convolution {
     message_gradient.scale =
         stored.get_view().scale * static_cast<float>(std::bit_ceil(static_cast<uint32_t>(ratio) + 1));
     own_gradient.scale = message_gradient.scale;
-    float max_code = aggregation_.aggregate_quantized_gradient(
+    aggregation_.aggregate_quantized_gradient(
         tile, stored, make_rounding_key(tile, RoundedRows::kMessageGradient), message_gradient);
+    float max_code = find_max_multiple(message_gradient);
     if (own_gradient.column_count > 0) {
       const uint64_t key = make_rounding_key(tile, RoundedRows::kOutputGradient);
-      max_code =
-          std::max(max_code, aggregation_.load_quantized_own_gradient(tile, stored, key, own_gradient));
+      aggregation_.load_quantized_own_gradient(tile, stored, key, own_gradient);
+      max_code = std::max(max_code, find_max_multiple(own_gradient));
     }
     return operand_scales_.accept_tile(tile, message_gradient.scale, max_code);
   }

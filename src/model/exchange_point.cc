@@ -73,7 +73,8 @@ bool ExchangePoint::needs_active_mask(RowRange rows) const {
 
 uint8_t* ExchangePoint::get_active_mask(const Tile& tile) const {
   const size_t row_bytes = pad_column_count(hidden_width_) / kMaskColumnsPerByte;
-  prefetch_values(active_mask_, tile.get_rows().end * row_bytes, tile.get_row_count() * row_bytes);
+  get_prefetch_queue().add_values(active_mask_, tile.get_rows().end * row_bytes,
+                                  tile.get_row_count() * row_bytes);
   return &active_mask_[tile.get_rows().begin * row_bytes];
 }
 

@@ -44,6 +44,7 @@ class MulticlassLoss final : public Loss {
   }
 
   double compute_gradient(Tile tile, const MatrixView& scores) const override {
+    tile.prefetch_next_values(training_classes_);
     const int32_t* classes = &training_classes_[tile.get_rows().begin];
     const std::span<float> row_weights = tile.allocate_values<float>(scores.row_count);
     const std::span<float> losses = tile.allocate_values<float>(scores.row_count);

@@ -37,7 +37,7 @@ MatrixView RowStore::add_tile(const Tile& tile, float min_scale, uint64_t roundi
 }
 
 template <typename WriteRows>
-std::optional<MatrixView> RowStore::try_current_scale(const Tile& tile, float max_code, uint64_t rounding_key,
+std::optional<MatrixView> RowStore::try_current_scale(const Tile& tile, uint64_t rounding_key,
                                                       const WriteRows& write_rows) {
   const std::vector<StoredTile>& tiles = tiles_.get_state(tile.get_chunk_index());
   if (tiles.empty()) {
@@ -45,13 +45,15 @@ std::optional<MatrixView> RowStore::try_current_scale(const Tile& tile, float ma
   }
   MatrixView rows = matrix_.get_rows(tile.get_rows());
   rows.scale = tiles.back().scale;
-  return write_rows(rows) <= max_code ? std::optional(add_tile(tile, rows.scale, rounding_key))
-                                      : std::nullopt;
+  const float max_multiple = UINT8_MAX - get_zero_code(rows.type);
+  return write_rows(rows) && find_max_multiple(rows) <= max_multiple
+             ? std::optional(add_tile(tile, rows.scale, rounding_key))
+             : std::nullopt;
 }
 
 std::optional<MatrixView> RowStore::store_product(const Tile& tile, const DeferredProduct& product,
                                                   ActivationOutput output) {
-  return try_current_scale(tile, UINT8_MAX, 0, [&](const MatrixView& rows) {
+  return try_current_scale(tile, 0, [&](const MatrixView& rows) {
     output.rows = rows;
     return multiply_and_activate(product.get_terms(), product.bias, output);
   });
@@ -75,9 +77,10 @@ void RowStore::store_gradient(const Tile& tile, const MatrixView& gradient, cons
     return;
   }
   const auto write_rows = [&](const MatrixView& rows) {
-    return quantize_rows(gradient, row_scales, rounding_key, rows);
+    quantize_rows(gradient, row_scales, rounding_key, rows);
+    return true;
   };
-  if (!try_current_scale(tile, INT8_MAX, rounding_key, write_rows)) {
+  if (!try_current_scale(tile, rounding_key, write_rows)) {
     const float min_scale = compute_scale(find_value_range(gradient, row_scales).max_magnitude, INT8_MAX);
     write_rows(add_tile(tile, min_scale, rounding_key));
   }

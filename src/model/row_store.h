@@ -47,10 +47,10 @@ class RowStore {
   // Returns the tile's rows, with a scale of at least `min_scale`.
   MatrixView add_tile(const Tile& tile, float min_scale, uint64_t rounding_key);
 
-  // Calls write_rows(rows) with the chunk's scale, if it has one. Adds the tile and returns its rows if the
-  // resulting magnitude is at most `max_code`.
+  // Calls write_rows(rows) with the chunk's scale, if it has one. Adds the tile and returns its rows if that
+  // returns true and no value saturated.
   template <typename WriteRows>
-  std::optional<MatrixView> try_current_scale(const Tile& tile, float max_code, uint64_t rounding_key,
+  std::optional<MatrixView> try_current_scale(const Tile& tile, uint64_t rounding_key,
                                               const WriteRows& write_rows);
 
   Matrix matrix_;

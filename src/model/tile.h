@@ -37,7 +37,7 @@ class Tile {
   // The same for an array with one value per row.
   template <typename Values>
   void prefetch_next_values(const Values& values) const {
-    prefetch_values(std::span(values), rows_.end, get_row_count());
+    get_prefetch_queue().add_values(std::span(values), rows_.end, get_row_count());
   }
 
   // Uninitialized and aligned to a cache line.

@@ -44,6 +44,21 @@ TEST(QuantizationTest, FindsTheRangeOfScaledRowsAndReportsNonFiniteValues) {
   });
 }
 
+TEST(QuantizationTest, FindsTheLargestMultipleAtEveryPosition) {
+  run_on_each_instruction_set([] {
+    const Matrix rows(ElementType::kInt8, 7, 48);
+    const std::span codes = rows.get_view().get_bytes();
+    for (std::byte& code : codes) {
+      std::ranges::fill(codes, std::byte{130});
+      for (const auto& [value, expected] :
+           {std::pair{140, 12}, {100, 28}, {254, 126}, {255, 128}, {0, 128}}) {
+        code = static_cast<std::byte>(value);
+        ASSERT_EQ(find_max_multiple(rows.get_view()), expected);
+      }
+    }
+  });
+}
+
 TEST(QuantizationTest, RoundsValuesBelowTheScaleWithoutBias) {
   run_on_each_instruction_set([] {
     constexpr uint32_t kRowCount = 2000;
@@ -64,7 +79,7 @@ TEST(QuantizationTest, MultipliesTransposedCodesExactly) {
   run_on_each_instruction_set([] {
     const auto limit = static_cast<int>(get_max_right_operand());
     for (const ElementType type : {ElementType::kUint8, ElementType::kInt8}) {
-      for (const uint32_t row_count : {1, 22, 128}) {
+      for (const uint32_t row_count : {1, 22, 128, 200}) {
         const Matrix left = make_code_matrix(type, row_count, 80, 0, 255);
         const Matrix right = make_code_matrix(ElementType::kInt8, row_count, 48, 128 - limit, 128 + limit);
         const Matrix sums = make_integer_matrix(ElementType::kFloat32, 80, 48, 3);
@@ -180,13 +195,19 @@ TEST(QuantizationTest, FusedActivationMatchesSeparateKernelsAndReportsSaturation
       ActivationOutput output{TwoTerms::kDropout, nodes.data(), codes.get_view(), nullptr,
                               values.get_view().get_row(0)};
 
-      EXPECT_EQ(multiply_and_activate(product.terms, nullptr, output), 200);
+      ASSERT_TRUE(multiply_and_activate(product.terms, nullptr, output));
 
       expect_near_elements(values.get_view(), expected, 0.01);
       apply_relu_and_dropout(expected, TwoTerms::kDropout, nodes.data(), expected);
       expect_near_elements(output.rows, expected, output.rows.scale);
-      output.rows.scale = compute_scale(0, UINT8_MAX);
-      EXPECT_GT(multiply_and_activate(product.terms, nullptr, output), UINT8_MAX);
+      EXPECT_NEAR(find_max_multiple(output.rows), find_value_range(expected).max_value / output.rows.scale,
+                  0.51);
+      for (const float scale :
+           {output.rows.scale / 2, compute_scale(0, UINT8_MAX), std::numeric_limits<float>::quiet_NaN()}) {
+        output.rows.scale = scale;
+        ASSERT_TRUE(multiply_and_activate(product.terms, nullptr, output));
+        EXPECT_GT(find_max_multiple(output.rows), UINT8_MAX);
+      }
     }
   });
 }
@@ -199,18 +220,20 @@ TEST(QuantizationTest, FusedGradientMatchesSeparateKernelsAndRefusesUnequalScale
       apply_activation_derivative(TwoTerms::kDropout, product.terms[0].rows, expected);
       Matrix codes(ElementType::kInt8, TwoTerms::kRowCount, width);
       codes.set_scale(find_value_range(expected).max_magnitude / 50.5F);
-      std::vector<float> sums(width, 7);
-      const GradientOutput output{TwoTerms::kDropout, product.terms[0].rows, hash_keys(2), codes.get_view(),
-                                  sums.data()};
+      std::vector<float> sums(width, 0);
+      const GradientOutput output{TwoTerms::kDropout, product.terms[0].rows, hash_keys(2), codes.get_view()};
+      std::vector<uint32_t> buffer(get_packed_word_count(ElementType::kInt8, TwoTerms::kRowCount, width));
 
-      EXPECT_NEAR(multiply_and_quantize_gradient(product.terms, output), 50.5, 0.5);
+      ASSERT_TRUE(multiply_and_quantize_gradient(product.terms, output));
+      add_column_sums(pack_rows(output.rows, buffer, OperandSide::kRight), sums.data());
 
+      EXPECT_NEAR(find_max_multiple(output.rows), 50.5, 0.5);
       expect_near_elements(output.rows, expected, output.rows.scale);
       for (uint32_t column = 0; column < width; ++column) {
-        EXPECT_NEAR(sums[column] / TwoTerms::kRowCount, compute_column_mean(expected, column), 0.01);
+        EXPECT_NEAR(sums[column] / TwoTerms::kRowCount, compute_column_mean(output.rows, column), 0.01);
       }
       product.terms[1].rows.scale *= 2;
-      EXPECT_TRUE(std::isinf(multiply_and_quantize_gradient(product.terms, output)));
+      EXPECT_FALSE(multiply_and_quantize_gradient(product.terms, output));
     }
   });
 }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "kernels/quantization.h"
 #include "tests/kernels/test_matrices.h"
 #include "tests/support/instruction_sets.h"
 
@@ -113,9 +114,8 @@ TEST(SparseMatrixTest, RoundsGradientSumsWithoutBiasAndReportsSaturation) {
         const Matrix sums = multiply_equal_codes(
             ElementType::kInt8, 125, degree, scale,
             [&](const SparseMatrix& matrix, RowRange rows, const Matrix& source, const MatrixView& output) {
-              EXPECT_EQ(
-                  std::min(matrix.multiply_gradient_tile(rows, source, hash_keys(degree), output), 200.0F),
-                  std::min(std::ceil(-expected / scale), 200.0F));
+              matrix.multiply_gradient_tile(rows, source, hash_keys(degree), output);
+              EXPECT_EQ(find_max_multiple(output), std::min(std::ceil(-expected / scale), 128.0F));
             });
         for (uint32_t column = 0; column < 48; ++column) {
           EXPECT_NEAR(compute_column_mean(sums.get_view(), column), std::max(expected, -128 * scale),

@@ -137,6 +137,23 @@ INSTANTIATE_TEST_SUITE_P(
                  .graph = {.class_count = 40, .training_fraction = 1}}),
     [](const auto& info) { return info.param.name; });
 
+// A large int8 partition has larger tiles.
+TEST(LargeSageTest, Int8MatchesFloat32OnEachInstructionSet) {
+  const SageCase test_case{.graph = {.node_count = 35'001, .feature_count = 32, .class_count = 16}};
+  const TestGraph graph = make_test_graph(test_case.graph);
+  const std::vector<float> weights = make_initial_weights(make_spec(test_case, "fp32"));
+  const auto compute_gradient = [&](const std::string& precision) {
+    return PartitionedModel(make_spec(test_case, precision), graph,
+                            {.first_nodes = {0, 1000}, .thread_count = 2})
+        .compute_gradient(weights, 0)
+        .gradient;
+  };
+  const std::vector<float> exact_gradient = compute_gradient("fp32");
+  const std::vector<double> expected(exact_gradient.begin(), exact_gradient.end());
+  run_on_each_instruction_set(
+      [&] { EXPECT_LT(compute_relative_error(compute_gradient("int8"), expected), 0.1); });
+}
+
 class SageTrainingTest : public testing::Test {
  protected:
   GradientResult compute_gradient(const std::string& precision) const {
