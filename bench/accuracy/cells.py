@@ -34,8 +34,10 @@ COMBINATION_VALUES: dict[str, tuple[float, ...]] = {
 }
 # The largest product of hidden width, hidden layers and steps.
 MAX_COMBINATION_WORK = 80_000
-# The settings that the synchronous runs of a job do not share.
-EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision", "quorum"})
+# The settings that the synchronous runs of a job do not share. "timing" is a flag of training_accuracy.
+EXCHANGE_SETTINGS = frozenset(
+    {"staleness", "wire_bits", "correction", "guard", "precision", "quorum", "timing"}
+)
 
 
 @dataclass(frozen=True)
@@ -86,6 +88,23 @@ def list_cluster_event_cells() -> list[Cell]:
             Cell("axes", graph, {"hidden": 32, "staleness": 4}, 16, moves=((200, 10),)),
             Cell("axes", graph, MAIN_JOB, 16, moves=rebuilds),
         )
+    ]
+
+
+def list_timing_cells() -> list[Cell]:
+    """A quorum with measured and adversarial machine speeds; see bench/micro/timing_scenarios.h."""
+    variants: list[Settings] = [{"hidden": 32}, MAIN_JOB]
+    graphs_by_timing = {
+        "class": ("class-regions", "cora", "amazon-computers"),
+        "labels": ("class-regions", "keyword-links", "cora", "heat-mesh"),
+        "fixed": ("class-regions", "payments", *AXIS_GRAPHS),
+        "measured": ("class-regions", "payments", *AXIS_GRAPHS),
+    }
+    return [
+        Cell("timing", graph, {**settings, "quorum": 0.7, "timing": timing}, 16)
+        for settings in variants
+        for timing, graphs in graphs_by_timing.items()
+        for graph in graphs
     ]
 
 
@@ -142,6 +161,7 @@ def list_cells() -> list[Cell]:
         Cell("defaults", STAND_IN, MAIN_JOB, 64),
         *list_axis_cells(),
         *list_cluster_event_cells(),
+        *list_timing_cells(),
         *list_ablation_cells(),
         *list_combination_cells(),
         Cell("defaults", WIDE_STAND_IN, {"hidden": 256, "dropout": 0.1}, 16),

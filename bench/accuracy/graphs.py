@@ -290,6 +290,25 @@ def generate_airport_spokes(random: np.random.Generator) -> Graph:
     return Graph(sources, destinations, features, labels, spokes, partition)
 
 
+def generate_class_regions(random: np.random.Generator) -> Graph:
+    """Partitions whose gradients differ: each class lies in one region of four partitions.
+
+    Labels are three times as frequent in the last region. Half of the edges join nodes of the same class.
+    """
+    node_count, class_count, region_count, region_size = 36_000, 12, 4, 4
+    nodes = np.arange(node_count)
+    labels = nodes % class_count
+    regions = labels % region_count
+    destinations = np.repeat(nodes, 8)
+    sources = random.integers(0, node_count, destinations.size)
+    sources += (labels[destinations] - labels[sources]) * (random.random(sources.size) < 0.5)
+    features = random.standard_normal((node_count, 24))
+    features += 0.2 * random.standard_normal((class_count, 24))[labels]
+    labeled_nodes = nodes[(regions == region_count - 1) | (random.random(node_count) < 1 / 3)]
+    partition = regions * region_size + random.integers(0, region_size, node_count)
+    return Graph(sources, destinations, features, labels, labeled_nodes, partition)
+
+
 GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "critical-bridges": generate_critical_bridges,
     "hub-citations": generate_hub_citations,
@@ -303,6 +322,7 @@ GENERATORS: dict[str, Callable[[np.random.Generator], Graph]] = {
     "supply-tiers": generate_supply_tiers,
     "voter-blocks": generate_voter_blocks,
     "airport-spokes": generate_airport_spokes,
+    "class-regions": generate_class_regions,
 }
 
 

@@ -9,9 +9,9 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "bench/micro/timing_scenarios.h"
 #include "collective/all_reduce.h"
 #include "common/median.h"
-#include "common/random.h"
 #include "dataset/partition/partition_map.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
@@ -59,15 +59,6 @@ struct JobOutcome {
   double step_seconds_median = 0;
 };
 
-// Shared machines: in each period of 40 passes, a quarter of them are up to three times slower.
-double get_shared_machine_finish_time(uint64_t seed, PartitionId partition, double start_time) {
-  const auto draw_fraction = [&](double period) {
-    return convert_to_unit_interval(hash_keys(seed, partition, static_cast<uint64_t>(start_time / period)));
-  };
-  const double load = std::max(4 * draw_fraction(40) - 3.0, 0.0);
-  return start_time + (1 + 2 * load * load) * (0.85 + 0.3 * draw_fraction(0.01));
-}
-
 // One generation of a job. It ends after options.config.steps updates or at `end_step`.
 struct GenerationPlan {
   TrainerOptions options;
@@ -75,16 +66,21 @@ struct GenerationPlan {
   Step end_step = 0;
 };
 
+// Empty for a job in lockstep.
+ParticipationSource emulate_quorum(const Dataset& dataset, const TrainerOptions& options,
+                                   TimingScenario make_timing) {
+  const JobConfig& config = options.config;
+  if (config.quorum == "auto") {
+    return {};
+  }
+  const PartitionCounts counts = count_partition_nodes(dataset, options.partition_map);
+  return TimingModel({options.partition_map.partition_count, get_phase_count(config)},
+                     std::stod(config.quorum), make_timing(counts, config.seed), counts.weights);
+}
+
 PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset, ShardData shards,
                              Transport& transport, ThreadPool& pool) {
-  TrainerOptions options = plan.options;
-  const uint32_t partition_count = transport.get_partition_count();
-  if (const double share = get_quorum_share(options.config, partition_count); share < 1) {
-    options.participation_source =
-        TimingModel({partition_count, get_phase_count(options.config)}, share,
-                    std::bind_front(get_shared_machine_finish_time, options.config.seed));
-  }
-  const auto trainer = make_trainer(options, dataset, std::move(shards), transport, pool);
+  const auto trainer = make_trainer(plan.options, dataset, std::move(shards), transport, pool);
   trainer->start_generation(transport, 1, plan.model_state, {});
   StepTimes times;
   while (!trainer->is_finished() && trainer->get_model_state().step() < plan.end_step) {
@@ -213,12 +209,15 @@ int main(int argument_count, char** arguments) {
   std::string location;
   uint32_t partition_count = 0;
   std::string config = "{}";
+  std::string timing = "random";
   bool ignores_cut_edges = false;
   std::vector<int64_t> moves;  // pairs of a step and a partition count
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
   application.add_option("--config", config, "Job settings as a JSON object");
+  application.add_option("--timing", timing, "The machine speeds under a quorum; see timing_scenarios.h")
+      ->check(CLI::IsMember(list_timing_scenarios()));
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
   application
@@ -238,6 +237,8 @@ int main(int argument_count, char** arguments) {
     JobOutcome outcome;
     for (size_t index = 0; index + 1 < moves.size(); index += 2) {
       plan.options.partition_map = compute_partition_map(*dataset, moves[index]);
+      plan.options.participation_source =
+          emulate_quorum(*dataset, plan.options, list_timing_scenarios().at(timing));
       plan.end_step = moves[index + 1];
       outcome = run_generation(*dataset, plan, ignores_cut_edges);
       plan.model_state = serialize_message(outcome.state);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "collective/all_reduce.h"
 #include "training/quorum/lead_estimator.h"
@@ -12,12 +13,20 @@ namespace halograph {
 // The time at which a pass that a partition starts at `start_time` ends. The unit is a normal machine's pass.
 using GetFinishTime = std::function<double(PartitionId, double start_time)>;
 
-// A ParticipationSource, of which each partition needs its own copy. Its quorum counts partitions, so it is
-// weaker than a real one where the late partitions hold most of the training nodes.
+// A ParticipationSource, of which each partition needs its own copy.
 class TimingModel {
  public:
+  TimingModel(QuorumShape shape, double share, GetFinishTime get_finish_time, QuorumWeights weights)
+      : shape_(shape),
+        share_(share),
+        get_finish_time_(std::move(get_finish_time)),
+        weights_(std::move(weights)) {}
+
+  // Every partition has the same weight.
   TimingModel(QuorumShape shape, double share, GetFinishTime get_finish_time)
-      : shape_(shape), share_(share), get_finish_time_(std::move(get_finish_time)) {}
+      : TimingModel(
+            shape, share, std::move(get_finish_time),
+            {std::vector<double>(shape.partition_count, 1), std::vector<double>(shape.partition_count, 1)}) {}
 
   PlannedUpdate operator()(PartitionId partition, Step step, StepRules rules) {
     if (!rules.is_stale || machines_.empty()) {
@@ -82,16 +91,34 @@ class TimingModel {
     return {{}, shape_.make_scheduled_pass(partition, step).phases};
   }
 
+  // The earliest time at which members with share_ of the group's `counts` have finished their next pass.
+  double find_quorum_time(std::span<const Machine> group, const std::vector<double>& counts) const {
+    std::map<double, double, std::greater<>> counts_by_finish_time;
+    double total_count = 0;
+    for (const Machine& machine : group) {
+      counts_by_finish_time[machine.next_finish_time] += counts[machine.partition];
+      total_count += counts[machine.partition];
+    }
+    double late_count = 0;
+    for (const auto& [finish_time, count] : counts_by_finish_time) {
+      late_count += count;
+      if (late_count > (1 - share_) * total_count) {
+        return finish_time;
+      }
+    }
+    return counts_by_finish_time.rbegin()->first;
+  }
+
   double close_group(std::span<Machine> group, Step step, StepRules rules) const {
-    std::vector<double> times;
+    double barrier_time = 0;
     for (Machine& machine : group) {
       machine.next_finish_time =
           get_finish_time_(machine.partition, std::max(start_time_, machine.finish_time));
-      times.push_back(machine.next_finish_time);
+      barrier_time = std::max(barrier_time, machine.next_finish_time);
     }
-    std::ranges::sort(times);
-    const double quorum_time = times[static_cast<size_t>(std::ceil(share_ * times.size())) - 1];
-    double close_time = rules.is_barrier ? times.back() : quorum_time;
+    const double quorum_time = std::max(find_quorum_time(group, weights_.node_counts),
+                                        find_quorum_time(group, weights_.training_node_counts));
+    double close_time = rules.is_barrier ? barrier_time : quorum_time;
     for (const Machine& machine : group) {
       Step deadline = machine.row_deadline;
       for (const SentPass& sent : machine.passes) {
@@ -136,6 +163,7 @@ class TimingModel {
   QuorumShape shape_;
   double share_;
   GetFinishTime get_finish_time_;
+  QuorumWeights weights_;
   std::vector<Machine> machines_;
   double start_time_ = 0;
 };
