@@ -327,21 +327,6 @@ void BoundaryExchange::apply_pending_frames() {
   }
 }
 
-void BoundaryExchange::drop_first_point() {
-  apply_pending_frames();
-  for (Channel* channel : {&get_gradient_channel(0), &get_embedding_channel(0)}) {
-    channel->sender.get_references().discard_rows();
-    channel->cache.get_rows().discard_rows();
-    std::erase(channels_, channel);
-  }
-  if (!predictors_.empty()) {
-    predictors_.pop_front();
-  }
-  probes_.pop_front();
-  settings_.widths.erase(settings_.widths.begin());
-  ++settings_.first_point;
-}
-
 bool BoundaryExchange::has_state() const {
   return !settings_.widths.empty() &&
          (settings_.staleness_bound > 0 || RowFormat{.wire_bits = settings_.wire_bits}.is_delta_coded());

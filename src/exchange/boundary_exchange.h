@@ -73,10 +73,6 @@ class BoundaryExchange : public Boundary {
   // so calling this changes no result.
   void apply_pending_frames();
 
-  // Applies pending frames, and raises first_point by one. The other points keep their caches. No pass may be
-  // in flight.
-  void drop_first_point();
-
   // Whether a pass depends on earlier ones.
   bool has_state() const;
 

@@ -58,6 +58,9 @@ struct AccuracyParameters {
   double min_averaging_rate = 0.125;
   double max_averaging_loss = 0.001;
   double averaging_loss_per_fluctuation = 3;
+  // While the loss falls steadily, a stale job is up to this many steps ahead of or behind synchronous
+  // training (journal/training-lag.md).
+  double max_extrapolation_step_count = 4;
 
   // The number of steps for which a level is suspended. It grows with each alarm, and shrinks by one for
   // every backoff_recovery_step_count steps without one.
@@ -69,10 +72,6 @@ struct AccuracyParameters {
   // this many steps, or two staleness windows if that is more.
   Step min_probation_step_count = 24;
   double probation_limit_factor = 0.5;
-
-  // Late passes delay training by about three steps, which costs over a point if a job ends while its
-  // accuracy rises quickly. A shorter job has a quorum only if it asks for one.
-  Step min_automatic_quorum_step_count = 256;
 
   // With more dropout than this, stale rows do harm before it can be measured. Such a job is fresh for
   // OptimizerTraits::time_scale steps.

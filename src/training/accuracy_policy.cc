@@ -17,8 +17,6 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       exchange_(exchange),
       is_enabled_(spec.config.guard && spec.config.staleness > 0),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
-      is_too_short_for_quorum_(is_enabled_ && !traits.has_fast_start && spec.config.quorum == "auto" &&
-                               spec.config.steps < parameters.min_automatic_quorum_step_count),
       phase_count_(get_phase_count(spec.config)),
       signals_(spec, traits, parameters) {}
 
@@ -71,9 +69,8 @@ AccuracyLevel AccuracyPolicy::get_level() const {
   if (!exchange_.has_stale_rows || step_ < state_.stale_rows().end_step()) {
     return AccuracyLevel::kFresh;
   }
-  return is_too_short_for_quorum_ || step_ < std::max(get_probation_end_step(), state_.quorum().end_step())
-             ? AccuracyLevel::kLockstep
-             : AccuracyLevel::kQuorum;
+  return step_ < std::max(get_probation_end_step(), state_.quorum().end_step()) ? AccuracyLevel::kLockstep
+                                                                                : AccuracyLevel::kQuorum;
 }
 
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
@@ -92,7 +89,14 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   decision.learning_rate_factor =
       std::min(update_learning_rate_factor(),
                static_cast<double>(step_) / static_cast<double>(traits_.ramp_step_count));
-  decision.averaging_rate = std::min(decision.averaging_rate, compute_averaging_rate());
+  if (step_ > parameters_.initial_step_count) {
+    const double trend_share = compute_trend_share();
+    decision.averaging_rate =
+        std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, trend_share));
+    if (corrects_drift_ && observation.has_stale_rows) {
+      decision.extrapolation_step_count = parameters_.max_extrapolation_step_count * trend_share;
+    }
+  }
   decision.description = exchange_.has_stale_rows ? update_level(level) : "";
   return decision;
 }
@@ -125,14 +129,12 @@ double AccuracyPolicy::update_learning_rate_factor() {
   return factor;
 }
 
-double AccuracyPolicy::compute_averaging_rate() const {
-  if (step_ <= parameters_.initial_step_count) {
-    return 1;
-  }
+// Near 1 while the loss falls steadily, and near 0 while it is constant or fluctuates.
+double AccuracyPolicy::compute_trend_share() const {
   const double decrease = std::max(signals_.get_decrease_per_step(), 0.0);
   const double max_loss = parameters_.max_averaging_loss +
                           parameters_.averaging_loss_per_fluctuation * signals_.get_fluctuation();
-  return std::max(parameters_.min_averaging_rate, decrease / (decrease + max_loss));
+  return decrease / (decrease + max_loss);
 }
 
 // Start-up is shortest from a multiple of the phase count.

@@ -3,9 +3,9 @@
 // A job runs at the fastest level that is not suspended. When StepSignals reports an excess, the policy
 // suspends the quorum if passes were recently late, and otherwise stale rows, each with its own backoff. A
 // job that returns from fresh rows is on probation: it stays in lockstep and has tighter limits. The policy
-// also damps loss spikes and sets the rate of the weight average.
+// also damps loss spikes and controls the weight average.
 //
-// It reads all-reduced values only, so every partition makes the same decisions. Only the use of a quorum
+// It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so in lockstep an extended job equals one that was longer from the start.
 #pragma once
 
@@ -24,9 +24,10 @@ enum class AccuracyLevel : uint8_t {
 
 // Applies to the update that follows an observed pass.
 struct UpdateDecision {
-  double learning_rate_factor = 1;  // in (0, 1]
-  double averaging_rate = 1;        // in (0, 1]; see weight_update.h
-  double compensation_gain = 0;     // likewise, at least 0
+  double learning_rate_factor = 1;      // in (0, 1]
+  double averaging_rate = 1;            // in (0, 1]; see weight_update.h
+  double compensation_gain = 0;         // likewise, at least 0
+  double extrapolation_step_count = 0;  // likewise, at least 0
   // Describes a change of the next pass's level for the history, or is empty.
   std::string description;
 };
@@ -61,7 +62,7 @@ class AccuracyPolicy {
   Step get_probation_end_step() const;
   double update_compensation_gain(AccuracyLevel level);
   double update_learning_rate_factor();
-  double compute_averaging_rate() const;
+  double compute_trend_share() const;
   // These two follow a pass at `level`, when step_ is already that of the next pass.
   std::string update_level(AccuracyLevel level);
   void suspend_level(proto::LevelSuspension& suspension);
@@ -72,7 +73,6 @@ class AccuracyPolicy {
   ExchangeTraits exchange_;
   bool is_enabled_;
   bool corrects_drift_;
-  bool is_too_short_for_quorum_;
   uint32_t phase_count_;
 
   Step step_ = 0;  // of the next pass

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "model/optimizer.h"
-#include "training/accuracy_parameters.h"
 
 namespace halograph {
 
@@ -13,8 +12,7 @@ bool omits_unread_rows(const JobConfig& config, bool is_stale) {
   return !is_stale || config.precision == "int8";
 }
 
-ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose,
-                                        const proto::ModelState& state) {
+ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose) {
   const JobConfig& config = spec.config;
   ExchangeSettings settings = {.wire_bits = static_cast<uint32_t>(config.wire_bits),
                                .first_point = model.get_first_exchange_point()};
@@ -23,12 +21,6 @@ ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& mode
       settings.form = RowForm::kHidden;
       settings.staleness_bound = config.staleness;
       settings.corrects_drift = config.correction;
-      // With stale rows at the last point only, Adam is about three steps behind synchronous training, as
-      // with late passes (journal/first-layer-halo.md).
-      if (!is_whitened(config) && !state.depends_on_timing() &&
-          state.step() < AccuracyParameters().min_automatic_quorum_step_count) {
-        settings.first_point = 0;
-      }
       break;
     case ExchangePurpose::kFreshTraining:
       settings.form = is_whitened(config) ? RowForm::kHidden : settings.form;

@@ -3,7 +3,6 @@
 
 #include "exchange/boundary_exchange.h"
 #include "model/model.h"
-#include "training.pb.h"
 
 namespace halograph {
 
@@ -15,8 +14,7 @@ enum class ExchangePurpose : uint8_t {
   kExactEvaluation,
 };
 
-ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose,
-                                        const proto::ModelState& state);
+ExchangeSettings make_exchange_settings(const ModelSpec& spec, const Model& model, ExchangePurpose purpose);
 
 // ExchangeSettings::omits_unread_rows of training passes.
 bool omits_unread_rows(const JobConfig& config, bool is_stale);

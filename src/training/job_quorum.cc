@@ -13,14 +13,16 @@ constexpr double kAutomaticShare = 0.7;
 
 }  // namespace
 
-double get_quorum_share(const JobConfig& config, uint32_t partition_count) {
+double get_quorum_share(const JobConfig& config, uint32_t partition_count, bool is_relayed) {
   if (!has_stale_schedule(config) || config.layers == 1 || partition_count == 1) {
     return 1;
   }
   if (config.quorum != "auto") {
     return std::stod(config.quorum);
   }
-  return config.rebalance && partition_count >= kMinAutomaticPartitionCount ? kAutomaticShare : 1;
+  // A quorum's rows travel directly, which costs more messages than it saves time where rows are relayed.
+  return config.rebalance && partition_count >= kMinAutomaticPartitionCount && !is_relayed ? kAutomaticShare
+                                                                                           : 1;
 }
 
 JobQuorum::JobQuorum(Transport& transport, JobQuorumOptions options, const proto::ModelState& state,

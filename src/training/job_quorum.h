@@ -12,7 +12,8 @@
 namespace halograph {
 
 // The share of the nodes, and of the training nodes, that an update of this job waits for. 1 is lockstep.
-double get_quorum_share(const JobConfig& config, uint32_t partition_count);
+// `is_relayed` is AllToAll::is_relayed.
+double get_quorum_share(const JobConfig& config, uint32_t partition_count, bool is_relayed = false);
 
 struct JobQuorumOptions {
   double share = 1;

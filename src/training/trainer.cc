@@ -74,8 +74,7 @@ class PartitionTrainer final : public Trainer {
                         partition.graph.input_node_ids.begin() + layout_.owned_count),
         uses_stale_rows_(uses_stale_rows(spec_.config, transport)),
         partition_map_(options.partition_map),
-        quorum_options_{.share = get_quorum_share(spec_.config, transport.get_partition_count()),
-                        .shape = {transport.get_partition_count(), get_phase_count(spec_.config)},
+        quorum_options_{.shape = {transport.get_partition_count(), get_phase_count(spec_.config)},
                         .node_count = layout_.owned_count,
                         .training_node_count = static_cast<uint64_t>(
                             std::ranges::count(partition.graph.targets.splits, Split::kTrain)),
@@ -107,10 +106,8 @@ class PartitionTrainer final : public Trainer {
     }
     JobQuorumOptions quorum_options = quorum_options_;
     quorum_options.segments = reduction_->get_segments();
-    // A quorum's rows travel directly, which costs more messages than it saves time where rows are relayed.
-    if (all_to_all_->is_relayed() && spec_.config.quorum == "auto") {
-      quorum_options.share = 1;
-    }
+    quorum_options.share =
+        get_quorum_share(spec_.config, transport.get_partition_count(), all_to_all_->is_relayed());
     quorum_.emplace(transport, std::move(quorum_options), state_, std::move(previous_values));
     return has_restored_caches;
   }
@@ -209,8 +206,8 @@ class PartitionTrainer final : public Trainer {
 
   template <typename Exchange = BoundaryExchange>
   std::unique_ptr<Exchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose, state_), layout_,
-                                      *all_to_all_, pool_);
+    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose), layout_, *all_to_all_,
+                                      pool_);
   }
 
   bool restore_caches(ByteView cache_state, std::vector<float>& previous_values) {
@@ -243,18 +240,13 @@ class PartitionTrainer final : public Trainer {
         {loss, exchange_->get_max_staleness(), requests, exchange_->take_effects()}, weights_digest_);
   }
 
-  bool has_needless_point() const {
-    return exchange_->get_first_point() <
-           make_exchange_settings(spec_, *model_, purpose_, state_).first_point;
-  }
-
-  // Whether a snapshot or a change of the exchange may follow the next update.
+  // Whether a snapshot or the job's end may follow the next update.
   bool is_barrier_due(StepRequests requests) const {
     const JobConfig& config = spec_.config;
     const Step next_step = state_.step() + 1;
     const bool may_stop_early = (config.early_stopping_evaluations > 0 || config.target_metric != 0) &&
                                 is_evaluation_scheduled(config, state_.target_forecast(), next_step);
-    return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ || has_needless_point() ||
+    return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ ||
            (requests.checkpoint && !requests.checkpoint_pending);
   }
 
@@ -297,8 +289,6 @@ class PartitionTrainer final : public Trainer {
       exchange_->apply_pending_frames();
       exchange_.reset();
       exchange_ = make_exchange(purpose_);
-    } else if (has_needless_point() && quorum_->is_update_complete()) {
-      exchange_->drop_first_point();
     }
   }
 

@@ -47,19 +47,21 @@ void WeightUpdater::store_state(proto::ModelState& state) const {
 }
 
 void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& decision) {
-  if (decision.compensation_gain > 0) {
+  const bool needs_average_step = decision.compensation_gain > 0 || decision.extrapolation_step_count > 0;
+  if (needs_average_step) {
     previous_weights_ = parameters_.weights;
   }
   optimizer_.apply_update(sums, decision.learning_rate_factor, parameters_.optimizer, parameters_.weights);
-  compensate_delay(decision.compensation_gain);
-  update_model_weights(decision.averaging_rate);
+  if (needs_average_step) {
+    compensate_delay(decision.compensation_gain);
+  } else {
+    average_step_.clear();
+  }
+  update_model_weights(decision.averaging_rate, decision.extrapolation_step_count);
 }
 
+// Also updates average_step_.
 void WeightUpdater::compensate_delay(double gain) {
-  if (gain == 0) {
-    average_step_.clear();
-    return;
-  }
   std::vector<float>& weights = parameters_.weights;
   const bool is_first_step = average_step_.empty();
   const float rate = is_first_step ? 1 : step_averaging_rate_;
@@ -72,11 +74,14 @@ void WeightUpdater::compensate_delay(double gain) {
   }
 }
 
-void WeightUpdater::update_model_weights(double rate) {
+void WeightUpdater::update_model_weights(double rate, double extrapolation_step_count) {
   const auto decay = static_cast<float>(1 - rate);
   std::ranges::transform(
       parameters_.weights, model_weights_, model_weights_.begin(),
       [decay](float weight, float average) { return weight + decay * (average - weight); });
+  const auto scale = static_cast<float>(rate * extrapolation_step_count);
+  std::ranges::transform(average_step_, model_weights_, model_weights_.begin(),
+                         [scale](float step, float average) { return average + scale * step; });
 }
 
 }  // namespace halograph

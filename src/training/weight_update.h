@@ -1,4 +1,4 @@
-// One update of the weights: the optimizer's step, and the two filters that the accuracy policy controls.
+// One update of the weights: the optimizer's step, and the filters that the accuracy policy controls.
 //
 // Delay compensation. A cached boundary gradient belongs to weights of up to S steps ago. That delay feeds
 // any oscillation of the weights, and an optimizer with momentum has too little friction to absorb it. Adding
@@ -7,6 +7,10 @@
 //
 // Averaging. The job's model is a running average of the optimizer's weights, so the result does not depend
 // on the phase of an oscillation in the last step.
+//
+// Extrapolation. Stale rows shift training by a few steps in either direction, which is over a point while
+// the accuracy rises quickly. The average therefore takes in the weights that the recent steps predict for a
+// few updates later (journal/training-lag.md). Training passes never read it.
 #pragma once
 
 #include <span>
@@ -38,13 +42,13 @@ class WeightUpdater {
 
  private:
   void compensate_delay(double gain);
-  void update_model_weights(double rate);
+  void update_model_weights(double rate, double extrapolation_step_count);
 
   const Optimizer& optimizer_;
   float step_averaging_rate_;
   Parameters parameters_;
   std::vector<float> model_weights_;
-  std::vector<float> average_step_;      // empty while the compensation's gain is 0
+  std::vector<float> average_step_;      // empty without compensation and extrapolation
   std::vector<float> previous_weights_;  // scratch space
 };
 

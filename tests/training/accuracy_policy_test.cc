@@ -32,6 +32,7 @@ struct PolicyRun {
   std::vector<double> factors;
   std::vector<double> averaging_rates;
   std::vector<double> gains;
+  std::vector<double> extrapolations;
 };
 
 // The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step.
@@ -53,6 +54,7 @@ PolicyRun run_policy(Step step_count, const Scenario& observe_step, const JobCon
     run.factors.push_back(decision.learning_rate_factor);
     run.averaging_rates.push_back(decision.averaging_rate);
     run.gains.push_back(decision.compensation_gain);
+    run.extrapolations.push_back(decision.extrapolation_step_count);
     policy.store_state(state);
   }
   return run;
@@ -78,13 +80,6 @@ const auto kReturnsToStale = StartsWith("returns to stale");
 TEST(AccuracyLevelTest, AJobWithinTheLimitsKeepsTheQuorum) {
   EXPECT_THAT(run_policy(20'000, observe_curvatures([](Step) { return 0.039; })).levels,
               Each(AccuracyLevel::kQuorum));
-}
-
-TEST(AccuracyLevelTest, AShortJobHasAQuorumOnlyIfItAsks) {
-  const Scenario scenario = observe_losses([](Step) { return 1; });
-  EXPECT_THAT(run_policy(9, scenario, {.steps = 255}).levels, Each(AccuracyLevel::kLockstep));
-  EXPECT_THAT(run_policy(9, scenario, {.steps = 256}).levels, Each(AccuracyLevel::kQuorum));
-  EXPECT_THAT(run_policy(9, scenario, {.steps = 255, .quorum = "0.7"}).levels, Each(AccuracyLevel::kQuorum));
 }
 
 TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
@@ -242,10 +237,23 @@ TEST(AccuracyPolicyTest, TheSynchronousReferenceAndAJobWithoutGuardHaveOnlyTheOp
   }
 }
 
+// It is constant from step 100 on.
+double get_falling_loss(Step step) { return std::max(3 - 0.02 * static_cast<double>(step), 1.0); }
+
+TEST(AccuracyPolicyTest, OnlyCorrectedStaleStepsWithAFallingLossAreExtrapolated) {
+  const Scenario scenario = observe_losses(get_falling_loss);
+  const std::vector<double> step_counts = run_policy(200, scenario).extrapolations;
+  EXPECT_THAT(std::span(step_counts).subspan(20, 80), Each(testing::AllOf(testing::Gt(3), testing::Lt(4))));
+  EXPECT_THAT(std::span(step_counts).subspan(170), Each(testing::Lt(0.1)));
+  for (const JobConfig& config : {JobConfig{.correction = false}, JobConfig{.guard = false}}) {
+    EXPECT_THAT(run_policy(200, scenario, config).extrapolations, Each(0));
+  }
+  EXPECT_THAT(run_policy(200, scenario, {}, {}, {.has_stale_rows = false}).extrapolations, Each(0));
+  EXPECT_THAT(run_policy(200, scenario, {}, {.needs_delay_compensation = false}).extrapolations, Each(0));
+}
+
 TEST(AccuracyPolicyTest, TheAverageLagsOnlyWhileTheLossFallsSlowly) {
-  const Scenario scenario =
-      observe_losses([](Step step) { return std::max(3 - 0.02 * static_cast<double>(step), 1.0); });
-  const std::vector<double> rates = run_policy(200, scenario).averaging_rates;
+  const std::vector<double> rates = run_policy(200, observe_losses(get_falling_loss)).averaging_rates;
   EXPECT_THAT(std::span(rates).subspan(20, 80), Each(testing::Gt(0.7)));
   EXPECT_THAT(std::span(rates).subspan(150), Each(testing::Le(0.125)));
 }

@@ -42,17 +42,16 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
   EXPECT_EQ(checked_tensor_count, 9);
 }
 
-TEST(HaloOutputsTest, StaleJobStopsExchangingPointZeroAndIsRestoredOnEitherSide) {
+TEST(HaloOutputsTest, StaleJobOmitsPointZeroAndIsRestoredWithoutIt) {
   const MemoryGraph graph = make_memory_graph(600);
   const JobConfig config = {
-      .hidden = 16, .steps = 270, .guard = false, .precision = "int8", .trace_rows = true};
+      .hidden = 16, .steps = 30, .guard = false, .precision = "int8", .trace_rows = true};
   const JobOutcome outcome = run_job(graph, config, 3);
-  const auto has_line = [](const char* text) { return testing::Contains(testing::HasSubstr(text)); };
-  EXPECT_THAT(outcome.trace_lines, has_line(R"("step":255,"channel":"embeddings-0")"));
-  EXPECT_THAT(outcome.trace_lines, testing::Not(has_line(R"("step":256,"channel":"embeddings-0")")));
-  EXPECT_THAT(outcome.trace_lines, has_line(R"("step":256,"channel":"embeddings-1")"));
+  EXPECT_THAT(outcome.trace_lines,
+              testing::Contains(testing::HasSubstr(R"("step":20,"channel":"embeddings-1")")));
+  EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
   const JobOutcome restored = run_job(graph, config, 3, [](Trainer& trainer, Transport& transport) {
-    if (std::abs(trainer.get_model_state().step() - 256) <= 1) {
+    if (trainer.get_model_state().step() == 13) {
       const Snapshot snapshot = trainer.take_snapshot();
       EXPECT_TRUE(trainer.start_generation(transport, 2, snapshot.model_state, snapshot.cache_state));
     }

@@ -227,7 +227,7 @@ TEST_P(QuorumTest, ARealTimingIsReplayedBitForBit) {
       std::ranges::equal(run.updates, replay.updates, {}, &ReducedUpdate::sums, &ReducedUpdate::sums));
 }
 
-TEST(GroupEstimatorTest, PredictsALateMemberAndSettlesTheDifferenceOnce) {
+TEST(GroupEstimatorTest, PredictsALateMemberAndSettlesTheDifferenceOnceInParts) {
   GroupEstimator estimator({1, 2, 2}, std::array{2.0, 1.0});
   const auto estimate_sums = [&](Step step, const std::vector<std::tuple<size_t, Step, float>>& arrivals) {
     std::deque<std::array<float, 2>> values;
@@ -240,8 +240,10 @@ TEST(GroupEstimatorTest, PredictsALateMemberAndSettlesTheDifferenceOnce) {
   };
   EXPECT_THAT(estimate_sums(0, {{0, 0, 20}, {1, 0, 5}}), testing::ElementsAre(25, 25));
   EXPECT_THAT(estimate_sums(1, {{0, 1, 24}}), testing::ElementsAre(24 + 7, 24 + 7));
-  EXPECT_THAT(estimate_sums(2, {{0, 2, 30}, {1, 1, 8}}), testing::ElementsAre(30 + 11 + (8 - 7), 30 + 11));
-  EXPECT_THAT(estimate_sums(3, {{0, 3, 1}, {1, 3, 2}}), testing::ElementsAre(3, 3));
+  EXPECT_THAT(estimate_sums(2, {{0, 2, 30}, {1, 1, 8}}),
+              testing::ElementsAre(30 + 11 + (8 - 7) / 8.0, 30 + 11));
+  EXPECT_THAT(estimate_sums(3, {{0, 3, 1}, {1, 3, 2}}), testing::ElementsAre(3 + 7 / 8.0, 3));
+  EXPECT_THAT(estimate_sums(4, {{0, 4, 1}, {1, 4, 2}}), testing::ElementsAre(3, 3));
 }
 
 TEST(PassCollectorTest, WaitsForAShareOfTheTrainingNodesAndForADeadline) {

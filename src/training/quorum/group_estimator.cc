@@ -6,6 +6,10 @@
 namespace halograph {
 namespace {
 
+// Settling at once doubles the predictions' error at short periods, at which Adam oscillates. That slows
+// training (journal/training-lag.md).
+constexpr float kResidualSharePerUpdate = 0.125F;
+
 // Adds `factor` times the elements [begin, end) of `terms`. Blocks of a constant size are vectorized.
 void add_scaled(std::span<const float> terms, float factor, std::span<float> sums, size_t begin, size_t end) {
   std::array<float, 16> block;
@@ -30,7 +34,7 @@ ValueSegments ValueSegments::select_slice(size_t offset, size_t count) const {
 }
 
 GroupEstimator::GroupEstimator(ValueSegments segments, std::span<const double> member_weights)
-    : segments_(segments) {
+    : segments_(segments), residual_(segments.settled_end) {
   for (const double weight : member_weights) {
     members_.push_back({weight});
   }
@@ -42,11 +46,16 @@ void GroupEstimator::settle_pass(const MemberPass& pass, std::span<float> sums) 
   check_invariant(entry != member.predictions.end(), "a late pass was predicted and is not settled yet");
   Prediction& prediction = entry->second;
   add_scaled(pass.values, -1, prediction.values, 0, segments_.settled_end);
-  add_scaled(prediction.values, -1, sums, 0, segments_.settled_end);
+  add_scaled(prediction.values, -1, residual_, 0, segments_.settled_end);
   add_scaled(pass.values, 1, sums, segments_.predicted_end, segments_.deferred_end);
   member.values = std::move(prediction.later_change);
   add_scaled(pass.values, 1, member.values, 0, segments_.predicted_end);
   member.predictions.erase(member.predictions.begin(), std::next(entry));
+}
+
+void GroupEstimator::transfer_residual(float share, std::span<float> sums) {
+  add_scaled(residual_, share, sums, 0, residual_.size());
+  add_scaled(residual_, -share, residual_, 0, residual_.size());
 }
 
 void GroupEstimator::predict_late_members(Step step, std::span<const std::span<const float>> current_values) {
@@ -87,6 +96,9 @@ std::vector<float> GroupEstimator::estimate_sums(Step step, std::span<const Memb
   }
   if (std::ranges::any_of(current_values, std::ranges::empty)) {
     predict_late_members(step, current_values);
+    transfer_residual(kResidualSharePerUpdate, sums);
+  } else {
+    transfer_residual(1, sums);
   }
   for (size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
@@ -102,6 +114,7 @@ std::vector<float> GroupEstimator::estimate_sums(Step step, std::span<const Memb
 }
 
 void GroupEstimator::save_state(ByteWriter& writer) const {
+  writer.write_sized(residual_);
   for (const Member& member : members_) {
     writer.write_sized(member.values);
     writer.write_varint(member.predictions.size());
@@ -114,6 +127,7 @@ void GroupEstimator::save_state(ByteWriter& writer) const {
 }
 
 void GroupEstimator::restore_state(ByteReader& reader) {
+  reader.read_sized_into(std::span(residual_));
   const auto read_values = [&] {
     std::vector<float> values(segments_.predicted_end);
     reader.read_sized_into(std::span(values));

@@ -1,9 +1,10 @@
 // Estimates a group's sum for one update from the passes that have joined it.
 //
 // A late member's values are predicted: its latest ones, plus its share of how those of the members on time
-// have changed. When its pass arrives, the difference from that prediction is added to the update that it
-// joins. So each computed value counts exactly once over all updates. If every member is on time, the result
-// is their plain sum in member order. See journal/quorum.md.
+// have changed. When its pass arrives, the difference from that prediction joins a residual. Each update
+// takes a part of the residual, and one without a late member takes all of it. So each computed value counts
+// exactly once up to such an update. If no member was late, the result is their plain sum in member order.
+// See journal/quorum.md.
 #pragma once
 
 #include <map>
@@ -59,11 +60,13 @@ class GroupEstimator {
   };
 
   void settle_pass(const MemberPass& pass, std::span<float> sums);
+  void transfer_residual(float share, std::span<float> sums);
   // `current_values` is empty for a late member.
   void predict_late_members(Step step, std::span<const std::span<const float>> current_values);
 
   ValueSegments segments_;
   std::vector<Member> members_;
+  std::vector<float> residual_;  // of the settled segment
 };
 
 }  // namespace halograph
