@@ -30,10 +30,17 @@ HWY_INLINE uint32_t hash_node(const Dropout& dropout, InputNodeId node) {
   return mix_bits(dropout.key + node);
 }
 
-HWY_INLINE WordVector mix_words(WordVector words) {
-  words = hn::Mul(hn::Xor(words, hn::ShiftRight<16>(words)), hn::Set(kWords, kFirstMultiplier));
-  words = hn::Mul(hn::Xor(words, hn::ShiftRight<15>(words)), hn::Set(kWords, kSecondMultiplier));
-  return hn::Xor(words, hn::ShiftRight<15>(words));
+// Each stage covers all words, so that their latencies overlap.
+template <size_t kCount>
+HWY_INLINE void mix_words(WordVector (&words)[kCount]) {
+#pragma GCC unroll 48
+  for (size_t index = 0; index < 3 * kCount; ++index) {
+    WordVector& word = words[index % kCount];
+    word = hn::Xor(word, index < kCount ? hn::ShiftRight<16>(word) : hn::ShiftRight<15>(word));
+    if (index < 2 * kCount) {
+      word = hn::Mul(word, hn::Set(kWords, index < kCount ? kFirstMultiplier : kSecondMultiplier));
+    }
+  }
 }
 
 // Hashing the nodes in a loop of their own halves the dependency chain of a row. The result is valid until
@@ -51,17 +58,18 @@ HWY_INLINE const uint32_t* hash_nodes(Dropout dropout, const InputNodeId* nodes,
   return hashes;
 }
 
-HWY_INLINE WordVector hash_columns(uint32_t node_hash, size_t first_column) {
+HWY_INLINE WordVector make_column_keys(uint32_t node_hash, size_t first_column) {
   const WordVector lane_keys = hn::Mul(get_lane_indices(), hn::Set(kWords, kColumnMultiplier));
-  return mix_words(hn::Add(hn::Add(lane_keys, hn::Set(kWords, first_column * kColumnMultiplier)),
-                           hn::Set(kWords, node_hash)));
+  return hn::Add(hn::Add(lane_keys, hn::Set(kWords, first_column * kColumnMultiplier)),
+                 hn::Set(kWords, node_hash));
 }
 
 // Covers the columns from block_column + offset on, where `offset` is below kHashBlockWidth.
 HWY_INLINE FloatMask find_dropped_columns(uint32_t node_hash, size_t block_column, size_t offset,
                                           uint32_t threshold) {
-  const WordVector bits = hash_columns(node_hash, block_column + offset % kColumnAlignment);
-  return hn::RebindMask(kFloats, hn::Lt(offset < kColumnAlignment ? hn::ShiftLeft<16>(bits) : bits,
+  WordVector bits[] = {make_column_keys(node_hash, block_column + offset % kColumnAlignment)};
+  mix_words(bits);
+  return hn::RebindMask(kFloats, hn::Lt(offset < kColumnAlignment ? hn::ShiftLeft<16>(bits[0]) : bits[0],
                                         hn::Set(kWords, threshold)));
 }
 
@@ -163,32 +171,53 @@ HWY_INLINE void drop_half_block(uint32_t node_hash, size_t block_column, size_t 
   }
 }
 
-// Covers kHashBlockWidth codes. It compares both halves of the hashes at once, and then restores the column
+#ifdef HALOGRAPH_X86
+// Covers kHashBlockWidth codes. It compares both halves of the `hashes` at once, and restores the column
 // order.
-HWY_INLINE void drop_block(uint32_t node_hash, size_t block_column, uint32_t threshold, uint8_t* codes) {
+HWY_INLINE void drop_hashed_codes(const WordVector* hashes, uint32_t threshold, uint8_t* codes) {
+  const auto thresholds = hn::Set(kShorts, static_cast<int16_t>(threshold >> 16)).raw;
 #if HWY_TARGET == HWY_AVX3
   static constexpr uint16_t kOrder[] = {0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30,
                                         1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31};
-  const __m512i halves =
-      _mm512_permutexvar_epi16(load_words(kOrder).raw, hash_columns(node_hash, block_column).raw);
-  _mm256_mask_storeu_epi8(
-      codes, _mm512_cmplt_epu16_mask(halves, _mm512_set1_epi16(static_cast<int16_t>(threshold >> 16))),
-      _mm256_setzero_si256());
-#elif HWY_TARGET == HWY_AVX2
-  const auto compare_halves = [&](size_t offset) HALOGRAPH_INLINE {
-    const __m256i halves = hash_columns(node_hash, block_column + offset).raw;
-    return _mm256_cmpeq_epi16(
-        _mm256_max_epu16(halves, _mm256_set1_epi16(static_cast<int16_t>(threshold >> 16))), halves);
+  const __m512i halves = _mm512_permutexvar_epi16(load_words(kOrder).raw, hashes[0].raw);
+  _mm256_mask_storeu_epi8(codes, _mm512_cmplt_epu16_mask(halves, thresholds), _mm256_setzero_si256());
+#else
+  const auto compare_halves = [&](WordVector halves) HALOGRAPH_INLINE {
+    return _mm256_cmpeq_epi16(_mm256_max_epu16(halves.raw, thresholds), halves.raw);
   };
   const __m256i byte_order =
       _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15));
   const __m256i is_kept = _mm256_permutevar8x32_epi32(
-      _mm256_shuffle_epi8(_mm256_packs_epi16(compare_halves(0), compare_halves(kLaneCount)), byte_order),
+      _mm256_shuffle_epi8(_mm256_packs_epi16(compare_halves(hashes[0]), compare_halves(hashes[1])),
+                          byte_order),
       _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
   _mm256_storeu_si256(reinterpret_cast<__m256i*>(codes), _mm256_and_si256(is_kept, load_words(codes).raw));
+#endif
+}
+#endif
+
+// Covers kHashBlockWidth codes of each row.
+template <size_t kRowCount>
+HWY_INLINE void drop_block(const uint32_t* node_hashes, size_t block_column, uint32_t threshold,
+                           uint8_t* codes, size_t stride) {
+#ifdef HALOGRAPH_X86
+  constexpr size_t kVectorsPerRow = kColumnAlignment / kLaneCount;
+  WordVector hashes[kRowCount * kVectorsPerRow];
+  HALOGRAPH_UNROLL
+  for (size_t index = 0; index < kRowCount * kVectorsPerRow; ++index) {
+    hashes[index] = make_column_keys(node_hashes[index / kVectorsPerRow],
+                                     block_column + index % kVectorsPerRow * kLaneCount);
+  }
+  mix_words(hashes);
+  HALOGRAPH_UNROLL
+  for (size_t row = 0; row < kRowCount; ++row, codes += stride) {
+    drop_hashed_codes(hashes + row * kVectorsPerRow, threshold, codes);
+  }
 #else
-  drop_half_block(node_hash, block_column, 0, threshold, codes);
-  drop_half_block(node_hash, block_column, kColumnAlignment, threshold, codes);
+  for (size_t row = 0; row < kRowCount; ++row, codes += stride) {
+    drop_half_block(node_hashes[row], block_column, 0, threshold, codes);
+    drop_half_block(node_hashes[row], block_column, kColumnAlignment, threshold, codes);
+  }
 #endif
 }
 
@@ -205,20 +234,23 @@ void drop_codes(MatrixView output, Dropout dropout, const InputNodeId* nodes, ui
   }
   const uint32_t threshold = get_threshold(dropout);
   const uint32_t* hashes = hash_nodes(dropout, nodes, output.row_count);
-  constexpr size_t kRowsPerPrefetch = 16;
+  constexpr size_t kBlockRowCount = kHas32Registers ? 16 : 4;
   const size_t pair_end = size_t{output.column_count} / kHashBlockWidth * kHashBlockWidth;
-  for (size_t first_row = 0; first_row < output.row_count; first_row += kRowsPerPrefetch) {
-    const size_t end_row = std::min<size_t>(first_row + kRowsPerPrefetch, output.row_count);
-    for (size_t block = 0; block < pair_end; block += kHashBlockWidth) {
-      get_prefetch_queue().prefetch_lines<8>();
-      uint8_t* codes = output.get_row<uint8_t>(first_row) + block;
-      for (size_t row = first_row; row < end_row; ++row, codes += output.stride) {
-        drop_block(hashes[row], block, threshold, codes);
-      }
+  const size_t block_end = output.row_count / kBlockRowCount * kBlockRowCount;
+  for (size_t row = 0; row < block_end; row += kBlockRowCount) {
+    get_prefetch_queue().prefetch_lines<kBlockRowCount / 2>();
+    for (size_t column = 0; column < pair_end; column += kHashBlockWidth) {
+      drop_block<kBlockRowCount>(hashes + row, column, threshold, output.get_row<uint8_t>(row) + column,
+                                 output.stride);
     }
-    for (size_t row = first_row; row < end_row && pair_end < output.column_count; ++row) {
-      drop_half_block(hashes[row], pair_end, 0, threshold, output.get_row<uint8_t>(row) + pair_end);
+  }
+  for (size_t row = block_end; row < output.row_count; ++row) {
+    for (size_t column = 0; column < pair_end; column += kHashBlockWidth) {
+      drop_block<1>(hashes + row, column, threshold, output.get_row<uint8_t>(row) + column, 0);
     }
+  }
+  for (size_t row = 0; row < output.row_count && pair_end < output.column_count; ++row) {
+    drop_half_block(hashes[row], pair_end, 0, threshold, output.get_row<uint8_t>(row) + pair_end);
   }
 }
 
