@@ -40,6 +40,7 @@ class LayerStack {
   LayerStack& operator=(const LayerStack&) = delete;
 
   ElementType get_element_type() const { return context_.element_type; }
+  bool is_quantized() const { return factory_->has_quantized_inputs(); }
   int get_first_exchange_point() const { return get_layer(0, RowForm::kHidden).has_halo_outputs() ? 1 : 0; }
   uint32_t get_exchange_width(int point, RowForm form) const;
 

@@ -19,6 +19,10 @@ using Metrics = std::map<std::string, double>;
 // gives every node the validation nodes' most frequent class or labels, or their mean targets.
 constexpr std::string_view kConstantMetricPrefix = "constant_";
 
+// The number of an int8 job's partitions that train in bf16. Only the final evaluation has it, unless it is
+// 0.
+constexpr const char* kFallbackCountKey = "bf16_partition_count";
+
 // `sums` is the result of Model::evaluate_nodes, added over all partitions.
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums);
 

@@ -1,6 +1,8 @@
 // The driver: it prepares a partition's rows, selects the precision, and connects the layers to the loss.
 #include "model/model.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <numeric>
 #include <optional>
@@ -11,6 +13,7 @@
 #include "model/architecture.h"
 #include "model/layer_stack.h"
 #include "model/loss.h"
+#include "model/metric_sums.h"
 #include "model/recorded_exchange.h"
 
 namespace halograph {
@@ -72,6 +75,13 @@ class TiledModel final : public Model {
       in_edges_.weights = LargeVector<float>();
     }
     first_exchange_point_ = select_layers(training_type_).get_first_exchange_point();
+    uses_bf16_fallback_ = spec.config.precision == "int8" && !layers_->is_quantized();
+    if (uses_bf16_fallback_) {
+      spdlog::warn(
+          "partition {} computes in bf16, because precision int8 does not suit its features, its edges or "
+          "the model",
+          rows_.position.partition);
+    }
   }
 
   int get_first_exchange_point() const override { return first_exchange_point_; }
@@ -130,6 +140,7 @@ class TiledModel final : public Model {
     for (size_t chunk_index = 1; chunk_index < sums.size(); ++chunk_index) {
       std::ranges::transform(sums[0], sums[chunk_index], sums[0].begin(), std::plus());
     }
+    sums[0][MetricLayout(spec_).get_fallback_offset()] = uses_bf16_fallback_ && outputs != nullptr ? 1 : 0;
     return std::move(sums[0]);
   }
 
@@ -163,6 +174,7 @@ class TiledModel final : public Model {
   RecordedExchange exchange_;
   std::optional<LayerStack> layers_;
   int first_exchange_point_ = 0;
+  bool uses_bf16_fallback_ = false;
 };
 
 }  // namespace
