@@ -17,6 +17,7 @@ from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
 from bench.accuracy.report import describe_variant
 from bench.accuracy.runner import SYNCHRONOUS_PARTITION_COUNT, Outcome, PreparedGraph, Runner
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
+from bench.accuracy.task_graphs import TASK_GENERATORS
 
 MAX_GAP_TO_ADAM = 0.5
 MAX_GAP_TO_SYNCHRONOUS = 1.0
@@ -24,6 +25,7 @@ MAX_GAP_TO_SYNCHRONOUS = 1.0
 ADAM_SELECTION_INTERVAL = 25
 ADAM_EVALUATION_INTERVAL = 5
 OPTIMIZER_SETTINGS = frozenset({"optimizer", "learning_rate", "steps"})
+HELD_OUT_MODELS: tuple[Settings, ...] = ({}, {"hidden": 32, "dropout": 0.3}, {"hidden": 32, "layers": 2})
 MODEL_GRAPHS = ("road-small", "purchases", "supply-tiers", "cora", "sensors-alarms")
 MODELS: tuple[Settings, ...] = (
     {"model": "gcn"},
@@ -49,8 +51,8 @@ def omit_settings(settings: Settings, names: frozenset[str]) -> Settings:
 
 
 def list_optimizer_cells() -> list[Cell]:
-    cells = [Cell("held-out", graph) for graph in HELD_OUT_GENERATORS]
-    cells += [Cell("features", graph) for graph in SENSOR_GENERATORS | FEATURE_GENERATORS]
+    cells = [Cell("held-out", graph, model) for model in HELD_OUT_MODELS for graph in HELD_OUT_GENERATORS]
+    cells += [Cell("features", graph) for graph in SENSOR_GENERATORS | FEATURE_GENERATORS | TASK_GENERATORS]
     cells += [Cell("models", graph, {"hidden": 32, **model}) for model in MODELS for graph in MODEL_GRAPHS]
     for cell in list_cells():
         default_cell = replace(cell, settings=omit_settings(cell.settings, OPTIMIZER_SETTINGS))

@@ -122,28 +122,19 @@ DenseMatrix invert_positive_definite(const DenseMatrix& matrix, float min_eigenv
   return multiply_transposed(factor, factor, pool);
 }
 
-DenseMatrix compute_spectral_normalizer(DenseMatrix gram, int iteration_count, ThreadPool& pool) {
+DenseMatrix compute_spectral_normalizer(DenseMatrix gram, ThreadPool& pool) {
   const uint32_t size = gram.get_row_count();
-  DenseMatrix normalizer(size, size);
   const float max_eigenvalue = estimate_max_eigenvalue(gram, pool);
   if (max_eigenvalue < std::numeric_limits<float>::min()) {
-    return normalizer;
+    return {size, size};
   }
-  gram.scale_values(1 / max_eigenvalue);
-  for (int iteration = 0; iteration < iteration_count; ++iteration) {
-    // X becomes X (1.5 I - 0.5 X'X).
-    DenseMatrix factor = gram;
-    factor.scale_values(-0.5F);
-    for (uint32_t index = 0; index < size; ++index) {
-      factor(index, index) += 1.5F;
-    }
-    normalizer = iteration == 0 ? factor : multiply_matrices(normalizer, factor, pool);
-    if (iteration + 1 < iteration_count) {
-      gram = multiply_matrices(multiply_matrices(factor, gram, pool), factor, pool);
-    }
+  // X becomes X (1.5 I - 0.5 X'X).
+  gram.scale_values(-0.5F / max_eigenvalue);
+  for (uint32_t index = 0; index < size; ++index) {
+    gram(index, index) += 1.5F;
   }
-  normalizer.scale_values(1 / std::sqrt(max_eigenvalue));
-  return normalizer;
+  gram.scale_values(1 / std::sqrt(max_eigenvalue));
+  return gram;
 }
 
 }  // namespace halograph

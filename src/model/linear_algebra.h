@@ -51,7 +51,7 @@ DenseMatrix multiply_transposed(const DenseMatrix& left, const DenseMatrix& righ
 DenseMatrix invert_positive_definite(const DenseMatrix& matrix, float min_eigenvalue, ThreadPool& pool);
 
 // For gram = X'X, the matrix Q such that XQ has the singular vectors of X and a largest singular value near
-// 1. Each of the `iteration_count` Newton-Schulz iterations multiplies the small singular values by 1.5.
-DenseMatrix compute_spectral_normalizer(DenseMatrix gram, int iteration_count, ThreadPool& pool);
+// 1. One Newton-Schulz iteration multiplies the small singular values by 1.5.
+DenseMatrix compute_spectral_normalizer(DenseMatrix gram, ThreadPool& pool);
 
 }  // namespace halograph

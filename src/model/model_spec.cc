@@ -11,6 +11,7 @@
 #include "model/class_weights.h"
 #include "model/loss_function.h"
 #include "model/metrics.h"
+#include "model/whitened_optimizer.h"
 
 namespace halograph {
 namespace {
@@ -66,6 +67,9 @@ std::vector<float> make_initial_weights(const ModelSpec& spec) {
       weights.push_back(tensor.initial_minimum +
                         fraction * (tensor.initial_maximum - tensor.initial_minimum));
     }
+  }
+  if (is_whitened(spec.config)) {
+    mirror_hidden_units(spec, weights);
   }
   return weights;
 }

@@ -30,6 +30,8 @@ struct ReducedSums {
 struct OptimizerTraits {
   // The model is a running average of the weights with at most this rate, also without the guard.
   double averaging_rate = 1;
+  // That average spans at least this share of the steps so far.
+  double min_averaged_step_share = 0;
   // The number of updates after which the weights can have left their initial range.
   double time_scale = 8;
   // Whether the first updates overshoot, so that repeating their gradients would deactivate units.

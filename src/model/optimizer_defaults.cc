@@ -27,16 +27,15 @@ JobConfig get_optimizer_defaults(const ModelSpec& spec) {
     defaults.weight_decay = 0.01;  // as torch.optim.AdamW
   }
   if (is_whitened(spec.config)) {
-    defaults.steps = 200;
     defaults.learning_rate = 0.2;
     // Each label of a multilabel task adds evidence, and needs its own part of the weights' norm.
     const double label_count = spec.task == Task::kMultilabel ? spec.output_count : 1;
     defaults.weight_decay = std::min(0.25, divide_by_train_count(4000 / std::sqrt(label_count), spec));
     // Many labels delay overfitting, and across machines an evaluation costs several steps.
-    defaults.evaluation_interval = spec.train_count < 100'000 ? 4 : 12;
+    defaults.evaluation_interval = spec.train_count < 100'000 ? 4 : defaults.evaluation_interval;
     // A job whose steps the user gave runs all of them.
     defaults.early_stopping_evaluations =
-        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 64 / defaults.evaluation_interval : 0;
+        spec.config.steps == kAutomatic && spec.validation_count > 0 ? 100 / defaults.evaluation_interval : 0;
   }
   return defaults;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "common/error.h"
 #include "model/linear_algebra.h"
@@ -12,31 +13,34 @@
 namespace halograph {
 namespace {
 
-constexpr double kMomentumDecay = 0.7;
-constexpr double kAveragingRate = 0.3;
-// From this step on, the learning rate falls with the inverse square root of the step.
-constexpr double kRateDecayStep = 16;
-constexpr int kNewtonSchulzIterationCount = 2;
+constexpr double kMomentumDecay = 0.58;
+constexpr double kAveragingRate = 0.45;
+constexpr double kAveragedStepShare = 1.0 / 12;
+// From this step on, the learning rate falls with the inverse square root of the step, and the weight decay
+// with its inverse square. No constant decay suits every model, so the best validated step selects one.
+constexpr double kAnnealingStep = 32;
 // The first map starts from smaller weights and takes longer steps, the more so the fewer labels there are.
 // It then learns features before the later maps have fitted the labels to its random initial outputs. The
 // second map undoes the scaling.
 constexpr double kInitialFeatureScale = 0.4;
 constexpr double kMinFeatureRateFactor = 1.2;
-constexpr double kMaxFeatureRateFactor = 2.5;
+constexpr double kMaxFeatureRateFactor = 2;
 constexpr double kFeatureRateNodeCount = 20000;
 // To first order, an update lowers the loss by at most this share, which the maps divide equally.
 // That shortens the steps of a map whose outputs the later maps amplify.
 constexpr double kMaxLossDecrease = 0.15;
 // A few hundred labels are fitted in a few steps, so the share rises by this count over theirs, up to 1.
 constexpr double kLossDecreaseNodeCount = 120;
-// While the loss is above that of the first update, the steps are too long, and would deactivate units before
-// a weak signal is found. Each such step halves the rate, and each other step restores a part of it.
+// A loss that rises shows that the steps are too long. A rise multiplies their length by at least
+// kMinRateChange, and every other step restores a part of it.
+constexpr double kRateReductionPerRise = 4;
+constexpr double kMinRateChange = 0.5;
+constexpr double kRateRecovery = 1.15;
 constexpr double kMinRateFactor = 0.125;
-constexpr double kRateRecovery = 1.05;
 // Below this loss, the gradient is rounding error.
 constexpr double kMinLoss = 1e-12;
 // The root mean square of the update of a tensor outside the affine maps, relative to the learning rate.
-constexpr double kVectorRate = 0.1;
+constexpr double kVectorRate = 0.05;
 // Such a tensor's share of the loss's decrease, relative to that of a map.
 constexpr double kVectorShare = 0.3;
 
@@ -92,26 +96,37 @@ DenseMatrix compute_direction(const AffineMap& map, const OptimizerState& state,
     add_matrix_product({means + block.get_size(), block.get_size()}, block_momentum, block_direction, pool);
     add_matrix_product({means, 0}, block_direction, mean_outputs.get_view(), pool);
   }
-  const DenseMatrix normalizer = compute_spectral_normalizer(multiply_transposed(momentum, direction, pool),
-                                                             kNewtonSchulzIterationCount, pool);
+  const DenseMatrix normalizer =
+      compute_spectral_normalizer(multiply_transposed(momentum, direction, pool), pool);
   for (uint32_t output = 0; output < map.output_count; ++output) {
     direction(input_count, output) -= mean_outputs(0, output);
   }
   return multiply_matrices(direction, normalizer, pool);
 }
 
+// A rise is relative to the decrease since the first update, because most of a loss can be irreducible.
 double update_rate_factor(double loss, std::span<float> preconditioner) {
   float& initial_loss = preconditioner[kInitialLossIndex];
+  float& previous_loss = preconditioner[kPreviousLossIndex];
   float& factor = preconditioner[kRateFactorIndex];
   if (factor == 0) {
     initial_loss = static_cast<float>(loss);
     factor = 1;
   } else {
-    factor = static_cast<float>(
-        std::clamp(factor * (loss > initial_loss ? 0.5 : kRateRecovery), kMinRateFactor, 1.0));
+    const double rise =
+        std::max(loss - previous_loss, 0.0) / std::max<double>(initial_loss - previous_loss, kMinLoss);
+    const double change = std::max(kRateRecovery / (1 + kRateReductionPerRise * rise), kMinRateChange);
+    factor = static_cast<float>(std::clamp(factor * change, kMinRateFactor, 1.0));
   }
+  previous_loss = static_cast<float>(loss);
   return factor;
 }
+
+struct StepRates {
+  double learning_rate = 0;
+  double factor = 1;  // of the rate that limit_rate returns
+  double weight_decay = 0;
+};
 
 class WhitenedOptimizer final : public Optimizer {
  public:
@@ -120,6 +135,7 @@ class WhitenedOptimizer final : public Optimizer {
   // The first update of a regression changes the units of its gradients.
   OptimizerTraits get_traits() const override {
     return {.averaging_rate = kAveragingRate,
+            .min_averaged_step_share = kAveragedStepShare,
             .overshoots_initially = spec_.task == Task::kRegression,
             .has_fast_start = true,
             .high_cut_warm_up_step_count = 64,
@@ -154,16 +170,17 @@ class WhitenedOptimizer final : public Optimizer {
       }
     }
     update_momentum(sums, state);
-    const double learning_rate =
-        learning_rate_factor * update_rate_factor(sums.loss, state.preconditioner) *
-        get_learning_rate(spec_.config, step) *
-        std::sqrt(std::min(1.0, kRateDecayStep / static_cast<double>(state.step_count)));
+    const double annealing = std::min(1.0, kAnnealingStep / static_cast<double>(state.step_count));
+    const StepRates rates = {
+        .learning_rate = learning_rate_factor * get_learning_rate(spec_.config, step) * std::sqrt(annealing),
+        .factor = update_rate_factor(sums.loss, state.preconditioner),
+        .weight_decay = spec_.config.weight_decay * annealing * annealing};
     for (const AffineMap& map : layout_.maps) {
-      update_map(map, state, learning_rate, weights);
+      update_map(map, state, rates, weights);
     }
     for (const TensorLayout& tensor : layout_.other_tensors) {
-      update_vector(std::span(state.first_moments).subspan(tensor.offset, tensor.element_count),
-                    learning_rate, weights.subspan(tensor.offset));
+      update_vector(std::span(state.first_moments).subspan(tensor.offset, tensor.element_count), rates,
+                    weights.subspan(tensor.offset));
     }
   }
 
@@ -190,15 +207,16 @@ class WhitenedOptimizer final : public Optimizer {
   }
 
   // The direction is the momentum divided by its root mean square.
-  void update_vector(std::span<const float> momentum, double learning_rate, std::span<float> weights) const {
+  void update_vector(std::span<const float> momentum, const StepRates& rates,
+                     std::span<float> weights) const {
     double squared_norm = 0;
     for (const double value : momentum) {
       squared_norm += value * value;
     }
     const double scale =
         squared_norm > 0 ? std::sqrt(static_cast<double>(momentum.size()) / squared_norm) : 0;
-    const double factor =
-        scale * limit_rate(kVectorRate * learning_rate, scale * squared_norm / kVectorShare);
+    const double factor = rates.factor * scale *
+                          limit_rate(kVectorRate * rates.learning_rate, scale * squared_norm / kVectorShare);
     for (size_t index = 0; index < momentum.size(); ++index) {
       weights[index] -= static_cast<float>(factor * momentum[index]);
     }
@@ -210,7 +228,7 @@ class WhitenedOptimizer final : public Optimizer {
   }
 
   // The last map moves in units of the targets' standard deviation, and decays toward their means.
-  void update_map(const AffineMap& map, const OptimizerState& state, double learning_rate,
+  void update_map(const AffineMap& map, const OptimizerState& state, const StepRates& rates,
                   std::span<float> weights) const {
     const bool is_last = &map == &layout_.maps.back();
     const std::span target_moments =
@@ -221,9 +239,9 @@ class WhitenedOptimizer final : public Optimizer {
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       slope += share * direction(input, output) * state.first_moments[index];
     });
-    const double rate = limit_rate(learning_rate, slope);
+    const double rate = rates.factor * limit_rate(rates.learning_rate, slope);
     const auto step_size = static_cast<float>(map.is_first ? get_feature_rate_factor() * rate : rate);
-    const auto decay = static_cast<float>(std::min(step_size * spec_.config.weight_decay, 1.0));
+    const auto decay = static_cast<float>(std::min(step_size * rates.weight_decay, 1.0));
     visit_entries(map, [&](size_t index, size_t input, size_t output, float share) {
       weights[index] -= share * (step_size * direction(input, output) + decay * weights[index]);
     });
@@ -238,6 +256,26 @@ class WhitenedOptimizer final : public Optimizer {
 };
 
 }  // namespace
+
+void mirror_hidden_units(const ModelSpec& spec, std::span<float> weights) {
+  const WhiteningLayout layout(spec);
+  // Replaces the second `count` values by the negated first ones.
+  const auto mirror_values = [](std::span<float> values, size_t count) {
+    std::ranges::transform(values.first(count), values.subspan(count).begin(), std::negate());
+  };
+  for (const AffineMap& map : layout.maps) {
+    for (const TensorLayout& tensor : map.weights) {
+      const size_t row_count = tensor.shape[0];
+      for (size_t row = 0; !map.is_first && row < row_count; ++row) {
+        mirror_values(weights.subspan(tensor.offset + row * map.width), map.width / 2);
+      }
+      if (&map != &layout.maps.back()) {
+        mirror_values(weights.subspan(tensor.offset), row_count / 2 * map.width);
+      }
+    }
+    std::ranges::fill(weights.subspan(map.bias.offset, map.bias.element_count), 0);
+  }
+}
 
 std::unique_ptr<Optimizer> make_whitened_optimizer(const ModelSpec& spec, ThreadPool& pool) {
   return std::make_unique<WhitenedOptimizer>(spec, pool);

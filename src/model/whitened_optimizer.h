@@ -6,6 +6,10 @@
 
 namespace halograph {
 
+// Pairs each hidden unit with its negation. As relu(x) - relu(-x) = x, the model then starts as a linear
+// function, and has no random nonlinear part that few labels could not correct.
+void mirror_hidden_units(const ModelSpec& spec, std::span<float> weights);
+
 std::unique_ptr<Optimizer> make_whitened_optimizer(const ModelSpec& spec, ThreadPool& pool);
 
 }  // namespace halograph

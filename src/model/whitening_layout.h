@@ -49,7 +49,12 @@ struct AffineMap {
 };
 
 // The first values of OptimizerState::preconditioner.
-enum PreconditionerIndex : uint8_t { kInitialLossIndex, kRateFactorIndex, kFirstBlockIndex };
+enum PreconditionerIndex : uint8_t {
+  kInitialLossIndex,
+  kPreviousLossIndex,
+  kRateFactorIndex,
+  kFirstBlockIndex
+};
 
 struct WhiteningLayout {
   // The hidden rows change fastest in the first steps, which all have statistics.

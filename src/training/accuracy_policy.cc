@@ -8,6 +8,14 @@
 #include "training/guard_state_migration.h"
 
 namespace halograph {
+namespace {
+
+double get_max_averaging_rate(const OptimizerTraits& traits, double step_count) {
+  const double span = std::max(1 / traits.averaging_rate, traits.min_averaged_step_share * step_count);
+  return 1 / std::min(span, step_count);
+}
+
+}  // namespace
 
 AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, ExchangeTraits exchange,
                                const AccuracyParameters& parameters)
@@ -77,9 +85,8 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   const AccuracyLevel level = get_level();
   const Step step = step_++;
   signals_.add_step(step, observation);
-  UpdateDecision decision = {
-      .averaging_rate = std::max(traits_.averaging_rate, 1 / static_cast<double>(step_)),
-      .compensation_gain = update_compensation_gain(level)};
+  UpdateDecision decision = {.averaging_rate = get_max_averaging_rate(traits_, static_cast<double>(step_)),
+                             .compensation_gain = update_compensation_gain(level)};
   if (!is_enabled_) {
     return decision;
   }

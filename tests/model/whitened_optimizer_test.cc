@@ -80,9 +80,9 @@ TEST(LinearAlgebraTest, NormalizesTheLargestSingularValueAndAmplifiesTheSmallOne
   matrix(2, 0) = 0.5F;
   matrix(0, 1) = -50;
   const DenseMatrix normalized = multiply_matrices(
-      matrix, compute_spectral_normalizer(multiply_transposed(matrix, matrix, pool), 2, pool), pool);
+      matrix, compute_spectral_normalizer(multiply_transposed(matrix, matrix, pool), pool), pool);
   EXPECT_NEAR(normalized(0, 1), -1, 1e-5);
-  EXPECT_NEAR(normalized(2, 0), 0.01 * 1.5 * 1.5, 1e-5);
+  EXPECT_NEAR(normalized(2, 0), 0.01 * 1.5, 1e-5);
 }
 
 TEST(InputSamplerTest, FeatureStatisticsAreTheWeightedMomentsOfNeighborMeansAndOwnRows) {
@@ -194,7 +194,7 @@ TEST(WhitenedOptimizerTest, TrainsOnFeaturesOfAnyScaleWithConstantAndRepeatedCol
 // Under a quorum, the statistics are sums over the partitions that were in time.
 TEST(WhitenedOptimizerTest, NormalizesStatisticsByTheirOwnWeightAndIgnoresEmptyOnes) {
   Training training(make_whitened_spec({.hidden = 16}, {}), make_test_graph({}));
-  training.run_steps(4);
+  const double loss = training.run_steps(4);
   const auto compute_preconditioner = [&](float statistics_factor) {
     GradientResult sums = training.compute_sums();
     for (float& value : sums.statistics) {
@@ -202,12 +202,54 @@ TEST(WhitenedOptimizerTest, NormalizesStatisticsByTheirOwnWeightAndIgnoresEmptyO
     }
     OptimizerState state = training.state;
     std::vector<float> weights = training.weights;
-    training.optimizer->apply_update({sums.gradient, sums.statistics, sums.loss}, 1, state, weights);
+    training.optimizer->apply_update({sums.gradient, sums.statistics, loss}, 1, state, weights);
     return state.preconditioner;
   };
   EXPECT_NE(compute_preconditioner(1), training.state.preconditioner);
   EXPECT_EQ(compute_preconditioner(0.5F), compute_preconditioner(1));
   EXPECT_EQ(compute_preconditioner(0), training.state.preconditioner);
+}
+
+// The squared error of a linear model against zero targets is the same for negated features.
+TEST(WhitenedOptimizerTest, TheInitialModelIsLinear) {
+  const TestGraphOptions options{.task = Task::kRegression};
+  TestGraph graph = make_test_graph(options);
+  std::ranges::fill(graph.targets.values, 0);
+  const ModelSpec spec = make_whitened_spec({.hidden = 16}, options);
+  const double expected_loss = Training(spec, graph).compute_sums().loss;
+  ASSERT_GT(expected_loss, 1e-4);
+  for (float& feature : graph.features) {
+    feature *= -2;
+  }
+  EXPECT_NEAR(Training(spec, graph).compute_sums().loss / 4, expected_loss, 1e-5 * expected_loss);
+}
+
+// Applies an update without a gradient or momentum, and returns the share by which the first weight shrinks.
+double measure_decay(Training& training, double loss) {
+  const std::vector<float> zeros(training.weights.size());
+  const std::vector<float> statistics(training.optimizer->get_statistic_count(training.state.step_count));
+  const size_t index = WhiteningLayout(training.spec).maps[0].get_weight_index(0, 0);
+  const double previous_weight = training.weights[index];
+  training.state.first_moments = zeros;
+  training.optimizer->apply_update({zeros, statistics, loss}, 1, training.state, training.weights);
+  return 1 - training.weights[index] / previous_weight;
+}
+
+TEST(WhitenedOptimizerTest, AnnealsTheWeightDecayFasterThanTheLearningRate) {
+  Training training(make_whitened_spec({.hidden = 16, .weight_decay = 0.25}, {}), make_test_graph({}));
+  const double loss = training.run_steps(1) / 2;
+  const double initial_decay = measure_decay(training, loss);
+  training.state.step_count = 127;
+  EXPECT_NEAR(initial_decay / measure_decay(training, loss), 2 * 16, 0.01);
+}
+
+TEST(WhitenedOptimizerTest, ShortensItsStepsByTheShareOfTheProgressThatARiseOfTheLossUndoes) {
+  Training training(make_whitened_spec({.hidden = 16, .weight_decay = 0.25}, {}), make_test_graph({}));
+  const double initial_loss = training.run_steps(1);
+  const double full_decay = measure_decay(training, 0.98 * initial_loss);
+  EXPECT_NEAR(measure_decay(training, 0.99 * initial_loss) / full_decay, 0.5, 1e-3);
+  EXPECT_NEAR(measure_decay(training, 0.5 * initial_loss) / full_decay, 0.5 * 1.15, 1e-3);
+  EXPECT_GT(measure_decay(training, 0.51 * initial_loss) / full_decay, 0.5 * 1.15);
 }
 
 TEST(WhitenedOptimizerTest, RefusesAPreconditionerOfAnotherModel) {
