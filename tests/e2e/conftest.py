@@ -6,15 +6,28 @@ import shutil
 import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph
 
+running_clusters = []
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """Adds the jobs of the running clusters to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed:
+        for cluster in running_clusters:
+            report.sections.append((f"Jobs of {cluster.directory.name}", cluster.describe_jobs()))
+
 
 @contextlib.contextmanager
 def run_cluster(directory, *flags, **options):
     """pytest shows the printed logs only for a failed test."""
     cluster = LocalCluster(directory, *flags, **options)
+    running_clusters.append(cluster)
     try:
         cluster.start_cluster()
         yield cluster
     finally:
+        running_clusters.remove(cluster)
         cluster.print_logs()
         cluster.stop_cluster("--timeout", 0)
         # Each etcd member preallocates over 100 MB, which would add up to 9 GB in one run of all tests.

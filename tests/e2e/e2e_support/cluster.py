@@ -14,6 +14,7 @@ from .processes import is_process_running, wait_until
 from .run_directory import RunDirectory
 
 TERMINAL_STATES = ("succeeded", "failed", "cancelled")
+SUMMARY_FIELDS = ("state", "step", "saved_step", "generation", "workers", "recovery_count", "reason")
 
 
 class LocalCluster:
@@ -150,6 +151,34 @@ class LocalCluster:
 
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"
+
+    def describe_jobs(self, job_count: int = 2, event_count: int = 12) -> str:
+        """The last events and the progress of the latest jobs. It asks each coordinator only once."""
+
+        def get_json(url: str, path: str) -> Any:
+            response = send_request(url, "GET", path, token=self.token, timeout=3)
+            if response.status != 200:
+                raise ConnectionError(f"GET {url}{path} returned {response.status}")
+            return response.parse_json()
+
+        lines = []
+        for url in self.config.get("coordinator_urls", []):
+            try:
+                for job in get_json(url, f"/v1/jobs?limit={job_count}")["jobs"]:
+                    job_id = job["job_id"]
+                    events = get_json(url, f"/v1/jobs/{job_id}/logs")["events"]
+                    events = [event for event in events if not event["message"].startswith("saved step")]
+                    lines += [
+                        f"{job_id} event: {event['time']} {event['message']}"
+                        for event in events[-event_count:]
+                    ]
+                    progress = get_json(url, f"/v1/jobs/{job_id}/progress")
+                    summary = {name: progress[name] for name in SUMMARY_FIELDS}
+                    lines += [f"{job_id} progress: {fields}" for fields in (summary, *progress["partitions"])]
+                break
+            except OSError as error:
+                lines.append(f"{url} did not answer: {error}")
+        return "\n".join(lines)
 
     def print_logs(self, line_count: int = 25) -> None:
         for path in sorted(self.directory.glob("logs/*.log"))[:12]:
