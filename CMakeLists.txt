@@ -15,6 +15,12 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno)
 if(HALOGRAPH_SANITIZERS)
   add_compile_options(-fsanitize=${HALOGRAPH_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # The instrumentation causes false positives of this warning, as in std::regex. The release build keeps it.
+  add_compile_options(-Wno-maybe-uninitialized)
+  if(HALOGRAPH_SANITIZERS STREQUAL thread)
+    # ThreadSanitizer ignores the fences of Boost.Asio, which can add a false report but hide no race.
+    add_compile_options(-Wno-tsan)
+  endif()
   add_link_options(-fsanitize=${HALOGRAPH_SANITIZERS})
 endif()
 

@@ -7,7 +7,7 @@ source scripts/python.sh
 
 # clang-tidy needs the compilation database and the generated headers.
 scripts/build.sh all
-install_packages clang-format-19 clang-tidy-19 shellcheck git
+install_packages clang-format-19 clang-tidy-22 shellcheck git
 install_python
 
 list_files() {
@@ -21,7 +21,7 @@ check_cpp_format() {
 # The largest files start first, so that none of them runs alone at the end.
 run_clang_tidy() {
   list_files '*.cc' | xargs -0 ls -S --zero |
-    xargs -0 -n 1 -P "${HALOGRAPH_BUILD_JOBS:-$(nproc)}" clang-tidy-19 -p build/release --quiet 2>&1 |
+    xargs -0 -n 1 -P "${HALOGRAPH_BUILD_JOBS:-$(nproc)}" clang-tidy-22 -p build/release --quiet 2>&1 |
     sed -E '/^[0-9]+ warnings? generated\.$/d'
 }
 

@@ -2,44 +2,55 @@
 # Builds the binary with each set of sanitizers, and trains short jobs on a local cluster under them.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source scripts/packages.sh
 
-scripts/build.sh
-directory=$(mktemp --directory)
-trap 'rm -rf "$directory"' EXIT
-build/release/halograph generate road-sensor --nodes 2000 --output "$directory/graph"
-build/release/halograph prepare "$directory/graph" --output "$directory/dataset"
+prepare_build
+scratch_directory=$(mktemp --directory)
+trap 'rm -rf "$scratch_directory"' EXIT
 
-export ASAN_OPTIONS=log_path=$directory/report UBSAN_OPTIONS=log_path=$directory/report
-export TSAN_OPTIONS=log_path=$directory/report:suppressions=$PWD/tests/thread_sanitizer_suppressions.txt
-
-# A worker that a sanitizer ends looks like a crashed one, and its job recovers. So the reports decide.
-check_job() {
-  local binary=$1 output_directory=$directory/$2 exit_status=0
-  shift 2
-  timeout 600 "$binary" train "$directory/dataset" --output "$output_directory" --overwrite "$@" || exit_status=$?
+# Runs $binary. A worker that a sanitizer ends looks like a crashed one, and its job recovers. So the reports
+# in $directory decide.
+check_command() {
+  local exit_status=0
+  timeout 600 "$binary" "$@" || exit_status=$?
   if compgen -G "$directory/report.*" >/dev/null; then
     cat "$directory"/report.* >&2
-    return 1
+    exit_status=1
+  fi
+  if ((exit_status != 0)); then
+    echo "Failed: $binary $*, with exit status $exit_status" >&2
   fi
   return "$exit_status"
 }
 
-build_binary() {
-  local build_directory=build/${1%%,*}-sanitizer
-  cmake -S . -B "$build_directory" -G Ninja -DCMAKE_CXX_FLAGS='-O1 -g1' -DHALOGRAPH_SANITIZERS="$1" \
-    -DHALOGRAPH_BUILD_TESTS=OFF -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
+# $1 is the value of -fsanitize=.
+check_sanitizers() {
+  local build_directory=build/${1%%,*}-sanitizer directory=$scratch_directory/${1%%,*}
+  local binary=$build_directory/halograph
+  # With -O1, the instrumented kernels take three times as long to compile.
+  cmake -S . -B "$build_directory" -G Ninja -DCMAKE_CXX_FLAGS='-Og -g1' -DHALOGRAPH_SANITIZERS="$1" \
+    -DHALOGRAPH_BUILD_TESTS=OFF -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
+    --log-level=WARNING
   cmake --build "$build_directory" --parallel $(((${HALOGRAPH_BUILD_JOBS:-$(nproc)} + 1) / 2)) --target halograph -- --quiet
+
+  mkdir "$directory"
+  export ASAN_OPTIONS=log_path=$directory/report UBSAN_OPTIONS=log_path=$directory/report
+  export TSAN_OPTIONS=log_path=$directory/report:suppressions=$PWD/tests/thread_sanitizer_suppressions.txt
+  check_command generate road-sensor --nodes 2000 --output "$directory/graph"
+  check_command prepare "$directory/graph" --output "$directory/dataset"
+  local train=(train "$directory/dataset" --hidden 16 --dropout 0.1 --steps 40 --checkpoint-interval 15)
+  check_command "${train[@]}" --workers 4 --threads 1 --precision int8 --quorum 0.5 --output "$directory/quorum"
+  check_command train "$directory/dataset" --replay "$directory/quorum" --output "$directory/replay"
+  check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened --output "$directory/whitened"
 }
 
-# A few kernel files take most of each build's time, so the builds run side by side.
-build_binary thread &
-build_binary address,undefined
-wait $!
-
-for build_directory in build/address-sanitizer build/thread-sanitizer; do
-  flags=(--hidden 16 --dropout 0.1 --steps 40 --checkpoint-interval 15)
-  check_job "$build_directory/halograph" quorum "${flags[@]}" --workers 4 --threads 1 --precision int8 --quorum 0.5
-  check_job "$build_directory/halograph" replay --replay "$directory/quorum"
-  check_job "$build_directory/halograph" whitened "${flags[@]}" --workers 2 --threads 2 --optimizer whitened
-done
-echo "The sanitizers found nothing."
+check_sanitizers thread &
+thread_pid=$!
+check_sanitizers address,undefined &
+exit_status=0
+wait $! || exit_status=1
+wait "$thread_pid" || exit_status=1
+if ((exit_status == 0)); then
+  echo "The sanitizers found nothing."
+fi
+exit "$exit_status"

@@ -16,8 +16,12 @@ ctest --test-dir build/release --parallel $(((core_count + 1) / 2)) --output-on-
   >"$ctest_log" 2>&1 &
 ctest_pid=$!
 
+pytest_flags=(--numprocesses $((core_count / 4 + 1)) --durations 10)
+if has_python_packages; then
+  pytest_flags+=(--dist worksteal) # Debian's pytest-xdist lacks it.
+fi
 exit_status=0
-"$python" -m pytest --numprocesses $((core_count / 4 + 1)) || exit_status=1
+"$python" -m pytest "${pytest_flags[@]}" || exit_status=1
 wait "$ctest_pid" || exit_status=1
 grep -v -E '^ +Start +[0-9]+: |Test +#[0-9]+: .* Passed ' "$ctest_log"
 exit "$exit_status"
