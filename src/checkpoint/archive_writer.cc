@@ -45,7 +45,18 @@ void ArchiveWriter::add_piece(Step step, const proto::Piece& piece,
   }
   PieceWriter writer(file_system_, directory, piece, partition_);
   write_contents(writer);
-  writer.commit_file();
+  try {
+    writer.commit_file();
+  } catch (const Error& error) {
+    // The piece completed the directory, and another partition synced and renamed it before this one's sync.
+    if (!is_caused_by_publication(error, step)) {
+      throw;
+    }
+  }
+}
+
+bool ArchiveWriter::is_caused_by_publication(const Error& error, Step step) const {
+  return error.get_code() == ErrorCode::kNotFound && is_published(step);
 }
 
 bool ArchiveWriter::link_archived_piece(const std::string& file_name,
@@ -100,7 +111,7 @@ void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
     file_system_.rename_path(get_partial_directory(step), directory_ / name);
   } catch (const Error& error) {
     // Another partition found the directory complete at the same time and renamed it first.
-    if (error.get_code() != ErrorCode::kNotFound || !is_published(step)) {
+    if (!is_caused_by_publication(error, step)) {
       throw;
     }
     remove_temporary_files(file_system_, directory_ / name);

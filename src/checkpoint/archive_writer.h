@@ -33,6 +33,7 @@ class ArchiveWriter {
   bool sync_published_checkpoint(Step step);
 
  private:
+  bool is_caused_by_publication(const Error& error, Step step) const;
   std::filesystem::path get_partial_directory(Step step) const;
   bool link_archived_piece(const std::string& file_name, const std::filesystem::path& directory);
   // Returns nothing while a piece is missing.

@@ -143,6 +143,28 @@ TEST_F(ArchiveTest, FindsAnExportedCheckpointAndNamesAMissingPiece) {
   EXPECT_EQ(find_step("run"), 10);
 }
 
+// Calls `after_next_rename` once.
+class InterruptedFileSystem final : public MemoryFileSystem {
+ public:
+  void rename_path(const std::filesystem::path& source, const std::filesystem::path& target) override {
+    MemoryFileSystem::rename_path(source, target);
+    std::exchange(after_next_rename, [] {})();
+  }
+
+  std::function<void()> after_next_rename = [] {};
+};
+
+TEST(ArchiveRaceTest, AnotherPartitionPublishesBetweenTheRenameAndTheSyncOfTheLastPiece) {
+  InterruptedFileSystem file_system;
+  archive_partition(file_system, "archive", 0, 10);
+  archive_partition(file_system, "archive", 1, 10);
+  file_system.after_next_rename = [&] { archive_partition(file_system, "archive", 1, 10); };
+  EXPECT_NO_THROW(archive_partition(file_system, "archive", 2, 10));
+  file_system.lose_power();
+  EXPECT_EQ(file_system.list_directory(find_stored_checkpoint(file_system, "archive").directory).size(),
+            2 + kPartitionCount);
+}
+
 TEST(SystemArchiveTest, PartitionsThatFinishTogetherPublishOneCheckpoint) {
   const TemporaryDirectory directory;
   FileSystem& file_system = get_system_file_system();

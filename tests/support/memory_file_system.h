@@ -11,7 +11,7 @@
 namespace halograph {
 
 // Thread-safe; no method blocks. Relative and absolute paths share one root.
-class MemoryFileSystem final : public FileSystem {
+class MemoryFileSystem : public FileSystem {
  public:
   // Keeps only synced contents under synced names.
   void lose_power() {
