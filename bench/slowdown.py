@@ -11,6 +11,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 PERIOD_SECONDS = 0.01
+# A worker that is stopped for a failure timeout is lost, not slow.
+MAX_STOP_SECONDS = 1.0
 
 
 def read_thread_name(path: Path) -> str:
@@ -52,6 +54,7 @@ def stop_periodically(pids: Sequence[int], slowdown: float) -> Iterator[None]:
             if due_stop_seconds > 0:
                 due_stop_seconds -= signal_and_sleep(signal.SIGSTOP, due_stop_seconds)
             due_stop_seconds += (slowdown - 1) * signal_and_sleep(signal.SIGCONT, PERIOD_SECONDS / slowdown)
+            due_stop_seconds = min(due_stop_seconds, MAX_STOP_SECONDS)
 
     thread = threading.Thread(target=run_duty_cycle)
     thread.start()
