@@ -25,3 +25,9 @@ The sums could have travelled with the gradient. But those values are fp32, whic
 
 An evaluation is deferred only if some partition is late, and ends at the next complete update at the latest. So none is in
 flight at a checkpoint, none that may stop the job is deferred, and equal machines repeat no work.
+
+## Result
+
+On one set of 64 machines, evaluations with the barrier added 256 to 322 ms each. Without it, the mean of the other steps rose
+from 95.0 ms to 96.9 and 100.6 in two runs, which is 50 to 150 ms per evaluation. The first one costs 200 ms more, probably for the
+first touch of its buffers.

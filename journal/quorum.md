@@ -120,6 +120,24 @@ three times slower, a new pair every 2 s, and lockstep takes 264 ms.
 - One quorum over all groups needs about 30 more messages per step on each decider, which the model does not charge. It
   gains little more than a smaller share does, so it was not built.
 
+A fourth set of machines checked those changes, in jobs of 125 steps whose passes took 43 ms of processor time. The default ran
+twice, and its two results show the noise.
+
+| Variant | Mean step, with deferred evaluations |
+|---|---|
+| The new rules for the lead | 96.9, 100.6 ms |
+| The old ones | 103.1 ms |
+| 11 of 16 suffice; 10 of 16 | 96.9; 95.3 ms |
+| Early partitions hold their rows until 80% of a step has passed, except those for deciders | 96.5 ms |
+
+Neither of the last two rows is clearly outside the noise, so neither was kept. A smaller share raises the leads, and the added
+rows slow the slow machines most. The kernel's counters put the network at 0.25 ms per packet and 25 ms per MB sent and received,
+or 18 to 21 ms per step, three quarters of it in the tunnel. Half as many owners per phase cut the packets from 33 to 23 and
+that time by 2.5 ms. Only int8 jobs do so, since the stored caches of the others would no longer fit their layout.
+
+On one host with AVX2, with two of 24 workers three times slower and a new pair every 2 s, the new rules for the lead, later
+rows and deferred evaluations together shortened the job from 73.9 to 75.3 s to between 64.1 and 65.3, in three alternating runs.
+
 ## Why relayed jobs stay in lockstep
 
 A relayed round needs every partition's previous hop, so it is a barrier of its own. At 1,000 partitions a worker has

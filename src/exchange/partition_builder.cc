@@ -17,8 +17,14 @@
 namespace halograph {
 namespace {
 
-// Rows of one phase come from about this many owners at most, which bounds the messages of a stale step.
-constexpr size_t kOwnersPerPhase = 16;
+// Up to this many owners of a partition's halo, each has rows in every phase.
+constexpr size_t kMaxOwnersWithAllPhases = 16;
+
+// Among more, the rows of one phase come from about this many, which bounds the messages of a stale step.
+// Messages weigh more in a short 8-bit step (journal/quorum.md).
+size_t get_owners_per_phase(const JobConfig& config) {
+  return config.precision == "int8" ? 8 : kMaxOwnersWithAllPhases;
+}
 
 // The node IDs that one partition reads from another, by phase, each ascending.
 using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
@@ -107,7 +113,7 @@ class PartitionBuilder {
       detach_hub_edges(config);
     }
     const std::vector<GlobalNodeId> sources = collect_foreign_sources();
-    const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), phase_count);
+    const std::vector<PhaseLists> halo_lists = assign_phases(group_by_owner(sources), config);
     mark_training_sources(sources.size());
     std::vector<Bytes> training_masks;
     const std::vector<PhaseLists> boundary_lists = exchange_requests(halo_lists, phase_count, training_masks);
@@ -200,7 +206,8 @@ class PartitionBuilder {
   // Consecutive rows of an owner take different phases, so a node's neighbors have mixed ages. Among many
   // owners, one with a small share of the rows uses fewer phases, and ages mix across owners instead.
   std::vector<PhaseLists> assign_phases(const std::vector<std::vector<GlobalNodeId>>& owner_nodes,
-                                        uint32_t phase_count) const {
+                                        const JobConfig& config) const {
+    const uint32_t phase_count = get_phase_count(config);
     size_t owner_count = 0;
     size_t halo_count = 0;
     for (const std::vector<GlobalNodeId>& nodes : owner_nodes) {
@@ -214,9 +221,10 @@ class PartitionBuilder {
         continue;
       }
       const size_t used_phase_count =
-          owner_count <= kOwnersPerPhase
+          owner_count <= kMaxOwnersWithAllPhases
               ? phase_count
-              : std::clamp<size_t>(nodes.size() * kOwnersPerPhase * phase_count / halo_count, 1, phase_count);
+              : std::clamp<size_t>(nodes.size() * get_owners_per_phase(config) * phase_count / halo_count, 1,
+                                   phase_count);
       // Spreads both the owners of a reader and the readers of an owner evenly over the phases. The Pairing
       // of a stale round relies on this sum.
       const size_t first_phase = owner + transport_.get_partition();
