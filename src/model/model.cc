@@ -21,6 +21,15 @@ namespace {
 
 constexpr ElementType kFloat32 = ElementType::kFloat32;
 
+// A job without steps, such as that of `predict`, has only its final evaluation.
+bool has_training_passes(const JobConfig& config) { return config.steps != 0; }
+
+ElementType choose_training_type(const JobConfig& config) {
+  return has_training_passes(config) && (config.precision == "bf16" || config.precision == "int8")
+             ? ElementType::kBfloat16
+             : kFloat32;
+}
+
 std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
   std::vector<LocalRowId> rows;
   for (LocalRowId row = 0; row < targets.splits.size(); ++row) {
@@ -52,9 +61,7 @@ class TiledModel final : public Model {
  public:
   TiledModel(const ModelSpec& spec, LocalGraph& graph, StaticExchange& exchange, ThreadPool& pool)
       : spec_(spec),
-        training_type_(spec.config.precision == "bf16" || spec.config.precision == "int8"
-                           ? ElementType::kBfloat16
-                           : kFloat32),
+        training_type_(choose_training_type(spec.config)),
         scheduler_(spec, graph.owned_count, pool),
         rows_{graph.owned_count,
               graph.halo_count,
@@ -75,7 +82,8 @@ class TiledModel final : public Model {
       in_edges_.weights = LargeVector<float>();
     }
     first_exchange_point_ = select_layers(training_type_).get_first_exchange_point();
-    uses_bf16_fallback_ = spec.config.precision == "int8" && !layers_->is_quantized();
+    uses_bf16_fallback_ =
+        has_training_passes(spec.config) && spec.config.precision == "int8" && !layers_->is_quantized();
     if (uses_bf16_fallback_) {
       spdlog::warn(
           "partition {} computes in bf16, because precision int8 does not suit its features, its edges or "
@@ -92,6 +100,7 @@ class TiledModel final : public Model {
 
   double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
+    check_invariant(has_training_passes(spec_.config), "compute_gradient needs config.steps != 0");
     LayerStack& layers = select_layers(training_type_);
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);
@@ -156,7 +165,8 @@ class TiledModel final : public Model {
       rows_.features.convert_values(type, scheduler_);
       CsrMatrix in_edges =
           training_type_ == kFloat32 ? CsrMatrix(std::move(in_edges_)) : CsrMatrix(in_edges_);
-      layers_.emplace(spec_, rows_, std::move(in_edges), /*is_inference_only=*/type != training_type_,
+      layers_.emplace(spec_, rows_, std::move(in_edges),
+                      /*is_inference_only=*/type != training_type_ || !has_training_passes(spec_.config),
                       scheduler_, exchange_);
       exchange_.start_replay();
     }

@@ -70,6 +70,7 @@ uint64_t write_prediction_table(const DatasetInfo& info, const Dataset* dataset,
   }
   table.write_line(format_header_row(info, label_fields));
   uint64_t formula_count = 0;
+  std::string line;
   scan_predictions(dataset, directory, [&](const std::string& node_id, std::span<const float> values) {
     if (id_file) {
       id_file->write_line(node_id);
@@ -77,9 +78,13 @@ uint64_t write_prediction_table(const DatasetInfo& info, const Dataset* dataset,
     if (id_file && is_formula(node_id) && formula_count++ == 0) {
       example = node_id;
     }
-    const std::string prediction = has_class_names ? label_fields.at(static_cast<size_t>(values.front()))
-                                                   : fmt::format("{}", fmt::join(values, ","));
-    table.write_line(fmt::format("{},{}", format_csv_field(node_id), prediction));
+    line.clear();
+    line += format_csv_field(node_id);
+    for (const float value : values) {
+      line += ',';
+      line += has_class_names ? label_fields.at(static_cast<size_t>(value)) : fmt::to_string(value);
+    }
+    table.write_line(line);
   });
   table.finish_file();
   if (id_file) {
