@@ -103,7 +103,7 @@ def train_rank(rank: int, job: Job, rendezvous: str) -> None:
                 parameter.grad = part.view_as(parameter)
             step_count += 1
             optimizer.param_groups[0]["lr"] = arguments.learning_rate * min(
-                step_count / WARM_UP_STEP_COUNT, 1
+                step_count / WARM_UP_STEP_COUNT, 1, arguments.decay_step / step_count
             )
             optimizer.step()
             for average, parameter in zip(averaged_model.parameters(), parameters, strict=True):
@@ -128,6 +128,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--hidden", type=int, default=32)
     parser.add_argument("--dropout", type=float, default=0.1)
     parser.add_argument("--learning-rate", type=float, default=0.01)
+    parser.add_argument("--decay-step", type=int, default=150, help="after which the rate falls as 1 / step")
     parser.add_argument("--beta2", type=float, default=0.95)
     parser.add_argument("--averaging-rate", type=float, default=0.1, help="of the evaluated weights")
     parser.add_argument("--evaluation-interval", type=int, default=20)

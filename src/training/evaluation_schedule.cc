@@ -11,6 +11,8 @@ namespace {
 // An evaluation costs as much as one to three steps, so additional ones are at least this share of the
 // interval apart.
 constexpr double kMinIntervalShare = 0.1;
+// Progress slows down toward a target, so the forecast assumes this share of the measured slope.
+constexpr double kSlopeShare = 0.5;
 
 // Returns the inverse square root of the error, which grows about linearly with the steps while a model
 // learns (journal/whitened-optimizer.md).
@@ -40,7 +42,7 @@ void update_target_forecast(const ModelSpec& spec, Step step, double metric,
     return;
   }
   const double min_distance = kMinIntervalShare * interval;
-  const double distance = std::ceil(std::max(remaining_progress / slope, min_distance));
+  const double distance = std::ceil(std::max(remaining_progress / (kSlopeShare * slope), min_distance));
   if (distance + min_distance <= interval - static_cast<double>(step % spec.config.evaluation_interval)) {
     forecast.set_predicted_step(step + static_cast<Step>(distance));
   }

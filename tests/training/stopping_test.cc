@@ -75,17 +75,17 @@ std::vector<Step> list_evaluated_steps(const ModelSpec& spec,
   return steps;
 }
 
-TEST(EvaluationScheduleTest, PredictsTheStepOfTheTargetForAnAccuracyAndForAnError) {
+TEST(EvaluationScheduleTest, ExtrapolatesWithHalfTheSlopeOfAnAccuracyOrOfAnError) {
   const auto get_metrics = [](double step) {
     const double error = 100 / (step * step);
     return Metrics{{"validation_accuracy", 1 - error}, {"validation_rmse", error}};
   };
   EXPECT_THAT(list_evaluated_steps({.config = {.target_metric = 0.97}}, get_metrics),
-              testing::ElementsAre(25, 50, 58));
+              testing::ElementsAre(25, 50, 66));
   EXPECT_THAT(
       list_evaluated_steps({.config = {.metric = "rmse", .target_metric = 0.03}, .task = Task::kRegression},
                            get_metrics),
-      testing::ElementsAre(25, 50, 58));
+      testing::ElementsAre(25, 50, 66));
   EXPECT_THAT(list_evaluated_steps({.config = {.steps = 80}}, get_metrics), testing::ElementsAre(25, 50, 75));
 }
 
