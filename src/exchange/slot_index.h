@@ -33,15 +33,15 @@ class SlotIndex {
     return {find_first_entry(rows.begin), find_first_entry(rows.end)};
   }
 
-  // Prefetches what find_entries reads for the tile that starts at `row`.
-  void prefetch_entries(LocalRowId row) const {
-    const size_t block = row / kBlockRows;
-    const size_t end = block_offsets_[std::min(block + 1, block_offsets_.size() - 1)];
+  // Prefetches what find_entries reads for a tile, which may end after the last row.
+  void prefetch_entries(RowRange rows) const {
+    const size_t block = rows.begin / kBlockRows;
+    const size_t end = block_offsets_[std::min<size_t>(rows.end / kBlockRows, block_offsets_.size() - 1)];
     prefetch_values(std::span(entries_), block_offsets_[block], end + 1 - block_offsets_[block]);
   }
 
  private:
-  static constexpr LocalRowId kBlockRows = 128;  // as in a tile, so that most lookups scan nothing
+  static constexpr LocalRowId kBlockRows = 128;  // divides a tile, so that most lookups scan nothing
 
   const SlotEntry* find_first_entry(LocalRowId row) const {
     size_t index = block_offsets_[row / kBlockRows];

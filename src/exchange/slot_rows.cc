@@ -46,7 +46,7 @@ MatrixView SlotRows::view_sample(const SlotSample& sample) const {
 void SlotRows::prefetch_next_tile(const SlotIndex& index, RowRange tile_rows) const {
   const LocalRowId end_row = std::min(tile_rows.end + tile_rows.get_row_count(), index.get_row_count());
   const std::span<const SlotEntry> entries = index.find_entries({tile_rows.end, end_row});
-  index.prefetch_entries(end_row);
+  index.prefetch_entries({end_row, end_row + tile_rows.get_row_count()});
   for (const SlotEntry entry : entries) {
     prefetch_values(get_bytes(), entry.slot * row_bytes_, row_bytes_);
   }
