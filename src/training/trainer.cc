@@ -5,15 +5,15 @@
 #include <cmath>
 
 #include "collective/all_reduce.h"
-#include "exchange/evaluation_exchange.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
-#include "training/deferred_evaluation.h"
 #include "training/evaluation_schedule.h"
+#include "training/evaluator.h"
 #include "training/exchange_settings.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
+#include "training/non_finite_error.h"
 #include "training/step_reduction.h"
 #include "training/weight_update.h"
 
@@ -29,13 +29,6 @@ bool are_all_finite(std::span<const float> values) {
     max_exponent = std::max(max_exponent, std::bit_cast<uint32_t>(value) & kExponentMask);
   }
   return max_exponent != kExponentMask;
-}
-
-[[noreturn]] void throw_non_finite(std::string_view quantity, Step step, double loss) {
-  throw_error(ErrorCode::kNumerical,
-              "the {} is not finite at step {} (loss={}); lower learning_rate, set max_gradient_norm, or "
-              "normalize the features and targets",
-              quantity, step, loss);
 }
 
 float get_relative_error(double squared_error, double squared_norm) {
@@ -85,9 +78,8 @@ class PartitionTrainer final : public Trainer {
 
   bool start_generation(Transport& transport, Generation generation, ByteView model_state,
                         ByteView cache_state) override {
-    deferred_evaluation_.reset();
+    evaluator_.reset();
     exchange_.reset();
-    evaluation_exchange_.reset();
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
@@ -97,6 +89,7 @@ class PartitionTrainer final : public Trainer {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
     }
     all_to_all_ = std::make_unique<AllToAll>(transport, layout_.neighbors, estimate_round_bytes());
+    evaluator_.emplace(EvaluatorContext{spec_, *model_, layout_, transport, *all_to_all_, pool_, state_});
     purpose_ = get_training_purpose();
     exchange_ = make_exchange(purpose_);
     std::vector<float> previous_values;
@@ -118,7 +111,7 @@ class PartitionTrainer final : public Trainer {
     const StepTotals totals = compute_gradient(requests);
     const UpdateDecision decision = update_weights(totals);
     record_step(totals, decision);
-    evaluate_if_due();
+    evaluator_->evaluate_if_due(updater_->get_model_weights(), quorum_->is_update_complete(), *exchange_);
     if (is_replay && state_.replay_record().empty()) {
       state_.set_stopped_early(state_.step() < spec_.config.steps);
     }
@@ -148,15 +141,7 @@ class PartitionTrainer final : public Trainer {
   Bytes compute_results() override {
     exchange_->apply_pending_frames();
     exchange_.reset();
-    evaluation_exchange_.reset();
-    NodeOutputs outputs = {.include_embeddings = spec_.config.output_embeddings};
-    const Metrics metrics = evaluate_exactly(outputs);
-    // A job that stopped early, or was restored after its last step, has recorded that step's evaluation.
-    if (!state_.history().empty() && state_.history().rbegin()->metrics().empty()) {
-      record_evaluation(spec_, state_.step(), state_.weights(), metrics, state_);
-    }
-    *state_.mutable_final_metrics() = {metrics.begin(), metrics.end()};
-    return encode_node_results(spec_, input_node_ids_, outputs);
+    return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
   }
 
   bool is_finished() const override { return is_training_finished(spec_.config, state_); }
@@ -204,10 +189,9 @@ class PartitionTrainer final : public Trainer {
     return uses_stale_rows_ ? channel_bytes * (config.layers - 1) / get_phase_count(config) : channel_bytes;
   }
 
-  template <typename Exchange = BoundaryExchange>
-  std::unique_ptr<Exchange> make_exchange(ExchangePurpose purpose) {
-    return std::make_unique<Exchange>(make_exchange_settings(spec_, *model_, purpose), layout_, *all_to_all_,
-                                      pool_);
+  std::unique_ptr<BoundaryExchange> make_exchange(ExchangePurpose purpose) {
+    return std::make_unique<BoundaryExchange>(make_exchange_settings(spec_, *model_, purpose), layout_,
+                                              *all_to_all_, pool_);
   }
 
   bool restore_caches(ByteView cache_state, std::vector<float>& previous_values) {
@@ -258,9 +242,7 @@ class PartitionTrainer final : public Trainer {
       quorum_->submit_pass(compute_share(requests), *exchange_);
       max_staleness_ = exchange_->get_max_staleness();
     }
-    if (deferred_evaluation_) {
-      deferred_evaluation_->run_due_stages(state_.step());
-    }
+    evaluator_->continue_deferred_evaluation();
     return reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
   }
 
@@ -297,7 +279,7 @@ class PartitionTrainer final : public Trainer {
     state_.clear_final_metrics();
     updater_->store_state(state_);
     policy_.store_state(state_);
-    if (!deferred_evaluation_) {
+    if (!evaluator_->has_deferred_evaluation()) {
       history_.take_records(state_);
     }
     proto::StepRecord& record = *state_.add_history();
@@ -318,64 +300,6 @@ class PartitionTrainer final : public Trainer {
     record_release(state_);
   }
 
-  // The last step's evaluation is the exact one of compute_results, unless that may be of other weights.
-  bool is_evaluation_due() const {
-    const JobConfig& config = spec_.config;
-    return state_.step() == config.steps
-               ? returns_best_model(config)
-               : is_evaluation_scheduled(config, state_.target_forecast(), state_.step());
-  }
-
-  // Like a pass, no evaluation is in flight after a complete update.
-  void evaluate_if_due() {
-    const bool is_update_complete = quorum_->is_update_complete();
-    const bool is_due = is_evaluation_due();
-    if (deferred_evaluation_ &&
-        (deferred_evaluation_->has_run_all_stages() || is_update_complete || is_due)) {
-      const Step step = deferred_evaluation_->get_step();
-      record_evaluation(spec_, step, view_bytes(deferred_evaluation_->get_weights()),
-                        derive_metrics(deferred_evaluation_->finish_evaluation(), step), state_);
-      deferred_evaluation_.reset();
-    }
-    if (!is_due) {
-      return;
-    }
-    if (!evaluation_exchange_) {
-      evaluation_exchange_ = make_exchange<EvaluationExchange>(ExchangePurpose::kEvaluation);
-    }
-    const Step step = state_.step();
-    const std::span<const float> weights = updater_->get_model_weights();
-    if (!is_update_complete && evaluation_exchange_->get_settings().widths.size() == 1 &&
-        !all_to_all_->is_relayed()) {
-      deferred_evaluation_.emplace(step, weights, *model_, *evaluation_exchange_, *transport_);
-      return;
-    }
-    evaluation_exchange_->start_evaluation_pass(step, is_update_complete ? exchange_.get() : nullptr);
-    record_evaluation(spec_, step, view_bytes(weights),
-                      evaluate_weights(weights, *evaluation_exchange_, nullptr), state_);
-  }
-
-  Metrics evaluate_exactly(NodeOutputs& outputs) {
-    const auto exchange = make_exchange<EvaluationExchange>(ExchangePurpose::kExactEvaluation);
-    exchange->start_evaluation_pass(state_.step(), nullptr);
-    return evaluate_weights(load_result_weights(spec_, state_), *exchange, &outputs);
-  }
-
-  // Runs the pass that `exchange` has started.
-  Metrics evaluate_weights(std::span<const float> weights, BoundaryExchange& exchange, NodeOutputs* outputs) {
-    std::vector<double> sums = model_->evaluate_nodes(weights, exchange, outputs);
-    all_reduce(*transport_, sums, TrafficClass::kEvaluation);
-    return derive_metrics(sums, state_.step());
-  }
-
-  Metrics derive_metrics(std::span<const double> sums, Step step) const {
-    Metrics metrics = compute_metrics(spec_, sums);
-    if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {
-      throw_non_finite("evaluation loss", step, loss->second);
-    }
-    return metrics;
-  }
-
   const ModelSpec spec_;
   const std::unique_ptr<Optimizer> optimizer_;
   AccuracyPolicy policy_;
@@ -394,8 +318,7 @@ class PartitionTrainer final : public Trainer {
   std::unique_ptr<AllToAll> all_to_all_;
   std::unique_ptr<BoundaryExchange> exchange_;
   ExchangePurpose purpose_ = ExchangePurpose::kFreshTraining;  // of exchange_
-  std::unique_ptr<EvaluationExchange> evaluation_exchange_;    // kept, because new pages are slow to touch
-  std::optional<DeferredEvaluation> deferred_evaluation_;
+  std::optional<Evaluator> evaluator_;
 
   proto::ModelState state_;
   StepHistory history_;

@@ -1,0 +1,56 @@
+// Runs one generation's evaluations, and records their metrics in the model state.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "model/metrics.h"
+#include "training.pb.h"
+#include "training/deferred_evaluation.h"
+#include "training/exchange_settings.h"
+
+namespace halograph {
+
+// Every reference must outlive the Evaluator.
+struct EvaluatorContext {
+  const ModelSpec& spec;
+  Model& model;
+  const HaloLayout& layout;
+  Transport& transport;
+  AllToAll& all_to_all;
+  ThreadPool& pool;
+  proto::ModelState& state;
+};
+
+// Every method that is not const is a collective call.
+class Evaluator {
+ public:
+  explicit Evaluator(const EvaluatorContext& context) : context_(context) {}
+
+  // Follows each update, once the state has its record. Like a pass, no evaluation is in flight after a
+  // complete update.
+  void evaluate_if_due(std::span<const float> weights, bool is_update_complete,
+                       BoundaryExchange& training_exchange);
+
+  // While this is true, the state must keep its records.
+  bool has_deferred_evaluation() const { return deferred_evaluation_.has_value(); }
+
+  // Precedes each wait for an update.
+  void continue_deferred_evaluation();
+
+  // The exact forward pass of the job's result.
+  NodeOutputs evaluate_result();
+
+ private:
+  bool is_evaluation_due() const;
+  std::unique_ptr<EvaluationExchange> make_exchange(ExchangePurpose purpose) const;
+  // Runs the pass that exchange_ has started.
+  Metrics evaluate_weights(std::span<const float> weights, NodeOutputs* outputs);
+  Metrics derive_metrics(std::span<const double> sums, Step step) const;
+
+  EvaluatorContext context_;
+  std::unique_ptr<EvaluationExchange> exchange_;  // kept, because new pages are slow to touch
+  std::optional<DeferredEvaluation> deferred_evaluation_;
+};
+
+}  // namespace halograph
