@@ -202,7 +202,7 @@ SparseMatrix::SparseMatrix(const CsrMatrix& matrix, RowRange rows, uint32_t colu
   for (size_t tile_index = 0; tile_index < tile_count; ++tile_index) {
     tile_offsets_[tile_index + 1].uncached_column += tile_offsets_[tile_index].uncached_column;
   }
-  uncached_columns_.reserve(tile_offsets_.back().uncached_column + 32);
+  uncached_columns_.reserve(tile_offsets_.back().uncached_column);
   for (const std::vector<uint32_t>& columns : lists) {
     uncached_columns_.insert(uncached_columns_.end(), columns.begin(), columns.end());
   }

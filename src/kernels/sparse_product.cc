@@ -37,6 +37,8 @@ constexpr uint32_t kSlotCount = SparseMatrix::kSlotCount;
 constexpr uint32_t kSumCount = kHas32Registers ? 16 : 8;
 // The pairs of vectors per row and pass. With AVX2, two pairs cover a cache line of bf16 values.
 constexpr uint32_t kMaxPairCount = kLaneCount == 8 ? 2 : 1;
+// The portable kernels have only RowShape::kAny, which shortens the compile time.
+constexpr bool kSpecializesShapes = kLaneCount >= 8;
 // Covers the latency of the level 2 cache, which has the entries that the preceding tile queued.
 constexpr size_t kEntryPrefetchDistance = 256;
 
@@ -407,9 +409,10 @@ void multiply_typed_entries(const TileProduct& operands) {
   size_t column = 0;
   const auto multiply_groups = [&]<uint32_t kCount, uint32_t kGroupCount>() {
     constexpr size_t kWidth = size_t{kGroupCount} * kCount * kLaneCount;
-    constexpr RowShape kShape = kCount != 2 || kGroupCount != kMaxPairCount ? RowShape::kAny
-                                : kHasCodeSums                              ? RowShape::kWhole
-                                                                            : RowShape::kContinued;
+    constexpr RowShape kShape = !kSpecializesShapes || kCount != 2 || kGroupCount != kMaxPairCount
+                                    ? RowShape::kAny
+                                : kHasCodeSums ? RowShape::kWhole
+                                               : RowShape::kContinued;
     for (; column + kWidth <= column_count; column += kWidth) {
       const bool has_shape =
           kHasCodeSums ? operands.source.stride == kWidth && operands.output.stride == kWidth
