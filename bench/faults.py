@@ -5,6 +5,7 @@ Run it from the repository's root as `PYTHONPATH=tests/e2e unshare --mount pytho
 
 import argparse
 import contextlib
+import ctypes
 import os
 import resource
 import signal
@@ -20,6 +21,7 @@ from e2e_support import LocalCluster, freeze_file_system
 FAULTY_WORKER = "worker-1"
 WORKER_COUNT = 4
 CHECKPOINT_INTERVAL = 100
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 
 
 def leave_undisturbed(_cluster: LocalCluster, _dataset: Path) -> Iterator[None]:
@@ -38,6 +40,23 @@ def silence_worker(cluster: LocalCluster, _dataset: Path) -> Iterator[None]:
         yield
     finally:
         cluster.kill_process(FAULTY_WORKER)
+
+
+def hang_training_thread(cluster: LocalCluster, _dataset: Path) -> Iterator[None]:
+    """Stops that one thread, as a debugger does, so the heartbeats continue."""
+    tasks = Path(f"/proc/{cluster.processes[FAULTY_WORKER]['pid']}/task").iterdir()
+    thread_id = min(int(task.name) for task in tasks if (task / "comm").read_text() == "training\n")
+
+    def call_ptrace(request: int) -> None:
+        if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
+            raise OSError(ctypes.get_errno(), f"ptrace with request={request} failed for thread {thread_id}")
+
+    call_ptrace(PTRACE_SEIZE)
+    call_ptrace(PTRACE_INTERRUPT)
+    try:
+        yield
+    finally:
+        call_ptrace(PTRACE_DETACH)
 
 
 def freeze_disk(cluster: LocalCluster, _dataset: Path) -> Iterator[None]:
@@ -92,6 +111,7 @@ FAULTS: dict[str, Callable[[LocalCluster, Path], Iterator[None]]] = {
     "none": leave_undisturbed,
     "killed": kill_worker,
     "silent": silence_worker,
+    "hung-thread": hang_training_thread,
     "blocked-disk": freeze_disk,
     "full-disk": fill_disk,
     "flapping": flap_worker,
