@@ -113,6 +113,7 @@ proto::RunReport RunState::get_report(Duration unreachable_timeout) const {
   statistics_.fill_report(report);
   const TrafficCounts counts = mesh_ == nullptr ? TrafficCounts{} : mesh_->get_sent_byte_counts();
   report.mutable_statistics()->mutable_sent_byte_counts()->Add(counts.begin(), counts.end());
+  report.set_is_mesh_pending(mesh_ == nullptr);
   if (mesh_ != nullptr) {
     const MeshStatistics statistics = mesh_->get_statistics();
     report.set_round_trip_seconds(convert_to_seconds(statistics.round_trip_time));

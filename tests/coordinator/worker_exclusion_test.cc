@@ -202,6 +202,16 @@ TEST_F(ExclusionTest, SilentLinkIsNotBrokenWhileOtherLinksOpen) {
   EXPECT_EQ(join_member_names(), "ac");
 }
 
+TEST_F(ExclusionTest, MemberThatStillLoadsForAnEarlierGenerationHasNoBrokenLink) {
+  start_workers({"c"});
+  edit_run("b").set_is_mesh_pending(true);
+  report_unreachable_peer("a", "b");
+  advance_seconds(300);
+  edit_run("b").set_is_mesh_pending(false);
+  advance_seconds(5);
+  EXPECT_EQ(join_member_names(), "ab");
+}
+
 TEST_F(ExclusionTest, LinkThatKeepsReopeningHidesABrokenOneForTwoMinutes) {
   start_workers({"c"});
   report_unreachable_peer("a", "b");

@@ -27,6 +27,7 @@ struct PartitionStatus {
   Instant unreachable_time = kNoDeadline;
   // Since when they have had a checkpoint_error that no missing or faulty replica target explains.
   Instant unexplained_error_time = kNoDeadline;
+  Instant mesh_pending_time = Instant::min();  // of the latest report with is_mesh_pending
   std::string replica_target;
   std::vector<std::string> failed_replica_targets;  // the latest failure last
 };

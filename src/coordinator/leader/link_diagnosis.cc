@@ -41,7 +41,8 @@ std::set<Link> find_overdue_links(const ClusterState& state, const Job& job) {
       continue;
     }
     for (const PartitionId peer : partitions[partition].report->unreachable_partitions()) {
-      if (has_recent_report(state, job, peer)) {
+      if (has_recent_report(state, job, peer) &&
+          state.now >= partitions[peer].mesh_pending_time + get_failure_timeout(state)) {
         links.insert(std::minmax(partition, peer));
       }
     }

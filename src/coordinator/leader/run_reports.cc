@@ -103,6 +103,9 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
   }
   record_storage_errors(state, job, status, report);
   update_condition_time(status.unreachable_time, !report.unreachable_partitions().empty(), state.now);
+  if (report.is_mesh_pending()) {
+    status.mesh_pending_time = state.now;
+  }
   if (report.opened_connection_count() > (status.report ? status.report->opened_connection_count() : 0)) {
     job.generation.last_connection_time = state.now;
   }
