@@ -26,6 +26,13 @@ void update_summary(proto::StepSummary& summary, const proto::StepRecord& record
   }
 }
 
+void update_summary(proto::StepSummary& summary, const proto::ModelState& state) {
+  summarize_model_state(state, summary);
+  for (const proto::StepRecord& record : state.history()) {
+    update_summary(summary, record);
+  }
+}
+
 const proto::StepRecord& get_last_record(const proto::ModelState& state) {
   check_invariant(!state.history().empty(), "a step appends to the history");
   return *state.history().rbegin();
@@ -165,6 +172,13 @@ void StepLoop::save_checkpoint(const RunControls& controls) {
   CheckpointWriter& writer = context_.checkpoint_writer;
   // It comes first, so that a checkpoint that it replaces is freed before the copy.
   writer.begin_checkpoint(get_step(), /*is_final=*/false);
+  context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+    if (report.partition() == 0) {
+      update_summary(*report.mutable_summary(), context_.trainer.get_model_state());
+      *report.mutable_snapshot_summary() = report.summary();
+      report.set_snapshot_step(get_step());
+    }
+  });
   std::optional<HistorySegment> segment = context_.trainer.seal_history(context_.history_piece_record_count);
   Snapshot snapshot = context_.trainer.take_snapshot(writer.take_spare_buffer());
   snapshot_step_ = snapshot.step;
@@ -222,10 +236,7 @@ void StepLoop::report_step(const StepMeasurement& measurement) {
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& statistics) {
     report.set_max_staleness(context_.trainer.get_max_staleness());
     if (report.partition() == 0) {
-      summarize_model_state(context_.trainer.get_model_state(), *report.mutable_summary());
-      for (const proto::StepRecord& record : context_.trainer.get_model_state().history()) {
-        update_summary(*report.mutable_summary(), record);
-      }
+      update_summary(*report.mutable_summary(), context_.trainer.get_model_state());
     }
     statistics.add_step(measurement);
   });

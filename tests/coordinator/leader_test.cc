@@ -159,6 +159,27 @@ TEST_F(RunningJobTest, RecoveryWaitsForACacheHolderOnlyForTheGracePeriod) {
   EXPECT_THAT(get_directive("a").assignment().restore_manifest().pieces(), SizeIs(1));
 }
 
+TEST_F(RunningJobTest, DiscardedStepsLeaveNoBestMetric) {
+  const auto report_best_step = [&](Step step) {
+    report_step("a", step);
+    proto::StepSummary& summary = *edit_run("a").mutable_summary();
+    summary.set_best_step(step);
+    (*summary.mutable_best_metrics())["validation_accuracy"] = 0.9;
+    send_heartbeat("a");
+    ASSERT_EQ(get_progress()["best_step"], step);
+  };
+  report_best_step(8);
+  *edit_run("a").mutable_snapshot_summary() = edit_run("a").summary();
+  edit_run("a").set_snapshot_step(10);
+  report_best_step(12);
+  save_checkpoint(10);
+  start_workers({"b"});
+  EXPECT_EQ(get_progress()["best_step"], 8);
+  report_best_step(14);
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  EXPECT_EQ(get_progress()["best_step"], 8);
+}
+
 TEST_F(RunningJobTest, BrokenLinkStallsTheJobUntilASpareReplacesOneEnd) {
   edit_run("a").add_unreachable_partitions(1);
   advance_seconds(1);

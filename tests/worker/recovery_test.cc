@@ -164,6 +164,15 @@ TEST_F(WorkerRecoveryTest, RefusesToRestoreAStepBelowAStoredManifest) {
   ASSERT_TRUE(wait_until([&] { return get_heartbeat(1).stored_manifests_size() == 1; }));
 }
 
+TEST_F(WorkerRecoveryTest, ReportsTheSummaryOfItsSnapshot) {
+  const proto::Manifest manifest = run_until_checkpoint(17);
+  const proto::RunReport report = get_heartbeat(members_[0]).run();
+  start_generation(manifest);
+  EXPECT_EQ(report.snapshot_step(), manifest.step());
+  EXPECT_EQ(report.snapshot_summary().loss(),
+            wait_for_final_model().history(static_cast<int>(manifest.step()) - 1).loss());
+}
+
 TEST_F(WorkerRecoveryTest, AFailedRunLeavesTheWorkerUsable) {
   run_open_hook_ = [] { throw std::bad_alloc(); };
   start_generation();

@@ -36,6 +36,15 @@ std::string find_archive_error(const Job& job, Step step) {
                            step, job.config.archive_directory);
 }
 
+void commit_summary(Job& job, const proto::Receipt& checkpoint) {
+  const proto::RunReport& report = *job.generation.partitions.front().report;
+  if (checkpoint.is_final()) {
+    *job.record.mutable_committed_summary() = job.record.summary();
+  } else if (report.snapshot_step() == checkpoint.step()) {
+    *job.record.mutable_committed_summary() = report.snapshot_summary();
+  }
+}
+
 void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& checkpoint) {
   proto::Manifest manifest;
   manifest.set_job_id(job.record.job_id());
@@ -46,6 +55,7 @@ void commit_checkpoint(ClusterState& state, Job& job, const proto::Receipt& chec
   *manifest.mutable_partition_map() = job.record.layout().partition_map();
   manifest.set_config_json(job.record.config_json());
   manifest.set_dataset_checksum(job.record.dataset_checksum());
+  commit_summary(job, checkpoint);
   job.failures = {};
   job.checkpoint_cost_seconds = 0;
   for (const PartitionStatus& partition : job.generation.partitions) {

@@ -101,6 +101,7 @@ void drop_excluded_members(ClusterState& state, Job& job) {
 void raise_generation(Job& job) {
   job.record.set_generation(job.record.generation() + 1);
   job.record.set_minimum_step(get_committed_step(job));
+  *job.record.mutable_summary() = job.record.committed_summary();
   job.history.erase(job.history.upper_bound(get_committed_step(job)), job.history.end());
 }
 
@@ -244,6 +245,9 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
   end_generation(state, job);
   job.record.set_state(final_state);
   job.record.clear_cancellation();
+  if (job.record.has_committed_summary()) {
+    *job.record.mutable_summary() = job.record.committed_summary();
+  }
   job.record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
   proto::JobTotals& totals = *job.record.mutable_totals();
   totals.set_job_seconds(totals.job_seconds() + convert_to_seconds(state.now - job.queue_time));
