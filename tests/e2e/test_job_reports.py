@@ -13,7 +13,7 @@ def test_list_shows_the_differing_settings_and_sorts_by_the_best_metric(
     flags = ("--steps", 30, "--evaluation-interval", 5, "--threads", 1)
     job_ids = {
         rate: shared_cluster.submit_job(small_dataset, 2, "--learning-rate", rate, *flags)
-        for rate in ("0.0001", "0.02", "0.001")
+        for rate in ("0.0001", "0.02", "0.0003")
     }
     summaries = {
         rate: shared_cluster.finish_job(job_ids[rate], tmp_path / rate).read_summary() for rate in job_ids
@@ -24,7 +24,7 @@ def test_list_shows_the_differing_settings_and_sorts_by_the_best_metric(
 
     headings, *lines = (line.split() for line in list_jobs("--sort", "best_metric").stdout.splitlines())
     rows = [dict(zip(headings, line, strict=True)) for line in lines]
-    assert [row["LEARNING_RATE"] for row in rows] == ["0.02", "0.001", "0.0001"]
+    assert [row["LEARNING_RATE"] for row in rows] == ["0.02", "0.0003", "0.0001"]
     for row in rows:
         summary = summaries[row["LEARNING_RATE"]]
         assert float(row["BEST_METRIC"]) == pytest.approx(
