@@ -9,7 +9,7 @@ Settings = dict[str, int | float | bool | str]
 
 STAND_IN = "road-sensor-1m"
 WIDE_STAND_IN = "road-sensor-wide"
-LAST_STEP_SEEDS = {f"road-sensor-{seed}": seed for seed in range(4101, 4111)}
+LAST_STEP_SEEDS = {f"road-sensor-{seed}": seed for seed in range(5201, 5211)}
 # The flags of `halograph generate road-sensor`.
 ROAD_SENSOR_FLAGS: dict[str, tuple[object, ...]] = {
     STAND_IN: ("--nodes", 1_000_000),
@@ -111,12 +111,11 @@ def list_timing_cells() -> list[Cell]:
 def list_last_step_cells() -> list[Cell]:
     """A job that stops at a step has the model that a longer job evaluates there."""
     settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 1}
-    variants: list[tuple[Settings, int, int]] = [({}, count, 100) for count in (16, 64, 1000)]
-    # By default, only jobs of at least 256 steps have a quorum.
-    variants += [({"quorum": 0.7}, count, 256) for count in (16, 64)]
+    variants: list[tuple[Settings, int]] = [({}, count) for count in (16, 64, 1000)]
+    variants += [({"quorum": 0.7, "timing": "measured"}, count) for count in (16, 64)]
     return [
-        Cell("last-steps", graph, settings | variant, worker_count, first_compared_step=first_step)
-        for variant, worker_count, first_step in variants
+        Cell("last-steps", graph, settings | variant, worker_count, first_compared_step=100)
+        for variant, worker_count in variants
         for graph in LAST_STEP_SEEDS
     ]
 

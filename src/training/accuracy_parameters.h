@@ -19,6 +19,9 @@ struct AccuracyParameters {
   double noise_margin = 6;
   // The relative error that the loss of a late partition is assumed to have.
   double late_loss_error = 0.1;
+  // The limit on the recent mean error of the predicted loss. Partitions that differ from the others, as by
+  // owning a class, exceed it.
+  double max_prediction_error = 0.005;
 
   // The first updates may raise the loss in any exchange mode, so the baseline starts after them. They have
   // this limit instead, relative to the smoothed loss.
@@ -68,6 +71,9 @@ struct AccuracyParameters {
   Step max_backoff = 6'400;
   Step backoff_growth = 2;
   Step backoff_recovery_step_count = 8;
+  // The cause of a prediction error lasts as long as the partition map, and each return to the quorum does
+  // harm before it is measured.
+  Step min_prediction_backoff = 256;
   // After a fresh period, the limits are multiplied by probation_limit_factor for the start-up passes and
   // this many steps, or two staleness windows if that is more.
   Step min_probation_step_count = 24;

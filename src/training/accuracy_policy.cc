@@ -145,9 +145,9 @@ double AccuracyPolicy::compute_trend_share() const {
 }
 
 // Start-up is shortest from a multiple of the phase count.
-void AccuracyPolicy::suspend_level(proto::LevelSuspension& suspension) {
-  suspension.set_backoff(std::clamp(parameters_.backoff_growth * suspension.backoff(),
-                                    parameters_.min_backoff, parameters_.max_backoff));
+void AccuracyPolicy::suspend_level(proto::LevelSuspension& suspension, Step min_backoff) {
+  suspension.set_backoff(
+      std::clamp(parameters_.backoff_growth * suspension.backoff(), min_backoff, parameters_.max_backoff));
   suspension.set_end_step(round_up_to_window(step_ + suspension.backoff(), phase_count_));
 }
 
@@ -173,11 +173,13 @@ std::string AccuracyPolicy::update_level(AccuracyLevel level) {
   const bool was_recently_late =
       state_.last_late_step() > 0 && step_ - state_.last_late_step() < 2 * Step{phase_count_};
   if (level == AccuracyLevel::kQuorum && was_recently_late) {
-    suspend_level(*state_.mutable_quorum());
+    suspend_level(*state_.mutable_quorum(), signals_.has_prediction_excess()
+                                                ? parameters_.min_prediction_backoff
+                                                : parameters_.min_backoff);
     signals_.start_period();
     return "switches to lockstep: " + excess;
   }
-  suspend_level(*state_.mutable_stale_rows());
+  suspend_level(*state_.mutable_stale_rows(), parameters_.min_backoff);
   return "switches to fresh: " + excess;
 }
 

@@ -65,7 +65,7 @@ class AccuracyPolicy {
   double compute_trend_share() const;
   // These two follow a pass at `level`, when step_ is already that of the next pass.
   std::string update_level(AccuracyLevel level);
-  void suspend_level(proto::LevelSuspension& suspension);
+  void suspend_level(proto::LevelSuspension& suspension, Step min_backoff);
 
   OptimizerTraits traits_;
   double dropout_;

@@ -13,6 +13,7 @@ constexpr size_t kComparedDigestBytes = 8;
 // The values that follow the gradient. A late partition's loss is predicted, and its other fields count in
 // the update that its pass joins.
 enum FieldIndex : size_t {
+  kSettledLoss,  // the same value, but settled like the gradient
   kLoss,
   kCheckpointRequests,
   kRowNorms,
@@ -44,7 +45,7 @@ StepReduction::StepReduction(size_t weight_count, const JobConfig& config, uint3
       values_(statistics_offset_) {}
 
 ValueSegments StepReduction::get_segments() const {
-  return {weight_count_, weight_count_ + kLoss + 1, statistics_offset_ - kCurrentFieldCount};
+  return {weight_count_ + kLoss, weight_count_ + kLoss + 1, statistics_offset_ - kCurrentFieldCount};
 }
 
 std::span<const float> StepReduction::encode_share(const StepTotals& share, ByteView weights_digest) {
@@ -55,6 +56,7 @@ std::span<const float> StepReduction::encode_share(const StepTotals& share, Byte
   std::ranges::fill(staleness_counts, 0);
   staleness_counts[share.max_staleness] = 1;
   fields[kLoss] = static_cast<float>(share.loss);
+  fields[kSettledLoss] = fields[kLoss];
   fields[kCheckpointRequests] = share.requests.checkpoint ? 1 : 0;
   fields[kRowNorms] = static_cast<float>(share.effects.cache_errors.rows);
   fields[kErrorsBeforeCorrection] = static_cast<float>(share.effects.cache_errors.errors_before_correction);
@@ -87,6 +89,7 @@ StepTotals StepReduction::decode_totals(ReducedUpdate update, ByteView weights_d
       .max_staleness = std::ssize(staleness_counts) - 1,
       .requests = {fields[kCheckpointRequests] > 0, current_fields[kPendingCheckpoints] > 0},
       .effects = {{fields[kRowNorms], fields[kErrorsBeforeCorrection], fields[kErrorsAfterCorrection]}}};
+  totals.loss_settlement = fields[kSettledLoss] - fields[kLoss];
   while (totals.max_staleness > 0 && staleness_counts[totals.max_staleness] == 0) {
     --totals.max_staleness;
   }

@@ -19,6 +19,8 @@ struct StepTotals {
   int64_t max_staleness = 0;
   StepRequests requests;
   StalenessEffects effects;
+  // Of totals only: the update's part of the late passes' losses minus their predictions.
+  double loss_settlement = 0;
 };
 
 class StepReduction {

@@ -71,6 +71,9 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
     initial_loss_change_ = step == 1 && !has_fast_start_ ? change : std::max(change, 0.0);
   }
   late_margin_ = parameters_.late_loss_error * observation.late_share;
+  // An update without a late pass settles the errors of many steps at once.
+  prediction_error_ =
+      observation.late_share > 0 ? std::abs(observation.loss_settlement) / get_loss_scale() : 0;
   loss_rise_ = 0;
   if (!is_initial) {
     const bool is_noisy = has_noisy_loss_ || observation.late_share > 0;
@@ -145,6 +148,11 @@ std::string StepSignals::describe_excess(Step step, double limit_factor) const {
     return fmt::format("the training loss has fallen by {:.1f}% within a staleness window (limit {:.1f}%)",
                        100 * (1 - state_.average_loss() / state_.window_loss()),
                        100 * (1 - 1 / parameters_.max_window_loss_ratio));
+  }
+  if (has_prediction_excess()) {
+    return fmt::format(
+        "the predicted loss of the late partitions has an error of {:.1f}% of the loss scale (limit {:.1f}%)",
+        100 * prediction_error_, 100 * parameters_.max_prediction_error);
   }
   if (std::string excess = describe_curvature_excess(step, limit_factor); !excess.empty()) {
     return excess;

@@ -17,6 +17,7 @@ struct StepObservation {
   bool has_stale_rows = true;
   // The share of the training nodes whose contribution to the loss and the gradient was predicted.
   double late_share = 0;
+  double loss_settlement = 0;  // see StepTotals
 };
 
 class StepSignals {
@@ -48,6 +49,8 @@ class StepSignals {
   // Negative while the smoothed loss rises.
   double get_decrease_per_step() const;
 
+  bool has_prediction_excess() const { return prediction_error_ > parameters_.max_prediction_error; }
+
   // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.
   std::string describe_excess(Step step, double limit_factor) const;
 
@@ -69,6 +72,7 @@ class StepSignals {
 
   double loss_rise_ = 0;
   double late_margin_ = 0;
+  double prediction_error_ = 0;
   // Zero unless the latest step followed an initial update and had stale rows.
   double initial_loss_change_ = 0;
 };

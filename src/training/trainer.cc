@@ -254,7 +254,8 @@ class PartitionTrainer final : public Trainer {
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
                                                     .has_stale_rows = !exchange_->is_fresh_pass(),
-                                                    .late_share = quorum_->get_late_share()});
+                                                    .late_share = quorum_->get_late_share(),
+                                                    .loss_settlement = totals.loss_settlement});
     updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {

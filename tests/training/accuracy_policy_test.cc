@@ -177,6 +177,21 @@ TEST(AccuracyLevelTest, AJobWithLatePassesTriesLockstepBeforeFreshRows) {
   EXPECT_THAT(run_with_excess_until(220), ElementsAre(switches_to_lockstep, Pair(_, kSwitchesToFresh), _));
 }
 
+TEST(AccuracyLevelTest, APredictionErrorEndsTheQuorumUnlessTheUpdateIsComplete) {
+  const auto list_decisions = [](double late_share, double loss_settlement) {
+    return run_policy(272,
+                      [=](Step step) {
+                        return StepObservation{1, {0, 0}, true, late_share, step < 9 ? 0 : loss_settlement};
+                      })
+        .decisions;
+  };
+  EXPECT_THAT(list_decisions(0.2, -0.004), IsEmpty());
+  EXPECT_THAT(list_decisions(0.2, -0.006),
+              ElementsAre(Pair(9, StartsWith("switches to lockstep: the predicted loss")),
+                          Pair(271, "returns to quorum")));
+  EXPECT_THAT(list_decisions(0, 0.1), IsEmpty());
+}
+
 TEST(AccuracyLevelTest, TheNoiseOfAnEstimatedLossChangesNothing) {
   const auto get_loss = [](Step step) { return 1 + 0.05 * static_cast<double>(step / 8 % 2); };
   const PolicyRun run = run_policy(1'000, observe_losses(get_loss, /*late_share=*/0.25));
