@@ -69,6 +69,8 @@ A lockstep start that is long enough would slow every job. Only a job that ends 
 
 The seeds for the final measurement found a miss in lockstep that the six above had not: four of ten were 1.4 to 1.9 points behind around step 110 on 16 partitions, and two on 64 and 1,000. With a quorum the worst was 4.4. Fresh int8 was within 0.4 and so was stale bf16, so neither precision nor staleness alone caused it. The cause was computing point 0 locally. Stale rows at point 0 happen to put this model about two points ahead there, which had covered the lag from point 1. With point 0 exchanged, the worst of the ten is -0.8, so Adam's first 256 lockstep steps now exchange it. Two errors cancel there, and these seeds are no longer independent of the design. It also has a cost: the 2-million-node job of generator seed 9176 is then 0.8 to 0.95 behind from step 175 to 350, and ends 0.46 behind instead of 0.17.
 
+Both rules about step 256 were [later deleted](training-lag.md).
+
 ## Defaults from the model's shape
 
 - Adam's rate is at most 0.768 / hidden, which gives the [0.003 that the wide variant needs](wide-variant.md) and leaves widths up to 76 alone. The feature count is left out, because it would give Cora's 1,433 sparse features a rate of 0.0005.
@@ -85,8 +87,6 @@ A falling loss explains a curvature of twice its decrease over S steps, and drop
 | The smoothed training loss rises above its minimum, after the job's first 8 steps | 3%, plus a tenth of the share of late training nodes |
 | One of the first 7 updates raises the loss, or Adam's first one lowers it | 15% of the smoothed loss |
 | In Adam's first 32 steps, the smoothed loss falls far below its average over S steps. The caches would repeat gradients that have vanished | A third of that average |
-
-Late passes delay Adam by about three steps, which matters if a job ends while its accuracy rises quickly. With `--quorum auto`, an Adam job of fewer than 256 steps therefore stays in lockstep.
 
 An alarm suspends the quorum if a pass was late in the last 2S steps, and otherwise stale rows. A suspension lasts 32 steps, and ends at a multiple of S. Each further alarm doubles that, up to 6,400, and every 8 steps without one shorten it by one. A job that returns from fresh rows is on probation for 32 steps (at S = 8): it stays in lockstep, with half of the first three limits. No step is discarded.
 

@@ -52,4 +52,4 @@ at least 256 steps get a quorum by default. The rule does not read `--steps`, so
 
 ## The cost of the change at step 256
 
-On 20 million nodes and 64 machines, lockstep jobs, which exchange point 0 until step 256, ended at 94.21 and 95.77%. Jobs with a quorum, which stop within a few steps, ended at 94.52 and 95.92%, and synchronous ones at 94.61 and 95.88%. Of three quorum jobs on one quiet host, the one that sent the most bytes ended lowest, at 93.57% against 93.88 and 93.96%. So the rule that keeps steps 100 to 120 within a point seems to cost up to 0.4 points at step 400. It stays, because both ends must be within the limit and an extended job must equal a longer one. Why the early local rows lag is still unknown.
+On 20 million nodes and 64 machines, lockstep jobs, which exchange point 0 until step 256, ended at 94.21 and 95.77%. Jobs with a quorum, which stop within a few steps, ended at 94.52 and 95.92%, and synchronous ones at 94.61 and 95.88%. Of three quorum jobs on one quiet host, the one that sent the most bytes ended lowest, at 93.57% against 93.88 and 93.96%. So the rule that keeps steps 100 to 120 within a point seems to cost up to 0.4 points at step 400. The rule was deleted once [the lag was understood](training-lag.md).
