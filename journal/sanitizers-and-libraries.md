@@ -37,8 +37,8 @@ No sanitizer reported an error in the product. The host's load average was 80 to
 - Two tests of `prepare` set `RLIMIT_DATA`, under which the sanitizer's runtime cannot start.
 - The other six failures are straggler tests, which slow a worker of a wide model ten times. Five reached pytest's limit
   of 600 s; under ThreadSanitizer one such job ran 2 steps in 9 minutes. In the sixth, the slowed worker was silent for the
-  failure timeout of 3 s and was replaced as lost. The likely cause is the slowdown itself, which stops a worker for nine times
-  as long as its own thread overslept. All of `test_rebalance.py` passes on the release build.
+  failure timeout of 3 s and was replaced as lost. The slowdown itself stopped a worker for nine times as long as its own thread
+  overslept, which [reproduces the loss](stragglers.md#stops-that-were-too-long). All of `test_rebalance.py` passes on the release build.
 
 ## One libcurl handle per request
 

@@ -251,3 +251,39 @@ slow as the median, which noise also reaches. The last row was chosen on these s
 Under a quorum, a slow worker has one long pass and then skipped steps that take no time, so no window of its steps agreed. It
 now reports its longest recent pass for every step in which it is late. The leader takes lateness from those reports instead of
 from the job's settings, so a job that the guard has returned to lockstep gets the lockstep rules.
+
+## A worker that is ten times slower left the job
+
+`test_shards_leave_a_straggler_and_return_when_it_recovers` timed out in CI, on an idle host. It stops one of three workers for
+90% of the time and waits for its share to shrink. On a loaded host it passed 38 runs of 38, so the first guess, a worker that never
+gets its shards back, found nothing. With real-time priority, which gives it cores of its own, it failed 8 runs of 10.
+
+| Cores | Busy time (ms), healthy and stopped | CPU time (ms) | Slowdown | Estimated speed |
+|---|---|---|---|---|
+| Shared with compilers | 85 to 148, 890 to 1,420 | 64 to 97, 75 to 113 | 7.5 to 11.8 | 0.06 to 0.09 |
+| Its own | 70 to 98, 1,250 to 1,540 | 70 to 99, 126 to 148 | 12.9 to 16.6 | 0.052 or less |
+
+A thread that runs for a millisecond at a time needs about 1.5 times the CPU time, presumably to refill its caches. So the worker was
+really 15 times slower, and below a speed of 0.05, a slowdown of 14.4, the first move took all its shards. It returned after its
+exclusion, as another partition and with a whole share, and delayed twelve more steps. Load hid this, because it slows the healthy workers too.
+
+| Option | Outcome |
+|---|---|
+| A lower minimum speed | Not built: it only moves the discontinuity |
+| Never let a slow processor leave | Not built: with a share of 0.05 this worker still needs 17% of the others' CPU time, so it would delay every step |
+| **The first move leaves a share of 0.05, and the worker leaves if it is then still a straggler** | 20 runs of 20 pass on cores of its own. The leader sees a recovery within one window, instead of waiting for the exclusion of 80 s. A worker that stays this slow costs one more window and one more move, which was not timed. |
+
+The way back has a margin here: the recovered worker's slowdown is 2.3 to 2.9 by its fixed costs, and the limit is 5.4 to 10. A worker whose
+reduced partition still takes half as long as a whole one keeps its reduced share for good.
+
+## Stops that were too long
+
+Each stop lasts nine times as long as the worker ran before it. When the controlling thread waits for a core, that has no bound.
+Both runs below lasted 70 s under ThreadSanitizer, at a load average near 400 and with a failure timeout of 3 s.
+
+| Controlling thread | Longest run | Longest stop | Outcome |
+|---|---|---|---|
+| Ordinary priority | 0.21 s | 2.5 s | No loss, narrowly |
+| Niceness 19, for a still higher load | 4.2 s | 43 s | "worker worker-1 was lost" |
+
+The leader was right to replace it. `bench/slowdown.py` now limits a stop to 1 s.
