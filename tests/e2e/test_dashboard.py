@@ -216,7 +216,7 @@ def test_pauses_are_shown_and_a_cancellation_loses_no_step(browser, start_cluste
 
 def test_a_sweep_is_sorted_and_compared(browser, start_cluster, small_dataset):
     cluster = start_cluster()
-    rates = ["0.0001", "0.02", "0.001"]
+    rates = ["0.0001", "0.02", "0.0003"]
     flags = ("--steps", 30, "--evaluation-interval", 5, "--metric", "f1", "--threads", 1)
     job_ids = [cluster.submit_job(small_dataset, 2, "--learning-rate", rate, *flags) for rate in rates]
     cluster.run_command("wait", job_ids[-1])
