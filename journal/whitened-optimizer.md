@@ -36,57 +36,58 @@ Eight graphs (`bench/accuracy/feature_graphs.py`) were written after the recipe 
 | checkerboard | On the initial plateau, the loss jumped to twice its first value, and accuracy stayed at 50% | Halve the rate while the loss is above its first value; stop after 16 evaluations instead of 8 | 74 to 97% (Adam 50 and 73%) |
 | text-embeddings | Hidden rows were nearly constant at first, so their whitened step was huge: the loss rose twelvefold | A floor on the variance of hidden rows | -7.9 to +12.0; weather-stations -0.6 to +0.4 |
 
-That floor, even at a fifteenth of its size, cost road-sensor 4 of 32 steps, and applying it only to the first steps cost more than 8. It therefore fades with the number of labels. The recipe was then frozen again, and six new graphs (`held_out_graphs.py`) were written.
+That floor, even at a fifteenth of its size, cost road-sensor 4 of 32 steps, and applying it only to the first steps cost more than 8. It therefore fades with the number of labels. The recipe was then frozen again, and six new graphs (`task_graphs.py`) were written.
 
 ## The second held-out test and the matrix
 
 One of the six, product-tags with 30 labels, ended 5.3 points of F1 behind Adam. Weight decays of 0.25, 0.08 and 0.02 gave 68.1, 76.2 and 73.9, and the default is now divided by the square root of the label count. The tuning had scored multilabel tasks by accuracy, which hid this. The other five changed nothing.
 
-The tuning cells had 3 or 4 layers and, apart from road-sensor, no dropout. The matrix shows the cost. A weight decay of 0.06 instead of 0.25 repairs road-small (dropout 0.2: 97.6 to 99.4%; 2 layers: 81.8 to 86.9%) and critical-bridges (98.3 to 99.5%), but costs far-signal 1 to 2 points. No constant suits both, so the default stayed. A decay that follows the gap between training and validation loss is the next thing to try.
+The tuning cells had 3 or 4 layers and, apart from road-sensor, no dropout. The matrix shows the cost. A weight decay of 0.06 instead of 0.25 repairs road-small (dropout 0.2: 97.6 to 99.4%; 2 layers: 81.8 to 86.9%) and critical-bridges (98.3 to 99.5%), but costs far-signal 1 to 2 points. No constant suits both, so the default stayed.
 
-These cells missed a limit; "inf" means that the job never came within half a point of Adam.
+That recipe ended over half a point behind Adam in 31 of 250 runs (worst -26.2), and over a point behind its synchronous run in 13 (worst -22.2). Its median gain in steps was 3.1. The misses were of four kinds: dropout or 2 layers (-0.6 to -5.2), sensors-alarms with GCN, GAT or GIN (-6.9 to -26.2), deep or wide random starts with few labels (Cora with normalization -4.1, far-signal with 4 layers -3.0), and road-small with S above 8 or int8 (1.3 to 1.5 behind synchronous).
 
-| Cell | Adam | Mean gap | Worst gap | Worst gap to synchronous | Adam's steps | Steps |
-|---|---|---|---|---|---|---|
-| held-out survey-answers none | 56.6 | -0.1 | -0.6 | -0.1 | 95 | 8 |
-| features weather-stations none | 82.8 | -1.1 | -1.1 | -0.6 | 30 | inf |
-| models sensors-alarms model gcn | 36.2 | -8.9 | -8.9 | -0.3 | 310 | inf |
-| models supply-tiers model gat, heads 4 | 88.7 | -0.9 | -0.9 | -0.8 | 335 | inf |
-| models sensors-alarms model gat, heads 4 | 39.0 | -6.9 | -6.9 | -1.5 | 225 | inf |
-| models sensors-alarms model gin | 35.9 | -26.2 | -26.2 | -22.2 | 350 | inf |
-| models cora layers 4, layer_norm True, residual True | 72.7 | -4.1 | -4.1 | -2.5 | 10 | inf |
-| axes road-small staleness 11 | 95.0 | +0.4 | +0.4 | -1.3 | 290 | 64 |
-| axes road-small staleness 15 | 95.0 | +0.1 | +0.1 | -1.5 | 290 | 80 |
-| axes road-small staleness 20 | 95.0 | +0.4 | +0.4 | -1.3 | 290 | 92 |
-| axes critical-bridges dropout 0.2 | 99.6 | -1.5 | -1.5 | -0.0 | 250 | inf |
-| axes road-small dropout 0.2 | 98.8 | -3.3 | -3.3 | -2.1 | 250 | inf |
-| axes far-signal dropout 0.5 | 69.6 | -2.2 | -2.2 | -1.5 | 110 | inf |
-| axes critical-bridges dropout 0.5 | 97.3 | -2.2 | -2.2 | -0.1 | 230 | inf |
-| axes road-small dropout 0.5 | 97.7 | -3.2 | -3.2 | -0.7 | 250 | inf |
-| axes critical-bridges layers 2 | 57.1 | -2.0 | -2.0 | -0.9 | 375 | inf |
-| axes road-small layers 2 | 84.9 | -3.8 | -3.8 | -0.7 | 360 | inf |
-| axes far-signal layers 4 | 70.5 | -3.0 | -3.0 | -0.8 | 100 | inf |
-| axes critical-bridges staleness 5, dropout 0.1 | 99.8 | -0.9 | -0.9 | -0.2 | 215 | inf |
-| axes road-small staleness 5, dropout 0.1 | 98.9 | -2.2 | -2.2 | -0.7 | 255 | inf |
-| axes road-small precision int8 | 95.0 | +0.4 | +0.4 | -1.3 | 290 | 96 |
-| axes far-signal quorum 0.7, 16 partitions | 71.4 | -0.6 | -0.6 | -1.8 | 65 | 20 |
-| axes far-signal staleness 4, 16 partitions, 1 moves to 10 | 71.4 | -0.3 | -0.3 | -1.5 | 65 | 28 |
-| axes critical-bridges dropout 0.1, quorum 0.7, 64 partitions | 99.8 | -0.6 | -0.6 | +0.1 | 215 | inf |
-| axes critical-bridges dropout 0.1, 16 partitions, 10 moves to 16 | 99.8 | -1.0 | -1.0 | -0.3 | 215 | inf |
-| axes river-network staleness 4, 16 partitions, 1 moves to 10 | 72.5 | -0.6 | -0.6 | -0.0 | 50 | 28 |
-| axes road-small dropout 0.1, quorum 0.7, 64 partitions | 98.9 | -1.8 | -1.8 | -0.4 | 255 | inf |
-| axes road-small dropout 0.1, 16 partitions, 10 moves to 16 | 98.9 | -2.3 | -2.3 | -0.9 | 255 | inf |
-| combinations heat-mesh layers 4, dropout 0.2, staleness 20, 4 partitions | 94.1 | -1.0 | -1.0 | -0.1 | 130 | inf |
-| combinations supply-tiers hidden 64, layers 4, dropout 0.3, staleness 20, 32 partitions | 96.0 | -0.8 | -0.8 | +0.1 | 160 | inf |
-| combinations road-scattered layers 2, dropout 0.2, staleness 4, 16 partitions | 86.9 | -5.2 | -5.2 | +0.1 | 380 | inf |
-| combinations critical-bridges hidden 128, layers 2, dropout 0.3, staleness 8, 32 partitions | 72.6 | -3.0 | -3.0 | -0.2 | 390 | inf |
-| combinations payments hidden 64, layers 3, dropout 0.1, staleness 8, 32 partitions | 94.7 | -1.0 | -1.0 | -0.2 | 200 | inf |
-| combinations heat-mesh layers 2, dropout 0.2, staleness 8, 16 partitions | 79.0 | -3.2 | -3.2 | +0.4 | 305 | inf |
-| combinations voter-blocks layers 4, dropout 0.1, staleness 8, 32 partitions | 54.3 | -1.0 | -1.0 | -1.3 | 75 | inf |
-| combinations far-signal layers 4, dropout 0.5, staleness 20, 4 partitions | 57.5 | +0.8 | +0.8 | -2.1 | 240 | 124 |
-| combinations road-small hidden 64, layers 2, dropout 0.1, staleness 20, 16 partitions | 86.7 | -4.8 | -4.8 | -0.6 | 350 | inf |
+## The third recipe
 
-## What did not help
+Figures are gaps to Adam in one seed. Each row changes one thing from the recipe of that moment.
+
+| Change | Cause that it removes | Before | After |
+|---|---|---|---|
+| The weight decay falls as (32 / t)² | With steps of fixed length, a decay of 0.25 bounds each map's norm near 4, which is too little for dropout or 2 layers | road-small: dropout 0.2 -3.4, 2 layers -3.7, S = 15 -0.0; sensors-alarms, GCN -10.0 | +0.4, +1.1, +2.5; -2.1. far-signal with 4 layers lost 1.2. |
+| Mirrored initial units | The random nonlinear part of the initial model stays wherever no label corrects it | Cora with normalization -0.7; far-signal: 4 layers -1.9, dropout 0.5 -2.3 | +2.9; -0.5, -0.6. voter-blocks lost 1.3. |
+| A rise of the loss shortens the steps | The limit of 15% never applies where 90% of the loss is irreducible | sensors-alarms, GIN -7.4; meter-readings -1.2; 12 of 39 hard cells missed | +0.9; +2.9; 7 of 39 |
+| That rise is relative to the progress, not to the loss | A regression's small loss always fluctuates by a tenth. This also replaces the rule for a loss above the first step's. | supply-tiers with normalization -3.0 | -2.1 |
+| One Newton-Schulz iteration | Weak singular directions are noise | weather-stations -0.4; supply-tiers with normalization -4.9 | +2.4; -3.0 |
+| Half the rate for normalization tensors | They shift the next map's input, whose mean is up to 4 steps old | sensors-alarms, GIN, seed 2: a spurious best model at step 28 | The best model is at step 344, +1.4 |
+| Momentum 0.55 instead of 0.65; 0.58 was kept | | far-signal, dropout 0.5 -1.6 | -0.2, but -1.0 and -2.1 in later runs |
+
+These were not measured by themselves: 400 steps instead of 200, early stopping after 100 steps instead of 64 and only once the validation loss has stopped falling, a rate that falls from step 32 instead of 16, at most twice the rate for the first map, and an average that lengthens with the step.
+
+A decay that follows the gap between training and validation loss was not built. It would make the weights depend on the validation labels and on the evaluation interval.
+
+### Steps on road-sensor
+
+With 1 million nodes, 16 partitions and S = 8, the mean of training and validation accuracy passed 94% at step 38.5 before these changes and at 37.4 after them. Nothing else helped much. Rows below are steps to 94% on 200,000 nodes, where the second recipe needs 30 to 31, or with "1M" on 1 million nodes, where the baseline of that moment needed 36.
+
+| Attempt | Steps |
+|---|---|
+| Synchronous | 24 |
+| S = 4 | 26. Not the default: it doubles the rows per step, and a model of the quorum put its steps about 20% longer. |
+| Whitening the outputs too, by the gradient's second moments, as Shampoo does | 33 to 38 |
+| The same, by those of the gradient's difference from the momentum | 31. An evolution strategy over 130 cells then raised its damping until it was off. |
+| Nesterov momentum; averaging two consecutive gradients | 34; 44 |
+| Statistics in every step | 28, but 37.0 against 37.4 with 1M, and it doubles the all-reduce. It did repair supply-tiers with normalization (-2.4 and -1.0 to -0.3 and 0.0). |
+| Removing the oscillating direction, as conjugate gradients do | 38 to 48 (1M) |
+| Limiting the step by the current gradient's slope | 40 (1M) |
+
+The loss alternates by up to a quarter from step to step, and the guess was that this wastes the steps. It does not: every attempt that smoothed the loss slowed the job. One tuning run of 384 jobs was wasted, because the guard had made its jobs fresh, and longer steps that help fresh rows hurt stale ones.
+
+What did shorten a job is around the steps. The guard switched the second recipe to fresh rows at steps 42 to 50 in four runs, and the third in none of 15 runs of 48 steps. The last exchange point now omits the rows that no training node reads, because the last layer samples only training nodes. The sampler and the update take under 1% of the processor time with 250,000 nodes per partition, and there is one start-up pass, so neither was changed.
+
+### Predicting the target
+
+Evaluating every 12 steps overshot a target by 6 steps on average, and the first two evaluations were useless. The training loss predicts the accuracy poorly, because dropout gives it a floor and the model is an average. The inverse square root of the error is nearly linear in the step and needs no logarithm, whose bits depend on the C library. Extrapolating it approached 94% from below, with evaluations at steps 25, 31, 34 and 37, so the forecast assumes half the slope.
+
+## What did not help the second recipe
 
 - **Damping that decays with the step**, so that early stopping would choose it. The guess was that weather-stations, whose signal is in weak directions, needed it. It gained nothing there and cost sensors-precise-many 1 to 3 points.
 - **One, three or four Newton-Schulz iterations.** Fewer generalize slightly better with few labels, and more save 1 or 2 steps on road-sensor.
