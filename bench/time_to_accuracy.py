@@ -7,6 +7,7 @@ run has no time unless an independent forward pass over its exported weights con
 import argparse
 import json
 import math
+import os
 import statistics
 import subprocess
 import tempfile
@@ -30,7 +31,11 @@ HALOGRAPH_VARIANTS = {
     "tuned-adam": "--learning-rate 0.12 --beta2 0.95 --warmup-steps 10 --evaluation-interval 10",
     "adam": "--learning-rate 0.01 --steps 1000",
 }
-SAMPLING_FLAGS = "--batch-size 128 --learning-rate 0.05"
+# The peer's allocator keeps freed tensors, in huge pages, instead of mapping new ones for every batch.
+SAMPLING_ENVIRONMENT = {
+    "DGLBACKEND": "pytorch",
+    "GLIBC_TUNABLES": f"glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold={1 << 34}",
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -48,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--target-accuracy", type=float, help="skips the synchronous main job")
     parser.add_argument("--variants", nargs="*", choices=HALOGRAPH_VARIANTS, help="default: all")
     parser.add_argument("--sampling-python", type=Path, help="a Python with DGL; adds neighbor sampling")
-    parser.add_argument("--sampling-flags", default=SAMPLING_FLAGS, help="for bench.peers.sampling_trainer")
+    parser.add_argument("--sampling-flags", default="", help="for bench.peers.sampling_trainer")
     return parser.parse_args()
 
 
@@ -92,7 +97,8 @@ class Benchmark:
         command = [arguments.sampling_python, "-m", "bench.peers.sampling_trainer", self.directory / "graph"]
         command += ["--order", assignment / "order.npy", "--processes", arguments.workers, "--seed", seed]
         command += ["--target-accuracy", target, *arguments.sampling_flags.split()]
-        summary: Summary = json.loads(subprocess.check_output(list(map(str, command))).splitlines()[-1])
+        output = subprocess.check_output(list(map(str, command)), env=os.environ | SAMPLING_ENVIRONMENT)
+        summary: Summary = json.loads(output.splitlines()[-1])
         return {**summary, "steps": summary["step_count"]}
 
 

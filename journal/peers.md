@@ -31,8 +31,29 @@ Only these two settings were tried, so it may get faster still. Halograph at the
 
 ## Sampling against the whitened optimizer
 
-The peer then got what helps Halograph's Adam: a warm-up, beta2 of 0.95, a weight average and evaluations every 20 steps. At rate 0.05 it reaches the higher target of 93.8% in 18.9, 21.8 and 51.7 s. The slow seed needed 1,060 steps. Five other settings, including 32 processes, were started with jemalloc preloaded and gave no result; the cause was not examined. So only one setting was timed.
+The peer then got what helps Halograph's Adam: a warm-up, beta2 of 0.95, a weight average and evaluations every 20 steps. At rate 0.05 it reaches the higher target of 93.8% in 18.9, 21.8 and 51.7 s. The slow seed needed 1,060 steps. Five other settings, including 32 processes, were started with jemalloc preloaded and gave no result, because DGL's sparse product crashes with it. So only one setting was timed.
 
 The whitened job needs 8.0 to 12.2 s with as many processes. A factor of 5 would be 4.4 s, but its fastest 48 steps alone take 6.3 s, and the rest 1.7 s. Evaluating every 12 steps wastes 6 steps on average, and stale rows cost a few more: synchronous runs stopped at step 36 in two of three seeds.
 
 Adam's rate was tuned on 1 million nodes. Steps to 94% were 149 at 0.025, 123 at 0.04, 92 to 103 at 0.06, about 90 at 0.09 and 81 to 87 at 0.13; 0.2 was unstable.
+
+### Twelve settings
+
+The peer then got a rate that falls as 1 / step, and glibc settings that keep freed memory. Each setting ran once, with seed 7 and a limit of 16 s on the training. Those with 16 processes ran in pairs on the two halves of one host, which slowed their steps by a fifth or more, so most reached the limit and were ranked by their accuracy.
+
+| Processes | Seeds each | Rate | Falls from step | Fanouts | Averaging rate | Seconds | Steps | Exact accuracy |
+|---|---|---|---|---|---|---|---|---|
+| 16 | 128 | 0.05 | never | 25, 25 | 0.1 | 20.0 | 280 | 93.52% |
+| 16 | 128 | 0.05 | 200 | 25, 25 | 0.1 | 20.0 | 280 | 93.48% |
+| 16 | 256 | 0.09 | 120 | 25, 25 | 0.15 | 18.5 | 160 | 93.30% |
+| 16 | 128 | 0.09 | 120 | 25, 25 | 0.1 | 18.6 | 260 | 93.48% |
+| 16 | 64 | 0.05 | 250 | 25, 25 | 0.05 | 17.8 | 360 | 93.67% |
+| 16 | 512 | 0.12 | 100 | 25, 25 | 0.2 | 19.9 | 100 | 91.12% |
+| 16 | 64 | 0.05 | 250 | 10, 25 | 0.05 | 18.1 | 480 | 93.61% |
+| 16 | 64 | 0.05 | 250 | 40, 40 | 0.05 | 18.1 | 440 | 93.75% |
+| **16** | 64 | 0.05 | 250 | 40, 40 | 0.025 | 18.0 | 460 | 93.82% |
+| 16 | 64 | 0.035 | 375 | 40, 40 | 0.05 | 15.5 | 380 | 93.50% |
+| **32** | 32 | 0.05 | 250 | 40, 40 | 0.025 | 13.0 | 440 | 93.71% |
+| 32 | 64 | 0.065 | 187 | 40, 40 | 0.0325 | 15.7 | 380 | 93.95% |
+
+With 16 processes the peer's median fell from 21.8 to 14.5 s and the whitened job's from 9.0 to 6.9 s, though not on the same host, so the ratio fell from 2.4 to 2.1. A factor of 5 would now be 2.9 s. Set-up, evaluations and results take 1.3 s or more, which leaves 16 steps of 100 ms. The model passes the target near step 41, and the forecast stops the job up to 9 steps later.
