@@ -61,7 +61,7 @@ Speed-ups over 0.1.0, with the range of three runs where there is one. The int8 
 | Regression on heat-mesh | 1.37 | | |
 | GCN, GIN and GAT in bf16; GraphSAGE in fp32 | 1.04, 1.05, 1.05; 1.03 | | |
 
-The goal of 2 at hidden 32 was missed with VNNI. A whole job of 400 steps on 1.25 million nodes and 4 workers took 119 CPU seconds against 190, and reached 94.46% against 94.34% (one pair, side by side).
+The goal of 2 at hidden 32 was missed with VNNI; [int8-tuning.md](int8-tuning.md) continues from here. A whole job of 400 steps on 1.25 million nodes and 4 workers took 119 CPU seconds against 190, and reached 94.46% against 94.34% (one pair, side by side).
 
 ## Roofline
 
