@@ -67,3 +67,14 @@ On road-sensor with 200,000 nodes and 4 partitions, the final accuracy changed b
 ## Other commands
 
 `python -m bench.compare_versions` found `predict` 3 to 8% slower than in 0.1.0 on 300,000 nodes. A job without steps built its training layers, transposes and 8-bit features included, and then replaced them for the final evaluation. It now builds only the latter. `export` seemed 17% slower there, but 30 exports of 1.25 million nodes took equal CPU time. About a quarter of it went to `fmt` for the prediction table, which no longer parses format strings. [docs/models.md](../docs/models.md#speed) has the resulting figures.
+
+| Ratio to 0.1.0: CPU time; wall time | 5,000 nodes, 7 alternating runs | 300,000 nodes, 3 simultaneous runs |
+|---|---|---|
+| `predict` | 1.06 (0.94 to 1.12); 1.06 (0.73 to 7.35) | 0.81 (0.77 to 0.82); 0.90 (0.90 to 0.99) |
+| `export`, of 0.12 and 0.21 s | 1.03 (0.90 to 1.12); 1.16 (0.98 to 1.29) | 0.89 (0.83 to 0.98); 1.13 (0.92 to 1.16) |
+| GIN | 0.92 (0.88 to 1.04); 1.02 (0.79 to 1.29) | 1.08 (1.08 to 1.10); 1.01 (0.98 to 1.13) |
+| Python: GCN | 1.04 (0.89 to 1.19); 1.05 (0.83 to 3.65) | 1.03 (1.00 to 1.03); 1.01 (1.00 to 1.01) |
+| Python: predict | 1.04 (0.95 to 1.18); 1.05 (0.36 to 1.30) | 0.82 (0.81 to 0.83); 0.91 (0.72 to 0.91) |
+| Python: export | 1.08 (0.75 to 1.44); 1.14 (0.82 to 1.48) | 0.98 (0.96 to 1.06); 1.00 (0.93 to 1.07) |
+
+`export` waits about 20 ms longer in each of four comparisons; the cause was not found. GIN's new layer normalization and its conversions take about a quarter of the job. The ratio hides most of that, because 0.1.0 repeated 32 steps after its guard intervened. The job ends at 71.4% instead of 61.0%. The normalization's kernels were not tuned.
