@@ -72,4 +72,60 @@ On 999 virtual machines whose tunnel opens a link on demand after 30 s of silenc
 
 Each generation ended about 14 s after its start, when some pair could not connect for the 10 s of the failure timeout. The first two exclusions took the two spares, and both blamed the healthy side of a link to w0322. After the third, the job waited 30 s and shrank to 995 workers. A new partition map gives every worker new peers, whose links were cold, and three more workers were excluded within a second.
 
-Not built, and not tested: repeating a generation on the same workers before a broken link excludes one, counting a broken link against both ends across generations, and a longer `--failure-timeout`. 0.1.0 was not run on these machines, so it is unknown whether exclusion made this worse.
+0.1.0 was not run on these machines, so it is unknown whether exclusion made this worse.
+
+## Broken and slow links
+
+Everything here was measured **in the simulation only**, on 4 to 16 machines. A link between two workers closes after 30 s of silence, and a host opens one link at a time, so that all of its links take 10 to 60 s. From seed 4,000,000 on, one machine also never reaches half of the others, and the job has two spares or none.
+
+That reproduced the cascade: with slow links alone, 194 of 300 seeds excluded a healthy worker, and 167 excluded more than the two spares. Those small jobs still finished, so the lasting stall was not reproduced.
+
+| Option | Outcome |
+|---|---|
+| A longer deadline for a first connection | Not built. A link that is cut before the job starts would cost three times a dead machine, and the next network is slower still |
+| Repeating the generation on the same workers | Not built. It closes the pending handshakes, and gives no evidence about which end is at fault |
+| **No link is broken while others are opening** | A cut in a running job still takes 1.25 timeouts, because nothing opens then. The wait ends after 13 timeouts, since one link may reopen for ever |
+| **The suspect changes places with a spare, and only its third fault excludes it** | A wrong guess costs a restart and no spare. Each restart without a checkpoint doubles the wait |
+| **A broken link counts against both ends, across generations** | The second link of a bad machine identifies it |
+| **A waiting worker also reports the links that it is still connecting** | It used to report only the one that it waits for, so both ends had the same count |
+
+| Build | Seeds that exclude a healthy worker: slow links | With a bad machine too |
+|---|---|---|
+| Before | 22 of 40 | 33 of 40 |
+| Without the wait for opening links | 1 of 40 | 3 of 40 |
+| Without the count across generations | Not run | 0 of 40 |
+| Without the report of connecting links | Not run | 0 of 40 |
+| All four | 0 of 300 | 0 of 100 |
+
+So these seeds show no gain of either of the last two while the other is present. A unit test covers the count. With slow links alone, 15 of 300 jobs still restart, against 194.
+
+The simulation also showed that a spare gave up a checkpoint piece after half a timeout, before its link to the holder had opened, and that counted as its fault. It now tries for two timeouts.
+
+A worker that is still loading for an aborted generation answers no peer of the next one, which looked like broken links. It now says so, and its links are judged one timeout after it is ready.
+
+A single cut link still has no identifiable faulty end. Without a spare, either may be excluded.
+
+## Hung threads
+
+| Evidence of progress | Outcome |
+|---|---|
+| A multiple of the earlier step times | Not built. The set-up, an evaluation and a fresh step have no precedent, and a false exclusion repeats on every worker |
+| The process's CPU time | Not built. Heartbeats and replicas use some, so it needs a threshold, which a starved worker would miss |
+| **The CPU clocks of the training thread and its pool** | Exactly constant during a deadlock, a blocked system call or a stopped thread. The deadline is three timeouts, because the thread may block on its disk for one |
+| **A flag that each task of the pool sets** | Finds an endless loop. Serial parts of a set-up have no tasks, so this deadline is 30 minutes. That figure is a margin, not a measurement |
+
+Waits for a peer, the leader, shards or a piece do not count, but only while the thread has no reason to wake up. So a thread that is frozen inside a wait is found too, and so is a quorum's thread. Workers that all wait for each other, which would be a bug of the protocol, are not found.
+
+`bench/faults.py` stops one real training thread with ptrace. These are 1,000 steps on 5,000 nodes and 4 workers, on two cores of an overloaded host:
+
+| Fault | With a spare (s) | Without (s) |
+|---|---|---|
+| None | 8.9, 11.8, 11.5 | 6.4, 9.3, 9.0 |
+| Silent | 18.4, 20.4, 18.8 | 44.9, 47.9, 47.1 |
+| Hung thread | 36.9, 40.3, 40.0 | 45.6, 67.7, 67.0 |
+
+So a hang costs two timeouts more than a dead machine. In the run of 45.6 s the thread probably held a mutex, which stops the heartbeats too.
+
+## Exclusions across failovers
+
+A worker's record holds its fault count, broken links, exclusion and cause, and a job's entry its failure count and the end of its backoff. The time of a worker's last fault is not stored, because a lasting fault changes it ten times a second. A new leader therefore starts that backoff again, at the same length.

@@ -123,3 +123,5 @@ upgrade step, one is a reworded error, and two use a proxy that forwards only GE
 | The three crash-loop tests clear the worker's faults before each crash | **Weaker.** One worker that keeps crashing is bounded only with `--rebalance off`, and no longer under default settings. |
 | `SurvivesMutatedRequests` counts the first job's pieces instead of all files | **Weaker.** A piece stored under a mutated job ID can pass. |
 | The straggler tests lose `StragglerMustBeSlowerThanTheNextSlowestWorker` and the case of a long move | **Narrower**, because both rules were deleted. The recorded traces of noisy machines have their old limits. |
+
+The three crash-loop tests no longer change the leader's state. In the first, a default job crashes its last partition's worker in every generation, through exclusions and shrinking, and must crash exactly 13 times in an hour; it also runs with spares and with failovers. The other two have their original crashes and assertions, and wait for a worker's faults to expire where its third would exclude it.

@@ -78,4 +78,27 @@ alternating runs of three recoveries. The newer build also has faster kernels, s
 | With the log | 1.77, 1.59, 1.67, 1.60, 1.56, 1.54, 1.73, 1.73, 1.58 | 1.60 |
 
 The replacement's link is now the limit. It receives about 19 MB of set-up messages, 16 MB of caches and 12 MB of reference rows, which is
-0.94 s at 400 Mbit/s. A spare without cached shards adds 66 MB. Reading them during the failure timeout of a silent machine was not built.
+0.94 s at 400 Mbit/s. A spare without cached shards adds 66 MB.
+
+## Cold spares
+
+`python -m bench.recovery --workers 4`, with `--cold` and `--silent`: 1.25 million nodes, which gives the main job's 67 MB of shards per
+partition, and 400 Mbit/s links. All processes shared two cores of an overloaded host, so only differences between rows are meaningful. The
+two cold rows of a silent worker alternated.
+
+| Lost worker | Spare | Load (s) | Set-up | Restore | From the detection to the next step |
+|---|---|---|---|---|---|
+| Killed | Warm | 0.1 | 0.9 to 1.1 | 0.7 to 0.8 | 2.26, 2.43, 2.40 |
+| Killed | Cold | 2.1 to 2.4 | 0.6 | 0.6 to 0.9 | 3.73, 3.88, 4.37 |
+| Silent | Cold, no prefetch | 2.2 to 2.5 | 0.6 to 1.4 | 0.7 to 1.1 | 4.49, 5.46, 4.75, 5.00, 4.02, 4.83 |
+| Silent | **Cold, with the prefetch** | 0 | 0.9 to 1.9 | 0.6 to 1.3 | 2.03, 2.36, 2.33, 2.32, 3.48, 1.97 |
+| Silent | Warm | 0 | 0.7 to 1.2 | 0.6 to 0.7 | 1.96, 2.35, 1.89 |
+
+Once a member has been silent for a quarter of the timeout, the spare that would replace it reads its shards. That makes a cold spare as fast
+as a warm one. It gains nothing where the loss is detected at once, as after a crash or a quick reboot.
+
+The guess was that the download wastes processor time, since real machines reached only 20 MB/s. Here it shares the link with the caches and
+the set-up messages, and a profile of the spare shows no function of the download among the largest. Its 1.9 s of processor time, the first
+step included, has 0.57 s of the kernel clearing new pages and 0.38 s in the network thread. On the real machines the tunnel runs on the same
+core, which probably explains their rate. Their 113 MB take 2.3 s even at the link's 50 MB/s, so a cold spare cannot meet 2 s without notice.
+Spares that download the whole dataset in advance were not built: that is 64 times the bytes, for a loss that may never come.
