@@ -151,6 +151,32 @@ def forget_learning_rate_factor(evidence, job):
     job.result["summary"]["damped_step_count"] = 1
 
 
+@expect_violation(Promise.EVALUATIONS)
+def lose_evaluation(evidence, job):
+    del job.result["history"][24]["validation_accuracy"]
+
+
+@expect_violation(Promise.EVALUATIONS)
+def evaluate_some_nodes(evidence, job):
+    job.result["history"][24]["train_accuracy"] = 3800 / 4001
+
+
+@expect_violation(Promise.BEST_MODEL)
+def store_other_weights_as_best_model(evidence, job):
+    best_step = job.result["summary"]["best_step"]
+    job.result["best_model_digest"] = job.result["history"][best_step - 2]["weights_digest"]
+
+
+@expect_violation(Promise.BEST_MODEL)
+def report_metric_that_history_lacks(evidence, job):
+    append_progress(job, best_metric=1)
+
+
+@expect_violation(Promise.BEST_MODEL, "quorum")
+def record_metrics_of_other_weights(evidence, job):
+    job.best_model_summary["validation_accuracy"] += 0.011
+
+
 @expect_violation(Promise.FILES_DELETED)
 def keep_files_of_deleted_job(evidence, job):
     for audit in evidence.records["audit"]:

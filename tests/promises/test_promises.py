@@ -17,7 +17,11 @@ from promise_checker.local.network import can_create_namespaces
 from promise_checker.records import read_records
 
 PROCESS_FAULTS = [name for name in REPEATED_JOB_FAULTS if not FAULTS[name].needs_namespaces]
-NAMESPACE_FAULTS = [name for name in REPEATED_JOB_FAULTS if FAULTS[name].needs_namespaces]
+# The faulty worker keeps sending heartbeats.
+STALLING_FAULTS = ["cut_worker_from_peers", "hang_training_thread"]
+NAMESPACE_FAULTS = [
+    name for name in REPEATED_JOB_FAULTS if FAULTS[name].needs_namespaces and name not in STALLING_FAULTS
+]
 
 
 def run_checker(output_directory, *flags):
@@ -31,10 +35,11 @@ def test_promises_hold_under_process_and_disk_faults(tmp_path, seed):
     run_checker(tmp_path / "run", "--seed", seed, "--no-namespaces", "--faults", *PROCESS_FAULTS[seed::3])
 
 
-def test_promises_hold_under_network_cuts_and_full_disks(tmp_path):
+@pytest.mark.parametrize(("workload", "faults"), [("small", NAMESPACE_FAULTS), ("main", STALLING_FAULTS)])
+def test_promises_hold_under_network_cuts_full_disks_and_hangs(tmp_path, workload, faults):
     if not can_create_namespaces():
         pytest.skip("needs the privilege to create network and mount namespaces, and ip, tc and nft")
-    run_checker(tmp_path / "run", "--seed", 3, "--faults", *NAMESPACE_FAULTS)
+    run_checker(tmp_path / "run", "--seed", 3, "--workload", workload, "--faults", *faults)
 
 
 def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_path):

@@ -6,6 +6,7 @@ from pathlib import Path
 from .checks.archives import check_archives
 from .checks.checkpoints import check_checkpoints
 from .checks.damping import check_damping, count_damped_recoveries
+from .checks.evaluations import check_evaluations
 from .checks.holdings import Holdings
 from .checks.participation import check_participation
 from .checks.replies import check_replies
@@ -25,6 +26,9 @@ def describe_features(jobs: list[JobEvidence]) -> str:
     decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
         "updates without some partition": sum("is_loss_estimated" in entry for entry in entries),
+        "evaluations at such updates": sum(
+            "is_loss_estimated" in entry and "validation_accuracy" in entry for entry in entries
+        ),
         "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
         "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
         "damped steps": sum("learning_rate_factor" in entry for entry in entries),
@@ -75,6 +79,7 @@ def check_evidence(evidence: Evidence) -> Report:
     check_traces(evidence, report)
     check_results(evidence, holdings, report)
     check_participation(evidence, report)
+    check_evaluations(evidence, report)
     check_damping(evidence, report)
     check_resources(evidence, report)
     check_coverage(evidence, report)

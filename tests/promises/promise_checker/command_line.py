@@ -71,7 +71,7 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     output_directory.mkdir(parents=True)
     settings = (output_directory, arguments.seed, arguments.duration, arguments.faults, has_namespaces)
     if arguments.command == "soak":
-        scenarios.run_soak(*settings)
+        scenarios.run_soak(*settings, arguments.config)
     else:
         scenarios.run_faults(*settings, arguments.workload, arguments.config)
     exit_status = print_report(output_directory / "records", LOCAL_CLOCK_TOLERANCE, {})
@@ -143,10 +143,10 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--duration", type=float, default=duration, help="seconds; 0: each fault once")
         command.add_argument("--faults", nargs="+", default=[], help="names of faults; by default, all")
         command.add_argument("--no-namespaces", action="store_true", help="no network cuts or full disks")
+        command.add_argument("--config", type=json.loads, default={}, help="JSON: overrides job settings")
         if name == "run":
-            workloads = ("small", "quorum", "long", "heavy", "damped", "unstable", "wide")
+            workloads = ("small", "quorum", "main", "long", "heavy", "damped", "unstable", "wide")
             command.add_argument("--workload", choices=workloads, default="small")
-            command.add_argument("--config", type=json.loads, default={}, help="JSON: overrides job settings")
     return parser
 
 

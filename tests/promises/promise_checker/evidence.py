@@ -17,6 +17,8 @@ class JobEvidence:
     submission: Record
     result: Record | None = None
     replay: Record | None = None
+    # The summary.json of `predict --model best`, for a job that is replayed.
+    best_model_summary: Record = field(default_factory=dict)
     requests: list[Record] = field(default_factory=list)
     archive_listings: list[Record] = field(default_factory=list)
     traces: dict[tuple[str, str], list[str]] = field(default_factory=lambda: defaultdict(list))
@@ -63,6 +65,8 @@ class Evidence:
             self.jobs[record["job_id"]].result = record
         for record in self.records["replay"]:
             self.jobs[record["job_id"]].replay = record
+        for record in self.records["best_model"]:
+            self.jobs[record["job_id"]].best_model_summary = record["summary"]
         for record in self.records["archive"]:
             self.jobs[record["job_id"]].archive_listings.append(record)
         for record in self.records["request"]:

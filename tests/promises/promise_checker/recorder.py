@@ -59,7 +59,10 @@ def compute_file_digest(path: Path) -> str | None:
     return hashlib.sha256(path.read_bytes()).hexdigest() if path.exists() else None
 
 
-def compute_weights_digest(path: Path) -> str:
+def compute_weights_digest(path: Path) -> str | None:
+    """None if there is no such file, as a job has no best model before its first evaluation."""
+    if not path.exists():
+        return None
     content = path.read_bytes()
     data_offset = 8 + int.from_bytes(content[:8], "little")
     header = json.loads(content[8:data_offset])
@@ -232,7 +235,7 @@ class JobRecorder:
             summary = self._record_run(
                 "result", job_id, self._run_export(job_id, run_directory), run_directory
             )
-            if summary and summary["is_finished"] and not summary["digest_comparable"]:
+            if summary and not summary["digest_comparable"]:
                 self._replay_executor.submit(self._replay_job, job_id, run_directory, stack.pop_all())
             return summary is not None
 
@@ -244,14 +247,28 @@ class JobRecorder:
             command += ["--replay", str(run_directory), "--output", str(replay_directory)]
             process = subprocess.run(command, capture_output=True, text=True)
             self._record_run("replay", job_id, process, replay_directory)
+            self._evaluate_best_model(job_id, run_directory)
+
+    def _evaluate_best_model(self, job_id: str, run_directory: Path) -> None:
+        output_directory = run_directory.with_name("best")
+        command = [str(self._options.binary), "predict", str(run_directory), self._workload.dataset]
+        command += ["--model", "best", "--output", str(output_directory)]
+        if self._check_exit_status(job_id, subprocess.run(command, capture_output=True, text=True)):
+            summary = json.loads((output_directory / "summary.json").read_text())
+            self._writer.write_record("best_model", job_id=job_id, summary=summary)
+
+    def _check_exit_status(self, job_id: str, process: subprocess.CompletedProcess[str]) -> bool:
+        """Returns whether `process` succeeded, and records an incident otherwise."""
+        if process.returncode != 0:
+            message = f"{job_id}: {process.args} exited with {process.returncode}: {process.stderr}"
+            self._writer.write_record("incident", message=message)
+        return process.returncode == 0
 
     def _record_run(
         self, record_type: str, job_id: str, process: subprocess.CompletedProcess[str], run_directory: Path
     ) -> dict[str, Any] | None:
         """Returns the summary that `process` wrote, or None if it failed."""
-        if process.returncode != 0:
-            message = f"{job_id}: {process.args} exited with {process.returncode}: {process.stderr}"
-            self._writer.write_record("incident", message=message)
+        if not self._check_exit_status(job_id, process):
             return None
         summary: dict[str, Any] = json.loads((run_directory / "summary.json").read_text())
         self._writer.write_record(
@@ -261,5 +278,6 @@ class JobRecorder:
             history=list(map(json.loads, (run_directory / "history.jsonl").read_text().splitlines())),
             predictions_digest=compute_file_digest(run_directory / "predictions.npy"),
             model_digest=compute_weights_digest(run_directory / "model.safetensors"),
+            best_model_digest=compute_weights_digest(run_directory / "best_model.safetensors"),
         )
         return summary

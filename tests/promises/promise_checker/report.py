@@ -25,6 +25,8 @@ class Promise(enum.Enum):
     JUSTIFIED_DIVERGENCE = (
         "digests differ only after a late pass, a new partition map or the loss of a cache's replicas"
     )
+    EVALUATIONS = "each due step has its metrics, over all nodes"
+    BEST_MODEL = "the best model has the weights and the metrics of the best evaluation"
     DAMPING = "only the guard lowers the learning rate, which regains at most 1/24 per step"
     SAVED_STEP_NEVER_FALLS = "saved_step never falls"
     STEP_ORDER = "step falls only with a higher generation, and never below a saved step"

@@ -93,10 +93,13 @@ def check_replay(job: JobEvidence, result: Record, report: Report) -> None:
     if job.replay is None:
         report.check_promise(Promise.SAME_REPLAY, False, job.job_id, "has no replay")
         return
+    # The replay of an unfinished job does finish, so only it has a last evaluation and predictions.
+    is_finished = result["summary"]["is_finished"]
     for entry, other in zip(result["history"], job.replay["history"], strict=False):
-        is_equal = entry | {"generation": 0} == other | {"generation": 0}
+        expected = other | entry if entry is result["history"][-1] and not is_finished else entry
+        is_equal = expected | {"generation": 0} == other | {"generation": 0}
         report.check_promise(Promise.SAME_REPLAY, is_equal, job.job_id, "has", entry, "and its replay", other)
-    for key in ("model_digest", "predictions_digest"):
+    for key in ("model_digest", "predictions_digest") if is_finished else ("model_digest",):
         report.check_promise(Promise.SAME_REPLAY, result[key] == job.replay[key], job.job_id, key, "differs")
 
 
@@ -106,5 +109,5 @@ def check_participation(evidence: Evidence, report: Report) -> None:
             passes = list(list_joined_passes(job.result["history"]))
             check_updates(job, job.result["history"], passes, report)
             check_summary(job, job.result, passes, report)
-            if job.result["summary"]["is_finished"] and not job.result["summary"]["digest_comparable"]:
+            if not job.result["summary"]["digest_comparable"]:
                 check_replay(job, job.result, report)

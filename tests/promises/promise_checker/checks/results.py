@@ -76,13 +76,14 @@ def check_digests(
 ) -> None:
     reference = evidence.find_result(job.submission["label"], "undisturbed")
     history, summary = result["history"], result["summary"]
-    if reference is None or len(reference["history"]) < len(history):
-        report.check_promise(Promise.SAME_DIGEST, False, f"no undisturbed run has all steps of {job.job_id}")
-        return
-    pairs = zip(history, reference["history"], strict=False)
+    reference_history = reference["history"] if reference else []
+    pairs = zip(history, reference_history, strict=False)
     first = next(
         (entry for entry, other in pairs if entry["weights_digest"] != other["weights_digest"]), None
     )
+    if first is None and len(reference_history) < len(history):
+        report.check_promise(Promise.SAME_DIGEST, False, f"no undisturbed run has all steps of {job.job_id}")
+        return
     report.confirmed_counts[Promise.SAME_DIGEST] += first["step"] - 1 if first else len(history)
     if first is None:
         return

@@ -17,6 +17,7 @@ from e2e_support import freeze_file_system, wait_until
 from ..recorder import start_thread
 from .cluster import DISK_SIZE, FAILURE_TIMEOUT, FIRST_WORKER_PORT, MACHINES, Cluster, Node, send_signal
 from .network import Network
+from .thread_suspension import suspend_thread
 
 Injection = Iterator[list[Node]]
 SHORT = (0.0, FAILURE_TIMEOUT / 2)
@@ -293,12 +294,45 @@ def cut_worker_link(targets: Targets) -> Injection:
     pairs = [(a, b) for a in workers for b in workers if a["machine"] != b["machine"]]
     busy_pairs = [(a, b) for a, b in pairs if a["job_id"] and a["job_id"] == b["job_id"]]
     first, second = ([worker["machine"]] for worker in targets.random.choice(busy_pairs or pairs))
-    match = f"tcp dport {FIRST_WORKER_PORT}-{FIRST_WORKER_PORT + len(workers)}"
+    yield from block_worker_ports(targets, first, second)
+
+
+def block_worker_ports(targets: Targets, first: list[str], second: list[str]) -> Injection:
+    """Cuts the workers on the machines `first` from those on the machines `second`."""
+    match = f"tcp dport {FIRST_WORKER_PORT}-{FIRST_WORKER_PORT + len(targets.cluster.workers)}"
     with (
         targets.network.drop_packets(first, second, match),
         targets.network.drop_packets(second, first, match),
     ):
         yield targets.get_nodes(*first, *second)
+
+
+def draw_busy_worker(targets: Targets, candidates: list[Node]) -> Node:
+    """Draws any of `candidates` if none runs a partition."""
+    workers = targets.cluster.client.retry_request("GET", "/v1/workers").body["workers"]
+    busy_names = {worker["name"] for worker in workers if worker["job_id"]}
+    return targets.random.choice([node for node in candidates if node.name in busy_names] or candidates)
+
+
+def cut_worker_from_peers(targets: Targets) -> Injection:
+    """The only worker of a machine reaches the leader and no peer, so jobs recover only if it is blamed."""
+    workers = targets.cluster.workers
+    machines = [node.machine for node in workers]
+    candidates = [node for node in workers if machines.count(node.machine) == 1]
+    if not candidates:
+        yield []
+        return
+    node = draw_busy_worker(targets, candidates)
+    others = [machine for machine in MACHINES if machine != node.machine]
+    for _ in block_worker_ports(targets, [node.machine], others):
+        yield [node]
+
+
+def hang_training_thread(targets: Targets) -> Injection:
+    """The worker's other threads keep sending heartbeats."""
+    node = draw_busy_worker(targets, targets.cluster.workers)
+    with node.pause_lock, suspend_thread(node.get_pids()[0], "training"):
+        yield [node]
 
 
 def limit_bandwidth(targets: Targets, node: Node) -> Injection:
@@ -423,6 +457,13 @@ FAULTS = {
     "flap_worker": Fault(flap_worker, LONG, lasts_until_recovery=True),
     "damage_dataset_copy": Fault(
         damage_dataset_copy, SHORT, needs_namespaces=True, lasts_until_recovery=True
+    ),
+    "cut_worker_from_peers": Fault(
+        cut_worker_from_peers, SHORT, needs_namespaces=True, lasts_until_recovery=True
+    ),
+    # The privilege to create namespaces also permits ptrace.
+    "hang_training_thread": Fault(
+        hang_training_thread, SHORT, needs_namespaces=True, lasts_until_recovery=True
     ),
 }
 # These lose jobs that have no saved step, so they suit only a single long job.

@@ -14,7 +14,7 @@ from .cluster import MACHINES, WORKER_MACHINES, Cluster
 from .driver import FaultDriver
 from .faults import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS, Targets, slow_worker
 from .resource_sampler import record_resources
-from .workloads import SHAPES, make_workloads
+from .workloads import SHAPES, SLOW_WORKER_INDEXES, make_workloads
 
 # The first uses no resource that block_leader_ports does not. The others restart every coordinator, which
 # would hide a leak.
@@ -27,6 +27,11 @@ def start_cluster(
     cluster = Cluster(directory, worker_count, has_namespaces, stack)
     wait_until(lambda: cluster.get_live_worker_count() == len(cluster.workers), "all workers to join")
     return cluster
+
+
+def slow_down_workers(cluster: Cluster, indexes: tuple[int, ...], stack: contextlib.ExitStack) -> None:
+    for index in indexes:
+        stack.enter_context(contextlib.contextmanager(slow_worker)(cluster.workers[index]))
 
 
 def run_faults(
@@ -50,8 +55,7 @@ def run_faults(
         for role in ("undisturbed", "synchronous"):
             for thread in [start_thread(recorder.record_job, role) for recorder in recorders]:
                 thread.join()
-        for index in shape.slow_worker_indexes:
-            stack.enter_context(contextlib.contextmanager(slow_worker)(cluster.workers[index]))
+        slow_down_workers(cluster, shape.slow_worker_indexes, stack)
         stop_request = threading.Event()
         threads = [start_thread(recorder.repeat_job, stop_request) for recorder in recorders]
         targets = Targets(cluster, dataset, random.Random(seed), protected_machines=[])
@@ -65,11 +69,19 @@ def run_faults(
         recorder.wait_for_replays()
 
 
-def run_soak(directory: Path, seed: int, duration: float, names: list[str], has_namespaces: bool) -> None:
+def run_soak(
+    directory: Path,
+    seed: int,
+    duration: float,
+    names: list[str],
+    has_namespaces: bool,
+    overrides: dict[str, Any],
+) -> None:
     """The undisturbed run has its own cluster. Without `names`, one machine's nodes never restart."""
     dataset = prepare_graph(make_community_graph(node_count=40_000, seed=seed), directory)
     config = {"steps": 1_000_000, "hidden": 32, "threads": 1, "dropout": 0.2, "seed": seed}
-    config |= {"checkpoint_interval": 50, "rebalance": False}
+    config |= {"checkpoint_interval": 50, "rebalance": False} | overrides
+    has_quorum = config.get("quorum", "1") not in ("1", "auto")
     options = RecorderOptions(BINARY, poll_interval=0.5)
     protected_machines = [] if names else MACHINES[:1]
     names = names or [
@@ -85,16 +97,26 @@ def run_soak(directory: Path, seed: int, duration: float, names: list[str], has_
         recorder = JobRecorder(cluster.access, directory / "records", workload, options)
         reference = JobRecorder(reference_cluster.access, directory / "records", workload, options)
         reference_thread = start_thread(reference.record_job, "undisturbed")
+
+        def finish_reference(step: int) -> None:
+            wait_until(
+                lambda: (reference.latest_progress.get("saved_step") or 0) >= step + 1000,
+                f"the undisturbed run to pass step {step}",
+                timeout=max(duration, 300),
+            )
+            reference.cancel_request.set()
+            reference_thread.join()
+
+        if has_quorum:
+            # From the first late pass on, the job's replay is its reference.
+            finish_reference(0)
+            slow_down_workers(cluster, SLOW_WORKER_INDEXES, stack)
         thread = start_thread(recorder.record_job, "disturbed")
         start_thread(record_resources, cluster, recorder, recorder.cancel_request)
         targets = Targets(cluster, dataset, random.Random(seed), protected_machines)
         FaultDriver(targets, [recorder], names, overlap_probability=0).inject_faults(duration)
         recorder.cancel_request.set()
         thread.join()
-        wait_until(
-            lambda: (reference.latest_progress["saved_step"] or 0) >= recorder.latest_progress["step"] + 1000,
-            "the undisturbed run to overtake the disturbed one",
-            timeout=max(duration, 300),
-        )
-        reference.cancel_request.set()
-        reference_thread.join()
+        if not has_quorum:
+            finish_reference(recorder.latest_progress["step"])
+    recorder.wait_for_replays()

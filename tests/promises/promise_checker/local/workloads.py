@@ -13,6 +13,7 @@ from ..recorder import Workload
 MODELS = ("sage", "gcn", "gat", "gin")
 # With a cosine schedule the last step's accuracy is stable, so one run on each side can be compared.
 COMMON_CONFIG = {"hidden": 32, "threads": 1, "learning_rate_schedule": "cosine"}
+SLOW_WORKER_INDEXES = (0, 3)
 
 
 def make_low_cut_graph(seed: int) -> Graph:
@@ -39,7 +40,16 @@ SHAPES = {
         (400, 1000),
         worker_counts=(4, 3),
         config={"quorum": "0.6"},
-        slow_worker_indexes=(0, 3),
+        slow_worker_indexes=SLOW_WORKER_INDEXES,
+    ),
+    # The main benchmark's settings. One point is exchanged, so evaluations are deferred.
+    "main": Shape(
+        make_low_cut_graph,
+        (400, 1000),
+        worker_counts=(4, 3),
+        config={"model": "sage", "precision": "int8", "quorum": "0.6", "staleness": 8, "dropout": 0.1}
+        | {"evaluation_interval": 13},
+        slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),

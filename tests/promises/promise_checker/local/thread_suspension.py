@@ -1,0 +1,39 @@
+"""Stops one thread of a child process, which no signal can do."""
+
+import contextlib
+import ctypes
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+# __WALL, without which waitpid ignores threads.
+WAIT_FOR_THREADS = 0x40000000
+
+
+def call_ptrace(request: int, thread_id: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
+        raise OSError(ctypes.get_errno(), f"ptrace request {request} failed for thread {thread_id}")
+
+
+@contextlib.contextmanager
+def suspend_thread(pid: int, name: str) -> Iterator[None]:
+    paths = Path(f"/proc/{pid}/task").glob("*/comm")
+    # Threads that it starts inherit its name, and are listed after it.
+    thread_id = next(int(path.parent.name) for path in paths if read_thread_name(path) == name)
+    call_ptrace(PTRACE_SEIZE, thread_id)
+    call_ptrace(PTRACE_INTERRUPT, thread_id)
+    os.waitpid(thread_id, WAIT_FOR_THREADS)
+    try:
+        yield
+    finally:
+        call_ptrace(PTRACE_DETACH, thread_id)
+
+
+def read_thread_name(path: Path) -> str:
+    """Empty if the thread has ended."""
+    with contextlib.suppress(OSError):
+        return path.read_text().strip()
+    return ""
