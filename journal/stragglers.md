@@ -286,4 +286,6 @@ Both runs below lasted 70 s under ThreadSanitizer, at a load average near 400 an
 | Ordinary priority | 0.21 s | 2.5 s | No loss, narrowly |
 | Niceness 19, for a still higher load | 4.2 s | 43 s | "worker worker-1 was lost" |
 
-The leader was right to replace it. `bench/slowdown.py` now limits a stop to 1 s.
+The leader was right to replace it. `bench/slowdown.py` now limits a stop to 1 s. With twelve busy loops on two cores and a release
+build, the longest stop fell from 4.3 s, with a loss, to 1.1 s, and the worker still ran for 9% of the time. At niceness 10 the
+controlling thread itself overslept a stop by 3.7 s, which no limit prevents.

@@ -1,0 +1,31 @@
+# The duration and the reliability of CI
+
+## Duration
+
+CI took 1,364 s on 32 idle cores: about 3 minutes for the build, 4 for clang-tidy, 7 for the tests with one timeout, and 8 for the
+sanitizers, one after the other. The times below are CPU seconds of single runs on a loaded host.
+
+| Change | Before | After |
+|---|---|---|
+| clang-tidy 22 instead of 19: `rebalancer.cc`, `leader_test.cc` | 15, 30 | 6, 12; all files take 2,470 |
+| `-Og` instead of `-O1` with AddressSanitizer: `sparse_product.cc`, `jobs.cc`, `rebalancer.cc` | 113, 52, 12 | 33, 35, 10; both builds and their jobs take 5,900 |
+
+`-O0` compiles the kernel in 13 s and the other files no faster. It was not run; unoptimized kernels would lengthen the jobs.
+
+The sanitizer builds also run beside the linters, checkouts share the compiler cache, and idle pytest workers take over waiting
+tests. These were not timed by themselves. Without a cache, the compilers and clang-tidy still need about 11,500 CPU seconds.
+
+## Intermittent failures
+
+| Test | Cause | Repair |
+|---|---|---|
+| `test_shards_leave_a_straggler_and_return_when_it_recovers` | [The worker left the job](stragglers.md#a-worker-that-is-ten-times-slower-left-the-job), only on idle cores | It keeps a minimum share |
+| `test_straggler_is_named_but_not_moved_with_rebalance_off`, on two loaded cores | [A stop exceeded the failure timeout](stragglers.md#stops-that-were-too-long) | Stops are limited |
+| A dashboard test's check of the console | The browser logs a message if a script moves the focus before the first paint and the page has an `autofocus` | The attribute was redundant |
+| `SystemArchiveTest` | Another partition published the directory between the last piece's rename and its sync | That counts as success |
+| Two tests that sort jobs | Two learning rates both reached the graph's highest accuracy | One is smaller |
+| `EtcdRollbackTest.KeepsTheWriteWithADownAndCUp`, with 12 tests at a time on 4 loaded cores | Its writes took longer than the 30 s after which the paused member is removed | None. It passed in every run of all tests, also on two loaded cores. |
+
+`test_oversubscribed_host_moves_only_a_real_straggler` once timed out under load, which 11 runs with up to 24 busy loops on its two
+cores did not reproduce. With ten loops in sessions of their own it took up to 155 s and estimated a speed of 0.09, so both a lack
+of CPU time and the first row's cause are possible.
