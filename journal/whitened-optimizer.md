@@ -100,17 +100,22 @@ The update uses a product kernel without fused multiply-add and with a fixed ord
 
 The sampler reads stored activations after the forward pass, so the layers' hot loops have no hook. The price is that fresh steps cannot exchange the last layer's narrower messages.
 
-## Accuracy by group of cells
+## Remaining misses
 
-`python -m bench.accuracy.optimizers` compares a default whitened job, with stale rows, against the best model of 400 synchronous Adam steps and against its own synchronous run. The gain is the ratio of the steps that each needs to come within half a point of Adam's best. Each cell has one seed, and each held-out graph three.
+The third recipe was frozen in commit f4454a1, and the four graphs of `held_out_graphs.py` were written after its last change. [Optimizers](../docs/optimizers.md#accuracy) has the totals. Of 285 runs, 9 are over half a point behind Adam and 8 over a point behind their synchronous run. The median gain is 4.2, and 3.9 for synchronous jobs. Most of Adam's runs were reused from earlier builds.
 
-| Cells | Runs | Median gap to Adam | Over 0.5 behind Adam (worst) | Over 1 behind synchronous (worst) | Median gain |
-|---|---|---|---|---|---|
-| The [matrix's](../docs/accuracy.md) graphs, default model | 25 | +1.4 | 0 (-0.1) | 0 (-0.4) | 3.1 |
-| Correlated, sparse and skewed features | 15 | +2.5 | 1 (-1.1) | 0 (-0.6) | 2.2 |
-| Six held-out graphs, one of which led to the multilabel weight decay | 18 | +1.8 | 1 (-0.6) | 0 (-0.6) | 7.5 |
-| The matrix's axes: dropout, depth, staleness, quorum, moves | 132 | +0.8 | 16 (-3.8) | 8 (-2.1) | 3.3 |
-| Its random combinations | 40 | +0.2 | 8 (-5.2) | 2 (-2.1) | 2.8 |
-| GCN, GAT, GIN, normalization | 20 | +0.8 | 5 (-26.2) | 3 (-22.2) | 2.2 |
+| Cell | Adam | Gap to Adam | Gap to synchronous |
+|---|---|---|---|
+| forum-posts (held out), 2 layers, three seeds | 66.7 to 67.5 | -1.3, -1.8, -0.8 | +0.2, -0.2, +0.1 |
+| supply-tiers, GAT | 88.7 | -2.4 | -4.0 |
+| supply-tiers, GIN | 75.2 | -1.4 | +2.6 |
+| supply-tiers, 4 layers with normalization | 94.6 | -2.4 | +0.5 |
+| sensors-alarms, GAT | 39.0 | -0.9 | -0.7 |
+| Cora, 4 layers with normalization | 72.7 | +1.0 | -1.1 |
+| far-signal, dropout 0.5 | 69.6 | -1.5 | -1.0 |
+| far-signal, 4 layers, dropout 0.5, S = 20 | 57.5 | -0.1 | -1.5 |
+| critical-bridges, dropout 0.5 | 97.3 | -0.8 | -0.5 |
+| critical-bridges, 2 layers | 57.1 | +3.6 | -1.4 |
+| road-small: int8, S = 15, S = 20 | 95.0 | +2.5, +1.9, +2.5 | -1.4, -2.0, -1.3 |
 
-Seventeen further cells, mostly wide models or many partitions, were not run. [Benchmarks](../docs/benchmarks.md) has the time to accuracy.
+supply-tiers varies by over a point between seeds, and statistics in every step repaired its cell with normalization. The miss on forum-posts is systematic, and was not examined, so that the graph stays held out. The cells that were not run are those of width 256 on the six axis graphs, on road-sensor and on chameleon, and road-small with 256 partitions.
