@@ -102,7 +102,16 @@ The sampler reads stored activations after the forward pass, so the layers' hot 
 
 ## Remaining misses
 
-The third recipe was frozen in commit f4454a1, and the four graphs of `held_out_graphs.py` were written after its last change. [Optimizers](../docs/optimizers.md#accuracy) has the totals. Of 285 runs, 9 are over half a point behind Adam and 8 over a point behind their synchronous run. The median gain is 4.2, and 3.9 for synchronous jobs. Most of Adam's runs were reused from earlier builds.
+The third recipe was frozen in commit f4454a1, and the four graphs of `held_out_graphs.py` were written after its last change. Of 285 runs, 9 are over half a point behind Adam and 8 over a point behind their synchronous run. The median gain is 4.2, and 3.9 for synchronous jobs. Most of Adam's runs were reused from earlier builds.
+
+| Cells | Runs | Median gap to Adam | Over 0.5 points behind Adam (worst) | Over 1 behind synchronous (worst) | Median gain |
+|---|---|---|---|---|---|
+| Four graphs written after the tuning, with 3 models and 3 seeds | 36 | +3.3 | 3 (-1.8) | 0 (-0.4) | 3.4 |
+| The [matrix's](accuracy.md) graphs | 26 | +2.1 | 0 (0.0) | 0 (-0.2) | 3.1 |
+| Correlated, sparse and skewed features | 21 | +3.5 | 0 (0.0) | 0 (-0.9) | 2.9 |
+| Other dropout, depth, staleness, quorum or moves | 137 | +1.5 | 2 (-1.5) | 5 (-2.0) | 4.2 |
+| Random combinations of settings | 45 | +0.9 | 0 (-0.3) | 1 (-1.5) | 3.6 |
+| GCN, GAT, GIN, normalization | 20 | +0.8 | 4 (-2.4) | 2 (-4.0) | 2.2 |
 
 | Cell | Adam | Gap to Adam | Gap to synchronous |
 |---|---|---|---|
