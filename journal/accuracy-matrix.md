@@ -303,7 +303,7 @@ The output of `bench/accuracy.sh`, without its section on last steps. [accuracy.
 
 ## The graphs
 
-The matrix generates those from road-sensor-1m to airport-spokes. Others are read from `DIR/NAME` in the [NumPy layout](../docs/datasets.md), with a `partition.npy`, and are skipped if absent. The guard was tuned on most of them.
+The matrix generates those from road-sensor-1m to class-regions, which was added after this run. Others are read from `DIR/NAME` in the [NumPy layout](../docs/datasets.md), with a `partition.npy`, and are skipped if absent. The guard was tuned on most of them.
 
 | Graph | Nodes | Cut edges | Kind |
 |---|---|---|---|
@@ -321,6 +321,7 @@ The matrix generates those from road-sensor-1m to airport-spokes. Others are rea
 | supply-tiers | 32,000 | 100% | Regression on four directed tiers, with skewed targets three hops from the signal |
 | voter-blocks | 21,000 | 83% | Dense and heterophilous, with few labels; half of the nodes have no features |
 | airport-spokes | 26,000 | 89% | Directed stars; all signal passes through 60 hubs |
+| class-regions | 36,000 | | Each class lies in four of the 16 partitions, and one such region has half of the labels |
 | far-signal, far-signal-half | 30,000 | 75%, 50% | Random, two in-edges per node; the label comes from three hops upstream |
 | highcut, highcut-small | 100,000, 20,000 | 50% | Heavy-tailed block model |
 | road, road-small, road-scattered | 262,144, 65,536, 25,600 | 9%, 9%, 94% | Districts on a grid with long-range sensor links |
