@@ -45,6 +45,12 @@ def test_status_shows_the_selection_metric_and_early_stopping(shared_cluster, sm
         assert expected in status
 
 
+def test_status_names_the_target_metric_as_the_cause_of_a_stop(shared_cluster, small_dataset):
+    job_id = shared_cluster.submit_job(small_dataset, 2, "--target-metric", 0.5, "--threads", 1)
+    shared_cluster.run_command("wait", job_id)
+    assert "on reaching target_metric" in shared_cluster.run_command("status", job_id).stdout
+
+
 def test_cancel_saves_first_or_names_the_lost_steps(shared_cluster, small_dataset):
     job = EndlessJob(shared_cluster, small_dataset, 2)
     step = job.advance_steps(10)["step"]
