@@ -98,6 +98,7 @@ void BoundaryExchange::admit_passes(Step step, std::span<const JoinedPass> passe
           .first->second[found.begin() - neighbors.begin()] = pass.phases;
     }
   }
+  has_late_neighbor_ = std::ranges::any_of(version_phases.at(step), &PhaseSet::is_empty);
   const size_t split_index = has_single_round(/*is_quorum_round=*/true) ? 0 : settings_.widths.size();
   for (const auto& [version, neighbor_phases] : version_phases) {
     const PassPlan plan = {.step = version, .is_immediate = false, .wire_bits = settings_.wire_bits};

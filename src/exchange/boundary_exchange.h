@@ -140,8 +140,11 @@ class BoundaryExchange : public Boundary {
   }
 
   // With one thread, sending takes its time from the pass. Rows that are not read before the middle of the
-  // next pass can leave during the wait for the update instead.
-  bool defers_frames() const { return settings_.first_point > 0 && pool_.get_thread_count() == 1; }
+  // next pass can leave during the wait for the update instead. Equally fast partitions hardly wait, and
+  // their rows would delay the update's own messages.
+  bool defers_frames() const {
+    return has_late_neighbor_ && settings_.first_point > 0 && pool_.get_thread_count() == 1;
+  }
 
   void start_planned_pass(const PassPlan& plan, const RowTrace* trace);
   void start_round(uint8_t tag, std::span<Channel* const> channels);
@@ -170,6 +173,7 @@ class BoundaryExchange : public Boundary {
   Step first_stale_step_ = 0;
   PassPlan plan_;
   bool is_quorum_pass_ = false;
+  bool has_late_neighbor_ = false;  // in the last update
   Step previous_pass_step_ = 0;
   std::vector<Step> sent_versions_;
   const RowTrace* trace_ = nullptr;
