@@ -138,6 +138,9 @@ that time by 2.5 ms. Only int8 jobs do so, since the stored caches of the others
 On one host with AVX2, with two of 24 workers three times slower and a new pair every 2 s, the new rules for the lead, later
 rows and deferred evaluations together shortened the job from 73.9 to 75.3 s to between 64.1 and 65.3, in three alternating runs.
 
+Sending rows after the gradient was first unconditional. With 24 equal workers on that host, a quorum's step then took 115 ms against
+107 in lockstep, with under 1% late passes. The likely cause is that the rows queue ahead of the deciders' messages. They now leave late only while a neighbor is late.
+
 ## Why relayed jobs stay in lockstep
 
 A relayed round needs every partition's previous hop, so it is a barrier of its own. At 1,000 partitions a worker has

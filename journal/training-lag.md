@@ -181,3 +181,8 @@ These cells ran with extrapolation and gradual settlement, before the alarm on p
 | purchases | dropout 0.1, quorum 0.7, timing measured, 16 partitions | 3 | 88.5 to 89.6 | +0.1, -0.2 | -0.0, -0.3 | 3% |  |
 | highcut-small | dropout 0.1, quorum 0.7, timing measured, 16 partitions | 3 | 85.8 to 86.4 | -0.3, -0.8 | -0.4, -0.9 | 29% |  |
 | road-small | dropout 0.1, quorum 0.7, timing measured, 16 partitions | 3 | 98.7 to 98.9 | -0.0, -0.1 | -0.0, -0.1 | 0% |  |
+
+## Short jobs stay in lockstep after all
+
+The rule that an Adam job of fewer than 256 steps has no automatic quorum was deleted together with the exchange of point 0. The
+runs above then showed that a short job with a quorum can end 2.6 points behind, against 1.1 in lockstep, so that rule was restored.

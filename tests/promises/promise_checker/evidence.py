@@ -32,7 +32,8 @@ class JobEvidence:
         config = self.submission["config"]
         if config.get("quorum", "auto") != "auto":
             return float(config["quorum"])
-        has_quorum = config.get("rebalance", True) and self.staleness_bound >= 4
+        is_short = config.get("optimizer") != "whitened" and config.get("steps", 400) < 256
+        has_quorum = config.get("rebalance", True) and self.staleness_bound >= 4 and not is_short
         return 0.7 if has_quorum and self.submission["workers"] >= 16 else 1
 
     @cached_property
