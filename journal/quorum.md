@@ -167,3 +167,15 @@ best model. The outside check found it.
 The unit test recomputes the sum over all updates from the definition, in doubles. The simulation replays every job's
 record without faults, and matches the passes that it saw computed with those that joined. A gradient that is zeroed or
 doubled on its way to the decider is caught by that replay.
+
+## The main job over this work
+
+Each row is three seeds on its own set of 64 machines.
+
+| Commit | Default | Lockstep | 0.1.0 |
+|---|---|---|---|
+| adae2cd | 58.7 to 61.6 s | 82.3 and 86.5 s, exchanging point 0 | 128.1 to 131.4 s |
+| e39e22f: shorter kernels, the new leads, deferred rows and evaluations | 47.0 to 47.8 s | 57.7 to 62.1 s | 113.2 to 123.4 s |
+
+The estimate for the second row had been 43 s. Halving the owners per phase showed no gain in it: a job without that change took
+47.0 s on yet another set.
