@@ -24,6 +24,7 @@ tests. These were not timed by themselves. Without a cache, the compilers and cl
 | A dashboard test's check of the console | The browser logs a message if a script moves the focus before the first paint and the page has an `autofocus` | The attribute was redundant |
 | `SystemArchiveTest` | Another partition published the directory between the last piece's rename and its sync | That counts as success |
 | Two tests that sort jobs | Two learning rates both reached the graph's highest accuracy | One is smaller |
+| The promise checker's verdict on a cache rebuild | Both holders of a cache were away for longer than the grace period. They returned just after the next generation had started, and the checker took their new copy for a replica that had survived. | It ignores later copies |
 | `EtcdRollbackTest.KeepsTheWriteWithADownAndCUp`, with 12 tests at a time on 4 loaded cores | Its writes took longer than the 30 s after which the paused member is removed | None. It passed in every run of all tests, also on two loaded cores. |
 
 `test_oversubscribed_host_moves_only_a_real_straggler` once timed out under load, which 11 runs with up to 24 busy loops on its two

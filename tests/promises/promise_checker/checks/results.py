@@ -53,15 +53,29 @@ def may_map_have_changed(job: JobEvidence, generation: int) -> bool:
     return not unchanged_generations >= set(range(2, generation + 1))
 
 
-def was_cache_lost(evidence: Evidence, holdings: Holdings, job: JobEvidence, step: int) -> bool:
+def estimate_restore_time(job: JobEvidence, step: int, generation: int) -> float:
+    """The last time known to precede `generation` or, if later, when `step` was first reported as saved."""
+    replies = job.get_replies("progress")
+    saved_time = min(
+        (reply["reply_time"] for reply in replies if get_saved_step(reply) >= step), default=math.inf
+    )
+    earlier_times = [reply["request_time"] for reply in replies if reply["body"]["generation"] < generation]
+    return max([saved_time, *earlier_times])
+
+
+def was_cache_lost(
+    evidence: Evidence, holdings: Holdings, job: JobEvidence, step: int, generation: int
+) -> bool:
     """Whether every holder of some cache of `step` lost its disk, or was away for the grace period."""
     later_replies = (reply for reply in job.get_replies("progress") if get_saved_step(reply) > step)
     end_time = next((reply["reply_time"] for reply in later_replies), math.inf)
     # The grace period is three failure timeouts, of which a slow restart may take one.
     min_outage_seconds = 2 * job.submission["failure_timeout"]
+    # A holder that returns too late for `generation` still copies its piece to another machine.
+    restore_time = estimate_restore_time(job, step, generation) + evidence.clock_tolerance
     is_lost_by_piece: dict[tuple[str, int], bool] = {}
     for holding in holdings.by_job_and_step[job.job_id, step]:
-        if holding.name.startswith("cache-"):
+        if holding.name.startswith("cache-") and holding.stored_time <= restore_time:
             is_lost = any(
                 fault["damages_disk"] or fault["end_time"] - fault["start_time"] >= min_outage_seconds
                 for fault in evidence.find_faults(holding.machine, holding.stored_time, end_time)
@@ -112,7 +126,9 @@ def check_divergence(
         report.undecided_counts[Promise.JUSTIFIED_DIVERGENCE] += 1
         report.notes.append(f"{message}; without fault records, the rebuild cannot be checked")
     else:
-        is_justified = is_rebuilt and was_cache_lost(evidence, holdings, job, restored_step)
+        is_justified = is_rebuilt and was_cache_lost(
+            evidence, holdings, job, restored_step, first["generation"]
+        )
         report.check_promise(Promise.JUSTIFIED_DIVERGENCE, is_justified, message)
 
 
