@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 from e2e_support import BINARY, run_halograph, train_graph
 
+pytest.importorskip("scipy")
+
 from bench.lab_job.check_predictions import RemoteDataset, check_predictions
 
 GRAPH_NODES = 64 * 300

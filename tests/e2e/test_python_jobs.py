@@ -35,6 +35,7 @@ def test_training_equals_the_command_and_the_model_reproduces_it(small_graph, sm
         small_dataset,
         tmp_path / "run",
         workers=2,
+        threads=1,
         steps=np.int64(20),
         hidden=16,
         precision="fp32",
