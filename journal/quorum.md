@@ -140,6 +140,7 @@ rows and deferred evaluations together shortened the job from 73.9 to 75.3 s to 
 
 Sending rows after the gradient was first unconditional. With 24 equal workers on that host, a quorum's step then took 115 ms against
 107 in lockstep, with under 1% late passes. The likely cause is that the rows queue ahead of the deciders' messages. They now leave late only while a neighbor is late.
+That did not close the gap: in three more alternating runs, the median steps were 112 to 116 ms against 108 to 110, with 1 to 13% late passes.
 
 ## Why relayed jobs stay in lockstep
 
