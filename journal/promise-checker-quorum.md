@@ -19,7 +19,7 @@ arithmetic as the job, so neither check sees a settlement with a wrong value. Th
 
 ## The promises
 
-[guarantees.md](../docs/guarantees.md) lists those that the checker judges, with 25 checks. These others are outside its records:
+[guarantees.md](../docs/guarantees.md) lists those that the checker judges, with 27 checks. These others are outside its records:
 
 | Promises | Checked by |
 |---|---|
@@ -78,7 +78,7 @@ with an emptied disk), 9 partitions, 3 pauses, 7 slow or full disks and 7 slowed
 The failure is the set-up's. A synchronous reference held the 16 workers for nine minutes, so the recorder cancelled a job that had
 been queued for 300 s, and only two 16-worker quorum jobs met faults. Every other check passed: 10 replays, 1,208 pieces on two machines,
 and 17 jobs at most 0.12 points behind synchronous training. The clocks drifted by up to 42 ms; each machine's mean offset was applied,
-with a tolerance of 5 ms. The run preceded the int8 fix, and was not repeated.
+with a tolerance of 5 ms. The run preceded the int8 fix. [The final check](promise-checker-final.md) repeated it.
 
 ### The hour
 
