@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph
+from e2e_support.namespaces import enter_private_namespaces
 
 running_clusters = []
 
@@ -16,6 +17,18 @@ def pytest_runtest_makereport():
     if report.failed:
         for cluster in running_clusters:
             report.sections.append((f"Jobs of {cluster.directory.name}", cluster.describe_jobs()))
+
+
+@pytest.fixture(autouse=True)
+def private_namespaces(request):
+    """Implements the marker of that name, for the test and its function-scoped fixtures."""
+    with contextlib.ExitStack() as stack:
+        if request.node.get_closest_marker("private_namespaces"):
+            try:
+                stack.enter_context(enter_private_namespaces())
+            except PermissionError:
+                pytest.skip("private namespaces need root")
+        yield
 
 
 @contextlib.contextmanager
