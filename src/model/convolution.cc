@@ -50,7 +50,8 @@ std::optional<float> find_max_gain(const CsrMatrix& edges, const LargeVector<flo
   double total_gain = 0;
   double row_count = 0;
   for (uint32_t row = 0; row < edges.get_row_count(); ++row) {
-    const float gain = compute_weighted_degree(edges, row) * (row_scales.empty() ? 1 : row_scales[row]);
+    const auto gain =
+        static_cast<float>(compute_weighted_degree(edges, row) * (row_scales.empty() ? 1 : row_scales[row]));
     max_gain = std::max(max_gain, gain);
     total_gain += gain;
     row_count += gain > 0 ? 1 : 0;

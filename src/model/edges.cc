@@ -7,27 +7,36 @@
 
 namespace halograph {
 
-float compute_weighted_degree(const CsrMatrix& edges, uint32_t row) {
+double compute_weighted_degree(const CsrMatrix& edges, uint32_t row) {
   if (edges.weights.empty()) {
-    return static_cast<float>(edges.get_degree(row));
+    return static_cast<double>(edges.get_degree(row));
   }
   double degree = 0;
   for (EdgeIndex entry = edges.offsets[row]; entry < edges.offsets[row + 1]; ++entry) {
     degree += std::abs(edges.weights[entry]);
   }
-  return static_cast<float>(degree);
+  return degree;
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): taking `edges` by value frees them early.
+void normalize_edge_weights(CsrMatrix& edges) {
+  for (uint32_t row = 0; row < edges.get_row_count(); ++row) {
+    const double degree = compute_weighted_degree(edges, row);
+    for (EdgeIndex entry = edges.offsets[row]; degree > 0 && entry < edges.offsets[row + 1]; ++entry) {
+      edges.weights[entry] = static_cast<float>(edges.weights[entry] / degree);
+    }
+  }
+}
+
 LargeVector<float> compute_inverse_degrees(const CsrMatrix& edges) {
   LargeVector<float> inverse_degrees(edges.get_row_count());
   for (LocalRowId row = 0; row < edges.get_row_count(); ++row) {
-    const float degree = compute_weighted_degree(edges, row);
+    const auto degree = static_cast<float>(edges.get_degree(row));
     inverse_degrees[row] = degree > 0 ? 1 / degree : 1;
   }
   return inverse_degrees;
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): taking `edges` by value frees them early.
 CsrMatrix add_self_loops(CsrMatrix edges, ExistingSelfLoops existing) {
   const bool has_weights = !edges.weights.empty();
   CsrMatrix result;

@@ -7,10 +7,13 @@
 
 namespace halograph {
 
-// The sum of the absolute weights of a row's entries.
-float compute_weighted_degree(const CsrMatrix& edges, uint32_t row);
+// The sum of the absolute weights of a row's entries. It or its inverse may exceed the range of fp32.
+double compute_weighted_degree(const CsrMatrix& edges, uint32_t row);
 
-// The inverse of each row's weighted degree, or 1 where that is 0.
+// Divides edges.weights, which must not be empty, by their row's weighted degree unless that is 0.
+void normalize_edge_weights(CsrMatrix& edges);
+
+// The inverse of each row's entry count, or 1 where that is 0.
 LargeVector<float> compute_inverse_degrees(const CsrMatrix& edges);
 
 enum class ExistingSelfLoops : uint8_t {

@@ -25,8 +25,8 @@ std::vector<TensorSpec> list_tensors(const ModelSpec& spec, int layer_index) {
 LargeVector<float> compute_degree_scales(const CsrMatrix& edges) {
   LargeVector<float> scales(edges.get_row_count());
   for (LocalRowId row = 0; row < scales.size(); ++row) {
-    const float degree = compute_weighted_degree(edges, row);
-    scales[row] = degree > 0 ? 1 / std::sqrt(degree) : 0;
+    const double degree = compute_weighted_degree(edges, row);
+    scales[row] = degree > 0 ? static_cast<float>(1 / std::sqrt(degree)) : 0;
   }
   return scales;
 }
@@ -57,7 +57,8 @@ std::unique_ptr<LayerFactory> make_factory(const ModelContext& context, CsrMatri
   edges.weights.resize(edges.columns.size(), 1);
   for (LocalRowId row = 0; row < context.owned_count; ++row) {
     for (EdgeIndex entry = edges.offsets[row]; entry < edges.offsets[row + 1]; ++entry) {
-      edges.weights[entry] *= scales[row] * scales[edges.columns[entry]];
+      const double scale = double{scales[row]} * scales[edges.columns[entry]];
+      edges.weights[entry] = static_cast<float>(edges.weights[entry] * scale);
     }
   }
   return make_convolution_factory(context, kKeys, std::move(edges), /*row_scales=*/{});

@@ -144,6 +144,9 @@ class ExtendedGraphSAGE(ExtendedGNN, models.GraphSAGE):  # type: ignore[misc]
     """The weighted mean divides by the sum of the absolute weights."""
 
     def apply_weighted_layer(self, conv: Any, x: Tensor, edge_index: Tensor, edge_weight: Tensor) -> Tensor:
+        # Relative to their node's largest, weights of any magnitude neither overflow nor underflow.
+        maxima = scatter(edge_weight.abs(), edge_index[1], dim_size=len(x), reduce="max")
+        edge_weight = edge_weight / maxima.where(maxima > 0, 1)[edge_index[1]]
         degrees = scatter(edge_weight.abs(), edge_index[1], dim_size=len(x))
         means = sum_weighted_neighbors(x, edge_index, edge_weight) / degrees.where(degrees > 0, 1)[:, None]
         output: Tensor = conv.lin_l(means) + conv.lin_r(x)
