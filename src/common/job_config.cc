@@ -173,13 +173,11 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
-      {"quorum", &Config::quorum,
-       "Share of the nodes that an update waits for; 1 is lockstep, and so is auto with fewer than 16 "
-       "workers or rebalance off",
-       0.5, 1},
+      {"quorum", &Config::quorum, "Share of the nodes that an update waits for; 1 and auto are lockstep", 0.5,
+       1},
       {"precision",
        &Config::precision,
-       "Precision of activations; auto is fp32 when staleness is 0, otherwise the faster one",
+       "Precision of activations; auto is fp32 when staleness is 0, otherwise the faster of fp32 and bf16",
        0,
        0,
        {"auto", "fp32", "bf16", "int8"}},
@@ -253,13 +251,9 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
   return config;
 }
 
-JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker,
-                             uint64_t node_count) {
-  // A smaller graph takes milliseconds per step, and has fewer nodes over which rounding errors average out.
-  constexpr uint64_t kMinInt8NodeCount = 100'000;
+JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker) {
   if (config.precision == "auto") {
-    const char* fastest = config.model == "sage" && node_count >= kMinInt8NodeCount ? "int8" : "bf16";
-    config.precision = config.staleness > 0 && workers_support_bf16 ? fastest : "fp32";
+    config.precision = config.staleness > 0 && workers_support_bf16 ? "bf16" : "fp32";
   }
   if (config.wire_bits == 0) {
     const int64_t unquantized_bits = config.precision == "fp32" ? 32 : 16;

@@ -3,33 +3,13 @@
 #include <numeric>
 
 #include "collective/all_reduce.h"
-#include "model/optimizer.h"
 
 namespace halograph {
-namespace {
 
-constexpr uint32_t kMinAutomaticPartitionCount = 16;
-// Three quarters of a group's members reach it even if they are its smaller ones.
-constexpr double kAutomaticShare = 0.7;
-// Late passes delay Adam by a few steps, which costs over a point if a job ends while its accuracy rises
-// quickly (journal/training-lag.md).
-constexpr Step kMinAutomaticStepCount = 256;
-
-}  // namespace
-
-double get_quorum_share(const JobConfig& config, uint32_t partition_count, bool is_relayed) {
-  if (!has_stale_schedule(config) || config.layers == 1 || partition_count == 1) {
-    return 1;
-  }
-  if (config.quorum != "auto") {
-    return std::stod(config.quorum);
-  }
-  if (!is_whitened(config) && config.steps < kMinAutomaticStepCount) {
-    return 1;
-  }
-  // A quorum's rows travel directly, which costs more messages than it saves time where rows are relayed.
-  return config.rebalance && partition_count >= kMinAutomaticPartitionCount && !is_relayed ? kAutomaticShare
-                                                                                           : 1;
+double get_quorum_share(const JobConfig& config, uint32_t partition_count) {
+  const bool is_lockstep =
+      config.quorum == "auto" || !has_stale_schedule(config) || config.layers == 1 || partition_count == 1;
+  return is_lockstep ? 1 : std::stod(config.quorum);
 }
 
 JobQuorum::JobQuorum(Transport& transport, JobQuorumOptions options, const proto::ModelState& state,

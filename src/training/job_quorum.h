@@ -12,8 +12,7 @@
 namespace halograph {
 
 // The share of the nodes, and of the training nodes, that an update of this job waits for. 1 is lockstep.
-// `is_relayed` is AllToAll::is_relayed.
-double get_quorum_share(const JobConfig& config, uint32_t partition_count, bool is_relayed = false);
+double get_quorum_share(const JobConfig& config, uint32_t partition_count);
 
 struct JobQuorumOptions {
   double share = 1;

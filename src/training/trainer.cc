@@ -99,8 +99,7 @@ class PartitionTrainer final : public Trainer {
     }
     JobQuorumOptions quorum_options = quorum_options_;
     quorum_options.segments = reduction_->get_segments();
-    quorum_options.share =
-        get_quorum_share(spec_.config, transport.get_partition_count(), all_to_all_->is_relayed());
+    quorum_options.share = get_quorum_share(spec_.config, transport.get_partition_count());
     quorum_.emplace(transport, std::move(quorum_options), state_, std::move(previous_values));
     return has_restored_caches;
   }

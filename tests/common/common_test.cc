@@ -80,12 +80,8 @@ TEST(JobConfigTest, SynchronousJobsDefaultToExactArithmetic) {
   EXPECT_EQ(stale.threads, 4);
 }
 
-TEST(JobConfigTest, StaleGraphSageJobsOnLargeGraphsDefaultToInt8) {
-  EXPECT_EQ(resolve_job_config({}, true, 1, 100'000).precision, "int8");
-  EXPECT_EQ(resolve_job_config({}, true, 1, 99'999).precision, "bf16");
-  EXPECT_EQ(resolve_job_config({}, false, 1, 100'000).precision, "fp32");
-  EXPECT_EQ(resolve_job_config({.model = "gat"}, true, 1, 100'000).precision, "bf16");
-  EXPECT_EQ(resolve_job_config({.staleness = 0}, true, 1, 100'000).precision, "fp32");
+TEST(JobConfigTest, StaleJobsDefaultToFp32WhereBf16IsSlower) {
+  EXPECT_EQ(resolve_job_config({}, false, 1).precision, "fp32");
 }
 
 TEST(ClusterConfigTest, ResolvesPathsAndRefusesAMisspelledKey) {

@@ -199,15 +199,11 @@ TEST_F(QuorumTrainingTest, AJobWithEarlyRowsContinuesInLockstep) {
   EXPECT_TRUE(std::all_of(history + 20, history + 30, is_on_schedule));
 }
 
-TEST(QuorumShareTest, IsAutomaticFromSixteenWorkersWithRebalancingAndStaleRows) {
-  EXPECT_LT(get_quorum_share({}, 16), 1);
-  EXPECT_EQ(get_quorum_share({}, 15), 1);
-  EXPECT_EQ(get_quorum_share({.rebalance = false}, 64), 1);
-  EXPECT_EQ(get_quorum_share({.steps = 255}, 64), 1);
+TEST(QuorumShareTest, IsLockstepUnlessAJobWithStaleRowsRequestsAQuorum) {
+  EXPECT_EQ(get_quorum_share({}, 16), 1);
+  EXPECT_EQ(get_quorum_share({.optimizer = "whitened"}, 64), 1);
   EXPECT_EQ(get_quorum_share({.steps = 255, .quorum = "0.5"}, 64), 0.5);
-  EXPECT_EQ(get_quorum_share({.staleness = 3}, 64), 1);
-  EXPECT_EQ(get_quorum_share({}, 200, /*is_relayed=*/true), 1);
-  EXPECT_EQ(get_quorum_share({.quorum = "0.5"}, 200, /*is_relayed=*/true), 0.5);
+  EXPECT_EQ(get_quorum_share({.staleness = 3, .quorum = "0.5"}, 64), 1);
   EXPECT_EQ(get_quorum_share({.rebalance = false, .quorum = "0.5"}, 4), 0.5);
 }
 

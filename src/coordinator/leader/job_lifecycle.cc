@@ -30,8 +30,8 @@ std::vector<std::string> list_absent_holders(const ClusterState& state, const pr
 }
 
 // Freezes the automatic settings. Workers that are lost count too, so a crash does not change the threads.
-void resolve_automatic_settings(const ClusterState& state, Job& job, const std::vector<std::string>& workers,
-                                uint64_t node_count) {
+void resolve_automatic_settings(const ClusterState& state, Job& job,
+                                const std::vector<std::string>& workers) {
   std::map<CoreSet, uint32_t> worker_counts;
   for (const auto& [name, worker] : state.workers) {
     ++worker_counts[get_core_set(worker)];
@@ -43,8 +43,7 @@ void resolve_automatic_settings(const ClusterState& state, Job& job, const std::
     supports_bf16 &= worker.info.is_bf16_faster();
     core_count = std::min(core_count, worker.info.core_count() / worker_counts[get_core_set(worker)]);
   }
-  set_job_config(job,
-                 resolve_job_config(job.config, supports_bf16, static_cast<int>(core_count), node_count));
+  set_job_config(job, resolve_job_config(job.config, supports_bf16, static_cast<int>(core_count)));
 }
 
 void record_numerical_changes(ClusterState& state, Job& job, const std::vector<std::string>& workers,
@@ -155,7 +154,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   job.generation.is_inherited = false;  // The generation rises below, so the step may fall.
   drop_excluded_members(state, job);
   end_generation(state, job);
-  resolve_automatic_settings(state, job, workers, layout.node_count());
+  resolve_automatic_settings(state, job, workers);
   record_numerical_changes(state, job, workers, layout);
   assign_members(state, job, workers);
   raise_generation(job);
