@@ -46,6 +46,11 @@ struct DatasetInfo {
   Standardization standardization;
   // Present if prepare drew the split from the node IDs. Not covered by `checksum`, which covers the split.
   std::optional<uint64_t> split_seed;
+  // Flags of prepare that the input of a model trained on this dataset needs too. Not covered by `checksum`.
+  // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
+  bool has_unequal_reverse_edges = false;
+  // "mean" or "zero", if --missing-features had that value.
+  std::string missing_features;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };

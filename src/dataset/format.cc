@@ -23,9 +23,12 @@ constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
 constexpr const char* kFeatureFilesKey = "feature_files";
 constexpr const char* kStandardizationKey = "standardization";
 constexpr const char* kSplitSeedKey = "split_seed";
+constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
+constexpr const char* kMissingFeaturesKey = "missing_features";
 
 std::string compute_manifest_checksum(nlohmann::json object) {
-  for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey}) {
+  for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey,
+                          kUnequalReverseEdgesKey, kMissingFeaturesKey}) {
     object.erase(key);
   }
   return compute_checksum(object.dump());
@@ -156,6 +159,12 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
   if (info.split_seed) {
     object[kSplitSeedKey] = *info.split_seed;
   }
+  if (info.has_unequal_reverse_edges) {
+    object[kUnequalReverseEdgesKey] = true;
+  }
+  if (!info.missing_features.empty()) {
+    object[kMissingFeaturesKey] = info.missing_features;
+  }
 }
 
 void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info) {
@@ -169,6 +178,8 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   if (object.contains(kSplitSeedKey)) {
     info.split_seed = object.at(kSplitSeedKey).get<uint64_t>();
   }
+  info.has_unequal_reverse_edges = object.value(kUnequalReverseEdgesKey, false);
+  info.missing_features = object.value(kMissingFeaturesKey, "");
 }
 
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset) {

@@ -75,7 +75,8 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest);
 // another format version.
 DatasetManifest parse_dataset_manifest(ByteView text, const std::string& location);
 
-// Adds the name hashes, edge_feature_count, standardization and split_seed to `object`, if `info` has them.
+// Adds the name hashes, edge_feature_count, standardization, split_seed and the recorded flags of prepare to
+// `object`, if `info` has them.
 void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object);
 
 // The inverse, for an `info` that already has its task and counts.

@@ -3,6 +3,7 @@
 #include "cli/arguments/common_flags.h"
 #include "cli/exit_status.h"
 #include "cli/export/model_input.h"
+#include "cli/export/run_directory.h"
 #include "cli/notice.h"
 #include "common/files.h"
 #include "dataset/job_view.h"
@@ -104,14 +105,20 @@ Submission SubmissionFlags::read_submission() const {
   return submission;
 }
 
-PrepareOptions SubmissionFlags::adapt_prepare_options(PrepareOptions options) const {
-  if (!initial_weights_path_.empty()) {
-    const DatasetInfo training = read_input_description(initial_weights_path_);
-    if (!has_new_output_layer_) {
-      options.model_class_names = training.label_names;
-    }
-    options.min_sparse_feature_count = training.feature_count;
-    options.seed = training.split_seed.value_or(options.seed);
+PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submission,
+                                                      PrepareOptions options) const {
+  std::filesystem::path weights_path = initial_weights_path_;
+  if (submission.checkpoint) {
+    weights_path = submission.checkpoint->directory / ".." / kModelFileName;
+  } else if (submission.replay) {
+    weights_path = std::filesystem::path(replay_directory_) / kModelFileName;
+  }
+  if (!std::filesystem::exists(weights_path)) {
+    return options;
+  }
+  options = repeat_preparation(read_input_description(weights_path), std::move(options));
+  if (has_new_output_layer_) {
+    options.model_class_names.clear();
   }
   return options;
 }

@@ -19,8 +19,9 @@ class SubmissionFlags {
   // default to those of the checkpoint.
   Submission read_submission() const;
 
-  // `options` with the classes and the split seed of the graph on which --initial-weights were trained.
-  PrepareOptions adapt_prepare_options(PrepareOptions options) const;
+  // `options` with the preparation of the model that the job starts from: that of --initial-weights, or that
+  // of the RUN_DIR of --resume-from or --replay.
+  PrepareOptions adapt_prepare_options(const Submission& submission, PrepareOptions options) const;
 
   // Completes the result of read_submission.
   void attach_dataset(Submission& submission, const std::string& dataset_location) const;

@@ -34,7 +34,7 @@ struct PredictFlags {
 void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo& graph, bool is_prepared) {
   check_feature_names(training, graph);
   // The direction of input files follows the training graph or a flag.
-  if (is_prepared && training.is_symmetric && !graph.is_symmetric) {
+  if (is_prepared && has_reverse_edges(training) && !has_reverse_edges(graph)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the model was trained on a symmetric graph, but this one is not; prepare it with "
                 "--undirected, or pass --allow-mismatch if its edges have a direction");
@@ -43,20 +43,14 @@ void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo
 
 // Returns the options with which input files get the shape and the edge directions of `training`.
 PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo& training) {
-  PrepareOptions options = input.get_prepare_options();
+  if (input.is_prepared()) {
+    return input.get_prepare_options();
+  }
+  PrepareOptions options = repeat_preparation(training, input.get_prepare_options());
   options.task = options.task.value_or(training.task);
   options.output_count = training.output_count;
-  options.min_sparse_feature_count = training.feature_count;
-  options.model_class_names = training.label_names;
-  // Any other split would call some of the model's training nodes test nodes.
   options.draws_split = training.split_seed.has_value();
-  options.seed = training.split_seed.value_or(0);
-  if (!options.is_undirected.has_value() && !input.is_prepared()) {
-    options.is_undirected = training.is_symmetric;
-    if (training.is_symmetric) {
-      print_notice("The model was trained on a symmetric graph, so --undirected is implied.");
-    }
-  }
+  options.is_undirected = options.is_undirected.value_or(false);
   return options;
 }
 

@@ -74,7 +74,9 @@ class TrainingRun {
     nlohmann::json settings = describe_settings(submission);
     bool continues = has_earlier_run && can_continue_run(settings);
     const PrepareOptions prepare_options =
-        flags_.submission.adapt_prepare_options(flags_.input.get_prepare_options());
+        flags_.input.is_prepared()
+            ? PrepareOptions()
+            : flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
     flags_.submission.attach_dataset(submission,
                                      flags_.input.make_dataset(get_dataset_directory(), prepare_options));
     const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();

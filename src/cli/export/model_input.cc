@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cli/notice.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "dataset/format.h"
@@ -14,6 +15,9 @@ namespace halograph {
 std::string format_input_description(const DatasetInfo& training) {
   nlohmann::json object = nlohmann::json::object();
   write_optional_dataset_keys(training, object);
+  if (training.is_symmetric) {
+    object["is_symmetric"] = true;
+  }
   if (object.empty() && training.label_names.empty()) {
     return "";
   }
@@ -34,12 +38,32 @@ DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
       training.task = parse_task(object.at("task").get<std::string>());
       object.at("output_count").get_to(training.output_count);
       object.at("label_names").get_to(training.label_names);
+      training.is_symmetric = object.value("is_symmetric", false);
       read_optional_dataset_keys(object, training);
     }
   } catch (const std::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "{}: {}", weights_path.native(), error.what());
   }
   return training;
+}
+
+bool has_reverse_edges(const DatasetInfo& dataset) {
+  return dataset.is_symmetric || dataset.has_unequal_reverse_edges;
+}
+
+PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options) {
+  options.min_sparse_feature_count = training.feature_count;
+  options.model_class_names = training.label_names;
+  // Any other split would call some of the model's training nodes test nodes.
+  options.seed = training.split_seed.value_or(options.seed);
+  if (!options.is_undirected.has_value() && has_reverse_edges(training)) {
+    options.is_undirected = true;
+    print_notice("Each edge of the model's training graph had a reverse, so --undirected is implied.");
+  }
+  if (options.import_options.missing_features.empty()) {
+    options.import_options.missing_features = training.missing_features;
+  }
+  return options;
 }
 
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) {

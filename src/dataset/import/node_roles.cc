@@ -309,6 +309,11 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
     }
     report_roles(nodes, context.findings.notes);
   }
+  // Where nothing else lists every node, the IDs of ignored labels still add the isolated ones.
+  if (context.ignores_labels && !options.labels_file.empty() && tables.find_node_list() == nullptr &&
+      !context.has_output("features.npy")) {
+    tables.tables.push_back(open_table("labels", options.labels_file, options, context));
+  }
   return tables;
 }
 

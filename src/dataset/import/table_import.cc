@@ -32,7 +32,10 @@ NodeSet collect_nodes(const EdgeTable& edges, const NodeTables& tables, const Ta
                         node_table != nullptr ? node_table->get_id_columns() : edges.endpoint_columns) == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no data rows", source);
   }
-  if (const NodeTable* labels = tables.find_table(has_labels); node_list == nullptr && labels != nullptr) {
+  const auto adds_nodes = [&](const NodeTable& nodes) {
+    return context.ignores_labels ? nodes.table.get_role() == "labels" : has_labels(nodes);
+  };
+  if (const NodeTable* labels = tables.find_table(adds_nodes); node_list == nullptr && labels != nullptr) {
     const std::string path = labels->table.get_path();
     const uint64_t old_node_count = collector.get_node_count();
     const uint64_t row_count = collector.add_ids(labels->table, labels->get_id_columns());

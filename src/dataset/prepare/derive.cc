@@ -200,7 +200,9 @@ class Derivation {
       info.feature_count = 0;
       info.feature_name_hashes = {};
       info.standardization.features.clear();
+      info.missing_features.clear();
     }
+    record_missing_features(options_.import_options, info);
     const FeatureInput features(import_directory_, findings_.feature_names, findings_.missing_feature_policy);
     append_feature_columns(features, info, findings_.notes);
     workspace_.get_progress().begin_phase("writing features", 0.9, 2 * info.node_count);

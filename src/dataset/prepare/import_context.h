@@ -36,4 +36,10 @@ inline ImportFindings finish_import(const PrepareOptions& options, ImportContext
   return std::move(context.findings);
 }
 
+inline void record_missing_features(const ImportOptions& options, DatasetInfo& info) {
+  if (options.missing_features == "mean" || options.missing_features == "zero") {
+    info.missing_features = options.missing_features;
+  }
+}
+
 }  // namespace halograph

@@ -134,6 +134,7 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
                                            shard_table, workspace);
 
   info.is_symmetric = written.is_symmetric;
+  info.has_unequal_reverse_edges = options.is_undirected.value_or(false) && !written.is_symmetric;
   for (const ShardEntry& entry : shard_table) {
     info.edge_count += entry.edge_count;
   }
@@ -187,6 +188,7 @@ PrepareResult prepare_numpy_layout(const PrepareOptions& options, const Converte
   ImportFindings findings = input.findings;
   const NodeInput nodes(input_directory, options, findings);
   DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
+  record_missing_features(options.import_options, manifest.info);
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);

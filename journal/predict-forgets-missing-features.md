@@ -1,0 +1,11 @@
+# `predict` forgot `--missing-features`
+
+**Found by** the outside check of 0.2.0 (clients), as a lead.
+
+**Symptom.** A model trained with `--missing-features zero` got column means in `predict`, and fell from 99.0 to 93.2% on the same files.
+
+**Cause.** Nothing recorded the flag.
+
+**Fix.** The dataset records `missing_features` outside its checksum, and `repeat_preparation` applies it unless the user gives another value. A mean is still that of the column in the graph being prepared.
+
+**Test.** `tests/e2e/test_repeated_preparation.py`: `test_predict_and_initial_weights_repeat_a_flag_of_training`.

@@ -1,0 +1,79 @@
+"""Input files are prepared for a model as its training input was."""
+
+import numpy as np
+import pytest
+from e2e_support import RunDirectory, run_halograph, train_graph
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, NODE_IDS, write_rows, write_tables
+
+JOB = ("--hidden", 8, "--layers", 2, "--steps", 10, "--scores")
+
+
+def write_unequal_reverse_edge(directory):
+    write_tables(directory)
+    rows = [(*edge, 1) for edge in EDGES if set(edge) != {0, 1}]
+    write_rows(directory / "edges.csv", "source,target,weight", [*rows, (0, 1, 2), (1, 0, 3)])
+    return directory
+
+
+def write_missing_values(directory):
+    return write_tables(directory, speed=np.where(NODE_IDS % 3 == 0, "", (FEATURES[:, 0] + 2).astype(str)))
+
+
+@pytest.mark.parametrize(
+    ("write_graph", "flag"),
+    [
+        (write_tables, "--undirected"),
+        (write_unequal_reverse_edge, "--undirected"),
+        (write_missing_values, "--missing-features=zero"),
+    ],
+)
+def test_predict_and_initial_weights_repeat_a_flag_of_training(write_graph, flag, tmp_path):
+    graph = write_graph(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, flag)
+
+    predicted = RunDirectory(tmp_path / "predicted")
+    run_halograph("predict", run.path, graph, "--scores", "--output", predicted.path)
+    tuned = train_graph(
+        graph, tmp_path / "tuned", 1, *JOB, "--initial-weights", run.path / "model.safetensors"
+    )
+
+    np.testing.assert_allclose(predicted.read_array("scores"), run.read_array("scores"), atol=1e-4)
+    assert tuned.read_summary()["dataset_checksum"] == run.read_summary()["dataset_checksum"]
+
+
+def test_predict_refuses_a_dataset_without_the_reverse_edges_of_training(tmp_path):
+    graph = write_unequal_reverse_edge(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--undirected")
+    predict = ("predict", run.path, tmp_path / "dataset", "--output", tmp_path / "predicted")
+
+    run_halograph("prepare", graph, "--output", tmp_path / "dataset")
+    assert "--undirected" in run_halograph(*predict, exit_status=1).stderr
+
+    run_halograph("prepare", graph, "--output", tmp_path / "dataset", "--undirected")
+    run_halograph(*predict)
+
+
+def test_a_fine_tuned_run_on_a_subset_of_the_classes_continues_from_its_checkpoint(tmp_path):
+    graph = write_tables(tmp_path / "all", label=np.array(list("abc"))[LABELS])
+    weights = train_graph(graph, tmp_path / "run", 1, *JOB).path / "model.safetensors"
+    subset = write_tables(tmp_path / "subset", label=np.array(list("bbc"))[LABELS])
+    tuned = train_graph(subset, tmp_path / "tuned", 1, *JOB, "--initial-weights", weights, "--checkpoint")
+
+    continued = train_graph(subset, tmp_path / "continued", 1, "--resume-from", tuned.path, "--steps", 20)
+
+    assert continued.read_losses()[:10] == tuned.read_losses()
+
+
+def test_predict_keeps_the_isolated_nodes_of_unusable_labels(tmp_path):
+    graph = tmp_path / "graph"
+    write_rows(graph / "edges.csv", "source,target", EDGES)
+    labels = [["busy", "free"][index % 2] for index in range(NODE_COUNT + 20)]
+    write_rows(graph / "labels.csv", "id,label", enumerate(labels))
+    run = train_graph(graph, tmp_path / "run", 1, *JOB)
+    write_rows(graph / "labels.csv", "id,label", enumerate(["Busy", *labels[1:]]))
+
+    result = run_halograph("predict", run.path, graph, "--scores", "--output", tmp_path / "predicted")
+
+    assert "no metrics are reported" in result.stderr
+    scores = RunDirectory(tmp_path / "predicted").read_array("scores")
+    np.testing.assert_allclose(scores, run.read_array("scores"), atol=1e-4)
