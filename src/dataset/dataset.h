@@ -49,7 +49,7 @@ struct DatasetInfo {
   // Flags of prepare that the input of a model trained on this dataset needs too. Not covered by `checksum`.
   // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
   bool has_unequal_reverse_edges = false;
-  // "mean" or "zero", if --missing-features had that value.
+  // "zero" if --missing-features had that value, and otherwise empty.
   std::string missing_features;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;

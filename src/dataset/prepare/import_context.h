@@ -36,8 +36,9 @@ inline ImportFindings finish_import(const PrepareOptions& options, ImportContext
   return std::move(context.findings);
 }
 
+// "mean" needs no record: without the flag, an input gets the mean or is refused.
 inline void record_missing_features(const ImportOptions& options, DatasetInfo& info) {
-  if (options.missing_features == "mean" || options.missing_features == "zero") {
+  if (options.missing_features == "zero") {
     info.missing_features = options.missing_features;
   }
 }
