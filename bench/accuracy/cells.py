@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass, field
 
 from bench.accuracy.graphs import GENERATORS
+from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
 
 Settings = dict[str, int | float | bool | str]
 
@@ -74,6 +75,16 @@ def list_axis_cells() -> list[Cell]:
     cells += [Cell("axes", graph, {"hidden": 32}, count) for count in (4, 64) for graph in AXIS_GRAPHS]
     # A lone partition has no other to cancel its rounding errors, which matter most at a low rate.
     return cells + [Cell("axes", graph, {"hidden": 32, "learning_rate": 0.003}, 1) for graph in AXIS_GRAPHS]
+
+
+def list_raw_data_cells() -> list[Cell]:
+    variants: list[Settings] = [
+        {"learning_rate": 0.002},
+        {"precision": "int8"},
+        {"quorum": 0.7, "timing": "fixed"},
+        {"learning_rate": 0.002, "dropout": 0.3, "quorum": 0.7, "timing": "fixed"},
+    ]
+    return [Cell("raw-data", graph, variant) for variant in variants for graph in RAW_DATA_GENERATORS]
 
 
 def list_cluster_event_cells() -> list[Cell]:
@@ -156,8 +167,9 @@ def list_ablation_cells() -> list[Cell]:
 
 def list_cells() -> list[Cell]:
     return [
-        *(Cell("defaults", graph) for graph in (*GENERATORS, *EXTERNAL_GRAPHS)),
+        *(Cell("defaults", graph) for graph in (*GENERATORS, *RAW_DATA_GENERATORS, *EXTERNAL_GRAPHS)),
         Cell("defaults", STAND_IN, MAIN_JOB, 64),
+        *list_raw_data_cells(),
         *list_axis_cells(),
         *list_cluster_event_cells(),
         *list_timing_cells(),

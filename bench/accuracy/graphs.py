@@ -23,6 +23,7 @@ class Graph:
     labels: Indices | Targets
     labeled_nodes: Indices
     partition: Indices
+    edge_weights: Values | None = None
 
 
 def generate_critical_bridges(random: np.random.Generator) -> Graph:
@@ -342,6 +343,8 @@ def write_graph(
         "valid_index": validation_nodes,
         "partition": graph.partition,
     }
+    if graph.edge_weights is not None:
+        arrays["edge_weight"] = graph.edge_weights.astype(np.float32)
     output_directory.mkdir(parents=True, exist_ok=True)
     for array_name, array in arrays.items():
         np.save(output_directory / f"{array_name}.npy", array)

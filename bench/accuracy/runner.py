@@ -14,12 +14,14 @@ from bench.accuracy.cells import ROAD_SENSOR_FLAGS, Cell
 from bench.accuracy.feature_graphs import FEATURE_GENERATORS
 from bench.accuracy.graphs import GENERATORS, write_graph
 from bench.accuracy.held_out_graphs import HELD_OUT_GENERATORS
+from bench.accuracy.raw_data_graphs import RAW_DATA_GENERATORS
 from bench.accuracy.results import CellResult, Comparison
 from bench.accuracy.sensor_graphs import SENSOR_GENERATORS
 from bench.accuracy.task_graphs import TASK_GENERATORS
 
 Outcome = dict[str, Any]
 ALL_GENERATORS = GENERATORS | SENSOR_GENERATORS | FEATURE_GENERATORS | TASK_GENERATORS | HELD_OUT_GENERATORS
+ALL_GENERATORS |= RAW_DATA_GENERATORS
 MIN_SEED_COUNT = 3
 MAX_SEED_COUNT = 10
 # For a graph without its own assignment.
