@@ -6,7 +6,7 @@
 #include "coordinator/api/cluster_views.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/tokens.h"
-#include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -58,7 +58,7 @@ void set_machine_draining(ClusterState& state, const std::string& machine, bool 
   mark_membership_changed(state);
 }
 
-// Why `job` still needs the draining `machine`, or empty.
+// Why the running generation of `job` still needs the draining `machine`, or empty.
 std::string describe_job_dependency(const ClusterState& state, const Job& job, const std::string& machine) {
   const auto is_on_machine = [&](const std::string& name) {
     const Worker* worker = find_worker(state, name);
@@ -73,11 +73,7 @@ std::string describe_job_dependency(const ClusterState& state, const Job& job, c
       return "has no other machine for its replicas";
     }
   }
-  const bool has_files = std::ranges::any_of(state.replicas.get_job_holders(job.record.job_id()),
-                                             [&](const auto& holder) { return holder.second == machine; });
-  return has_files && !is_job_replicated(state, job)
-             ? "does not have its checkpoint on two other machines yet"
-             : "";
+  return "";
 }
 
 std::string describe_drain_dependency(const ClusterState& state, const std::string& machine) {
@@ -86,7 +82,7 @@ std::string describe_drain_dependency(const ClusterState& state, const std::stri
       return fmt::format("job {} {}", job_id, dependency);
     }
   }
-  return "";
+  return describe_replica_dependency(state, machine);
 }
 
 std::string get_valid_user_name(const json& body) {

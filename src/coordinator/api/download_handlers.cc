@@ -38,6 +38,8 @@ ApiResponse handle_begin_download(ApiCall& call) {
     proto::Download download = identify_download(call);
     download.mutable_checkpoint()->set_step(manifest.step());
     download.mutable_checkpoint()->set_generation(manifest.generation());
+    download.mutable_checkpoint()->set_piece_count(
+        std::ranges::count(manifest.pieces(), false, is_history_piece));
     add_download_lease(state, download);
   });
   manifest.clear_job_record();

@@ -5,7 +5,7 @@
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/job_statistics.h"
-#include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/replica_status.h"
 
 namespace halograph {
 namespace {
@@ -78,11 +78,9 @@ void write_cluster_metrics(std::string& text, const ClusterState& state) {
     text += fmt::format("halograph_jobs{{state=\"{}\"}} {}\n", name, job_counts[name]);
   }
   write_header(text, "under_replicated_jobs", "gauge", "Jobs with a saved file on fewer than two machines.");
-  std::set<std::string> repair_job_ids = state.repair_backlog;
-  repair_job_ids.insert(state.repair_job_ids.begin(), state.repair_job_ids.end());
   text += fmt::format("halograph_under_replicated_jobs {}\n",
-                      std::ranges::count_if(repair_job_ids, [&](const std::string& job_id) {
-                        return !is_job_replicated(state, state.jobs.at(job_id));
+                      std::ranges::count_if(list_under_replicated_jobs(state), [](const Job* job) {
+                        return job->record.state() != proto::JobRecord::UPLOADING;
                       }));
   write_header(text, "leader_term", "gauge", "Rises at each failover.");
   text += fmt::format("halograph_leader_term {}\n", state.record.leader_term());

@@ -9,10 +9,19 @@ namespace {
 
 constexpr int kSaveTimeoutInFailureTimeouts = 30;
 
+Step compute_reached_step(const Job& job) {
+  return std::max(job.record.cancellation().reached_step(), compute_job_step(job).value_or(0));
+}
+
 void finish_cancellation(ClusterState& state, Job& job, const std::string& user) {
   std::string reason = "cancelled by " + user;
-  if (const Step step = compute_job_step(job).value_or(0); step > get_committed_step(job)) {
-    reason += fmt::format("; steps {} to {} were not saved", get_committed_step(job) + 1, step);
+  const Step committed_step = get_committed_step(job);
+  if (committed_step > std::max<Step>(get_saved_step(job), 0)) {
+    reason += fmt::format("; step {} was not saved yet, and will be once two machines store its manifest",
+                          committed_step);
+  }
+  if (const Step step = compute_reached_step(job); step > committed_step) {
+    reason += fmt::format("; steps {} to {} were not saved", committed_step + 1, step);
   }
   finish_job(state, job, proto::JobRecord::CANCELLED, reason);
 }
@@ -37,9 +46,13 @@ void advance_cancellation(ClusterState& state, Job& job) {
   }
   Instant& deadline = job.generation.cancellation_deadline;
   deadline = std::min(deadline, state.now + kSaveTimeoutInFailureTimeouts * get_failure_timeout(state));
+  job.record.mutable_cancellation()->set_reached_step(compute_reached_step(job));
   const bool is_saving = is_generation_training(job) && !job.generation.outage && job.stall_reason.empty() &&
                          get_saved_step(job) < job.record.cancellation().step();
-  if (!is_saving || state.now >= deadline) {
+  // A committed checkpoint needs no generation to become saved, and the commit of a final one has ended it.
+  const bool is_storing_manifest = job.manifest && !is_manifest_saved(job) && has_two_live_machines(state) &&
+                                   !has_lasted(state, job.repair.start_time, get_failure_timeout(state));
+  if ((!is_saving && !is_storing_manifest) || state.now >= deadline) {
     finish_cancellation(state, job, job.record.cancellation().user());
   }
 }

@@ -1,5 +1,8 @@
 #include "coordinator/leader/checkpoint_commit.h"
 
+#include <algorithm>
+
+#include "checkpoint/piece_file.h"
 #include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/replica_repair.h"
@@ -81,6 +84,7 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   proto::CheckpointId& checkpoint = *saved.Add();
   checkpoint.set_step(job.manifest->step());
   checkpoint.set_generation(job.manifest->generation());
+  checkpoint.set_piece_count(std::ranges::count(job.manifest->pieces(), false, is_history_piece));
   saved.DeleteSubrange(0, std::max(0, saved.size() - static_cast<int>(job.config.keep_checkpoints)));
   job.previous_manifest.reset();
   job.is_manifest_inherited = false;
@@ -102,7 +106,7 @@ void advance_checkpoints(ClusterState& state, Job& job) {
     }
     mark_manifest_saved(state, job);
   }
-  if (is_job_unfinished(job) && has_final_manifest(job)) {
+  if (is_job_unfinished(job) && has_final_manifest(job) && !job.record.has_cancellation()) {
     finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
   }
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
@@ -114,8 +118,12 @@ void advance_checkpoints(ClusterState& state, Job& job) {
 
 const proto::Receipt* get_uncommitted_checkpoint(const Job& job) {
   const std::optional<proto::Receipt>& checkpoint = job.generation.commit_tracker.get_complete_checkpoint();
-  if (!checkpoint || !job.manifest) {
-    return checkpoint ? &*checkpoint : nullptr;
+  // Workers may delete a released checkpoint at any time, whatever their latest inventories show.
+  if (!checkpoint || checkpoint->step() < job.generation.min_pending_step) {
+    return nullptr;
+  }
+  if (!job.manifest) {
+    return &*checkpoint;
   }
   // A generation that starts at the last step adds the results without a further step.
   const bool adds_results = checkpoint->is_final() && checkpoint->step() == job.manifest->step() &&
@@ -131,6 +139,17 @@ void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest) {
   job.previous_manifest = std::exchange(job.manifest, std::move(manifest));
   job.repair.start_time = state.now;
   revise_manifest(state, job);
+}
+
+void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest manifest) {
+  // Initial weights are not reported as a saved step.
+  if (!job.config.archive_directory.empty() && manifest.generation() > 0) {
+    set_archive_error(state, job,
+                      fmt::format("step {} was uploaded, so it is not in {}; keep its source until the job "
+                                  "has archived its next checkpoint",
+                                  manifest.step(), job.config.archive_directory));
+  }
+  commit_manifest(state, job, std::move(manifest));
 }
 
 void revise_manifest(ClusterState& state, Job& job) {

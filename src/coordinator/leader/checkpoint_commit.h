@@ -9,11 +9,14 @@ namespace halograph {
 // saved once workers on two machines have stored it, which ends the job if the manifest is final.
 void advance_checkpoints(ClusterState& state, Job& job);
 
-// The checkpoint whose receipts are all in but which is not committed, or null.
+// The checkpoint whose receipts are all in but which is neither committed nor released for deletion, or null.
 const proto::Receipt* get_uncommitted_checkpoint(const Job& job);
 
 // Makes `manifest` the job's committed one, with its present holders as replicas. The previous one is saved.
 void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
+
+// The same for the upload from which a job starts, which no worker archives.
+void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
 
 // Raises the revision of the job's manifest, if it has one, so that workers store its replica lists and the
 // job's record again.

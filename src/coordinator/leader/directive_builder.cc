@@ -158,13 +158,15 @@ proto::Retention make_retention(const ClusterState& state, const Job& job) {
 // Adds the worker's obsolete history pieces to `retention`, and returns whether any of its files is obsolete.
 bool find_obsolete_files(const Job& job, const proto::StoredJob& stored_job, proto::Retention& retention) {
   bool has_obsolete_file = false;
-  for (const proto::Piece& piece : stored_job.pieces()) {
-    if (!is_checkpoint_obsolete(piece, retention) || is_saved_history_piece(piece, job.manifest)) {
-      continue;
-    }
-    has_obsolete_file = true;
-    if (is_history_piece(piece)) {
-      *retention.add_obsolete_history_pieces() = piece;
+  for (const auto* pieces : {&stored_job.pieces(), &stored_job.unreadable_pieces()}) {
+    for (const proto::Piece& piece : *pieces) {
+      if (!is_checkpoint_obsolete(piece, retention) || is_saved_history_piece(piece, job.manifest)) {
+        continue;
+      }
+      has_obsolete_file = true;
+      if (is_history_piece(piece)) {
+        *retention.add_obsolete_history_pieces() = piece;
+      }
     }
   }
   return has_obsolete_file;

@@ -7,9 +7,11 @@
 namespace halograph {
 namespace {
 
-// They bound the size of the cluster's record, and the disk space that readers of one job can occupy.
-constexpr int kMaxLeaseCount = 256;
-constexpr size_t kMaxLeasedStepCount = 4;
+// They bound the size of the cluster's record, and the disk space that readers of one job can occupy. The
+// limits per owner keep one user from blocking the exports of the others.
+constexpr int kMaxLeaseCount = 1024;
+constexpr int kMaxLeaseCountPerOwner = 64;
+constexpr size_t kMaxLeasedStepCountPerOwner = 4;
 
 std::string get_lease_key(const proto::Download& download) {
   return fmt::format("{}/{}/{}", download.job_id(), download.download_id(), download.owner());
@@ -26,17 +28,22 @@ Duration get_lease_duration(const ClusterState& state) { return 6 * get_failure_
 void add_download_lease(ClusterState& state, const proto::Download& download) {
   remove_download_lease(state, download);
   std::set<Step> steps = {download.checkpoint().step()};
+  int own_lease_count = 0;
   for (const proto::Download& other : state.record.downloads()) {
-    if (other.job_id() == download.job_id()) {
-      steps.insert(other.checkpoint().step());
+    if (other.owner() == download.owner()) {
+      ++own_lease_count;
+      if (other.job_id() == download.job_id()) {
+        steps.insert(other.checkpoint().step());
+      }
     }
   }
-  if (state.record.downloads_size() >= kMaxLeaseCount || steps.size() > kMaxLeasedStepCount) {
-    throw_error(
-        ErrorCode::kUnavailable,
-        "{} downloads are in progress (limit {}), of {} other steps of job {} (limit {}); retry later",
-        state.record.downloads_size(), kMaxLeaseCount, steps.size() - 1, download.job_id(),
-        kMaxLeasedStepCount);
+  if (state.record.downloads_size() >= kMaxLeaseCount || own_lease_count >= kMaxLeaseCountPerOwner ||
+      steps.size() > kMaxLeasedStepCountPerOwner) {
+    throw_error(ErrorCode::kUnavailable,
+                "{} downloads are in progress (limit {}); user {} has {} (limit {}), of {} other steps of "
+                "job {} (limit {}); retry later",
+                state.record.downloads_size(), kMaxLeaseCount, download.owner(), own_lease_count,
+                kMaxLeaseCountPerOwner, steps.size() - 1, download.job_id(), kMaxLeasedStepCountPerOwner);
   }
   *state.record.add_downloads() = download;
   state.pending.is_cluster_record_changed = true;
@@ -73,7 +80,11 @@ void remove_expired_download_leases(ClusterState& state) {
 std::vector<proto::CheckpointId> list_retained_checkpoints(const ClusterState& state, const Job& job) {
   std::vector checkpoints(job.record.saved_checkpoints().begin(), job.record.saved_checkpoints().end());
   for (const proto::Download& download : state.record.downloads()) {
-    if (download.job_id() == job.record.job_id()) {
+    const auto is_leased = [&](const proto::CheckpointId& checkpoint) {
+      return checkpoint.step() == download.checkpoint().step() &&
+             checkpoint.generation() == download.checkpoint().generation();
+    };
+    if (download.job_id() == job.record.job_id() && std::ranges::none_of(checkpoints, is_leased)) {
       checkpoints.push_back(download.checkpoint());
     }
   }

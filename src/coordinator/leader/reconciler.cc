@@ -20,14 +20,14 @@ constexpr Duration kUploadExpiry = std::chrono::hours(1);
 constexpr Duration kUploadCheckInterval = std::chrono::minutes(1);
 
 void reconcile_job(ClusterState& state, Job& job) {
-  if (job.record.state() == proto::JobRecord::UPLOADING) {
-    return;
-  }
   // Whatever marked the job may have changed its files.
   if (!is_job_unfinished(job)) {
     state.repair_backlog.insert(job.record.job_id());
   } else if (state.repair_job_ids.insert(job.record.job_id()).second) {
     job.repair.start_time = state.now;
+  }
+  if (job.record.state() == proto::JobRecord::UPLOADING) {
+    return;
   }
   advance_checkpoints(state, job);
   advance_cancellation(state, job);

@@ -4,7 +4,9 @@
 #include <bit>
 
 #include "checkpoint/manifest.h"
+#include "common/backoff.h"
 #include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/replica_status.h"
 
 namespace halograph {
 namespace {
@@ -36,11 +38,6 @@ StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Wo
   return worker.job_id.empty() || worker.job_id == job.record.job_id() ? kOwnOrIdle : kOtherJob;
 }
 
-Holders select_staying_holders(const ClusterState& state, Holders holders) {
-  std::erase_if(holders, [&](const auto& holder) { return is_machine_draining(state, holder.second); });
-  return holders;
-}
-
 Holders list_current_manifest_holders(const ClusterState& state, const proto::Manifest& manifest) {
   Holders holders = state.replicas.get_manifest_holders(manifest);
   std::erase_if(holders, [&](const auto& holder) {
@@ -50,17 +47,27 @@ Holders list_current_manifest_holders(const ClusterState& state, const proto::Ma
   return holders;
 }
 
+Duration get_copy_timeout(const ClusterState& state, uint64_t byte_count) {
+  constexpr double kMinBytesPerSecond = 16 << 20;
+  return std::max<Duration>(get_failure_timeout(state),
+                            convert_to_duration(static_cast<double>(byte_count) / kMinBytesPerSecond));
+}
+
 // Rises at doubling intervals, so that a target that cannot store is replaced and a long copy still ends.
 // A replaced target finishes its copy, so the first interval leaves time for `byte_count`.
 uint64_t compute_copy_attempt(const ClusterState& state, const Job& job, uint64_t byte_count = 0) {
-  constexpr double kMinBytesPerSecond = 16 << 20;
-  const Duration interval = std::max<Duration>(
-      get_failure_timeout(state), convert_to_duration(static_cast<double>(byte_count) / kMinBytesPerSecond));
-  return std::bit_width(static_cast<uint64_t>((state.now - job.repair.start_time) / interval));
+  return job.repair.deferral_count +
+         std::bit_width(static_cast<uint64_t>((state.now - job.repair.start_time) /
+                                              get_copy_timeout(state, byte_count)));
 }
 
-// A new leader does not know what a worker holds before its first heartbeat.
+// A new leader does not know what a worker holds before its first heartbeat. Any worker may hold a piece that
+// has no replica list.
 bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piece) {
+  if (piece.replicas().empty()) {
+    return std::ranges::any_of(
+        state.workers, [](const auto& item) { return item.second.status == WorkerStatus::kUnconfirmed; });
+  }
   return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
     const Worker* worker = find_worker(state, replica.worker());
     return worker != nullptr && worker->status == WorkerStatus::kUnconfirmed;
@@ -68,17 +75,12 @@ bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piec
 }
 
 // The holders to list in the manifest: the live ones and, while those are too few, any that may return.
-Holders list_replicas(const ClusterState& state, const proto::Piece& piece, const Holders& live_holders) {
-  if (Holders staying = select_staying_holders(state, live_holders); spans_two_machines(staying)) {
-    return staying;
+Holders list_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  Holders holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+  if (is_file_safe(state, holders)) {
+    return select_staying_holders(state, std::move(holders));
   }
-  Holders holders = live_holders;
-  for (const proto::Replica& replica : piece.replicas()) {
-    const Worker* worker = find_worker(state, replica.worker());
-    if (worker == nullptr || worker->status != WorkerStatus::kLive) {
-      holders.emplace(replica.worker(), replica.machine());
-    }
-  }
+  holders.merge(list_absent_replicas(state, job, piece));
   return holders;
 }
 
@@ -88,10 +90,10 @@ void update_replica_lists(ClusterState& state, Job& job) {
     if (has_unconfirmed_replica(state, piece)) {
       continue;
     }
-    const Holders holders =
-        list_replicas(state, piece, state.replicas.get_piece_holders(job.record.job_id(), piece));
-    if (!std::ranges::equal(holders, piece.replicas(), {}, &Holders::value_type::first,
-                            [](const proto::Replica& replica) { return replica.worker(); })) {
+    const Holders holders = list_replicas(state, job, piece);
+    if (!std::ranges::equal(holders, piece.replicas(), [](const auto& holder, const proto::Replica& replica) {
+          return holder.first == replica.worker() && holder.second == replica.machine();
+        })) {
       set_replicas(piece, holders);
       is_changed = true;
     }
@@ -101,32 +103,25 @@ void update_replica_lists(ClusterState& state, Job& job) {
   }
 }
 
-// Returns whether every piece is replicated.
-bool plan_piece_copies(const ClusterState& state, const Job& job,
-                       const google::protobuf::RepeatedPtrField<proto::Piece>& pieces,
+void plan_piece_copies(const ClusterState& state, const Job& job, const std::vector<proto::Piece>& pieces,
                        std::map<std::string, std::vector<proto::Piece>>& copies) {
   std::optional<std::vector<StorageCandidate>> candidates;
   for (const proto::Piece& piece : pieces) {
     const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
-    const Holders staying = select_staying_holders(state, holders);
-    if (spans_two_machines(staying)) {
+    if (holders.empty() || is_file_safe(state, holders) || has_unconfirmed_replica(state, piece)) {
       continue;
     }
     if (!candidates) {
       candidates = list_storage_candidates(state, job);
     }
-    if (holders.empty() || has_unconfirmed_replica(state, piece)) {
-      continue;
-    }
-    for (const std::string& target :
-         select_copy_targets(job.record.job_id() + piece.name(),
-                             compute_copy_attempt(state, job, piece.byte_count()), staying, 2, *candidates)) {
+    for (const std::string& target : select_copy_targets(
+             job.record.job_id() + piece.name(), compute_copy_attempt(state, job, piece.byte_count()),
+             select_staying_holders(state, holders), 2, *candidates)) {
       if (!holders.contains(target)) {
         copies[target].emplace_back(piece).clear_replicas();
       }
     }
   }
-  return !candidates;
 }
 
 // Gives each history piece to partition 0, which archives it, and to the job's next machines. Returns whether
@@ -160,17 +155,44 @@ void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
   }
 }
 
+// Returns a finished job whose copies do not end to the backlog, so that other jobs are repaired meanwhile.
+// Its timeout doubles each time, so a slow copy still ends.
+void defer_overdue_repair(ClusterState& state, Job& job) {
+  uint64_t byte_count = 0;
+  for (const auto& [worker, pieces] : job.repair.piece_copies) {
+    for (const proto::Piece& piece : pieces) {
+      byte_count = std::max(byte_count, piece.byte_count());
+    }
+  }
+  const Duration timeout = 4 * get_copy_timeout(state, byte_count);
+  if (is_job_unfinished(job) ||
+      !has_lasted(state, job.repair.start_time,
+                  compute_backoff(timeout, 64 * timeout, job.repair.deferral_count))) {
+    return;
+  }
+  mark_copy_targets_outdated(state, job);
+  job.repair = {.start_time = state.now, .deferral_count = job.repair.deferral_count + 1};
+  state.repair_backlog.insert(state.repair_job_ids.extract(job.record.job_id()));
+}
+
+ptrdiff_t count_finished_repairs(const ClusterState& state) {
+  return std::ranges::count_if(state.repair_job_ids, [&](const std::string& job_id) {
+    return !state.unfinished_job_ids.contains(job_id);
+  });
+}
+
 void repair_job_replicas(ClusterState& state, Job& job) {
   std::map<std::string, std::vector<proto::Piece>> copies;
-  bool is_complete = true;
+  const ReplicaStatus status = compute_replica_status(state, job);
+  plan_piece_copies(state, job, status.unsafe_pieces, copies);
+  bool is_complete = status.is_safe();
   if (job.manifest) {
     update_replica_lists(state, job);
     plan_manifest_copies(state, job);
-    is_complete = plan_piece_copies(state, job, job.manifest->pieces(), copies) &&
-                  job.repair.manifest_targets.empty() &&
-                  std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
-                    return has_unconfirmed_replica(state, piece);
-                  });
+    is_complete &= job.repair.manifest_targets.empty() &&
+                   std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+                     return has_unconfirmed_replica(state, piece);
+                   });
     if (job.record.is_generation_running()) {
       is_complete &= plan_history_copies(state, job, copies);
     }
@@ -179,7 +201,7 @@ void repair_job_replicas(ClusterState& state, Job& job) {
     is_complete = false;
     // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
     if (state.now - job.generation.receipts_complete_time > get_failure_timeout(state) / 10) {
-      plan_piece_copies(state, job, checkpoint->pieces(), copies);
+      plan_piece_copies(state, job, {checkpoint->pieces().begin(), checkpoint->pieces().end()}, copies);
     }
   }
   mark_copy_targets_outdated(state, job);
@@ -188,7 +210,9 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty();
   state.repair_job_ids.erase(job.record.job_id());
   state.repair_backlog.erase(job.record.job_id());
-  if (!is_complete) {
+  if (is_complete) {
+    job.repair.deferral_count = 0;
+  } else {
     (has_orders || is_job_unfinished(job) ? state.repair_job_ids : state.repair_backlog)
         .insert(job.record.job_id());
   }
@@ -248,12 +272,16 @@ void plan_manifest_copies(ClusterState& state, Job& job) {
 }
 
 void repair_replicas(ClusterState& state) {
+  const bool is_backlog_blocked =
+      !state.repair_backlog.empty() && count_finished_repairs(state) >= kMaxFinishedRepairCount;
   for (const std::string& job_id : std::set(state.repair_job_ids)) {
-    repair_job_replicas(state, state.jobs.at(job_id));
+    Job& job = state.jobs.at(job_id);
+    repair_job_replicas(state, job);
+    if (is_backlog_blocked && state.repair_job_ids.contains(job_id)) {
+      defer_overdue_repair(state, job);
+    }
   }
-  ptrdiff_t repair_count = std::ranges::count_if(state.repair_job_ids, [&](const std::string& job_id) {
-    return !state.unfinished_job_ids.contains(job_id);
-  });
+  ptrdiff_t repair_count = count_finished_repairs(state);
   std::string& cursor = state.repair_backlog_cursor;
   for (int piece_count = 0; piece_count < kBacklogPieceCount && repair_count < kMaxFinishedRepairCount;) {
     const auto next_job_id = state.repair_backlog.upper_bound(cursor);
@@ -265,27 +293,11 @@ void repair_replicas(ClusterState& state) {
     Job& job = state.jobs.at(cursor);
     job.repair.start_time = state.now;
     repair_job_replicas(state, job);
-    piece_count += 1 + (job.manifest ? job.manifest->pieces_size() : 0);
+    piece_count +=
+        1 +
+        (job.manifest ? job.manifest->pieces_size() * std::max(1, job.record.saved_checkpoints_size()) : 0);
     repair_count += state.repair_job_ids.contains(cursor) ? 1 : 0;
   }
-}
-
-bool is_job_replicated(const ClusterState& state, const Job& job) {
-  const auto is_replicated = [&](const Holders& holders) {
-    return spans_two_machines(select_staying_holders(state, holders));
-  };
-  return !job.manifest || (is_replicated(state.replicas.get_manifest_holders(*job.manifest)) &&
-                           std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
-                             const Holders& holders =
-                                 state.replicas.get_piece_holders(job.record.job_id(), piece);
-                             Holders listed_holders;
-                             for (const proto::Replica& replica : piece.replicas()) {
-                               if (holders.contains(replica.worker())) {
-                                 listed_holders.emplace(replica.worker(), replica.machine());
-                               }
-                             }
-                             return holders.empty() || is_replicated(listed_holders);
-                           }));
 }
 
 }  // namespace halograph

@@ -17,13 +17,9 @@ void update_replica_targets(ClusterState& state, Job& job);
 // Orders copies of the committed manifest until its latest revision is on two machines.
 void plan_manifest_copies(ClusterState& state, Job& job);
 
-// Orders copies of the pieces and manifests that are on fewer than two machines that stay in service, and
+// Orders copies of the pieces and manifests that are not safe (see replica_status.h), and
 // updates the manifest's replica lists. It covers ClusterState::repair_job_ids and a bounded part of the
 // repair_backlog, which a job leaves when nothing is missing. Call it periodically.
 void repair_replicas(ClusterState& state);
-
-// Whether the job's committed manifest and its pieces are on two machines that are not draining, and the
-// manifest lists those replicas.
-bool is_job_replicated(const ClusterState& state, const Job& job);
 
 }  // namespace halograph

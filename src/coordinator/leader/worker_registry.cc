@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/error.h"
+#include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/run_reports.h"
 #include "net/address.h"
@@ -143,8 +144,11 @@ void forget_expired_workers(ClusterState& state) {
   }
   // With one machine left, a lost worker may hold the only other copy of a manifest.
   if (!names.empty() && has_two_live_machines(state)) {
+    const std::set<std::string> awaited_holders = list_awaited_holders(state);
     for (const std::string& name : names) {
-      forget_worker(state, name);
+      if (!awaited_holders.contains(name)) {
+        forget_worker(state, name);
+      }
     }
   }
 }

@@ -1,0 +1,238 @@
+#include "coordinator/leader/replica_status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/piece_file.h"
+#include "coordinator/leader/download_leases.h"
+
+namespace halograph {
+namespace {
+
+template <typename Left, typename Right>
+bool is_same_checkpoint(const Left& left, const Right& right) {
+  return left.step() == right.step() && left.generation() == right.generation();
+}
+
+// Only the latest manifest is kept, so the pieces of an older checkpoint come from the inventories.
+std::map<std::string, const proto::Piece*> list_reported_pieces(const ClusterState& state, const Job& job,
+                                                                const proto::CheckpointId& checkpoint) {
+  std::map<std::string, const proto::Piece*> pieces;
+  for (const auto& [worker, machine] : state.replicas.get_job_holders(job.record.job_id())) {
+    for (const proto::Piece& piece : state.replicas.get_inventory(worker).at(job.record.job_id()).pieces()) {
+      if (is_same_checkpoint(piece, checkpoint) && !is_history_piece(piece)) {
+        pieces.emplace(piece.name(), &piece);
+      }
+    }
+  }
+  return pieces;
+}
+
+// A lower bound if the record has no piece_count. The checkpoints of one generation have the same partitions.
+size_t get_piece_count(const Job& job, const proto::CheckpointId& checkpoint) {
+  if (checkpoint.piece_count() > 0) {
+    return checkpoint.piece_count();
+  }
+  const bool is_same_generation = checkpoint.generation() == job.manifest->generation();
+  return 1 + (is_same_generation ? job.manifest->partition_map().partition_count() : 0);
+}
+
+// The client sends each piece of an upload to both of its targets, unless one leaves.
+bool has_staying_upload_targets(const ClusterState& state, const proto::Piece& piece) {
+  return std::ranges::all_of(piece.replicas(), [&](const proto::Replica& replica) {
+    const Worker* worker = find_worker(state, replica.worker());
+    return worker != nullptr && is_worker_in_service(state, *worker) && !worker->has_storage_failed;
+  });
+}
+
+Holders select_listed_holders(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+  Holders listed_holders;
+  for (const proto::Replica& replica : piece.replicas()) {
+    if (holders.contains(replica.worker())) {
+      listed_holders.emplace(replica.worker(), replica.machine());
+    }
+  }
+  return listed_holders;
+}
+
+// Without the workers of removed machines.
+std::vector<std::string> list_awaited_holders(const ClusterState& state, const Job& job,
+                                              const proto::Piece& piece) {
+  std::vector<std::string> names;
+  for (const auto& [name, machine] : list_absent_replicas(state, job, piece)) {
+    if (state.workers.contains(name)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+bool are_machine_files_known(const ClusterState& state, const std::string& machine) {
+  bool has_worker = false;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.info.machine() != machine) {
+      continue;
+    }
+    if (worker.status != WorkerStatus::kLive ||
+        std::ranges::any_of(state.replicas.get_inventory(name),
+                            [](const auto& item) { return !item.second.unreadable_pieces().empty(); })) {
+      return false;
+    }
+    has_worker = true;
+  }
+  return has_worker;
+}
+
+// The commit of a checkpoint counts the replica that a draining machine has already received.
+bool has_unsafe_pending_piece(const ClusterState& state, const Job& job, const std::string& machine) {
+  const std::string& job_id = job.record.job_id();
+  const auto is_unsafe = [&](const proto::Piece& piece) {
+    return piece.generation() == job.record.generation() &&
+           piece.step() >= std::max(get_committed_step(job), job.generation.min_pending_step) &&
+           !is_file_safe(state, state.replicas.get_piece_holders(job_id, piece));
+  };
+  return job.record.is_generation_running() &&
+         std::ranges::any_of(state.replicas.get_job_holders(job_id), [&](const auto& holder) {
+           return holder.second == machine &&
+                  std::ranges::any_of(state.replicas.get_inventory(holder.first).at(job_id).pieces(),
+                                      is_unsafe);
+         });
+}
+
+}  // namespace
+
+Holders select_staying_holders(const ClusterState& state, Holders holders) {
+  std::erase_if(holders, [&](const auto& holder) { return is_machine_draining(state, holder.second); });
+  return holders;
+}
+
+bool is_file_safe(const ClusterState& state, const Holders& holders) {
+  return state.record.draining_machines().empty()
+             ? spans_two_machines(holders)
+             : spans_two_machines(select_staying_holders(state, holders));
+}
+
+Holders list_absent_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  Holders holders;
+  for (const proto::Replica& replica : piece.replicas()) {
+    const Worker* worker = find_worker(state, replica.worker());
+    const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(replica.worker());
+    const auto stored_job = inventory.find(job.record.job_id());
+    if (worker == nullptr || worker->status != WorkerStatus::kLive ||
+        (stored_job != inventory.end() &&
+         std::ranges::any_of(stored_job->second.unreadable_pieces(),
+                             [&](const proto::Piece& other) { return is_same_piece(other, piece); }))) {
+      holders.emplace(replica.worker(), replica.machine());
+    }
+  }
+  return holders;
+}
+
+ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job) {
+  ReplicaStatus status;
+  const auto is_safe = [&](const proto::Piece& piece) {
+    return is_file_safe(state, state.replicas.get_piece_holders(job.record.job_id(), piece));
+  };
+  for (const proto::Piece& piece : job.record.upload_manifest().pieces()) {
+    if (!has_staying_upload_targets(state, piece) && !is_safe(piece)) {
+      status.unsafe_pieces.emplace_back(piece).clear_replicas();
+    }
+  }
+  if (!job.manifest) {
+    return status;
+  }
+  for (const proto::Piece& piece : job.manifest->pieces()) {
+    if (!is_safe(piece)) {
+      status.unsafe_pieces.push_back(piece);
+    } else {
+      status.is_manifest_unsafe |= !is_file_safe(state, select_listed_holders(state, job, piece));
+    }
+  }
+  for (const proto::CheckpointId& checkpoint : list_retained_checkpoints(state, job)) {
+    if (is_same_checkpoint(checkpoint, *job.manifest)) {
+      continue;
+    }
+    const auto pieces = list_reported_pieces(state, job, checkpoint);
+    status.has_unreported_piece |= pieces.size() < get_piece_count(job, checkpoint);
+    for (const auto& [name, piece] : pieces) {
+      if (!is_safe(*piece)) {
+        status.unsafe_pieces.push_back(*piece);
+      }
+    }
+  }
+  // A worker replaces the saved manifest with the committed one.
+  Holders manifest_holders = state.replicas.get_manifest_holders(*job.manifest);
+  if (job.previous_manifest) {
+    manifest_holders.merge(Holders(state.replicas.get_manifest_holders(*job.previous_manifest)));
+  }
+  status.is_manifest_unsafe |= !is_file_safe(state, manifest_holders);
+  return status;
+}
+
+std::vector<const Job*> list_under_replicated_jobs(const ClusterState& state) {
+  // Every change of a job's files puts it in one of these sets, and it leaves them only when it is safe.
+  std::set<std::string> job_ids = state.pending.outdated_job_ids;
+  job_ids.insert(state.repair_backlog.begin(), state.repair_backlog.end());
+  job_ids.insert(state.repair_job_ids.begin(), state.repair_job_ids.end());
+  std::vector<const Job*> jobs;
+  for (const std::string& job_id : job_ids) {
+    const auto job = state.jobs.find(job_id);
+    if (job != state.jobs.end() && !compute_replica_status(state, job->second).is_safe()) {
+      jobs.push_back(&job->second);
+    }
+  }
+  return jobs;
+}
+
+std::string describe_replica_dependency(const ClusterState& state, const std::string& machine) {
+  const auto describe_missing_copy = [](const std::string& job_id) {
+    return fmt::format("job {} does not have its checkpoint on two other machines yet", job_id);
+  };
+  for (const std::string& job_id : state.unfinished_job_ids) {
+    if (has_unsafe_pending_piece(state, state.jobs.at(job_id), machine)) {
+      return describe_missing_copy(job_id);
+    }
+  }
+  const bool are_files_known = are_machine_files_known(state, machine);
+  for (const Job* job : list_under_replicated_jobs(state)) {
+    const std::string& job_id = job->record.job_id();
+    const ReplicaStatus status = compute_replica_status(state, *job);
+    for (const proto::Piece& piece : status.unsafe_pieces) {
+      if (!state.replicas.get_piece_holders(job_id, piece).empty()) {
+        return describe_missing_copy(job_id);
+      }
+      if (const auto names = list_awaited_holders(state, *job, piece); !names.empty()) {
+        return fmt::format(
+            "job {} has no readable replica of piece {}; start or repair worker {}, or give its machine up "
+            "with remove-machine",
+            job_id, piece.name(), names.front());
+      }
+    }
+    if (status.is_manifest_unsafe) {
+      return describe_missing_copy(job_id);
+    }
+    if (!are_files_known) {
+      return fmt::format(
+          "job {} lacks a piece that machine {} may hold; start or repair its workers, or give it up with "
+          "remove-machine",
+          job_id, machine);
+    }
+  }
+  return "";
+}
+
+std::set<std::string> list_awaited_holders(const ClusterState& state) {
+  std::set<std::string> names;
+  for (const Job* job : list_under_replicated_jobs(state)) {
+    for (const proto::Piece& piece : compute_replica_status(state, *job).unsafe_pieces) {
+      if (state.replicas.get_piece_holders(job->record.job_id(), piece).empty()) {
+        std::ranges::move(list_awaited_holders(state, *job, piece), std::inserter(names, names.end()));
+      }
+    }
+  }
+  return names;
+}
+
+}  // namespace halograph
