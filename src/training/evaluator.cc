@@ -1,5 +1,7 @@
 #include "training/evaluator.h"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "collective/all_reduce.h"
@@ -9,15 +11,6 @@
 
 namespace halograph {
 
-// The last step's evaluation is that of evaluate_result, unless that may be of other weights.
-bool Evaluator::is_evaluation_due() const {
-  const JobConfig& config = context_.spec.config;
-  const proto::ModelState& state = context_.state;
-  return state.step() == config.steps
-             ? returns_best_model(config)
-             : is_evaluation_scheduled(config, state.target_forecast(), state.step());
-}
-
 std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose purpose) const {
   return std::make_unique<EvaluationExchange>(make_exchange_settings(context_.spec, context_.model, purpose),
                                               context_.layout, context_.all_to_all, context_.pool);
@@ -25,7 +18,8 @@ std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose pur
 
 void Evaluator::evaluate_if_due(std::span<const float> weights, bool is_update_complete,
                                 BoundaryExchange& training_exchange) {
-  const bool is_due = is_evaluation_due();
+  const bool is_due =
+      is_evaluation_scheduled(context_.spec.config, context_.state.target_forecast(), context_.state.step());
   if (deferred_evaluation_ && (deferred_evaluation_->has_run_all_stages() || is_update_complete || is_due)) {
     const Step step = deferred_evaluation_->get_step();
     record_evaluation(context_.spec, step, view_bytes(deferred_evaluation_->get_weights()),
@@ -45,8 +39,14 @@ void Evaluator::evaluate_if_due(std::span<const float> weights, bool is_update_c
     return;
   }
   exchange_->start_evaluation_pass(step, is_update_complete ? &training_exchange : nullptr);
-  record_evaluation(context_.spec, step, view_bytes(weights), evaluate_weights(weights, nullptr),
-                    context_.state);
+  const Metrics metrics = evaluate_weights(weights, nullptr);
+  if (step < context_.spec.config.steps) {
+    record_evaluation(context_.spec, step, view_bytes(weights), metrics, context_.state);
+  } else {
+    // evaluate_result records this step's exact metrics instead.
+    *context_.state.mutable_final_evaluation_undo()->mutable_scheduled_metrics() = {metrics.begin(),
+                                                                                    metrics.end()};
+  }
 }
 
 void Evaluator::continue_deferred_evaluation() {
@@ -56,19 +56,43 @@ void Evaluator::continue_deferred_evaluation() {
 }
 
 NodeOutputs Evaluator::evaluate_result() {
+  const ModelSpec& spec = context_.spec;
   proto::ModelState& state = context_.state;
+  NodeOutputs outputs = {.include_embeddings = spec.config.output_embeddings};
+  std::optional<Metrics> metrics;
+  // A job that stopped early, or was restored after an evaluation, has recorded that step's metrics.
+  if (!state.history().empty() && state.history().rbegin()->metrics().empty()) {
+    metrics = evaluate_exactly(load_parameters(spec, state).weights, outputs);
+    record_final_evaluation(spec, *metrics, state);
+  }
+  if (const std::vector<float> weights = load_result_weights(spec, state);
+      !metrics || view_bytes(weights) != state.weights()) {
+    metrics = evaluate_exactly(weights, outputs);
+  }
+  require_finite_scores(outputs.scores);
+  *state.mutable_final_metrics() = {metrics->begin(), metrics->end()};
+  return outputs;
+}
+
+Metrics Evaluator::evaluate_exactly(std::span<const float> weights, NodeOutputs& outputs) {
   exchange_.reset();
   exchange_ = make_exchange(ExchangePurpose::kExactEvaluation);
-  exchange_->start_evaluation_pass(state.step(), nullptr);
-  NodeOutputs outputs = {.include_embeddings = context_.spec.config.output_embeddings};
-  const Metrics metrics = evaluate_weights(load_result_weights(context_.spec, state), &outputs);
+  exchange_->start_evaluation_pass(context_.state.step(), nullptr);
+  Metrics metrics = evaluate_weights(weights, &outputs);
   exchange_.reset();
-  // A job that stopped early, or was restored after its last step, has recorded that step's evaluation.
-  if (!state.history().empty() && state.history().rbegin()->metrics().empty()) {
-    record_evaluation(context_.spec, state.step(), state.weights(), metrics, state);
+  return metrics;
+}
+
+void Evaluator::require_finite_scores(std::span<const float> scores) {
+  std::array count = {
+      static_cast<double>(std::ranges::count_if(scores, [](float score) { return !std::isfinite(score); }))};
+  all_reduce(context_.transport, count, TrafficClass::kEvaluation);
+  if (count[0] > 0) {
+    throw_error(ErrorCode::kNumerical,
+                "{} of the model's scores are not finite at step {}; check for features or edge weights that "
+                "overflow fp32, or lower learning_rate",
+                count[0], context_.state.step());
   }
-  *state.mutable_final_metrics() = {metrics.begin(), metrics.end()};
-  return outputs;
 }
 
 Metrics Evaluator::evaluate_weights(std::span<const float> weights, NodeOutputs* outputs) {

@@ -38,12 +38,13 @@ class Evaluator {
   // Precedes each wait for an update.
   void continue_deferred_evaluation();
 
-  // The exact forward pass of the job's result.
+  // The exact forward pass of the job's result. Throws kNumerical if any partition has a non-finite score.
   NodeOutputs evaluate_result();
 
  private:
-  bool is_evaluation_due() const;
   std::unique_ptr<EvaluationExchange> make_exchange(ExchangePurpose purpose) const;
+  Metrics evaluate_exactly(std::span<const float> weights, NodeOutputs& outputs);
+  void require_finite_scores(std::span<const float> scores);
   // Runs the pass that exchange_ has started.
   Metrics evaluate_weights(std::span<const float> weights, NodeOutputs* outputs);
   Metrics derive_metrics(std::span<const double> sums, Step step) const;

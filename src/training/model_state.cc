@@ -6,8 +6,6 @@
 #include <climits>
 #include <cmath>
 
-#include "common/build_info.h"
-#include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "model/optimizer_defaults.h"
 #include "training/evaluation_schedule.h"
@@ -35,6 +33,36 @@ bool update_min_validation_loss(const Metrics& metrics, proto::ModelState& state
   }
   state.set_min_validation_loss(loss->second);
   return true;
+}
+
+// Copies what record_evaluation derives from the metrics.
+void copy_selection(const proto::ModelState& source, proto::ModelState& destination) {
+  if (destination.best_step() != source.best_step()) {
+    destination.set_best_step(source.best_step());
+    destination.set_best_weights(source.best_weights());
+  }
+  *destination.mutable_best_metrics() = source.best_metrics();
+  destination.set_evaluations_since_best(source.evaluations_since_best());
+  *destination.mutable_target_forecast() = source.target_forecast();
+  destination.clear_min_validation_loss();
+  if (source.has_min_validation_loss()) {
+    destination.set_min_validation_loss(source.min_validation_loss());
+  }
+}
+
+// Only its record ends a replay, because the original may have changed its stopping rule.
+bool should_stop_early(const ModelSpec& spec, const google::protobuf::Map<std::string, double>& metrics,
+                       const proto::ModelState& state) {
+  const SelectionMetric selection = get_selection_metric(spec);
+  const auto metric = metrics.find(selection.key);
+  if (metric == metrics.end() || state.step() >= spec.config.steps || !state.replay_record().empty()) {
+    return false;
+  }
+  const int64_t limit = spec.config.early_stopping_evaluations;
+  const double target = spec.config.target_metric;
+  const bool has_reached_target =
+      target != 0 && (selection.is_higher_better ? metric->second >= target : metric->second <= target);
+  return has_reached_target || (limit > 0 && state.evaluations_since_best() >= limit);
 }
 
 }  // namespace
@@ -120,8 +148,8 @@ std::vector<float> load_result_weights(const ModelSpec& spec, const proto::Model
 void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const Metrics& metrics,
                        proto::ModelState& state) {
   check_invariant(state.step() - step < state.history_size(), "state.history has the record of step");
-  state.mutable_history()->rbegin()[state.step() - step].mutable_metrics()->insert(metrics.begin(),
-                                                                                   metrics.end());
+  proto::StepRecord& record = state.mutable_history()->rbegin()[state.step() - step];
+  record.mutable_metrics()->insert(metrics.begin(), metrics.end());
   const SelectionMetric selection = get_selection_metric(spec);
   const auto metric = metrics.find(selection.key);
   // Whether roc_auc is defined depends on the labels alone, so no later evaluation would have it.
@@ -151,28 +179,48 @@ void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const
   if (spec.config.target_metric != 0) {
     update_target_forecast(spec, step, metric->second, *state.mutable_target_forecast());
   }
-  const int64_t limit = spec.config.early_stopping_evaluations;
-  const double target = spec.config.target_metric;
-  const bool has_reached_target =
-      target != 0 && (selection.is_higher_better ? metric->second >= target : metric->second <= target);
-  state.set_stopped_early((has_reached_target || (limit > 0 && state.evaluations_since_best() >= limit)) &&
-                          state.step() < spec.config.steps);
+  state.set_stopped_early(should_stop_early(spec, record.metrics(), state));
 }
 
-void record_partition_map(const PartitionMap& map, proto::ModelState& state) {
-  if (const uint64_t hash = compute_hash(view_bytes(map.shard_partitions));
-      hash != state.partition_map_hash()) {
-    state.set_partition_map_hash(hash);
-    proto::StepRecord& record = *state.mutable_history()->rbegin();
-    record.set_partition_count(map.partition_count);
-    record.mutable_shard_partitions()->Add(map.shard_partitions.begin(), map.shard_partitions.end());
+void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
+  proto::ModelState& previous = *state.mutable_final_evaluation_undo()->mutable_previous_selection();
+  copy_selection(state, previous);
+  const bool stopped_early = state.stopped_early();  // by the end of a replay's record
+  record_evaluation(spec, state.step(), state.weights(), metrics, state);
+  state.set_stopped_early(stopped_early);
+  if (state.best_step() == previous.best_step()) {
+    previous.clear_best_weights();
   }
 }
 
-void record_release(proto::ModelState& state) {
-  if (state.release() != get_version()) {
-    state.set_spans_releases(state.history().rbegin()->step() > 1);
-    state.set_release(std::string(get_version()));
+void restore_stopping_state(const ModelSpec& spec, proto::ModelState& state) {
+  if (state.history().empty()) {
+    return;
+  }
+  proto::StepRecord& record = *state.mutable_history()->rbegin();
+  if (state.has_final_evaluation_undo() && state.step() < spec.config.steps) {
+    const std::unique_ptr<proto::FinalEvaluationUndo> undo(state.release_final_evaluation_undo());
+    if (undo->has_previous_selection()) {
+      copy_selection(undo->previous_selection(), state);
+    }
+    record.clear_metrics();
+    if (const auto& metrics = undo->scheduled_metrics(); !metrics.empty()) {
+      record_evaluation(spec, state.step(), state.weights(), {metrics.begin(), metrics.end()}, state);
+    }
+  }
+  state.set_stopped_early(should_stop_early(spec, record.metrics(), state));
+}
+
+void refuse_extension_after_early_stop(const JobConfig& config, Step step, bool stopped_early,
+                                       int64_t evaluations_since_best) {
+  // The replay of an unfinished job has stopped_early too.
+  const int64_t limit = config.early_stopping_evaluations;
+  if (stopped_early && (config.target_metric != 0 || (limit > 0 && evaluations_since_best >= limit))) {
+    throw_error(
+        ErrorCode::kConflict,
+        "the job stopped early at step {} with early_stopping_evaluations={} and target_metric={}, as it "
+        "would with more steps; to train on, change one of the two with --resume-from",
+        step, limit, config.target_metric);
   }
 }
 

@@ -41,13 +41,18 @@ std::vector<float> load_result_weights(const ModelSpec& spec, const proto::Model
 void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const Metrics& metrics,
                        proto::ModelState& state);
 
+// Records the exact `metrics` of the last step's weights so that restore_stopping_state can undo it.
+void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state);
+
+// Makes a restored `state` that of a job that reached its step with the steps and the stopping rule of
+// `spec`.
+void restore_stopping_state(const ModelSpec& spec, proto::ModelState& state);
+
+// Throws kConflict if the stopping rule of `config` ended the job at `step`.
+void refuse_extension_after_early_stop(const JobConfig& config, Step step, bool stopped_early,
+                                       int64_t evaluations_since_best);
+
 // Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
 Bytes serialize_message(const google::protobuf::MessageLite& message);
-
-// Adds `map` to the last record unless it has state.partition_map_hash.
-void record_partition_map(const PartitionMap& map, proto::ModelState& state);
-
-// Notes that this release computed the last record's step.
-void record_release(proto::ModelState& state);
 
 }  // namespace halograph

@@ -14,6 +14,7 @@
 #include "training/model_state.h"
 #include "training/node_results.h"
 #include "training/non_finite_error.h"
+#include "training/provenance.h"
 #include "training/step_reduction.h"
 #include "training/weight_update.h"
 
@@ -85,6 +86,7 @@ class PartitionTrainer final : public Trainer {
     max_staleness_ = 0;
     is_checkpoint_deferred_ = false;
     load_model_state(model_state);
+    arithmetic_hash_ = compute_arithmetic_hash(spec_.config, transport);
     if (write_trace_line_) {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
     }
@@ -140,6 +142,7 @@ class PartitionTrainer final : public Trainer {
   Bytes compute_results() override {
     exchange_->apply_pending_frames();
     exchange_.reset();
+    record_build(state_.step(), state_);
     return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
   }
 
@@ -168,6 +171,7 @@ class PartitionTrainer final : public Trainer {
 
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
+    restore_stopping_state(spec_, state_);
     updater_.emplace(spec_, *optimizer_, state_);
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
@@ -296,8 +300,8 @@ class PartitionTrainer final : public Trainer {
         get_relative_error(errors.errors_before_correction, errors.rows));
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
     quorum_->record_update(state_);
-    record_partition_map(partition_map_, state_);
-    record_release(state_);
+    record_arithmetic(partition_map_, arithmetic_hash_, state_);
+    record_build(state_.step() - 1, state_);
   }
 
   const ModelSpec spec_;
@@ -314,6 +318,7 @@ class PartitionTrainer final : public Trainer {
 
   Transport* transport_ = nullptr;
   Generation generation_ = 0;
+  uint64_t arithmetic_hash_ = 0;
   std::optional<RowTrace> trace_;
   std::unique_ptr<AllToAll> all_to_all_;
   std::unique_ptr<BoundaryExchange> exchange_;

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "cli/client/piece_transfer.h"
 #include "cli/notice.h"
 #include "common/checksum.h"
+#include "training/model_state.h"
 
 namespace halograph {
 namespace {
@@ -73,6 +76,19 @@ std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpo
   return upload_id;
 }
 
+// With its own steps and stopping rule, a checkpoint of a finished job restores that job's results.
+void require_effective_extension(const StoredCheckpoint& checkpoint, const JobConfig& config) {
+  const JobConfig saved = parse_job_config(nlohmann::json::parse(checkpoint.manifest.config_json()));
+  const proto::Piece* model = find_piece(checkpoint.manifest, kModelPieceName);
+  proto::ModelState state;
+  if (config.steps > saved.steps && config.early_stopping_evaluations == saved.early_stopping_evaluations &&
+      config.target_metric == saved.target_metric && model != nullptr &&
+      state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
+    refuse_extension_after_early_stop(saved, state.step(), state.stopped_early(),
+                                      state.evaluations_since_best());
+  }
+}
+
 }  // namespace
 
 std::string submit_job(ApiClient& client, const Submission& submission) {
@@ -81,6 +97,7 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
                          {"name", submission.name},
                          {"config", format_job_config(submission.config)}};
   if (submission.checkpoint) {
+    require_effective_extension(*submission.checkpoint, submission.config);
     body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);
   } else if (!submission.initial_model_state.empty()) {
     body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);

@@ -23,15 +23,20 @@ ModelSpec make_summary_spec(const nlohmann::json& summary) {
 
 void describe_best_model(std::span<const float> weights, nlohmann::json& summary) {
   const nlohmann::json best_metrics = summary.at("best_metrics");
+  const std::string digest = encode_hex(compute_weights_digest(weights));
   summary["final_metrics"] = nlohmann::json::object();
-  for (const auto& [key, value] : best_metrics.items()) {
-    if (!summary[key].is_null()) {
-      summary["final_metrics"][key] = summary[key];
+  for (const auto& item : best_metrics.items()) {
+    nlohmann::json& value = summary[item.key()];
+    if (!value.is_null()) {
+      summary["final_metrics"][item.key()] = value;
     }
-    summary[key] = value;
+    // best_metrics have the precision of training. Only a forward pass of `weights` gives exact ones.
+    if (summary.at("weights_digest") != digest) {
+      value = nullptr;
+    }
   }
   summary["exported_model"] = "best";
-  summary["weights_digest"] = encode_hex(compute_weights_digest(weights));
+  summary["weights_digest"] = digest;
 }
 
 std::string describe_better_step(const nlohmann::json& summary) {
@@ -39,7 +44,8 @@ std::string describe_better_step(const nlohmann::json& summary) {
   nlohmann::json best = summary.at("best_metrics");
   const nlohmann::json best_value = best.value(metric.key, nlohmann::json());
   const nlohmann::json value = summary.value(metric.key, nlohmann::json());
-  if (summary.at("exported_model") == "best" || !best_value.is_number() || !value.is_number() ||
+  if (summary.at("exported_model") == "best" || summary.at("best_step") == summary.at("steps") ||
+      !best_value.is_number() || !value.is_number() ||
       (metric.is_higher_better ? best_value <= value : best_value >= value)) {
     return "";
   }

@@ -27,6 +27,7 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
           .loss = training.loss,
           .huber_delta = training.huber_delta,
           .focal_gamma = training.focal_gamma,
+          .class_weights = training.class_weights,
           .metric = training.metric,
           .staleness = 0,
           .output_scores = selection.has_scores,

@@ -12,6 +12,7 @@
 #include "model/metrics.h"
 #include "training/model_state.h"
 #include "training/step_history.h"
+#include "training/step_summary.h"
 
 namespace halograph {
 namespace {
@@ -45,10 +46,7 @@ nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
 }  // namespace
 
 nlohmann::json get_saved_metrics(const proto::ModelState& state) {
-  if (!state.final_metrics().empty() || state.history().empty()) {
-    return format_metrics(state.final_metrics());
-  }
-  return format_metrics(state.history().rbegin()->metrics());
+  return format_metrics(state.final_metrics());
 }
 
 nlohmann::json make_summary(const SavedJob& job) {
@@ -73,8 +71,8 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"max_staleness", history.max_staleness()},
       {"computed_pass_share", 1 - static_cast<double>(state.skipped_pass_count()) / pass_count},
       {"late_pass_share", static_cast<double>(state.late_pass_count()) / pass_count},
-      {"digest_comparable",
-       summary.value("digest_comparable", true) && !state.depends_on_timing() && !state.spans_releases()},
+      {"digest_comparable", summary.value("digest_comparable", true) && is_digest_comparable(state)},
+      {"build_commit", get_training_commit(state)},
       {"exported_model", has_best_model_as_result(job.spec.config, state) ? "best" : "final"},
       {"weights_digest", encode_hex(compute_weights_digest(load_result_weights(job.spec, state)))},
       {"validation_accuracy", nullptr},

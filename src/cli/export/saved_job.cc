@@ -30,7 +30,11 @@ SavedJob download_saved_job(ApiClient& client, const CheckpointLease& lease) {
   // Fetched after the manifest, so that it covers at least the manifest's steps.
   job.description = client.get_json(get_job_path(job_id));
   job.dataset_location = job.description.at("dataset");
-  const JobConfig config = parse_job_config(job.description.at("config"));
+  // A resumption may have changed the job's settings since the checkpoint. Uploaded initial weights have
+  // none.
+  const std::string& saved_config = job.manifest.config_json();
+  const JobConfig config = parse_job_config(saved_config.empty() ? job.description.at("config")
+                                                                 : nlohmann::json::parse(saved_config));
   job.dataset = view_dataset_info(config, parse_dataset_info(job.description.at("dataset_info")));
   job.spec = make_model_spec(config, job.dataset);
 

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "common/build_info.h"
 #include "common/error.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "dataset/format.h"
 #include "net/transport.h"
+#include "training/step_summary.h"
 
 namespace halograph {
 namespace {
@@ -264,12 +264,11 @@ json format_job_summary(const ClusterState& state, const Job& job) {
   return {{"job_seconds", compute_job_seconds(state, job)},
           {"step_seconds_median", statistics.step_seconds_median()},
           {"step_seconds_p99", statistics.step_seconds_p99()},
-          {"build_commit", get_build_commit()},
+          {"build_commit", get_training_commit(summary)},
           {"recovery_count", totals.recovery_count()},
           {"rebalance_count", totals.rebalance_count()},
           {"cache_rebuild_count", totals.cache_rebuild_count()},
-          {"digest_comparable",
-           !totals.has_numerical_change() && !summary.depends_on_timing() && !summary.spans_releases()},
+          {"digest_comparable", !totals.has_numerical_change() && is_digest_comparable(summary)},
           {"archive_error", job.record.archive_error()},
           {"peak_worker_memory_bytes", statistics.peak_memory_bytes()},
           {"estimated_worker_memory_bytes", job.record.layout().worker_memory_bytes()},

@@ -15,6 +15,7 @@
 #include "coordinator/leader/rollback_recovery.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
+#include "training/model_state.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -212,9 +213,15 @@ void require_resumable(const Job& job, const JobConfig& config) {
     throw_error(ErrorCode::kConflict, "job {} is {}; only a job that has ended can be resumed",
                 job.record.job_id(), get_job_state_name(job));
   }
-  if (job.record.state() == proto::JobRecord::SUCCEEDED && config.steps <= job.config.steps) {
-    throw_error(ErrorCode::kConflict, "job {} has finished its {} steps; resume it with more --steps",
-                job.record.job_id(), job.config.steps);
+  if (job.record.state() == proto::JobRecord::SUCCEEDED) {
+    const proto::StepSummary& summary = job.record.summary();
+    const Step step = get_committed_step(job);
+    refuse_extension_after_early_stop(job.config, step, summary.stopped_early(),
+                                      summary.evaluations_since_best());
+    if (config.steps <= step) {
+      throw_error(ErrorCode::kConflict, "job {} has finished its {} steps; resume it with more --steps",
+                  job.record.job_id(), step);
+    }
   }
   require_steps_from(get_committed_step(job), config);
 }

@@ -29,12 +29,8 @@ class JobEvidence:
 
     @property
     def quorum_share(self) -> float:
-        config = self.submission["config"]
-        if config.get("quorum", "auto") != "auto":
-            return float(config["quorum"])
-        is_short = config.get("optimizer") != "whitened" and config.get("steps", 400) < 256
-        has_quorum = config.get("rebalance", True) and self.staleness_bound >= 4 and not is_short
-        return 0.7 if has_quorum and self.submission["workers"] >= 16 else 1
+        quorum = self.submission["config"].get("quorum", "auto")
+        return 1 if quorum == "auto" else float(quorum)
 
     @cached_property
     def deletion_time(self) -> float:

@@ -1,0 +1,21 @@
+// Records in the model state what computed its steps, which decides whether their digests are comparable.
+#pragma once
+
+#include "common/job_config.h"
+#include "dataset/partition/partition_map.h"
+#include "net/transport.h"
+#include "training.pb.h"
+
+namespace halograph {
+
+// A collective call. Hashes the partitions' instruction sets, and the settings that both affect a step and
+// may differ between generations.
+uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport);
+
+// Follows each step. Also adds `map` to the step's record unless it has state.partition_map_hash.
+void record_arithmetic(const PartitionMap& map, uint64_t arithmetic_hash, proto::ModelState& state);
+
+// Notes that this build continues a job that has `previous_step_count` steps.
+void record_build(Step previous_step_count, proto::ModelState& state);
+
+}  // namespace halograph
