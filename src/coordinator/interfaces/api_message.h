@@ -15,6 +15,7 @@ struct ApiRequest {
   std::string token;                         // of "Authorization: Bearer"
   std::string idempotency_key;
   Bytes body;
+  std::string request_attempt;  // "ID/NUMBER", of the header Halograph-Attempt
 };
 
 struct ApiResponse {

@@ -21,6 +21,8 @@ struct CoordinatorOptions {
   std::string administrator_token_hash;  // SHA-256, in hexadecimal
   // The secret that all nodes share. It signs users' tokens and the URLs of pieces on workers.
   std::string token_signing_key;
+  // The machine with the only copy of the metadata store. Empty if the store is replicated or external.
+  std::string store_machine;
 };
 
 // Everything that a coordinator takes from outside. The references must outlive it.

@@ -17,6 +17,8 @@ struct Leadership {
   uint64_t term = 0;
   std::string leader_name;
   bool is_self = false;
+  // What the store holds of earlier terms may come from an old copy, as far as this process has observed.
+  uint64_t min_continuous_term = 0;
 };
 
 struct MetadataWrite {
@@ -37,7 +39,8 @@ class MetadataStore {
   // Ends this coordinator's term, if it still leads in `term`. The store then campaigns again.
   virtual void resign_leadership(uint64_t term) = 0;
 
-  // Starts no campaign for `duration`, so that another coordinator wins the next election.
+  // Starts no campaign for `duration`, so that another coordinator wins the next election. It does not
+  // shorten an earlier suspension.
   virtual void suspend_campaigns(Duration duration) = 0;
 
   // A linearizable check that `term` is still this coordinator's. Concurrent callers may share one request

@@ -69,6 +69,9 @@ struct Worker {
   std::set<std::string> cleanup_job_ids;
 };
 
+// A machine and the name of a worker on it. An empty name stands for any one of its workers.
+using WorkerLocation = std::pair<std::string, std::string>;
+
 struct RollbackGuard {
   StoreTrust trust = StoreTrust::kUnknown;
   uint64_t store_term = 0;
@@ -79,6 +82,9 @@ struct RollbackGuard {
   uint64_t previous_leader_term = 0;
   // Named by manifests or by a MachineList, although the store lists no worker on them.
   std::set<std::string> unlisted_machines;
+  // The workers that adopted metadata names, each with the IDs of the jobs whose manifests do so. An empty ID
+  // stands for the MachineList.
+  std::map<WorkerLocation, std::set<std::string>> referenced_workers;
   // Of the latest MachineList whose machines were added to those.
   uint64_t adopted_machine_list_version = 0;
 };
@@ -100,6 +106,8 @@ struct PendingChanges {
 
 struct ClusterState {
   ClusterConfig config;
+  std::string store_machine;  // as in CoordinatorOptions
+  Bytes machine_list_signing_key;
   // Set once per iteration of the control thread.
   Instant now;
   double wall_time = 0;
@@ -110,11 +118,15 @@ struct ClusterState {
   std::map<std::string, proto::UserRecord> users;
   std::map<std::string, uint64_t> tombstones;         // the sequence number of each deleted job
   std::map<std::string, Instant> download_deadlines;  // see download_leases.h
+  // The latest API requests with an ID, by a hash of the user and that ID.
+  std::map<std::string, proto::RequestRecord> requests;
   ReplicaIndex replicas;
   RollbackGuard guard;
   // The latest one of this term, and when it may be replaced.
   proto::MachineList machine_list;
   Instant next_machine_list_time = Instant::min();
+  // The sequence number and membership_version at which it was last compared with the state.
+  std::pair<uint64_t, uint64_t> machine_list_source_version;
 
   // Raised whenever the set of usable workers changes.
   uint64_t membership_version = 1;
