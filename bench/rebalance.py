@@ -40,7 +40,7 @@ class Scenario:
     rebalance: bool = True
     # The slowdown ends after this share of the steps.
     end_share: float = 1
-    quorum: str = "auto"
+    quorum: str = "0.7"
     # Other workers become the slow ones at this interval.
     rotation_seconds: float = math.inf
 
@@ -49,14 +49,14 @@ SCENARIOS = {
     "undisturbed": Scenario(),
     "lockstep": Scenario(quorum="1"),
     "slow": Scenario(slow_worker_count=1),
-    "slow-off": Scenario(slow_worker_count=1, rebalance=False),
+    "slow-off": Scenario(slow_worker_count=1, rebalance=False, quorum="1"),
     "slow-lockstep": Scenario(slow_worker_count=1, quorum="1"),
     "rotating": Scenario(slow_worker_count=2, rotation_seconds=2),
     "rotating-lockstep": Scenario(slow_worker_count=2, rotation_seconds=2, quorum="1"),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
-    "link-off": Scenario(has_slow_link=True, rebalance=False),
+    "link-off": Scenario(has_slow_link=True, rebalance=False, quorum="1"),
 }
 
 

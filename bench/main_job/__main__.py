@@ -26,7 +26,7 @@ from bench.peers.split_graph import split_graph
 HALOGRAPH_VARIANTS = {
     "main": [],
     "synchronous": ["--staleness", "0", "--precision", "fp32"],
-    "fresh": ["--staleness", "0", "--wire-bits", "4", "--precision", "int8"],
+    "fresh": ["--staleness", "0", "--wire-bits", "4", "--precision", "bf16"],
     "no-checkpoints": [],
     "no-guard": ["--guard", "off"],
 }
