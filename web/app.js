@@ -1,7 +1,7 @@
 // The entry point: signing in and out, and the choice of a view from the URL fragment.
 import { setCoordinatorUrls } from "./api.js";
 import { closeCancelDialog } from "./cancel_dialog.js";
-import { createClusterView } from "./cluster_view.js";
+import { createClusterView, resetClusterView } from "./cluster_view.js";
 import { createComparisonView } from "./comparison_view.js";
 import { renderConnectionStatus } from "./connection_status.js";
 import { getElement, updateChildren } from "./dom.js";
@@ -48,6 +48,7 @@ function showView() {
   poller?.stopPolling();
   closeCancelDialog();
   view = getToken() ? createView() : null;
+  if (!view) resetClusterView();
   poller = view && new Poller({ ...COMMON_RESOURCES, ...view.resources }, handleUpdate);
   const visibleId = view?.elementId ?? "sign-in-view";
   for (const element of document.querySelectorAll("[id$=-view]")) element.hidden = element.id !== visibleId;

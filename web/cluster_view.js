@@ -26,6 +26,8 @@ const unfinishedTable = new Table("unfinished-jobs");
 const endedTable = new Table("ended-jobs");
 const workerTable = new Table("workers");
 const selectedJobIds = new Set();
+// Jobs that this page has shown as unfinished. They stay when they end, even if they are not among the latest.
+const watchedJobIds = new Set();
 let endedJobLimit = JOBS_PER_PAGE;
 let displayedData = {};
 
@@ -70,15 +72,25 @@ function applyFilter(items) {
   );
 }
 
+function listEndedJobs({ watched, latest }) {
+  if (!latest) return undefined;
+  const latestIds = new Set(latest.jobs.map((job) => job.job_id));
+  const olderJobs = watched?.jobs.filter((job) => !latestIds.has(job.job_id)) ?? [];
+  return [...olderJobs, ...latest.jobs].filter(hasJobEnded).reverse();
+}
+
 // A refresh or a new order reuses a row's elements for another job.
 function renderSelection() {
+  const { unfinished, watched, latest } = displayedData;
+  const jobs = [unfinished, watched, latest].flatMap((list) => list?.jobs ?? []);
+  const jobIds = [...selectedJobIds].filter((jobId) => jobs.some((job) => job.job_id === jobId));
   for (const checkbox of getElement("cluster-view").querySelectorAll("[type=checkbox]")) {
     checkbox.checked = selectedJobIds.has(checkbox.value);
-    checkbox.disabled = !checkbox.checked && selectedJobIds.size === MAX_COMPARED_COUNT;
+    checkbox.disabled = !checkbox.checked && jobIds.length >= MAX_COMPARED_COUNT;
   }
-  getElement("compare").hidden = selectedJobIds.size === 0;
-  getElement("compare").href = `#/compare/${[...selectedJobIds].join(",")}`;
-  updateChildren(getElement("compare"), `Compare the selected jobs (${selectedJobIds.size})`);
+  getElement("compare").hidden = jobIds.length === 0;
+  getElement("compare").href = `#/compare/${jobIds.join(",")}`;
+  updateChildren(getElement("compare"), `Compare the selected jobs (${jobIds.length})`);
 }
 
 function renderFacts(jobs, workers) {
@@ -98,6 +110,7 @@ function renderFacts(jobs, workers) {
 function renderData(data) {
   displayedData = data;
   const { unfinished, latest } = data;
+  for (const job of unfinished?.jobs ?? []) watchedJobIds.add(job.job_id);
   const workers = data.workers?.workers;
   renderFacts(unfinished?.jobs, workers);
   renderJobTable(
@@ -110,13 +123,22 @@ function renderData(data) {
     WORKER_COLUMNS,
     sortByKey(applyFilter(workers), (worker) => [["idle", "busy"].includes(worker.state), worker.name]),
   );
-  renderJobTable(
-    endedTable,
-    applyFilter(latest?.jobs.filter(hasJobEnded).reverse()),
-    latest?.differing_settings,
-  );
+  renderJobTable(endedTable, applyFilter(listEndedJobs(data)), latest?.differing_settings);
   getElement("load-older").hidden = !latest?.next_before;
   renderSelection();
+}
+
+function getWatchedJobsPath() {
+  const unfinishedIds = new Set(displayedData.unfinished?.jobs.map((job) => job.job_id));
+  const jobIds = [...watchedJobIds].filter((jobId) => !unfinishedIds.has(jobId)).slice(-JOBS_PER_PAGE);
+  return jobIds.length > 0 ? `/v1/jobs?job_ids=${jobIds.join(",")}` : null;
+}
+
+export function resetClusterView() {
+  selectedJobIds.clear();
+  watchedJobIds.clear();
+  endedJobLimit = JOBS_PER_PAGE;
+  getElement("filter").value = "";
 }
 
 export function createClusterView() {
@@ -127,6 +149,12 @@ export function createClusterView() {
       latest: {
         get path() {
           return `/v1/jobs?limit=${endedJobLimit + (displayedData.unfinished?.jobs.length ?? 0)}`;
+        },
+        intervalSeconds: 2,
+      },
+      watched: {
+        get path() {
+          return getWatchedJobsPath();
         },
         intervalSeconds: 2,
       },

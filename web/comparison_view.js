@@ -1,9 +1,9 @@
 // Several jobs side by side: the settings in which they differ, their results and their curves.
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { formatNumber } from "./format.js";
 import { JOB_COLUMNS, formatSetting, getJobName } from "./job_columns.js";
 import { renderLineChart } from "./line_chart.js";
-import { getJobMetric } from "./metrics.js";
+import { getCurveSource, getJobMetric } from "./metrics.js";
 import { Table } from "./table.js";
 
 // charts.css has this many colors.
@@ -29,12 +29,16 @@ function renderData(data) {
   const listSeries = (key) =>
     jobs.map((job) => ({
       label: `${formatLabel(job, names)}:`,
-      history: data[job.job_id]?.history ?? [],
-      key,
+      ...getCurveSource(job, data[job.job_id]?.history ?? [], key),
     }));
-  const { key, label, formatValue } = getJobMetric(jobs[0] ?? {});
   renderLineChart(getElement("compared-losses"), "Training loss", formatNumber, listSeries("loss"));
-  renderLineChart(getElement("compared-metrics"), `Validation ${label}`, formatValue, listSeries(key));
+  const metrics = new Map(jobs.map(getJobMetric).map((metric) => [metric.key, metric]));
+  const charts = getElement("compared-metrics");
+  while (charts.childElementCount > metrics.size) charts.lastElementChild.remove();
+  [...metrics.values()].forEach(({ key, label, formatValue }, index) => {
+    const container = charts.children[index] ?? charts.appendChild(createElement("div"));
+    renderLineChart(container, `Validation ${label}`, formatValue, listSeries(key));
+  });
 }
 
 export function createComparisonView(allJobIds) {

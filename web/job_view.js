@@ -11,7 +11,7 @@ import {
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
 import { renderLineChart } from "./line_chart.js";
-import { formatEarlyStopping, getJobMetric } from "./metrics.js";
+import { formatEarlyStopping, getCurveSource, getJobMetric } from "./metrics.js";
 import { renderPartitions, resetPartitionSelection } from "./partition_panel.js";
 
 const GUARD_PREFIX = "guard: ";
@@ -100,8 +100,8 @@ function renderDetails({ progress, job, history, logs }) {
   const markers = { history: history?.history ?? [], savedStep: progress.saved_step };
   const renderChart = (elementId, title, formatValue, trainingKey, validationKey) => {
     const sources = [
-      { label: "training", history: markers.history, key: trainingKey },
-      { label: "validation", history: markers.history, key: validationKey },
+      { label: "training", ...getCurveSource(progress, markers.history, trainingKey) },
+      { label: "validation", ...getCurveSource(progress, markers.history, validationKey) },
     ];
     renderLineChart(getElement(elementId), title, formatValue, sources, markers);
   };

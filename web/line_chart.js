@@ -106,12 +106,20 @@ function extractSeries({ label, history, key }, index) {
 }
 
 // Each of `sources` has a label, a history and the key of a metric, which is never negative. The chart of one
-// job also marks the fresh steps of its `history` and its `savedStep`.
-export function renderLineChart(container, title, formatValue, sources, { history = [], savedStep } = {}) {
+// job also marks the fresh steps of its `history` and its `savedStep`. A source's `hasValues` says that values
+// exist, whether or not its history has them.
+export function renderLineChart(container, title, formatValue, sources, options = {}) {
+  const { history = [], savedStep } = options;
   const heading = createElement("h2", {}, `${title[0].toUpperCase()}${title.slice(1)} by step`);
   const seriesList = sources.map(extractSeries).filter(({ points }) => points.length);
+  const missingLabels = sources
+    .filter((source, index) => source.hasValues && extractSeries(source, index).points.length === 0)
+    .map(({ label }) => label.replace(/:$/, ""));
+  const note = missingLabels.length
+    ? createNote(`Not loaded from the workers that store them: the values of ${missingLabels.join(", ")}.`)
+    : null;
   if (seriesList.length === 0) {
-    updateChildren(container, heading, createNote("No values yet."));
+    updateChildren(container, heading, note ?? createNote("No values yet."));
     return;
   }
   const width = container.firstElementChild?.clientWidth || container.clientWidth;
@@ -132,5 +140,5 @@ export function renderLineChart(container, title, formatValue, sources, { histor
     createSavedStepMarker(savedStep, xScale),
     seriesList.map((series) => createCurve(series, xScale, yScale)),
   );
-  updateChildren(container, heading, createLegend(seriesList, formatValue, history), chart);
+  updateChildren(container, heading, createLegend(seriesList, formatValue, history), chart, note);
 }

@@ -15,6 +15,11 @@ export function getJobMetric(job) {
   };
 }
 
+// The history of a job that has saved steps is empty while no live worker holds its checkpoint.
+export function getCurveSource(job, history, key) {
+  return { history, key, hasValues: history.length === 0 && job.saved_step > 0 };
+}
+
 export function formatEarlyStopping(job) {
   if (job.stopped_early) return `Stopped at step ${formatCount(job.step)}`;
   if (!job.early_stopping_evaluations) return "Off";

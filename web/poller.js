@@ -11,8 +11,8 @@ export class Poller {
   #statuses = [];
   #isStopped = false;
 
-  // `resources` maps a name to {path, intervalSeconds, isOptional}; the path may change. The age of an
-  // optional resource is not reported. `handleUpdate` gets the ApiError of a failed request, or null.
+  // `resources` maps a name to {path, intervalSeconds, isOptional}; the path may change or be null. The age
+  // of an optional resource is not reported. `handleUpdate` gets the ApiError of a failed request, or null.
   constructor(resources, handleUpdate) {
     for (const [name, resource] of Object.entries(resources))
       this.#pollResource(name, resource, handleUpdate);
@@ -46,7 +46,8 @@ export class Poller {
       const requestTime = Date.now() / 1000;
       status.pendingTime = requestTime;
       try {
-        this.data[name] = await sendRequest("GET", resource.path, { timeoutSeconds });
+        const path = resource.path;
+        this.data[name] = path && (await sendRequest("GET", path, { timeoutSeconds }));
         Object.assign(status, { requestTime, hasReply: true, error: null });
         timeoutSeconds = Math.max(FIRST_TIMEOUT_SECONDS, Math.ceil(2 * (Date.now() / 1000 - requestTime)));
       } catch (error) {

@@ -1,7 +1,5 @@
 #include "training/history_sample.h"
 
-#include <set>
-
 namespace halograph {
 
 void add_history_points(HistorySample& history, const proto::RunReport& report, Step known_step) {
@@ -25,14 +23,23 @@ void thin_history(HistorySample& history) {
   if (std::ssize(history) <= kMaxPointCount) {
     return;
   }
-  // Each interval of steps keeps one evaluation and one other step.
+  // Each interval of steps keeps one evaluation and one other step: those with the highest loss.
+  const Step first_step = history.begin()->first;
   const Step last_step = history.rbegin()->first;
   const Step interval = 4 * last_step / kMaxPointCount + 1;
-  std::set<std::pair<Step, bool>> filled_intervals;
+  const auto get_group = [&](const auto& item) {
+    return std::pair(item.first / interval, item.second.metrics().empty());
+  };
+  std::map<std::pair<Step, bool>, Step> kept_steps;
+  for (const auto& item : history) {
+    Step& kept_step = kept_steps.try_emplace(get_group(item), item.first).first->second;
+    if (item.second.loss() > history.at(kept_step).loss()) {
+      kept_step = item.first;
+    }
+  }
   std::erase_if(history, [&](const auto& item) {
-    const bool is_first =
-        filled_intervals.emplace(item.first / interval, item.second.metrics().empty()).second;
-    return !is_first && item.first != last_step;
+    return item.first != kept_steps.at(get_group(item)) && item.first != first_step &&
+           item.first != last_step;
   });
 }
 

@@ -14,7 +14,8 @@ using HistorySample = std::map<Step, proto::HistoryPoint>;
 // Adds the step of partition 0's `report` and its latest evaluation, if they are after `known_step`.
 void add_history_points(HistorySample& history, const proto::RunReport& report, Step known_step);
 
-// Keeps an even sample of the steps and of the evaluations if there are more than 1,000 points.
+// Keeps an even sample of the steps and of the evaluations, with the loss spikes, if there are more than
+// 1,000 points.
 void thin_history(HistorySample& history);
 
 }  // namespace halograph

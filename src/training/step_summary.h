@@ -6,8 +6,9 @@
 
 namespace halograph {
 
-// Sets the fields of `summary` that ModelState has too.
-inline void summarize_model_state(const proto::ModelState& state, proto::StepSummary& summary) {
+// Sets the fields of `summary` that ModelState has too. Here and below, `state` is a ModelState or a
+// StepSummary.
+void summarize_model_state(const auto& state, proto::StepSummary& summary) {
   summary.set_depends_on_timing(state.depends_on_timing());
   summary.set_spans_releases(state.spans_releases());
   summary.set_has_numerical_change(state.has_numerical_change());
@@ -18,7 +19,6 @@ inline void summarize_model_state(const proto::ModelState& state, proto::StepSum
   summary.set_stopped_early(state.stopped_early());
 }
 
-// `state` is a ModelState or a StepSummary.
 bool is_digest_comparable(const auto& state) {
   return !state.depends_on_timing() && !state.spans_releases() && !state.has_numerical_change();
 }

@@ -351,3 +351,49 @@ def test_filter_finds_a_worker_beyond_the_listed_rows(browser, mock_coordinator)
     assert browser.get_texts("#simulation") == []
     browser.press_keys(TAB + "WORKER-987")
     assert browser.get_texts("#workers td:first-child") == ["worker-987"]
+
+
+def test_curves_that_cannot_be_loaded_are_not_called_absent(browser, mock_coordinator):
+    mock_coordinator.replies[f"/v1/jobs/{JOB_ID}/history"]["history"] = []
+    sign_in(browser, mock_coordinator.url, "token", JOB_ID)
+    browser.wait_for_text("#loss-chart", "Not loaded")
+
+
+def test_a_comparison_has_a_chart_for_each_selection_metric(browser, mock_coordinator):
+    other_job = mock_coordinator.progress | {"job_id": "job-2", "selection_metric": "validation_mae"}
+    mock_coordinator.replies["/v1/jobs"]["jobs"].append(other_job)
+    for job_id, key in ((JOB_ID, "validation_accuracy"), ("job-2", "validation_mae")):
+        mock_coordinator.replies[f"/v1/jobs/{job_id}/history"] = {"history": [{"step": 25, key: 0.5}]}
+    sign_in(browser, f"{mock_coordinator.url}/#/compare/{JOB_ID},job-2", "token")
+    wait_until(lambda: len(browser.map_elements("#compared-metrics .curve", "0")) == 2, "both curves")
+
+
+def test_an_old_job_stays_listed_when_it_ends_and_leaves_the_selection_when_deleted(
+    browser, mock_coordinator
+):
+    replies = mock_coordinator.replies
+    replies["/v1/jobs?state=unfinished"], replies["/v1/jobs"] = replies["/v1/jobs"], {"jobs": []}
+    sign_in(browser, mock_coordinator.url, "token")
+    browser.click_element(f"input[value='{JOB_ID}']")
+
+    replies[f"/v1/jobs?job_ids={JOB_ID}"] = {"jobs": [mock_coordinator.progress | {"state": "succeeded"}]}
+    del replies["/v1/jobs?state=unfinished"]
+    browser.wait_for_text("#ended-jobs a", "mock job")
+    browser.wait_for_text("#compare", "(1)")
+
+    del replies[f"/v1/jobs?job_ids={JOB_ID}"]
+    wait_until(lambda: browser.get_texts("#compare") == [], "an empty selection")
+
+
+def test_signing_out_clears_the_filter_and_the_selection(browser, mock_coordinator):
+    sign_in(browser, mock_coordinator.url, "token")
+    browser.click_element(f"input[value='{JOB_ID}']")
+    browser.evaluate_expression("document.getElementById('filter').value = 'mock'")
+
+    browser.click_element("#sign-out")
+    browser.wait_for_text("#token:focus")
+    browser.press_keys("token" + ENTER)
+
+    browser.wait_for_text("#unfinished-jobs a")
+    assert browser.map_elements("#filter", "element.value") == [""]
+    assert browser.get_texts("#compare") == []

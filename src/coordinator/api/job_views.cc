@@ -56,18 +56,19 @@ double compute_job_seconds(const ClusterState& state, const Job& job) {
          (is_job_unfinished(job) ? convert_to_seconds(state.now - job.queue_time) : 0);
 }
 
-// From partition 0's median step, and the time that evaluations, the guard and snapshots have added so far.
+// From partition 0's recent steps, and the time that evaluations, the guard and snapshots have added so far.
 json estimate_remaining_seconds(const Job& job, Step step) {
   if (!is_generation_training(job) || !job.generation.partitions.front().report) {
     return nullptr;
   }
-  const proto::RunStatistics& statistics = job.generation.partitions.front().report->statistics();
+  const proto::RunReport& report = *job.generation.partitions.front().report;
+  const proto::RunStatistics& statistics = report.statistics();
   auto seconds = statistics.phase_seconds();
   const double added_share =
       (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"];
-  return make_nullable(
-      statistics.step_seconds_median() > 0,
-      statistics.step_seconds_median() * (1 + added_share) * static_cast<double>(job.config.steps - step));
+  return make_nullable(statistics.step_seconds_median() > 0,
+                       (report.busy_seconds() + report.wait_seconds()) * (1 + added_share) *
+                           static_cast<double>(job.config.steps - step));
 }
 
 json format_model_selection(const Job& job) {
@@ -228,7 +229,9 @@ json report_job_progress(ClusterState& state, Job& job) {
 
 json format_partitions(const ClusterState& state, const Job& job) {
   json partitions = json::array();
-  if (job.record.state() == proto::JobRecord::QUEUED) {
+  // A job that ended in the queue may have another layout than its last generation had.
+  if (job.record.state() == proto::JobRecord::QUEUED ||
+      std::cmp_not_equal(job.generation.partitions.size(), job.record.layout().relative_speeds_size())) {
     return partitions;
   }
   const Step job_step = compute_job_step(job).value_or(0);

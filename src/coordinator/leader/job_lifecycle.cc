@@ -10,6 +10,7 @@
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
+#include "training/step_summary.h"
 
 namespace halograph {
 namespace {
@@ -244,8 +245,9 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
   end_generation(state, job);
   job.record.set_state(final_state);
   job.record.clear_cancellation();
+  // The loss and the metrics stay those of the last step, but only a saved model can be the best one.
   if (job.record.has_committed_summary()) {
-    *job.record.mutable_summary() = job.record.committed_summary();
+    summarize_model_state(job.record.committed_summary(), *job.record.mutable_summary());
   }
   job.record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
   proto::JobTotals& totals = *job.record.mutable_totals();

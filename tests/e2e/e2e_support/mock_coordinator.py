@@ -100,8 +100,10 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.send_reply(200, path.read_bytes(), str(mimetypes.guess_type(path)[0]))
         elif self.server.outage_reason:
             self.send_reply(503, json.dumps({"error": self.server.outage_reason}).encode())
-        elif (route := self.path.partition("?")[0]) in self.server.replies:
-            self.send_reply(200, json.dumps(self.server.replies[route]).encode())
+        elif reply := self.server.replies.get(
+            self.path, self.server.replies.get(self.path.partition("?")[0])
+        ):
+            self.send_reply(200, json.dumps(reply).encode())
         else:
             self.send_reply(404, b'{"error": "no such route"}')
 

@@ -1,0 +1,52 @@
+#include <gmock/gmock.h>
+
+#include "tests/coordinator/leader_fixture.h"
+
+namespace halograph {
+namespace {
+
+TEST_F(RunningJobTest, ACancelledJobHasTheLossOfItsReportedStep) {
+  edit_run("a").mutable_snapshot_summary()->set_loss(2);
+  edit_run("a").set_snapshot_step(10);
+  save_checkpoint(10);
+  edit_run("a").mutable_summary()->set_loss(0.5);
+  report_step("a", 90);
+  report_step("b", 90);
+
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+
+  EXPECT_EQ(get_progress()["step"], 90);
+  EXPECT_EQ(get_progress()["loss"], 0.5);
+}
+
+TEST_F(RunningJobTest, TheRemainingTimeFollowsTheRecentSteps) {
+  proto::RunReport& run = edit_run("a");
+  run.mutable_statistics()->set_step_seconds_median(1);
+  (*run.mutable_statistics()->mutable_phase_seconds())["steps"] = 100;
+  run.set_busy_seconds(1);
+  run.set_wait_seconds(5);
+  send_heartbeat("a");
+
+  EXPECT_EQ(get_progress()["remaining_seconds"], 6 * get_job().config.steps);
+}
+
+TEST_F(RunningJobTest, AJobThatShrankAndEndedInTheQueueListsNoPartition) {
+  requeue_job(state_, get_job());
+  *get_job().record.mutable_layout() = make_test_layout(1);
+
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+
+  EXPECT_THAT(format_partitions(state_, get_job()), testing::IsEmpty());
+}
+
+TEST(JobHistoryTest, KeepsALossSpike) {
+  HistorySample history;
+  for (Step step = 1; step <= 25'000; ++step) {
+    history[step].set_loss(step == 12'345 ? 6.25 : 0.04);
+    thin_history(history);
+  }
+  EXPECT_TRUE(history.contains(12'345));
+}
+
+}  // namespace
+}  // namespace halograph
