@@ -23,7 +23,11 @@ def browser(shared_browser):
     yield shared_browser
     shared_browser.evaluate_expression("location.protocol === 'http:' && sessionStorage.clear()")
     shared_browser.open_url("about:blank")
-    assert [entry for entry in shared_browser.read_console() if entry["source"] != "network"] == []
+    # The browser's own start page logs a message on a machine without a network.
+    entries = [
+        entry for entry in shared_browser.read_console() if not entry["message"].startswith("chrome://")
+    ]
+    assert [entry for entry in entries if entry["source"] != "network"] == []
 
 
 @pytest.fixture
