@@ -9,6 +9,7 @@ namespace halograph {
 namespace {
 
 constexpr std::string_view kPartialPrefix = ".partial-";
+constexpr std::string_view kObsoletePrefix = ".obsolete-";
 
 std::string get_partial_name(std::string_view entry_name) {
   return fmt::format("{}{}", kPartialPrefix, entry_name);
@@ -30,12 +31,26 @@ std::filesystem::path ArchiveWriter::get_partial_directory(Step step) const {
 
 void ArchiveWriter::add_piece(Step step, const proto::Piece& piece,
                               const std::function<void(PieceWriter&)>& write_contents) {
+  try {
+    write_piece(step, piece, write_contents);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kResourceExhausted) {
+      delete_abandoned_entries(step, /*spared_count=*/0);
+    }
+    throw;
+  }
+}
+
+void ArchiveWriter::write_piece(Step step, const proto::Piece& piece,
+                                const std::function<void(PieceWriter&)>& write_contents) {
   const std::filesystem::path directory = get_partial_directory(step);
   const std::string file_name = get_piece_file_name(piece);
   if (file_system_.get_file_size(directory / file_name) == piece.byte_count()) {
     return;
   }
   if (durable_step_ != step || file_system_.list_directory(directory).empty()) {
+    // A slower partition may still complete the previous checkpoint.
+    delete_abandoned_entries(step, /*spared_count=*/1);
     create_durable_directory(file_system_, directory);
     durable_step_ = step;
   }
@@ -118,23 +133,57 @@ void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
     return;
   }
   file_system_.sync_directory(directory_);
-  delete_old_entries(name);
+  delete_old_entries(step);
 }
 
-void ArchiveWriter::delete_old_entries(const std::string& published_name) {
-  const std::vector<std::string> names = list_archive_entries(file_system_, directory_);
-  // The rename hides an entry first, so that an interrupted deletion leaves no incomplete checkpoint.
-  for (size_t index = 0; index + keep_count_ < names.size(); ++index) {
-    const std::filesystem::path hidden_path = directory_ / get_partial_name(names[index]);
-    file_system_.remove_path(hidden_path);
-    file_system_.rename_path(directory_ / names[index], hidden_path);
-    file_system_.sync_directory(directory_);
-  }
+void ArchiveWriter::delete_abandoned_entries(Step step, size_t spared_count) {
+  const std::string own_name = get_partial_directory(step).filename();
+  std::vector<std::string> names;
   for (const std::string& name : file_system_.list_directory(directory_)) {
-    if (name.starts_with(kPartialPrefix) && !is_older_archive_entry(get_partial_name(published_name), name)) {
-      file_system_.remove_path(directory_ / name);
+    if (name.starts_with(kPartialPrefix) && is_older_archive_entry(name, own_name)) {
+      names.push_back(name);
+    } else if (name.starts_with(kObsoletePrefix) && spared_count == 0) {
+      remove_directory(directory_ / name);  // Its deletion may have been interrupted.
     }
   }
+  std::ranges::sort(names, is_older_archive_entry);
+  for (size_t index = 0; index + spared_count < names.size(); ++index) {
+    delete_entry(names[index]);
+  }
+}
+
+void ArchiveWriter::delete_old_entries(Step published_step) {
+  const std::vector<std::string> names = list_archive_entries(file_system_, directory_);
+  for (size_t index = 0; index + keep_count_ < names.size(); ++index) {
+    delete_entry(names[index]);
+  }
+  delete_abandoned_entries(published_step + 1, /*spared_count=*/0);
+}
+
+// The rename comes first, so that an entry is neither visible nor published while its files disappear. Of the
+// partitions that try at once, only one succeeds at it.
+void ArchiveWriter::delete_entry(const std::string& name) {
+  const std::filesystem::path hidden_path =
+      directory_ / fmt::format("{}{}-{}", kObsoletePrefix, partition_, name);
+  remove_directory(hidden_path);
+  try {
+    file_system_.rename_path(directory_ / name, hidden_path);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) {
+      throw;
+    }
+    return;
+  }
+  file_system_.sync_directory(directory_);
+  remove_directory(hidden_path);
+}
+
+// Each operation has its own timeout, and a checkpoint may have hundreds of gigabytes.
+void ArchiveWriter::remove_directory(const std::filesystem::path& directory) {
+  for (const std::string& name : file_system_.list_directory(directory)) {
+    file_system_.remove_path(directory / name);
+  }
+  file_system_.remove_path(directory);
 }
 
 }  // namespace halograph

@@ -19,7 +19,8 @@ class ArchiveWriter {
 
   // Adds `piece` to the checkpoint of `step`, unless an earlier attempt did. A history piece that the archive
   // has already is linked. Otherwise `write_contents` must append the whole file. The history pieces must
-  // precede the model, whose presence then shows that they are complete.
+  // precede the model, whose presence then shows that they are complete. Abandoned checkpoints are deleted
+  // first, so that they cannot fill the file system.
   void add_piece(Step step, const proto::Piece& piece,
                  const std::function<void(PieceWriter&)>& write_contents);
 
@@ -38,7 +39,13 @@ class ArchiveWriter {
   bool link_archived_piece(const std::string& file_name, const std::filesystem::path& directory);
   // Returns nothing while a piece is missing.
   std::optional<proto::Manifest> make_manifest(Step step, bool is_final) const;
-  void delete_old_entries(const std::string& published_name);
+  void write_piece(Step step, const proto::Piece& piece,
+                   const std::function<void(PieceWriter&)>& write_contents);
+  // Deletes the incomplete checkpoints that precede `step`, except the latest `spared_count`.
+  void delete_abandoned_entries(Step step, size_t spared_count);
+  void delete_old_entries(Step published_step);
+  void delete_entry(const std::string& name);
+  void remove_directory(const std::filesystem::path& directory);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;

@@ -19,7 +19,7 @@ constexpr Duration kConfirmationInterval = 2s;
 // To write and send a piece and to receive a replica of its size. See journal/checkpoint-replication.md.
 constexpr double kCoreSecondsPerByte = 6e-9;
 // The retry of a large piece can take longer than the leader tolerates an error. So an interrupted transfer
-// stops being an error once its retry has sent this much, but only a few times for one checkpoint.
+// stops being an error once its retry has sent this much. A retry from the start counts only a few times.
 constexpr uint64_t kMinRetryProgressBytes = uint64_t{8} << 20;
 constexpr int kMaxClearedErrorCount = 3;
 constexpr uint64_t kArchiveCopyBytes = uint64_t{4} << 20;
@@ -44,12 +44,14 @@ struct CheckpointWriter::Session {
   Bytes spare_buffer;       // likewise
 };
 
-// Only the writer's thread uses it, except for input.name.
+// Only the writer's thread changes it. The archive's thread reads `encoded` once that is set.
 struct CheckpointWriter::PendingPiece {
   PiecePayload input;
   Duration min_transfer_duration;
   std::optional<EncodedPiece> encoded;
   std::optional<proto::Member> remote_holder;
+  // By target worker, how much of an interrupted transfer it has acknowledged.
+  std::map<std::string, uint64_t> acknowledged_byte_counts;
 };
 
 struct CheckpointWriter::PendingCheckpoint {
@@ -67,10 +69,16 @@ struct CheckpointWriter::PendingCheckpoint {
   bool is_complete = false;
   bool is_urgent = false;
   double max_bytes_per_second = std::numeric_limits<double>::infinity();
+  // The pieces that the writer's thread has encoded for the archive, and whether they are all.
+  PieceList encoded_pieces;
+  bool is_encoded = false;
+  // Whether an attempt to archive all of them has ended, and whether one has succeeded.
+  bool is_archive_attempted = false;
+  bool is_archive_finished = false;
+  Instant archive_retry_deadline = kNoDeadline;  // of a final checkpoint
+  int64_t archive_failure_count = 0;
 
   // Only the writer's thread uses these.
-  bool is_archive_finished = false;
-  Instant archive_deadline = kNoDeadline;
   bool was_transfer_interrupted = false;
   int cleared_error_count = 0;
   int64_t failure_count = 0;
@@ -112,8 +120,16 @@ CheckpointWriter::CheckpointWriter(Network& network, Runtime& runtime, ReplicaSt
       notify_change_(std::move(notify_change)),
       error_log_(runtime),
       archive_log_(runtime),
-      loop_(runtime, "checkpoint") {
+      loop_(runtime, "checkpoint"),
+      archive_loop_(runtime, "archive") {
   loop_.start_loop([this] { return write_checkpoint(); });
+  archive_loop_.start_loop([this] { return archive_checkpoint(); });
+}
+
+// Each loop wakes the other.
+CheckpointWriter::~CheckpointWriter() {
+  loop_.stop_loop();
+  archive_loop_.stop_loop();
 }
 
 void CheckpointWriter::start_generation(CheckpointDestination destination) {
@@ -169,6 +185,18 @@ void CheckpointWriter::expedite_checkpoint() {
   }
 }
 
+void CheckpointWriter::limit_archive_wait(Instant deadline) {
+  const std::lock_guard lock(mutex_);
+  archive_wait_deadline_ = deadline;
+  loop_.wake_loop();
+}
+
+bool CheckpointWriter::is_archiving() const {
+  const std::lock_guard lock(mutex_);
+  return archived_checkpoint_ != nullptr || (checkpoint_ && session_->destination.archive &&
+                                             checkpoint_->is_encoded && !checkpoint_->is_archive_attempted);
+}
+
 void CheckpointWriter::set_replica_target(const proto::Member& target) {
   const std::lock_guard lock(mutex_);
   if (!is_same_member(target, replica_target_)) {
@@ -201,8 +229,9 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
                            // A piece without a second replica is the model, which another partition archives.
                            return !is_history_piece(piece) && piece.replicas_size() > 1;
                          });
-    retry.is_complete = true;
+    retry.is_complete = retry.is_encoded = true;
     checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(retry));
+    archive_loop_.wake_loop();
   }
   loop_.wake_loop();
 }
@@ -216,7 +245,10 @@ void CheckpointWriter::release_saved_checkpoint() {
   std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
   const std::lock_guard lock(mutex_);
   checkpoint = std::exchange(saved_checkpoint_, nullptr);
-  for (const auto& pending : checkpoint ? checkpoint->pieces : PieceList{}) {
+  if (!checkpoint || checkpoint.get() == archived_checkpoint_) {
+    return;
+  }
+  for (const auto& pending : checkpoint->pieces) {
     if (auto& encoded = pending->encoded;
         encoded && is_cache_piece(encoded->piece) && !should_release_pages(encoded->payload.size())) {
       checkpoint->session->spare_buffer = std::move(encoded->payload);
@@ -238,7 +270,7 @@ Instant CheckpointWriter::write_checkpoint() {
   release_saved_checkpoint();
   std::unique_lock lock(mutex_);
   const std::shared_ptr<PendingCheckpoint> checkpoint = checkpoint_;
-  if (!checkpoint) {
+  if (!checkpoint || checkpoint->is_saved) {
     return kNoDeadline;
   }
   const PieceList pieces = checkpoint->pieces;
@@ -247,34 +279,88 @@ Instant CheckpointWriter::write_checkpoint() {
   lock.unlock();
 
   checkpoint->encode_pieces(pieces);
-  // The archive comes first, because the end of an allocation may take the replica target away.
-  const bool is_archived = archive_pieces(*checkpoint, pieces, is_complete);
-  if (checkpoint->is_saved) {
-    return is_archived ? kNoDeadline : runtime_.get_time() + checkpoint->take_retry_delay();
+  if (checkpoint->session->destination.archive) {
+    lock.lock();
+    if (checkpoint->encoded_pieces != pieces || checkpoint->is_encoded != is_complete) {
+      checkpoint->encoded_pieces = pieces;
+      checkpoint->is_encoded = is_complete;
+      archive_loop_.wake_loop();
+    }
+    lock.unlock();
   }
-  // The commit of a final checkpoint ends the generation, and with it the retries.
-  const bool awaits_archive =
-      checkpoint->is_final && !is_archived && runtime_.get_time() < checkpoint->archive_deadline;
   const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, target);
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
   }
   checkpoint->was_transfer_interrupted =
       failure && (failure->code == ErrorCode::kUnavailable || failure->code == ErrorCode::kTimeout);
+  Instant next_time =
+      runtime_.get_time() + (failure ? checkpoint->take_retry_delay() : kConfirmationInterval);
   publish_status(*checkpoint, [&](CheckpointStatus& status) {
     status.error = failure ? failure->message : "";
     status.failed_replica_target = failure ? failure->failed_target : "";
-    status.attempted_step = is_complete ? checkpoint->step : status.attempted_step;
-    if (is_complete && !failure && !awaits_archive) {
-      status.receipt = checkpoint->make_receipt(pieces);
+    const bool is_archive_pending =
+        checkpoint->session->destination.archive && !checkpoint->is_archive_attempted;
+    status.attempted_step = is_complete && !is_archive_pending ? checkpoint->step : status.attempted_step;
+    if (!is_complete || failure) {
+      return;
     }
+    if (const Instant deadline = get_archive_wait_deadline(*checkpoint); runtime_.get_time() < deadline) {
+      next_time = std::min(next_time, deadline);
+      return;
+    }
+    if (is_archive_pending) {
+      status.archive_error =
+          fmt::format("archive step {}: not finished when the worker had to shut down", checkpoint->step);
+    }
+    status.receipt = checkpoint->make_receipt(pieces);
   });
   if (failure) {
     error_log_.log_warning(
         fmt::format("job {}: {}; retrying", checkpoint->session->destination.job_id, failure->message));
   }
-  return runtime_.get_time() +
-         (failure || !is_archived ? checkpoint->take_retry_delay() : kConfirmationInterval);
+  return next_time;
+}
+
+Instant CheckpointWriter::get_archive_wait_deadline(const PendingCheckpoint& checkpoint) const {
+  if (!checkpoint.session->destination.archive || checkpoint.is_archive_finished) {
+    return Instant::min();
+  }
+  if (!checkpoint.is_archive_attempted) {
+    return archive_wait_deadline_;
+  }
+  // The commit of a final checkpoint ends the generation, and with it the retries.
+  return checkpoint.is_final ? std::min(archive_wait_deadline_, checkpoint.archive_retry_deadline)
+                             : Instant::min();
+}
+
+Instant CheckpointWriter::archive_checkpoint() {
+  std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
+  std::unique_lock lock(mutex_);
+  checkpoint = checkpoint_;
+  archived_checkpoint_ = nullptr;  // The previous call may have thrown.
+  if (!checkpoint || !checkpoint->session->destination.archive || checkpoint->is_archive_finished) {
+    return kNoDeadline;
+  }
+  const PieceList pieces = checkpoint->encoded_pieces;
+  const bool is_complete = checkpoint->is_encoded;
+  archived_checkpoint_ = checkpoint.get();
+  lock.unlock();
+
+  const bool is_archived = archive_pieces(*checkpoint, pieces, is_complete);
+
+  lock.lock();
+  archived_checkpoint_ = nullptr;
+  checkpoint->is_archive_finished = is_complete && is_archived;
+  if (is_complete && (!std::exchange(checkpoint->is_archive_attempted, true) || is_archived)) {
+    loop_.wake_loop();
+  }
+  if (is_archived) {
+    return kNoDeadline;
+  }
+  const Instant now = runtime_.get_time();
+  checkpoint->archive_retry_deadline = std::min(checkpoint->archive_retry_deadline, now + response_timeout_);
+  return now + compute_backoff(kMinRetryDelay, kMaxRetryDelay, checkpoint->archive_failure_count++);
 }
 
 std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(PendingCheckpoint& checkpoint,
@@ -307,9 +393,6 @@ std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(Pen
 bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
                                       bool is_complete) {
   CheckpointDestination& destination = checkpoint.session->destination;
-  if (!destination.archive || checkpoint.is_archive_finished) {
-    return true;
-  }
   ArchiveWriter& archive = *destination.archive;
   try {
     // Another partition may have published it after this one's attempt failed in its last sync.
@@ -331,18 +414,15 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
       archive.publish_if_complete(checkpoint.step, checkpoint.is_final);
     }
     const bool is_published = archive.sync_published_checkpoint(checkpoint.step);
-    checkpoint.is_archive_finished = true;
     publish_status(checkpoint, [&](CheckpointStatus& status) {
       status.archive_error.clear();
       status.archived_step = is_published ? checkpoint.step : status.archived_step;
     });
     return true;
   } catch (const Error& error) {
-    loop_.throw_if_stopping();
+    archive_loop_.throw_if_stopping();
     const std::string message = fmt::format("archive step {}: {}", checkpoint.step, error.what());
     archive_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, message));
-    checkpoint.archive_deadline =
-        std::min(checkpoint.archive_deadline, runtime_.get_time() + response_timeout_);
     publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = message; });
     return false;
   }
@@ -352,7 +432,7 @@ void CheckpointWriter::archive_stored_piece(const PendingCheckpoint& checkpoint,
   CheckpointDestination& destination = checkpoint.session->destination;
   destination.archive->add_piece(checkpoint.step, piece, [&](PieceWriter& writer) {
     for (uint64_t offset = 0; offset < piece.byte_count(); offset += kArchiveCopyBytes) {
-      loop_.throw_if_stopping();
+      archive_loop_.throw_if_stopping();
       writer.append_bytes(store_.read_range(destination.job_id, piece, offset,
                                             std::min(kArchiveCopyBytes, piece.byte_count() - offset)));
     }
@@ -378,9 +458,12 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
     }
     return checkpoint.is_urgent ? TransferPriority::kUrgent : TransferPriority::kBackground;
   };
+  uint64_t& acknowledged_byte_count = pending.acknowledged_byte_counts[target.worker()];
+  uint64_t start_offset = 0;
   const auto report_progress = [&](uint64_t offset) {
+    acknowledged_byte_count = offset;
     if (offset >= kMinRetryProgressBytes && std::exchange(checkpoint.was_transfer_interrupted, false) &&
-        checkpoint.cleared_error_count++ < kMaxClearedErrorCount) {
+        (start_offset > 0 || checkpoint.cleared_error_count++ < kMaxClearedErrorCount)) {
       publish_status(checkpoint, [](CheckpointStatus& status) {
         status.error.clear();
         status.failed_replica_target.clear();
@@ -403,8 +486,31 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
     }
   }
   pending.remote_holder.reset();
-  client.write_range(transfer, 0, std::array<ByteView, 2>{encoded.header, encoded.payload});
-  pending.remote_holder = target;
+  for (bool has_restarted = false; !pending.remote_holder;) {
+    start_offset = acknowledged_byte_count;
+    const size_t header_offset = std::min<uint64_t>(start_offset, encoded.header.size());
+    try {
+      client.write_range(transfer, start_offset,
+                         std::array{ByteView(encoded.header).substr(header_offset),
+                                    ByteView(encoded.payload).substr(start_offset - header_offset)});
+      acknowledged_byte_count = 0;
+      pending.remote_holder = target;
+    } catch (const Error& error) {
+      // The leader replaces a target that is reported, and the next one would start at offset 0.
+      const bool is_reset_after_progress =
+          error.get_code() == ErrorCode::kUnavailable &&
+          acknowledged_byte_count > std::max(start_offset, encoded.header.size());
+      // A target that refuses a chunk has no partial file, perhaps because it restarted.
+      const bool is_refused = error.get_code() == ErrorCode::kIo;
+      if (is_refused) {
+        acknowledged_byte_count = 0;
+      }
+      const bool may_restart = is_refused && start_offset > 0 && !std::exchange(has_restarted, true);
+      if (!is_reset_after_progress && !may_restart) {
+        throw;
+      }
+    }
+  }
 }
 
 void CheckpointWriter::throw_if_abandoned(const PendingCheckpoint& checkpoint) const {

@@ -19,7 +19,8 @@ struct CheckpointDestination {
   std::optional<ArchiveWriter> archive;
   // On partition 0, those of the restored checkpoint. The writer adds later ones as they are saved.
   std::vector<proto::Piece> history_pieces;
-  int thread_count = 1;  // of the trainer
+  int thread_count = 1;                             // of the trainer
+  std::shared_ptr<FileSystem> archive_file_system;  // keeps that of `archive` alive
 };
 
 struct PiecePayload {
@@ -32,7 +33,7 @@ struct PiecePayload {
 struct CheckpointStatus {
   std::optional<proto::Receipt> receipt;  // the latest one of the generation
   Step begun_step = 0;                    // of the latest begin_checkpoint
-  // The latest step whose pieces the writer has tried to store at least once, or -1.
+  // The latest step whose pieces the writer has tried to store and archive at least once, or -1.
   Step attempted_step = -1;
   std::string error;
   std::string failed_replica_target;
@@ -45,14 +46,16 @@ struct CheckpointStatus {
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
-// target and re-creates lost copies until that one is saved. A failed archive is retried until the next
-// checkpoint begins; the receipt of a final one waits for that for up to `response_timeout`. The
-// constructor's references must outlive it.
+// target and re-creates lost copies until that one is saved. Another thread writes the archive meanwhile, and
+// the receipt waits for its first attempt. A failed archive is retried until the next checkpoint begins; the
+// receipt of a final one waits for that for up to `response_timeout`. The constructor's references must
+// outlive it.
 class CheckpointWriter {
  public:
   // `notify_change` is called after a receipt or an error appears.
   CheckpointWriter(Network& network, Runtime& runtime, ReplicaStore& store, Duration response_timeout,
                    std::function<void()> notify_change);
+  ~CheckpointWriter();
 
   // Each abandons the current checkpoint and clears the status.
   void start_generation(CheckpointDestination destination);
@@ -66,6 +69,11 @@ class CheckpointWriter {
   void limit_transfer_rate(double bytes_per_second);
   // Transfers the rest of the current checkpoint at the link's full speed.
   void expedite_checkpoint();
+
+  // No receipt waits for the archive beyond `deadline`, so that a worker that must exit still saves its step.
+  void limit_archive_wait(Instant deadline);
+  // Whether an attempt to write the archive is under way, or the first one is due.
+  bool is_archiving() const;
 
   // An empty worker name means that no other machine is available.
   void set_replica_target(const proto::Member& target);
@@ -91,6 +99,9 @@ class CheckpointWriter {
   };
 
   Instant write_checkpoint();
+  Instant archive_checkpoint();
+  // Until when the receipt of `checkpoint` waits for the archive. Requires mutex_.
+  Instant get_archive_wait_deadline(const PendingCheckpoint& checkpoint) const;
   void release_saved_checkpoint();
   // Makes every piece durable locally and on `target`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
@@ -119,8 +130,11 @@ class CheckpointWriter {
   // Until the writer's thread, which may still be using it, releases it.
   std::shared_ptr<PendingCheckpoint> saved_checkpoint_;
   proto::Member replica_target_;
+  const PendingCheckpoint* archived_checkpoint_ = nullptr;  // the one that the archive's thread is reading
+  Instant archive_wait_deadline_ = kNoDeadline;
 
   BackgroundLoop loop_;
+  BackgroundLoop archive_loop_;
 };
 
 }  // namespace halograph

@@ -85,13 +85,24 @@ class DeadlineFileSystem::File final : public WritableFile {
 };
 
 DeadlineFileSystem::DeadlineFileSystem(FileSystem& base, Runtime& runtime, Duration timeout,
-                                       FailureHandler handle_failure)
+                                       FailureHandler handle_failure, std::function<void()> handle_read_error)
     : base_(base),
       runtime_(runtime),
       timeout_(timeout),
       handle_failure_(std::move(handle_failure)),
+      handle_read_error_(std::move(handle_read_error)),
       read_executor_(runtime),
       executor_(runtime) {}
+
+bool DeadlineFileSystem::has_overdue_operation() const {
+  try {
+    executor_.throw_if_overdue();
+    read_executor_.throw_if_overdue();
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
+}
 
 void DeadlineFileSystem::run_reported(std::string_view verb, const fs::path& path, Duration timeout,
                                       uint64_t file_byte_count, std::function<void()> operation) {
@@ -157,6 +168,8 @@ Bytes DeadlineFileSystem::read_range(const fs::path& path, uint64_t offset, uint
   } catch (const Error& error) {
     if (handle_failure_ && error.get_code() == ErrorCode::kTimeout) {
       handle_failure_(error, 0);
+    } else if (handle_read_error_ && error.get_code() == ErrorCode::kIo) {
+      handle_read_error_();
     }
     throw;
   }
@@ -164,7 +177,9 @@ Bytes DeadlineFileSystem::read_range(const fs::path& path, uint64_t offset, uint
 }
 
 void DeadlineFileSystem::evict_range(const fs::path& path, uint64_t offset, uint64_t byte_count) {
-  call_in_order("evict", &FileSystem::evict_range, path, offset, byte_count);
+  read_executor_.throw_if_overdue();
+  read_executor_.run_operation("evict " + path.native(), timeout_,
+                               [=, this] { base_.evict_range(path, offset, byte_count); });
 }
 
 std::optional<uint64_t> DeadlineFileSystem::get_file_size(const fs::path& path) {

@@ -18,13 +18,17 @@ class DeadlineFileSystem final : public FileSystem {
   // Receives each timeout and each failed write, with the size that the file should have reached.
   using FailureHandler = std::function<void(const Error& error, uint64_t byte_count)>;
 
+  // `handle_read_error` is called after an I/O error of a read, which may concern only that file.
   DeadlineFileSystem(FileSystem& base, Runtime& runtime, Duration timeout,
-                     FailureHandler handle_failure = nullptr);
+                     FailureHandler handle_failure = nullptr,
+                     std::function<void()> handle_read_error = nullptr);
 
   void set_timeouts_enabled(bool is_enabled) {
     executor_.set_timeouts_enabled(is_enabled);
     read_executor_.set_timeouts_enabled(is_enabled);
   }
+
+  bool has_overdue_operation() const;
 
   std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) override;
   Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;
@@ -54,6 +58,7 @@ class DeadlineFileSystem final : public FileSystem {
   Runtime& runtime_;
   const Duration timeout_;
   const FailureHandler handle_failure_;
+  const std::function<void()> handle_read_error_;
   std::mutex mutex_;
   std::set<std::filesystem::path> deferred_removals_;
   DeadlineExecutor read_executor_;

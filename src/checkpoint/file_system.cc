@@ -108,12 +108,7 @@ class SystemFileSystem final : public FileSystem {
     Bytes bytes;
     reserve_large_bytes(bytes, byte_count);
     bytes.resize(byte_count);
-    try {
-      file.read_at(offset, bytes);
-    } catch (const Error& error) {
-      // The file opened, so its blocks are what failed.
-      throw Error(ErrorCode::kCorruption, error.what());
-    }
+    file.read_at(offset, bytes);
     return bytes;
   }
 

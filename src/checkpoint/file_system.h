@@ -36,7 +36,7 @@ class FileSystem {
   // Replaces an existing file. The parent directory must exist.
   virtual std::unique_ptr<WritableFile> create_file(const std::filesystem::path& path) = 0;
 
-  // Throws kCorruption if the file ends before offset + byte_count, or if the device cannot read it.
+  // Throws kCorruption if the file ends before offset + byte_count.
   virtual Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) = 0;
 
   // A hint that the range is not needed soon, so that its next read comes from the device.

@@ -17,27 +17,42 @@ bool is_metadata(const proto::Piece& piece) {
   return piece.name() == kManifestPieceName || piece.name() == kGenerationPieceName;
 }
 
+bool contains_file(const std::map<std::string, proto::Piece>& files, const proto::Piece& piece) {
+  const auto file = files.find(get_piece_file_name(piece));
+  return file != files.end() && file->second.byte_count() == piece.byte_count();
+}
+
 }  // namespace
 
 void JobInventory::add_piece(const proto::Piece& piece) {
-  files_.insert_or_assign(get_piece_file_name(piece), piece);
+  const std::string file_name = get_piece_file_name(piece);
+  unreadable_files_.erase(file_name);
+  files_.insert_or_assign(file_name, piece);
 }
 
-bool JobInventory::has_piece(const proto::Piece& piece) const {
-  const auto file = files_.find(get_piece_file_name(piece));
-  return file != files_.end() && file->second.byte_count() == piece.byte_count();
+bool JobInventory::has_piece(const proto::Piece& piece) const { return contains_file(files_, piece); }
+
+bool JobInventory::set_readable(const proto::Piece& piece, bool is_readable) {
+  auto file = (is_readable ? unreadable_files_ : files_).extract(get_piece_file_name(piece));
+  return (is_readable ? files_ : unreadable_files_).insert(std::move(file)).inserted;
+}
+
+bool JobInventory::has_unreadable_piece(const proto::Piece& piece) const {
+  return contains_file(unreadable_files_, piece);
 }
 
 std::vector<std::string> JobInventory::remove_pieces(
     const std::function<bool(const proto::Piece&)>& is_selected) {
   std::vector<std::string> file_names;
-  std::erase_if(files_, [&](const auto& file) {
+  const auto select_file = [&](const auto& file) {
     const bool is_removed = is_selected(file.second);
     if (is_removed) {
       file_names.push_back(file.first);
     }
     return is_removed;
-  });
+  };
+  std::erase_if(files_, select_file);
+  std::erase_if(unreadable_files_, select_file);
   return file_names;
 }
 
@@ -82,6 +97,10 @@ std::vector<EncodedPiece> JobInventory::encode_missing_metadata() const {
 bool JobInventory::is_superseded_metadata(const proto::Piece& piece) const {
   const std::string& successor =
       piece.name() == kManifestPieceName ? manifest_.file_name : generation_file_name_;
+  // A manifest that was unreadable at the worker's start may be later than the loaded one.
+  if (manifest_.value && piece.step() > manifest_.value->step()) {
+    return false;
+  }
   return is_metadata(piece) && files_.contains(successor) && get_piece_file_name(piece) != successor;
 }
 
@@ -104,6 +123,11 @@ proto::StoredJob JobInventory::describe_job(const std::string& job_id) const {
   for (const auto& [file_name, piece] : files_) {
     if (!is_metadata(piece)) {
       *stored_job.add_pieces() = piece;
+    }
+  }
+  for (const auto& [file_name, piece] : unreadable_files_) {
+    if (!is_metadata(piece)) {
+      *stored_job.add_unreadable_pieces() = piece;
     }
   }
   return stored_job;

@@ -18,6 +18,11 @@ class JobInventory {
  public:
   void add_piece(const proto::Piece& piece);
   bool has_piece(const proto::Piece& piece) const;
+  // An unreadable piece is absent for all other methods but remove_pieces and describe_job. Returns whether
+  // the piece changed its state.
+  bool set_readable(const proto::Piece& piece, bool is_readable);
+  bool has_unreadable_piece(const proto::Piece& piece) const;
+  const std::map<std::string, proto::Piece>& get_unreadable_files() const { return unreadable_files_; }
   // Returns the file names of the removed pieces.
   std::vector<std::string> remove_pieces(const std::function<bool(const proto::Piece&)>& is_selected);
   // By file name. Includes the files of manifests and generations.
@@ -51,6 +56,7 @@ class JobInventory {
   };
 
   std::map<std::string, proto::Piece> files_;
+  std::map<std::string, proto::Piece> unreadable_files_;
   Generation generation_ = 0;
   std::string generation_file_name_;
   ManifestFile manifest_;

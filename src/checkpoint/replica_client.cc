@@ -196,18 +196,22 @@ void ReplicaClient::stream_range(const PieceTransfer& transfer, uint64_t offset,
 
 void ReplicaClient::write_range(const PieceTransfer& transfer, uint64_t offset,
                                 std::span<const ByteView> segments) {
-  const auto ignore_chunk = [](ByteView /*chunk*/) {};
+  std::deque<uint64_t> end_offsets;  // of the unanswered chunks
+  const auto acknowledge_chunk = [&](ByteView /*response*/) {
+    transfer.report_progress(end_offsets.front());
+    end_offsets.pop_front();
+  };
   Session session(*this, transfer);
   for (ByteView segment : segments) {
     while (!segment.empty()) {
-      const ByteView chunk = segment.substr(0, session.wait_for_window(ignore_chunk));
+      const ByteView chunk = segment.substr(0, session.wait_for_window(acknowledge_chunk));
       session.send_write_request(offset, chunk);
       offset += chunk.size();
-      transfer.report_progress(offset);
+      end_offsets.push_back(offset);
       segment.remove_prefix(chunk.size());
     }
   }
-  session.receive_responses(0, ignore_chunk);
+  session.receive_responses(0, acknowledge_chunk);
 }
 
 }  // namespace halograph

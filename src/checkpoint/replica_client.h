@@ -27,7 +27,7 @@ struct PieceTransfer {
   std::function<TransferPriority()> get_priority = [] { return TransferPriority::kUrgent; };
   // At background priority, the piece's chunks are spread evenly over at least this time.
   Duration min_background_duration{};
-  // Called with the offset after each chunk that a write has sent. At most 4 MiB before it are unanswered.
+  // Called with the offset after each chunk of a write that the worker has acknowledged.
   std::function<void(uint64_t offset)> report_progress = [](uint64_t /*offset*/) {};
 };
 
@@ -47,8 +47,8 @@ class ReplicaClient {
   void stream_range(const PieceTransfer& transfer, uint64_t offset, uint64_t byte_count,
                     const std::function<void(ByteView)>& consume_chunk);
 
-  // Writes the concatenation of `segments` at `offset`, which is 0 or where the previous call, at most a
-  // minute earlier, ended. When the call that writes the piece's last byte returns, the worker has verified
+  // Writes the concatenation of `segments` at `offset`, which is 0 or what a previous call, at most a
+  // minute earlier, reached. When the call that writes the piece's last byte returns, the worker has verified
   // the checksum and the piece is durable.
   void write_range(const PieceTransfer& transfer, uint64_t offset, std::span<const ByteView> segments);
 

@@ -9,6 +9,9 @@ constexpr uint64_t kMaxReadBytes = uint64_t{8} << 20;
 // A piece up to this size is verified before its first byte is served, so that the reader turns to another
 // replica at once. A larger one would delay other requests; its reader and the scrubber verify it.
 constexpr uint64_t kMaxEagerVerificationBytes = uint64_t{256} << 20;
+// A piece above this size is not verified whole for each request, since every worker of a job may send one.
+constexpr uint64_t kMaxRepeatedVerificationBytes = uint64_t{1} << 20;
+constexpr std::chrono::seconds kVerificationExpiry{10};
 
 bool is_earlier_version(const proto::Piece& piece, const proto::Piece& successor) {
   return piece.name() == successor.name() &&
@@ -73,11 +76,24 @@ Bytes ReplicaServer::read_chunk(const proto::ReplicaRequest& request) {
     throw_error(ErrorCode::kInvalidArgument, "read_byte_count={} exceeds the limit of {}",
                 request.read_byte_count(), kMaxReadBytes);
   }
-  if (request.offset() == 0 && request.read_byte_count() > 0 &&
-      request.piece().byte_count() <= kMaxEagerVerificationBytes) {
-    store_.verify_checksum(request.job_id(), request.piece());
+  if (request.offset() == 0 && request.read_byte_count() > 0) {
+    verify_before_reading(request);
   }
   return store_.read_range(request.job_id(), request.piece(), request.offset(), request.read_byte_count());
+}
+
+void ReplicaServer::verify_before_reading(const proto::ReplicaRequest& request) {
+  const std::filesystem::path path = get_piece_path(request.job_id(), request.piece());
+  std::erase_if(verification_expiry_times_,
+                [now = runtime_.get_time()](const auto& entry) { return entry.second <= now; });
+  if (request.piece().byte_count() > kMaxEagerVerificationBytes ||
+      verification_expiry_times_.contains(path)) {
+    return;
+  }
+  store_.verify_checksum(request.job_id(), request.piece());
+  if (request.piece().byte_count() > kMaxRepeatedVerificationBytes) {
+    verification_expiry_times_[path] = runtime_.get_time() + kVerificationExpiry;
+  }
 }
 
 bool ReplicaServer::has_intact_piece(const proto::ReplicaRequest& request) {
@@ -85,10 +101,15 @@ bool ReplicaServer::has_intact_piece(const proto::ReplicaRequest& request) {
     return false;
   }
   try {
-    if (request.offset() == 0) {
+    // A large piece is compared with each resent chunk, so no response waits for a read of the whole file.
+    const bool is_large = request.piece().byte_count() > kMaxRepeatedVerificationBytes;
+    const bool is_different =
+        is_large && store_.read_range(request.job_id(), request.piece(), request.offset(),
+                                      request.write_data().size()) != request.write_data();
+    if (is_different || (!is_large && request.offset() == 0)) {
       store_.verify_checksum(request.job_id(), request.piece());
     }
-    return true;
+    return !is_different;
   } catch (const Error&) {
     return false;
   }

@@ -28,12 +28,15 @@ class ReplicaServer {
   proto::ReplicaResponse answer_request(const Bytes& message);
   Bytes read_chunk(const proto::ReplicaRequest& request);
   void write_chunk(const proto::ReplicaRequest& request);
+  void verify_before_reading(const proto::ReplicaRequest& request);
   bool has_intact_piece(const proto::ReplicaRequest& request);
 
   Network& network_;
   Runtime& runtime_;
   ReplicaStore& store_;
   std::map<std::filesystem::path, Upload> uploads_;
+  // Until when each large piece is served without another verification.
+  std::map<std::filesystem::path, Instant> verification_expiry_times_;
   std::shared_ptr<ConnectionInbox> inbox_;
   BackgroundLoop loop_;
 };

@@ -12,6 +12,25 @@ constexpr size_t kStoreBlockBytes = size_t{16} << 20;
 constexpr uint64_t kMinUncachedBytes = uint64_t{4} << 20;
 constexpr size_t kRecentJobCount = 4;
 
+bool is_damage_error(const Error& error) {
+  return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kCorruption;
+}
+
+bool is_device_error(const Error& error) {
+  return error.get_code() == ErrorCode::kIo || error.get_code() == ErrorCode::kTimeout;
+}
+
+void retry_once(const std::function<void()>& read_file) {
+  try {
+    read_file();
+  } catch (const Error& error) {
+    if (!is_damage_error(error) && !is_device_error(error)) {
+      throw;
+    }
+    read_file();
+  }
+}
+
 }  // namespace
 
 ReplicaStore::ReplicaStore(FileSystem& file_system, std::filesystem::path directory,
@@ -106,6 +125,7 @@ std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_
   validate_piece(piece);
   std::unique_lock lock(mutex_);
   const bool has_durable_directory = jobs_[job_id].has_durable_directory;
+  jobs_[job_id].undeleted_files.erase(get_piece_file_name(piece));
   lock.unlock();
   if (!has_durable_directory) {
     create_job_directory(job_id);
@@ -138,6 +158,7 @@ void ReplicaStore::commit_piece(const std::string& job_id, PieceWriter& writer) 
   {
     const std::lock_guard lock(mutex_);
     jobs_[job_id].inventory.add_piece(piece);
+    jobs_[job_id].undeleted_files.erase(get_piece_file_name(piece));
   }
   publish_change(job_id);
 }
@@ -165,13 +186,21 @@ bool ReplicaStore::has_piece(const std::string& job_id, const proto::Piece& piec
 void ReplicaStore::read_or_discard(const std::string& job_id, const proto::Piece& piece,
                                    const std::function<void(const std::filesystem::path&)>& read_file) {
   const std::filesystem::path path = directory_ / get_piece_path(job_id, piece);
-  if (!has_piece(job_id, piece)) {
-    throw_error(ErrorCode::kNotFound, "{} with {} bytes is not stored", path.native(), piece.byte_count());
+  {
+    const std::lock_guard lock(mutex_);
+    const auto job = jobs_.find(job_id);
+    if (job == jobs_.end() ||
+        (!job->second.inventory.has_piece(piece) && !job->second.inventory.has_unreadable_piece(piece))) {
+      throw_error(ErrorCode::kNotFound, "{} with {} bytes is not stored", path.native(), piece.byte_count());
+    }
   }
   try {
-    read_file(path);
+    retry_once([&] { read_file(path); });
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kCorruption) {
+    if (!is_damage_error(error)) {
+      if (is_device_error(error) && set_readable(job_id, piece, false)) {
+        spdlog::warn("a replica of job {} is unreadable: {}", job_id, error.what());
+      }
       throw;
     }
     delete_pieces(job_id, [&](const JobInventory& /*inventory*/, const proto::Piece& stored_piece) {
@@ -183,6 +212,17 @@ void ReplicaStore::read_or_discard(const std::string& job_id, const proto::Piece
     });
     throw_error(ErrorCode::kNotFound, "{} is missing or damaged: {}", path.native(), error.what());
   }
+}
+
+bool ReplicaStore::set_readable(const std::string& job_id, const proto::Piece& piece, bool is_readable) {
+  std::unique_lock lock(mutex_);
+  const auto job = jobs_.find(job_id);
+  if (job == jobs_.end() || !job->second.inventory.set_readable(piece, is_readable)) {
+    return false;
+  }
+  lock.unlock();
+  publish_change(job_id);
+  return true;
 }
 
 Bytes ReplicaStore::read_payload(const std::string& job_id, const proto::Piece& piece) {
@@ -210,6 +250,10 @@ void ReplicaStore::verify_checksum(const std::string& job_id, const proto::Piece
   read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
     verify_file_checksum(file_system_, path, piece, [](uint64_t /*offset*/, uint64_t /*byte_count*/) {});
   });
+  if (set_readable(job_id, piece, true) && piece.name() == kManifestPieceName) {
+    load_manifest(job_id, piece);
+    publish_change(job_id);
+  }
 }
 
 void ReplicaStore::scrub_piece(const std::string& job_id, const proto::Piece& piece,
@@ -226,7 +270,15 @@ void ReplicaStore::scrub_piece(const std::string& job_id, const proto::Piece& pi
 
 void ReplicaStore::verify_size(const std::string& job_id, const proto::Piece& piece) {
   read_or_discard(job_id, piece, [&](const std::filesystem::path& path) {
-    verify_file_size(file_system_, path, piece, "use another replica");
+    try {
+      verify_file_size(file_system_, path, piece, "use another replica");
+    } catch (const Error& error) {
+      if (!is_device_error(error)) {
+        throw;
+      }
+      // The size is unavailable behind a blocked write, although the disk may still serve the piece.
+      file_system_.read_range(path, 0, 1);
+    }
   });
 }
 
@@ -267,7 +319,11 @@ void ReplicaStore::write_metadata(const std::string& job_id) {
     return;
   }
   const std::vector<EncodedPiece> missing_pieces = job->second.inventory.encode_missing_metadata();
+  const std::set<std::string> undeleted_files = std::exchange(job->second.undeleted_files, {});
   lock.unlock();
+  for (const std::string& file_name : undeleted_files) {
+    delete_file(job_id, file_name);
+  }
   for (const EncodedPiece& encoded : missing_pieces) {
     store_piece(job_id, encoded);
   }
@@ -307,14 +363,24 @@ void ReplicaStore::delete_pieces(
         inventory.remove_pieces([&](const proto::Piece& piece) { return is_selected(inventory, piece); });
   }
   for (const std::string& file_name : file_names) {
-    try {
-      file_system_.remove_path(get_directory(job_id) / file_name);
-    } catch (const Error& error) {
-      spdlog::warn("delete a piece of job {}: {}", job_id, error.what());
-    }
+    delete_file(job_id, file_name);
   }
   if (!file_names.empty()) {
     publish_change(job_id);
+  }
+}
+
+void ReplicaStore::delete_file(const std::string& job_id, const std::string& file_name) {
+  try {
+    file_system_.remove_path(get_directory(job_id) / file_name);
+  } catch (const Error& error) {
+    spdlog::debug("delete a piece of job {}: {}", job_id, error.what());
+    const std::lock_guard lock(mutex_);
+    if (const auto job = jobs_.find(job_id);
+        job != jobs_.end() && !job->second.inventory.get_files().contains(file_name)) {
+      job->second.undeleted_files.insert(file_name);
+      unflushed_job_ids_.insert(job_id);
+    }
   }
 }
 
@@ -392,6 +458,17 @@ std::vector<StoredPiece> ReplicaStore::select_pieces_to_verify(std::string& curs
       for (const auto& [file_name, piece] : job->second.inventory.get_files()) {
         pieces.push_back({job_id, piece});
       }
+    }
+  }
+  return pieces;
+}
+
+std::vector<StoredPiece> ReplicaStore::list_unreadable_pieces() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<StoredPiece> pieces;
+  for (const auto& [job_id, job] : jobs_) {
+    for (const auto& [file_name, piece] : job.inventory.get_unreadable_files()) {
+      pieces.push_back({job_id, piece});
     }
   }
   return pieces;

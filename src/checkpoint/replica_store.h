@@ -19,7 +19,8 @@ struct StoredPiece {
 };
 
 // Thread-safe. A piece enters the inventory only once it is durable, and leaves it when a read finds its file
-// missing or damaged; that read throws kNotFound. `file_system` must outlive the store.
+// missing or damaged; that read throws kNotFound. After any other read error the file stays, but is reported
+// as unreadable until its checksum is verified again. `file_system` must outlive the store.
 //
 // Per job, the store also keeps the highest manifest and the highest generation that it has been given.
 class ReplicaStore {
@@ -52,7 +53,7 @@ class ReplicaStore {
   void raise_manifest(const proto::Manifest& manifest);
   void raise_generation(const std::string& job_id, Generation generation);
   // Writes the job's manifest and generation unless their files are in the inventory, and repeats a sync of
-  // its directory that has failed.
+  // its directory or a deletion that has failed.
   void flush_metadata(const std::string& job_id);
 
   // Deletes what `retention` allows. Ignores it if its saved_step is below the highest manifest's step, since
@@ -73,12 +74,15 @@ class ReplicaStore {
   // The files of the few jobs that changed last, and of the `job_count` jobs after `cursor`, which advances
   // and wraps around. Includes the files of manifests and generations.
   std::vector<StoredPiece> select_pieces_to_verify(std::string& cursor, size_t job_count) const;
+  std::vector<StoredPiece> list_unreadable_pieces() const;
 
  private:
   struct Job {
     JobInventory inventory;
     // Files that may exist under a name that is not durable, because a sync of the directory failed.
     std::map<std::string, proto::Piece> unsynced_files;
+    // Files that have left the inventory, but whose deletion failed.
+    std::set<std::string> undeleted_files;
     bool has_durable_directory = false;
   };
 
@@ -88,12 +92,16 @@ class ReplicaStore {
   void load_manifest(const std::string& job_id, const proto::Piece& piece);
   std::filesystem::path get_directory(const std::string& job_id) const;
   void create_job_directory(const std::string& job_id);
-  // Runs `read_file` on the piece's path, and discards the piece if that reports a missing or damaged file.
+  // Runs `read_file` on the piece's path, and once more if it fails. The second error decides whether the
+  // piece is discarded or becomes unreadable.
   void read_or_discard(const std::string& job_id, const proto::Piece& piece,
                        const std::function<void(const std::filesystem::path&)>& read_file);
+  // Returns whether the piece changed its state.
+  bool set_readable(const std::string& job_id, const proto::Piece& piece, bool is_readable);
   // Removes the selected pieces from the inventory, then deletes their files.
   void delete_pieces(const std::string& job_id,
                      const std::function<bool(const JobInventory&, const proto::Piece&)>& is_selected);
+  void delete_file(const std::string& job_id, const std::string& file_name);
   void publish_change(const std::string& job_id);
   void write_metadata(const std::string& job_id);
 

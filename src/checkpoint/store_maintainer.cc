@@ -91,6 +91,7 @@ void StoreMaintainer::verify_sizes() {
 
 Instant StoreMaintainer::maintain_replicas() {
   execute_copy_orders();
+  verify_unreadable_pieces();
   if (runtime_.get_time() >= next_scrub_time_) {
     next_scrub_time_ = runtime_.get_time() + kScrubInterval;
     for (const StoredPiece& stored : store_.select_pieces_to_verify(scrub_cursor_, kJobsPerPass)) {
@@ -109,6 +110,9 @@ void StoreMaintainer::execute_copy_orders() {
   next_copy_time_ = runtime_.get_time() + kMaintenanceInterval;
   const std::vector<proto::CopyOrder> orders = copy_orders_;
   lock.unlock();
+  std::erase_if(partial_copies_, [&](const auto& copy) {
+    return !is_copy_ordered(copy.first.first, copy.second->get_piece());
+  });
   for (const proto::CopyOrder& order : orders) {
     for (const proto::Member& source : order.sources()) {
       replica_loop_.throw_if_stopping();
@@ -135,9 +139,24 @@ void StoreMaintainer::copy_piece(const proto::CopyOrder& order, const proto::Mem
     }
     return TransferPriority::kBackground;
   };
-  const std::unique_ptr<PieceWriter> writer = store_.create_writer(order.job_id(), order.piece());
-  client_.stream_range({source.address(), order.job_id(), order.piece(), get_priority}, 0,
-                       order.piece().byte_count(), [&](ByteView chunk) { writer->append_bytes(chunk); });
+  const std::pair key(order.job_id(), get_piece_file_name(order.piece()));
+  auto partial_copy = partial_copies_.extract(key);
+  std::unique_ptr<PieceWriter> writer =
+      partial_copy ? std::move(partial_copy.mapped()) : store_.create_writer(order.job_id(), order.piece());
+  bool is_writer_valid = true;
+  try {
+    client_.stream_range({source.address(), order.job_id(), order.piece(), get_priority},
+                         writer->get_written_byte_count(), order.piece().byte_count(), [&](ByteView chunk) {
+                           is_writer_valid = false;
+                           writer->append_bytes(chunk);
+                           is_writer_valid = true;
+                         });
+  } catch (const Error&) {
+    if (is_writer_valid && writer->get_written_byte_count() > 0) {
+      partial_copies_.emplace(key, std::move(writer));
+    }
+    throw;
+  }
   store_.commit_piece(order.job_id(), *writer);
 }
 
@@ -148,12 +167,31 @@ bool StoreMaintainer::is_copy_ordered(const std::string& job_id, const proto::Pi
   });
 }
 
+void StoreMaintainer::verify_unreadable_pieces() {
+  const Instant start_time = runtime_.get_time();
+  if (start_time < next_unreadable_check_time_) {
+    return;
+  }
+  for (const auto& [job_id, piece] : store_.list_unreadable_pieces()) {
+    replica_loop_.throw_if_stopping();
+    try {
+      store_.verify_checksum(job_id, piece);
+    } catch (const Error& error) {
+      replica_log_.log_warning(fmt::format("verify an unreadable piece: {}", error.what()));
+    }
+  }
+  // A bad block at the end of a large file must not keep the disk busy.
+  next_unreadable_check_time_ =
+      start_time + std::max(kMaintenanceInterval, 4 * (runtime_.get_time() - start_time));
+}
+
 void StoreMaintainer::scrub_piece(const StoredPiece& stored) {
   try {
     store_.scrub_piece(stored.job_id, stored.piece, [&](uint64_t block_size) {
       runtime_.sleep_for(convert_to_duration(static_cast<double>(block_size) / kScrubBytesPerSecond));
       // A missing replica matters more than a scrub, which may take minutes.
       execute_copy_orders();
+      verify_unreadable_pieces();
     });
   } catch (const Error& error) {
     replica_loop_.throw_if_stopping();

@@ -25,6 +25,7 @@ class StoreMaintainer {
   void execute_copy_orders();
   bool is_copy_ordered(const std::string& job_id, const proto::Piece& piece) const;
   void verify_sizes();
+  void verify_unreadable_pieces();
   void scrub_piece(const StoredPiece& stored);
 
   Runtime& runtime_;
@@ -41,6 +42,9 @@ class StoreMaintainer {
   std::string size_check_cursor_;
 
   LogLimiter replica_log_;
+  // Interrupted copies by job ID and file name. The next attempt continues them, from any source.
+  std::map<std::pair<std::string, std::string>, std::unique_ptr<PieceWriter>> partial_copies_;
+  Instant next_unreadable_check_time_{};
   Instant next_scrub_time_{};
   std::string scrub_cursor_;
 

@@ -108,7 +108,9 @@ void write_file_atomically(const std::filesystem::path& path, ByteView bytes, mo
 
 void sync_directory(const std::filesystem::path& directory) {
   // This process cannot have changed an ancestor that it may not write, and may be unable to open it.
-  if (::access(directory.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS)) {
+  // A file system may have turned read-only after an error, with changes that only fsync reports as lost.
+  if (::access(directory.c_str(), W_OK) != 0 &&
+      (errno == EACCES || (errno == EROFS && ::access(directory.c_str(), R_OK) != 0))) {
     return;
   }
   const File file(directory, O_RDONLY | O_DIRECTORY);

@@ -30,12 +30,12 @@ MeshMembership get_membership(const proto::Assignment& assignment) {
 }  // namespace
 
 JobRunner::JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment,
-                     FileSystem& worker_file_system, FileSystem& archive_file_system, ReplicaStore& store,
-                     CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
+                     FileSystem& worker_file_system, ArchiveFileSystems& archive_file_systems,
+                     ReplicaStore& store, CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
                      std::function<void()> notify_change)
     : options_(options),
       environment_(environment),
-      archive_file_system_(archive_file_system),
+      archive_file_systems_(archive_file_systems),
       store_(store),
       checkpoint_writer_(checkpoint_writer),
       shard_loader_(shard_loader),
@@ -233,8 +233,9 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     *manifest.mutable_partition_map() = assignment.partition_map();
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
-    destination.archive.emplace(archive_file_system_, config.archive_directory, std::move(manifest),
-                                assignment.partition(), config.keep_checkpoints);
+    destination.archive_file_system = archive_file_systems_.get_file_system(config.archive_directory);
+    destination.archive.emplace(*destination.archive_file_system, config.archive_directory,
+                                std::move(manifest), assignment.partition(), config.keep_checkpoints);
   }
   return destination;
 }

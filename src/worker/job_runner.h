@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "checkpoint/archive_file_systems.h"
 #include "checkpoint/checkpoint_writer.h"
 #include "training/setup_log.h"
 #include "worker/hang_detector.h"
@@ -17,7 +18,7 @@ namespace halograph {
 class JobRunner {
  public:
   JobRunner(const WorkerOptions& options, const WorkerEnvironment& environment,
-            FileSystem& worker_file_system, FileSystem& archive_file_system, ReplicaStore& store,
+            FileSystem& worker_file_system, ArchiveFileSystems& archive_file_systems, ReplicaStore& store,
             CheckpointWriter& checkpoint_writer, ShardLoader& shard_loader,
             std::function<void()> notify_change);
   ~JobRunner();
@@ -57,7 +58,7 @@ class JobRunner {
 
   const WorkerOptions& options_;
   const WorkerEnvironment& environment_;
-  FileSystem& archive_file_system_;
+  ArchiveFileSystems& archive_file_systems_;
   ReplicaStore& store_;
   CheckpointWriter& checkpoint_writer_;
   ShardLoader& shard_loader_;

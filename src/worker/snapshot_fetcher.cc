@@ -1,8 +1,10 @@
 #include "worker/snapshot_fetcher.h"
 
 #include <algorithm>
+#include <set>
 
 #include "checkpoint/manifest.h"
+#include "common/pages.h"
 
 namespace halograph {
 namespace {
@@ -65,20 +67,34 @@ Bytes SnapshotFetcher::fetch_payload(const proto::Piece& piece) {
   };
   std::vector<proto::Member> holders = get_holders(piece);
   // The links to the holders may be new, and a failed run counts against this worker.
-  const Instant deadline = runtime_.get_time() + 2 * failure_timeout_;
+  const Duration timeout = 2 * failure_timeout_;
+  Instant deadline = runtime_.get_time() + timeout;
+  // Each attempt continues the file, from any holder.
+  Bytes file;
+  std::set<std::string> source_names;
   while (!holders.empty() && runtime_.get_time() < deadline) {
     for (auto holder = holders.begin(); holder != holders.end();) {
       try {
-        return decode_piece(piece, client_.read_range({holder->address(), job_id, piece, get_priority}, 0,
-                                                      piece.byte_count()));
+        client_.stream_range({holder->address(), job_id, piece, get_priority}, file.size(),
+                             piece.byte_count(), [&](ByteView chunk) {
+                               // The first response confirms the piece's size, so only now is it safe to
+                               // allocate.
+                               reserve_large_bytes(file, piece.byte_count());
+                               file.append(chunk);
+                               source_names.insert(holder->worker());
+                               deadline = runtime_.get_time() + timeout;
+                             });
+        return decode_piece(piece, std::exchange(file, {}));
       } catch (const Error& error) {
         throw_if_cancelled();
         if (error.get_code() == ErrorCode::kConflict) {
           throw;
         }
         last_error = error.what();
+        // A wrong checksum identifies the damaged replica only if all bytes came from one holder.
         const bool is_lost =
-            error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kCorruption;
+            error.get_code() == ErrorCode::kNotFound ||
+            (error.get_code() == ErrorCode::kCorruption && std::exchange(source_names, {}).size() <= 1);
         holder = is_lost ? holders.erase(holder) : holder + 1;
       }
     }

@@ -19,7 +19,8 @@ StorageMonitor::StorageMonitor(FileSystem& base, Runtime& runtime, std::filesyst
       directory_(std::move(directory)),
       failure_timeout_(failure_timeout),
       notify_change_(std::move(notify_change)),
-      file_system_(base, runtime, failure_timeout, std::bind_front(&StorageMonitor::record_failure, this)),
+      file_system_(base, runtime, failure_timeout, std::bind_front(&StorageMonitor::record_failure, this),
+                   [this] { request_probe(); }),
       loop_(runtime, "storage-probe") {
   file_system_.set_timeouts_enabled(false);
   loop_.start_loop([this] { return probe_storage(); });
@@ -48,19 +49,30 @@ void StorageMonitor::record_failure(const Error& error, uint64_t byte_count) {
   notify_change_();
 }
 
+void StorageMonitor::request_probe() {
+  const std::lock_guard lock(mutex_);
+  if (!failure_ && !std::exchange(is_probe_requested_, true)) {
+    loop_.wake_loop();
+  }
+}
+
 Instant StorageMonitor::probe_storage() {
   std::unique_lock lock(mutex_);
-  if (!failure_) {
+  const bool has_failure = failure_.has_value();
+  if (!std::exchange(is_probe_requested_, false) && !has_failure) {
     return kNoDeadline;
   }
-  const uint64_t byte_count = std::clamp<uint64_t>(failure_->byte_count, 1, kMaxProbeBytes);
+  const uint64_t byte_count = failure_ ? std::clamp<uint64_t>(failure_->byte_count, 1, kMaxProbeBytes) : 1;
   lock.unlock();
   const std::filesystem::path path = directory_ / kProbeFileName;
-  const auto try_operation = [](const std::function<void()>& operation) {
+  const auto try_operation = [&](const std::function<void()>& operation) {
     try {
       operation();
       return true;
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kIo) {
+        record_failure(error, 0);  // The file system does not report a failed read of the probe file.
+      }
       return false;
     }
   };
@@ -68,11 +80,13 @@ Instant StorageMonitor::probe_storage() {
   if (!try_operation([&] { file_system_.remove_path(path); }) || !is_written) {
     return runtime_.get_time() + failure_timeout_ / 10;
   }
-  spdlog::info("the worker's directory accepts writes again");
-  lock.lock();
-  failure_.reset();
-  lock.unlock();
-  notify_change_();
+  if (has_failure) {
+    spdlog::info("the worker's directory accepts writes again");
+    lock.lock();
+    failure_.reset();
+    lock.unlock();
+    notify_change_();
+  }
   return kNoDeadline;
 }
 

@@ -8,7 +8,8 @@
 namespace halograph {
 
 // Thread-safe. After a failed or blocked operation, the monitor reports an error until it can write, sync and
-// read a probe file as large as the one that failed. The references must outlive it.
+// read a probe file as large as the one that failed. A failed read only starts a probe. The references
+// must outlive it.
 class StorageMonitor {
  public:
   StorageMonitor(FileSystem& base, Runtime& runtime, std::filesystem::path directory,
@@ -33,6 +34,7 @@ class StorageMonitor {
   };
 
   void record_failure(const Error& error, uint64_t byte_count);
+  void request_probe();
   Instant probe_storage();
   void write_probe_file(const std::filesystem::path& path, uint64_t byte_count);
 
@@ -42,6 +44,7 @@ class StorageMonitor {
   const std::function<void()> notify_change_;
   mutable std::mutex mutex_;
   std::optional<Failure> failure_;
+  bool is_probe_requested_ = false;
   DeadlineFileSystem file_system_;
   BackgroundLoop loop_;
 };

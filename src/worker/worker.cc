@@ -54,7 +54,7 @@ class Worker::Implementation {
         loop_(runtime_, "control"),
         storage_(environment_.file_system, runtime_, options_.directory, options_.failure_timeout,
                  make_notifier()),
-        archive_file_system_(environment_.file_system, runtime_, get_shared_storage_timeout(options_)),
+        archive_file_systems_(environment_.file_system, runtime_, get_shared_storage_timeout(options_)),
         store_(storage_.get_file_system(), options_.directory, make_notifier()),
         machine_list_(runtime_, storage_.get_file_system(), options_.directory / kMachineListName),
         server_(environment_.network, runtime_, store_),
@@ -62,7 +62,7 @@ class Worker::Implementation {
         checkpoint_writer_(environment_.network, runtime_, store_, options_.failure_timeout, make_notifier()),
         shard_loader_(environment_, options_.directory / kDatasetCacheName,
                       get_shared_storage_timeout(options_), make_notifier()),
-        runner_(options_, environment_, storage_.get_file_system(), archive_file_system_, store_,
+        runner_(options_, environment_, storage_.get_file_system(), archive_file_systems_, store_,
                 checkpoint_writer_, shard_loader_, make_notifier()),
         link_(environment_.network, runtime_, options_.coordinator_addresses, options_.failure_timeout,
               [this] { loop_.wake_loop(); }) {
@@ -107,6 +107,7 @@ class Worker::Implementation {
                           get_checkpoint_period()});
     }
     update_prefetch();
+    update_archive_wait(shutdown_deadline.has_value());
 
     const Instant now = runtime_.get_time();
     if (has_unreported_change_.exchange(false) || link_.needs_heartbeat() ||
@@ -160,6 +161,14 @@ class Worker::Implementation {
         !directive_.job_id().empty() && (!run_ || run_->get_phase() == proto::RunReport::LOADING);
     if (!directive_.has_upcoming_assignment() && !is_loading) {
       shard_loader_.discard_prefetch();
+    }
+  }
+
+  // The other half of the shutdown timeout is left for the commit.
+  void update_archive_wait(bool is_limited) {
+    if (std::exchange(is_archive_wait_limited_, is_limited) != is_limited) {
+      checkpoint_writer_.limit_archive_wait(is_limited ? runtime_.get_time() + options_.shutdown_timeout / 2
+                                                       : kNoDeadline);
     }
   }
 
@@ -238,7 +247,14 @@ class Worker::Implementation {
   }
 
   bool is_ready_to_exit(Instant shutdown_deadline) {
-    if (directive_.may_exit() || runtime_.get_time() >= shutdown_deadline) {
+    if (runtime_.get_time() >= shutdown_deadline) {
+      return true;
+    }
+    // The archive may be the only copy that outlives an allocation.
+    if (checkpoint_writer_.is_archiving()) {
+      return false;
+    }
+    if (directive_.may_exit()) {
       return true;
     }
     if (!run_ || run_->get_phase() == proto::RunReport::FAILED) {
@@ -272,7 +288,7 @@ class Worker::Implementation {
   // Declared before the components, whose threads wake it until they are destroyed.
   BackgroundLoop loop_;
   StorageMonitor storage_;
-  DeadlineFileSystem archive_file_system_;
+  ArchiveFileSystems archive_file_systems_;
   ReplicaStore store_;
   MachineListStore machine_list_;
   ReplicaServer server_;
@@ -288,6 +304,7 @@ class Worker::Implementation {
   Instant last_heartbeat_time_{};
   uint64_t history_term_ = 0;  // of the latest leader that was sent the history
   Instant archive_exit_time_ = kNoDeadline;
+  bool is_archive_wait_limited_ = false;
   std::optional<google::protobuf::RepeatedPtrField<std::string>> requested_manifest_job_ids_;
 };
 

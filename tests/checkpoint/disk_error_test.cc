@@ -1,0 +1,72 @@
+// Read errors lose no file and count as no replica, and failed deletions are repeated.
+#include <climits>
+
+#include "checkpoint/store_maintainer.h"
+#include "common/files.h"
+#include "tests/checkpoint/faulty_file_system.h"
+#include "tests/checkpoint/storage_fixture.h"
+
+namespace halograph {
+namespace {
+
+class DiskErrorTest : public StorageFixture {
+ protected:
+  DiskErrorTest() {
+    store_.store_piece(kJobId, cache_);
+    retention_.set_job_id(kJobId);
+    retention_.set_saved_step(20);
+  }
+
+  int count_reported_pieces() const { return store_.get_inventory().at(0).pieces_size(); }
+
+  FaultyFileSystem file_system_;
+  ReplicaStore store_{file_system_, "worker", [] {}};
+  proto::Retention retention_;
+};
+
+// A directory opens as a file does, and its read fails.
+TEST(SystemReadErrorTest, IsNotReportedAsCorruption) {
+  const TemporaryDirectory directory;
+  write_file_atomically(directory.get_path() / "entry", "");
+  EXPECT_THAT([&] { get_system_file_system().read_range(directory.get_path(), 0, 1); },
+              throws_error(ErrorCode::kIo, "read"));
+}
+
+TEST_F(DiskErrorTest, OneFailedReadIsRepeated) {
+  file_system_.read_error_count = 1;
+  EXPECT_TRUE(store_.read_payload(kJobId, cache_.piece) == cache_.payload);
+  EXPECT_EQ(count_reported_pieces(), 1);
+}
+
+TEST_F(DiskErrorTest, UnreadablePieceIsNoReplicaUntilTheDiskRecovers) {
+  file_system_.read_error_count = INT_MAX;
+  const StoreMaintainer maintainer(*local_.network, runtime_, store_, kResponseTimeout);
+  ASSERT_TRUE(wait_until([&] { return count_reported_pieces() == 0; }));
+  EXPECT_EQ(store_.get_inventory().at(0).unreadable_pieces_size(), 1);
+  file_system_.read_error_count = 0;
+  EXPECT_TRUE(wait_until([&] { return count_reported_pieces() == 1; }));
+}
+
+TEST_F(DiskErrorTest, RetentionDeletesAnUnreadablePiece) {
+  file_system_.read_error_count = INT_MAX;
+  EXPECT_THROW(store_.verify_checksum(kJobId, cache_.piece), Error);
+  store_.apply_retention(retention_);
+  EXPECT_EQ(file_system_.get_used_byte_count(), 0);
+}
+
+TEST_F(DiskErrorTest, FailedDeletionIsRepeated) {
+  file_system_.before_removal = [is_first = true](const std::filesystem::path& /*path*/) mutable {
+    if (std::exchange(is_first, false)) {
+      throw Error(ErrorCode::kIo, "unlink: Input/output error");
+    }
+  };
+  store_.take_unflushed_job_ids();
+  store_.apply_retention(retention_);
+  ASSERT_GT(file_system_.get_used_byte_count(), 0);
+  ASSERT_TRUE(store_.take_unflushed_job_ids().contains(kJobId));
+  store_.flush_metadata(kJobId);
+  EXPECT_EQ(file_system_.get_used_byte_count(), 0);
+}
+
+}  // namespace
+}  // namespace halograph
