@@ -107,7 +107,7 @@ class Worker::Implementation {
                           get_checkpoint_period()});
     }
     update_prefetch();
-    update_archive_wait(shutdown_deadline.has_value());
+    update_archive_wait(shutdown_deadline || directive_.is_member_shutting_down());
 
     const Instant now = runtime_.get_time();
     if (has_unreported_change_.exchange(false) || link_.needs_heartbeat() ||

@@ -126,6 +126,24 @@ TEST_F(RunningJobTest, CancellationNamesTheStepsThatARecoveryDiscards) {
   EXPECT_EQ(get_reason(), "cancelled by user; steps 11 to 50 were not saved");
 }
 
+TEST_F(RunningJobTest, MembersLearnThatOneOfThemIsShuttingDown) {
+  report_step("a", 5);
+  report_step("b", 5);
+  EXPECT_FALSE(get_directive("a").is_member_shutting_down());
+  heartbeats_.at("b").set_is_shutting_down(true);
+  send_heartbeat("b");
+  EXPECT_TRUE(get_directive("a").is_member_shutting_down());
+}
+
+TEST_F(RunningJobTest, RecoveryWaitsForAnUnreadableReplica) {
+  save_checkpoint(10);
+  edit_stored_job("a").mutable_pieces()->Swap(edit_stored_job("a").mutable_unreadable_pieces());
+  send_heartbeat("a");
+  edit_stored_job("b").clear_pieces();
+  start_workers({"b"});
+  EXPECT_THAT(get_reason(), HasSubstr("waiting for [a]"));
+}
+
 class FinalCheckpointTest : public RunningJobTest {
  protected:
   void commit_final_checkpoint() {

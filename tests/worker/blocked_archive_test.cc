@@ -71,6 +71,14 @@ TEST_F(BlockedArchiveTest, ShutdownStillGivesAReceipt) {
   expect_receipt_with_archive_error();
 }
 
+TEST_F(BlockedArchiveTest, ShutdownOfAnotherMemberStillGivesAReceipt) {
+  start_blocked_worker(/*failure_timeout=*/1min, /*shutdown_timeout=*/1s);
+  start_training();
+  nodes_[1].worker->request_shutdown();
+  update_directives([](proto::Directive& directive) { directive.set_is_member_shutting_down(true); });
+  expect_receipt_with_archive_error();
+}
+
 TEST_F(BlockedArchiveTest, WorkerDoesNotExitWhileItWritesTheArchive) {
   start_blocked_worker(/*failure_timeout=*/1min, /*shutdown_timeout=*/1h);
   start_training();

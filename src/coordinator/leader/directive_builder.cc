@@ -78,6 +78,12 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   directive.set_requested_checkpoint_step(job.record.requested_checkpoint_step());
   directive.set_checkpoint_cost_seconds(job.checkpoint_cost_seconds);
   directive.set_pause_at_checkpoint(is_job_pausing(job));
+  directive.set_is_member_shutting_down(
+      state.is_shutdown_checkpoint_pending &&
+      std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
+        const Worker* other = find_worker(state, member.member().worker());
+        return other != nullptr && other->is_shutting_down;
+      }));
   if (const Worker* target = find_worker(state, job.generation.partitions[partition].replica_target)) {
     *directive.mutable_replica_target() = make_member(*target);
   }

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_statistics.h"
+#include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
@@ -17,14 +18,14 @@ namespace {
 
 constexpr int kMaxStallEventTimeouts = 360;
 
-// The listed holders of `piece` that are not live, and so may return with it.
-std::vector<std::string> list_absent_holders(const ClusterState& state, const proto::Piece& piece) {
+// A few of the workers that may return with `piece`.
+std::vector<std::string> list_absent_holders(const ClusterState& state, const Job& job,
+                                             const proto::Piece& piece) {
   constexpr size_t kMaxListedCount = 4;
   std::vector<std::string> names;
-  for (const proto::Replica& replica : piece.replicas()) {
-    const Worker* worker = find_worker(state, replica.worker());
-    if ((worker == nullptr || worker->status != WorkerStatus::kLive) && names.size() < kMaxListedCount) {
-      names.push_back(replica.worker());
+  for (const auto& [name, machine] : list_absent_replicas(state, job, piece)) {
+    if (names.size() < kMaxListedCount) {
+      names.push_back(name);
     }
   }
   return names;
@@ -134,7 +135,7 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
         !state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
       continue;
     }
-    const std::vector<std::string> absent_holders = list_absent_holders(state, piece);
+    const std::vector<std::string> absent_holders = list_absent_holders(state, job, piece);
     const std::string error = fmt::format("no live worker holds piece {} of step {}; waiting for [{}]",
                                           piece.name(), piece.step(), fmt::join(absent_holders, ", "));
     if (is_model) {
