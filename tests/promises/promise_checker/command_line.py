@@ -66,7 +66,9 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     from .local import scenarios
     from .local.network import enter_namespaces
 
-    has_namespaces = not arguments.no_namespaces and enter_namespaces()
+    has_namespaces = not arguments.no_namespaces
+    if has_namespaces:
+        enter_namespaces()
     output_directory = arguments.output.resolve()
     output_directory.mkdir(parents=True)
     settings = (output_directory, arguments.seed, arguments.duration, arguments.faults, has_namespaces)

@@ -161,7 +161,7 @@ class JobRecorder:
 
     def _poll_job(self, url: str, job_id: str) -> None:
         client = ApiClient(self._access, self._writer)
-        manifest_step = None
+        manifest_step = logged_phase = None
         while not self._has_job_ended.wait(self._options.poll_interval):
             reply = client.send_request(url, "GET", f"/v1/jobs/{job_id}/progress")
             if reply.status != 200:
@@ -172,6 +172,10 @@ class JobRecorder:
                 manifest_step = client.send_request(url, "GET", f"/v1/jobs/{job_id}/checkpoint").body.get(
                     "step"
                 )
+            # The log keeps only the latest events, and a rollback of the store drops them.
+            if progress["partitions"] and (progress["generation"], progress["state"]) != logged_phase:
+                logged_phase = (progress["generation"], progress["state"])
+                client.send_request(url, "GET", f"/v1/jobs/{job_id}/logs")
             if progress["saved_step"] is not None and progress["saved_step"] > self._saved_step:
                 self._saved_step = progress["saved_step"]
                 self._save_time = time.monotonic()

@@ -7,6 +7,8 @@ from ..report import Promise, Report
 
 MEBIBYTE = 1 << 20
 MAX_GROWTH_FACTOR = 1.1
+# In half of this time, every process has had every role, such as the leader or a holder of replicas.
+MIN_CONCLUSIVE_SECONDS = 25 * 60
 # Growth that is allowed beyond that factor: a constant, and an amount per step for the history, which a
 # worker may store once. etcd's are its compaction threshold and two log files.
 ALLOWANCES = {
@@ -25,6 +27,7 @@ def check_resources(evidence: Evidence, report: Report) -> None:
     if not samples:
         return
     middle = samples[len(samples) // 2]
+    is_short = samples[-1]["time"] - samples[0]["time"] < MIN_CONCLUSIVE_SECONDS
     added_step_count = samples[-1]["step"] - middle["step"]
     peaks: dict[tuple[str, str], list[int]] = defaultdict(lambda: [0, 0])
     for sample in samples:
@@ -37,5 +40,13 @@ def check_resources(evidence: Evidence, report: Report) -> None:
         step_allowance = per_step * added_step_count if node.startswith("worker") else 0
         message = f"{node} {metric}: peak {first_peak} in the first half, {second_peak} in the second"
         report.notes.append(message)
-        is_flat = second_peak <= first_peak * MAX_GROWTH_FACTOR + constant + step_allowance
-        report.check_promise(Promise.FLAT_RESOURCES, is_flat, message)
+        min_first_peak = (second_peak - constant - step_allowance) / MAX_GROWTH_FACTOR
+        peer_peak = max(
+            peak[0]
+            for (peer, peer_metric), peak in peaks.items()
+            if (peer.startswith("worker"), peer_metric) == (node.startswith("worker"), metric)
+        )
+        if is_short and first_peak < min_first_peak <= peer_peak:
+            report.undecided_counts[Promise.FLAT_RESOURCES] += 1
+        else:
+            report.check_promise(Promise.FLAT_RESOURCES, first_peak >= min_first_peak, message)

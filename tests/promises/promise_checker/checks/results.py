@@ -53,14 +53,11 @@ def may_map_have_changed(job: JobEvidence, generation: int) -> bool:
     return not unchanged_generations >= set(range(2, generation + 1))
 
 
-def estimate_restore_time(job: JobEvidence, step: int, generation: int) -> float:
-    """The last time known to precede `generation` or, if later, when `step` was first reported as saved."""
-    replies = job.get_replies("progress")
-    saved_time = min(
-        (reply["reply_time"] for reply in replies if get_saved_step(reply) >= step), default=math.inf
-    )
-    earlier_times = [reply["request_time"] for reply in replies if reply["body"]["generation"] < generation]
-    return max([saved_time, *earlier_times])
+def find_restore_time(job: JobEvidence, generation: int) -> float:
+    """When the leader started `generation`. Without that event, every replica counts as preceding it."""
+    events = (event for reply in job.get_replies("logs") for event in reply["body"]["events"])
+    prefix = f"generation {generation} starts"
+    return next((event["time"] for event in events if event["message"].startswith(prefix)), math.inf)
 
 
 def was_cache_lost(
@@ -72,7 +69,7 @@ def was_cache_lost(
     # The grace period is three failure timeouts, of which a slow restart may take one.
     min_outage_seconds = 2 * job.submission["failure_timeout"]
     # A holder that returns too late for `generation` still copies its piece to another machine.
-    restore_time = estimate_restore_time(job, step, generation) + evidence.clock_tolerance
+    restore_time = find_restore_time(job, generation) + evidence.clock_tolerance
     is_lost_by_piece: dict[tuple[str, int], bool] = {}
     for holding in holdings.by_job_and_step[job.job_id, step]:
         if holding.name.startswith("cache-") and holding.stored_time <= restore_time:

@@ -22,13 +22,12 @@ def can_create_namespaces() -> bool:
     return subprocess.run([*UNSHARE_COMMAND, "sh", "-c", probe], capture_output=True).returncode == 0
 
 
-def enter_namespaces() -> bool:
-    """Executes this program again in new namespaces. Returns False without the privilege."""
+def enter_namespaces() -> None:
+    """Executes this program again in new namespaces, unless it is in them."""
     if NAMESPACE_VARIABLE in os.environ:
-        return True
+        return
     if not can_create_namespaces():
-        print("Namespaces are unavailable: network cuts and full disks are skipped.")
-        return False
+        sys.exit("Cannot create namespaces. Run as root, or pass --no-namespaces to skip their faults.")
     os.execvpe("unshare", [*UNSHARE_COMMAND, *sys.orig_argv], os.environ | {NAMESPACE_VARIABLE: "1"})
 
 

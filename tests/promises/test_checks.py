@@ -1,0 +1,64 @@
+"""The checks of cache rebuilds and of resources, on constructed records."""
+
+from types import SimpleNamespace
+
+import pytest
+from promise_checker.checks.resources import check_resources
+from promise_checker.checks.results import was_cache_lost
+from promise_checker.evidence import JobEvidence
+from promise_checker.local.network import enter_namespaces
+from promise_checker.report import Report
+
+
+def make_reply(route, time, **body):
+    return {
+        "path": f"/v1/jobs/job/{route}",
+        "status": 200,
+        "request_time": time,
+        "reply_time": time,
+        "body": body,
+    }
+
+
+@pytest.mark.parametrize(("copy_time", "is_justified"), [(19, False), (21, True)])
+def test_only_a_copy_after_the_restart_justifies_a_cache_rebuild(copy_time, is_justified):
+    requests = [
+        make_reply("progress", 10, saved_step=5, generation=1),
+        make_reply("logs", 30, events=[{"time": 20, "message": "generation 2 starts at step 5"}]),
+    ]
+    job = JobEvidence("job", {"failure_timeout": 1}, requests=requests)
+    copies = [
+        SimpleNamespace(name="cache-0", generation=1, machine=machine, stored_time=time)
+        for machine, time in (("damaged", 1), ("healthy", copy_time))
+    ]
+    evidence = SimpleNamespace(
+        clock_tolerance=0, find_faults=lambda machine, *_: [{"damages_disk": True}] * (machine == "damaged")
+    )
+
+    holdings = SimpleNamespace(by_job_and_step={("job", 5): copies})
+    assert was_cache_lost(evidence, holdings, job, 5, 2) == is_justified
+
+
+@pytest.mark.parametrize(
+    ("seconds", "later_bytes", "is_violation"), [(240, 1e9, False), (240, 2e9, True), (1500, 1e9, True)]
+)
+def test_only_a_short_soak_lets_a_worker_grow_to_the_size_of_another(seconds, later_bytes, is_violation):
+    samples = [
+        {
+            "time": time,
+            "step": 0,
+            "nodes": {"worker-0": {"disk_bytes": 1e9}, "worker-1": {"disk_bytes": size}},
+        }
+        for time, size in ((0, 0), (seconds, later_bytes))
+    ]
+    report = Report()
+
+    check_resources(SimpleNamespace(records={"resources": samples}), report)
+
+    assert bool(report.violations) == is_violation
+
+
+def test_checker_fails_without_namespaces_unless_told_to_skip_their_faults(monkeypatch):
+    monkeypatch.setenv("PATH", "")
+    with pytest.raises(SystemExit, match="--no-namespaces"):
+        enter_namespaces()
