@@ -102,7 +102,8 @@ class EtcdRollbackTest : public testing::TestWithParam<Loss> {
     expect_20_on({0, 1, 2});
   }
 
-  EtcdTestCluster cluster_{3};
+  // C must remain a member however long it is paused for the writes of commit_20_without_c.
+  EtcdTestCluster cluster_{3, /*member_removal_timeout=*/1h};
   int a_ = 0;
   int b_ = 1;
   int c_ = 2;
@@ -346,6 +347,13 @@ TEST(EtcdRestartRulesTest, SelectsARemovedMemberOnlyIfNoOtherHasItsTerm) {
   EXPECT_EQ(select_restart_source(statuses), "b");
   statuses["b"] = make_waiting_status({});
   EXPECT_EQ(select_restart_source(statuses), "a");
+}
+
+TEST(EtcdRestartRulesTest, InvitesALaggingMemberRatherThanOneThatFailedToStart) {
+  SupervisorStatus advanced = make_waiting_status({2, 20});
+  EXPECT_TRUE(is_better_partner(advanced, make_waiting_status({2, 10})));
+  advanced.has_failed_start = true;
+  EXPECT_TRUE(is_better_partner(make_waiting_status({2, 10}), advanced));
 }
 
 TEST(EtcdRestartRulesTest, OutvotesACopyFromAnEarlierCluster) {

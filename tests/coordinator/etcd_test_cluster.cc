@@ -27,7 +27,8 @@ std::string get_private_loopback_host() {
 
 }  // namespace
 
-EtcdTestCluster::EtcdTestCluster(int coordinator_count) : stores_(coordinator_count) {
+EtcdTestCluster::EtcdTestCluster(int coordinator_count, Duration member_removal_timeout)
+    : member_removal_timeout_(member_removal_timeout), stores_(coordinator_count) {
   config_.cluster_id = "test";
   config_.credentials_directory = root_.get_path() / "credentials";
   create_credentials(config_.credentials_directory, {.host_names = {get_private_loopback_host()}});
@@ -46,7 +47,7 @@ fs::path EtcdTestCluster::get_directory(int index) const {
 }
 
 EtcdStoreOptions EtcdTestCluster::make_store_options(int index) const {
-  return {config_, config_.coordinators.at(index).name, get_directory(index)};
+  return {config_, config_.coordinators.at(index).name, get_directory(index), {}, member_removal_timeout_};
 }
 
 void EtcdTestCluster::start_store(int index) {

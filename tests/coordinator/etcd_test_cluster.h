@@ -17,7 +17,8 @@ namespace halograph {
 
 class EtcdTestCluster {
  public:
-  explicit EtcdTestCluster(int coordinator_count);
+  explicit EtcdTestCluster(int coordinator_count,
+                           Duration member_removal_timeout = EtcdStoreOptions().member_removal_timeout);
 
   const ClusterConfig& get_config() const { return config_; }
   std::filesystem::path get_directory(int index) const;
@@ -59,6 +60,7 @@ class EtcdTestCluster {
   static void wait_until(const std::string& description, const std::function<bool()>& is_ready);
 
  private:
+  Duration member_removal_timeout_;
   TemporaryDirectory root_;
   ClusterConfig config_;
   std::unique_ptr<HttpClient> http_client_;

@@ -76,6 +76,13 @@ json format_write(const EtcdWrite& write) {
   return {{"request_put", operation}};
 }
 
+json format_transaction(const std::vector<EtcdCondition>& conditions, const std::vector<EtcdWrite>& writes) {
+  json request = {{"compare", json::array()}, {"success", json::array()}};
+  std::ranges::transform(conditions, std::back_inserter(request["compare"]), format_condition);
+  std::ranges::transform(writes, std::back_inserter(request["success"]), format_write);
+  return request;
+}
+
 std::vector<EtcdMember> parse_members(const json& response) {
   std::vector<EtcdMember> members;
   for (const json& member : response.at("members")) {
@@ -95,7 +102,8 @@ ErrorCode classify_failure(const HttpResponse& response) {
     case 412:
       return ErrorCode::kConflict;
     case 404:
-      return ErrorCode::kNotFound;
+      // A member without the JSON gateway answers in plain text.
+      return response.body.starts_with('{') ? ErrorCode::kNotFound : ErrorCode::kUnavailable;
     case 429:
       return ErrorCode::kResourceExhausted;
     default:
@@ -131,14 +139,17 @@ json EtcdClient::call_method(const std::string& method, const json& request, Dur
     try {
       return parse_response(http_request.url, http_client_.send_request(http_request));
     } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kTimeout) {
+      // A certificate that fails its verification is the fault of one member.
+      const ErrorCode code =
+          error.get_code() == ErrorCode::kPermissionDenied ? ErrorCode::kUnavailable : error.get_code();
+      if (code == ErrorCode::kTimeout) {
         attempt_timeout += attempt_timeout / 2;
-      } else if (error.get_code() != ErrorCode::kUnavailable) {
+      } else if (code != ErrorCode::kUnavailable) {
         throw;
       }
       url_index_.compare_exchange_strong(url_index, (url_index + 1) % urls_.size());
       if (runtime.get_time() + 2 * kRetryInterval >= deadline) {
-        throw;
+        throw Error(code, error.what());
       }
     }
     runtime.sleep_for(kRetryInterval);
@@ -211,10 +222,19 @@ std::map<std::string, Bytes> EtcdClient::read_range(const EtcdRange& range, uint
 
 bool EtcdClient::run_transaction(const std::vector<EtcdCondition>& conditions,
                                  const std::vector<EtcdWrite>& writes) {
-  json request = {{"compare", json::array()}, {"success", json::array()}};
-  std::ranges::transform(conditions, std::back_inserter(request["compare"]), format_condition);
-  std::ranges::transform(writes, std::back_inserter(request["success"]), format_write);
-  return call_method("kv/txn", request).value("succeeded", false);
+  return call_method("kv/txn", format_transaction(conditions, writes)).value("succeeded", false);
+}
+
+std::optional<bool> EtcdClient::run_transaction_and_find_key(const std::vector<EtcdCondition>& conditions,
+                                                             const std::vector<EtcdWrite>& writes,
+                                                             const std::string& key) {
+  json request = format_transaction(conditions, writes);
+  request["success"].push_back({{"request_range", {{"key", encode_base64(key)}}}});
+  const json response = call_method("kv/txn", request);
+  if (!response.value("succeeded", false)) {
+    return std::nullopt;
+  }
+  return response.at("responses").back().at("response_range").contains("kvs");
 }
 
 uint64_t EtcdClient::grant_lease(std::chrono::seconds time_to_live) {

@@ -55,8 +55,8 @@ struct EtcdMemberStatus {
 };
 
 // Thread-safe. A call tries the URLs in turn for up to `timeout`, plus 2 s per MiB that it sends, and then
-// throws kUnavailable or kTimeout. It may therefore take effect twice. A request that etcd rejects throws
-// kConflict, kNotFound or kResourceExhausted.
+// throws kUnavailable, also for an untrusted certificate, or kTimeout. It may therefore take effect twice. A
+// request that etcd rejects throws kConflict, kNotFound or kResourceExhausted.
 class EtcdClient {
  public:
   // `http_client` must outlive this client.
@@ -74,6 +74,10 @@ class EtcdClient {
 
   // Returns whether all `conditions` held, and so `writes` were applied, in the last attempt.
   bool run_transaction(const std::vector<EtcdCondition>& conditions, const std::vector<EtcdWrite>& writes);
+  // The same, but returns nothing unless the conditions held, and otherwise whether `key` existed then.
+  std::optional<bool> run_transaction_and_find_key(const std::vector<EtcdCondition>& conditions,
+                                                   const std::vector<EtcdWrite>& writes,
+                                                   const std::string& key);
 
   uint64_t grant_lease(std::chrono::seconds time_to_live);
   // Returns false if the lease has expired.

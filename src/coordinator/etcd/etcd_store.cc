@@ -37,8 +37,9 @@ std::unique_ptr<EtcdSupervisor> start_supervisor(const EtcdStoreOptions& options
                 "the cluster file has {} coordinators, expected 1 or 3; other counts need --etcd URL",
                 coordinator_count);
   }
-  return start_etcd_supervisor(
-      options.cluster, get_coordinator_config(options.cluster, options.coordinator_name), options.directory);
+  return start_etcd_supervisor(options.cluster,
+                               get_coordinator_config(options.cluster, options.coordinator_name),
+                               options.directory, options.member_removal_timeout);
 }
 
 // Returns `url` without a trailing slash.
@@ -84,18 +85,21 @@ class GatewayStore final : public EtcdStore {
  public:
   explicit GatewayStore(const EtcdStoreOptions& options)
       : cluster_(options.cluster),
-        data_prefix_(fmt::format("halograph/{}/data/", cluster_.cluster_id)),
+        keys_(cluster_),
         supervisor_(start_supervisor(options)),
         http_client_(make_client_options(options)),
         read_client_(http_client_, get_client_urls(options), kReadTimeout),
         election_({.client_options = make_client_options(options),
                    .urls = get_client_urls(options),
-                   .key_prefix = fmt::format("halograph/{}/election/", cluster_.cluster_id),
+                   .keys = keys_,
                    .candidate_name = get_coordinator_config(cluster_, options.coordinator_name).name,
                    .lease_duration =
                        cluster_.coordinators.size() == 1 ? kSoleCoordinatorLeaseDuration : kLeaseDuration,
-                   .has_candidate_exited = [this](const std::string& name) { return has_exited(name); }}),
-        mirror_(read_client_, data_prefix_, election_.get_leader_key()),
+                   .has_candidate_exited = [this](const std::string& name) { return has_exited(name); },
+                   .max_observation_gap = convert_to_duration(cluster_.failure_timeout_seconds),
+                   .get_restart_count =
+                       [this] { return supervisor_ ? supervisor_->get_cluster_restart_count() : 0; }}),
+        mirror_(read_client_, keys_.data_prefix, keys_.leader_key),
         mirror_loop_(get_system_runtime(), "store-mirror") {
     if (cluster_.coordinators.size() > 1) {
       mirror_loop_.start_loop([this] { return update_mirror(); });
@@ -127,13 +131,22 @@ class GatewayStore final : public EtcdStore {
   std::map<std::string, Bytes> read_prefix(const std::string& prefix) override {
     if (!prefix.empty()) {
       return remove_data_prefix(
-          PrefixMirror(read_client_, data_prefix_ + prefix, election_.get_leader_key()).read_contents());
+          PrefixMirror(read_client_, keys_.data_prefix + prefix, keys_.leader_key).read_contents());
     }
-    const std::lock_guard lock(mirror_mutex_);
-    return remove_data_prefix(mirror_.read_contents());
+    const std::optional<Leadership> leadership = election_.get_leadership();
+    const std::lock_guard lock(checksum_mutex_);
+    return load_data(leadership && leadership->is_self ? leadership->term : 0);
   }
 
   bool commit_writes(uint64_t term, const std::vector<MetadataWrite>& writes) override {
+    const std::optional<Leadership> leadership = election_.get_leadership();
+    if (!leadership || !leadership->is_self || leadership->term != term) {
+      return false;
+    }
+    const std::lock_guard lock(checksum_mutex_);
+    if (checksum_term_ != term) {
+      load_data(term);
+    }
     // etcd rejects a transaction that writes a key twice, so only the last write of each is sent.
     std::map<std::string, const MetadataWrite*> last_writes;
     for (const MetadataWrite& write : writes) {
@@ -142,9 +155,11 @@ class GatewayStore final : public EtcdStore {
     std::vector<EtcdWrite> etcd_writes;
     etcd_writes.reserve(last_writes.size());
     for (const auto& [key, write] : last_writes) {
-      etcd_writes.push_back({{data_prefix_ + key, write->value}});
+      etcd_writes.push_back({{keys_.data_prefix + key, write->value}});
+      // A commit that fails ends the term, and with it the use of the checksum.
+      update_checksum(etcd_writes.back());
     }
-    return election_.commit_writes(term, std::move(etcd_writes));
+    return election_.commit_writes(term, std::move(etcd_writes), data_checksum_);
   }
 
   void abort_reads() override { http_client_.abort_requests(); }
@@ -158,10 +173,55 @@ class GatewayStore final : public EtcdStore {
   }
 
  private:
+  // Returns all data. Nobody else changes it during `own_term`, which is 0 for a follower.
+  std::map<std::string, Bytes> load_data(uint64_t own_term) {
+    std::map<std::string, Bytes> data = read_verified_data();
+    entry_hashes_.clear();
+    data_checksum_ = 0;
+    for (const auto& [key, value] : data) {
+      update_checksum({keys_.data_prefix + key, value});
+    }
+    checksum_term_ = own_term;
+    return data;
+  }
+
+  void update_checksum(const MetadataWrite& write) {
+    if (const auto entry = entry_hashes_.extract(write.key)) {
+      data_checksum_ -= entry.mapped();
+    }
+    if (write.value) {
+      data_checksum_ += entry_hashes_[write.key] = compute_entry_hash(write.key, *write.value);
+    }
+  }
+
+  std::map<std::string, Bytes> read_verified_data() {
+    const std::lock_guard lock(mirror_mutex_);
+    const std::map<std::string, Bytes>& contents = mirror_.read_contents();
+    if (!supervisor_ || matches_data_checksum(read_client_, keys_, contents, mirror_.get_revision())) {
+      return remove_data_prefix(contents);
+    }
+    mirror_.discard_copy();
+    std::vector<std::map<std::string, Bytes>> copies;
+    for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
+      if (std::optional<MemberData> data = read_member_data(http_client_, cluster_, coordinator)) {
+        if (data->is_intact) {
+          return remove_data_prefix(data->contents);
+        }
+        copies.push_back(std::move(data->contents));
+      }
+    }
+    // A change that two members share was made through etcd, as by an operator.
+    if (const auto copy = std::ranges::adjacent_find(copies); copy != copies.end()) {
+      return remove_data_prefix(*copy);
+    }
+    throw_error(ErrorCode::kUnavailable, "the data fails its checksum on all {} etcd members that answered",
+                copies.size());
+  }
+
   std::map<std::string, Bytes> remove_data_prefix(const std::map<std::string, Bytes>& contents) const {
     std::map<std::string, Bytes> values;
     for (const auto& [key, value] : contents) {
-      values.emplace_hint(values.end(), key.substr(data_prefix_.size()), value);
+      values.emplace_hint(values.end(), key.substr(keys_.data_prefix.size()), value);
     }
     return values;
   }
@@ -187,7 +247,7 @@ class GatewayStore final : public EtcdStore {
   }
 
   const ClusterConfig cluster_;
-  const std::string data_prefix_;
+  const StoreKeys keys_;
   const std::unique_ptr<EtcdSupervisor> supervisor_;
   HttpClient http_client_;
   EtcdClient read_client_;
@@ -196,6 +256,11 @@ class GatewayStore final : public EtcdStore {
   PrefixMirror mirror_;
   Instant next_mirror_time_;
   BackgroundLoop mirror_loop_;
+
+  std::mutex checksum_mutex_;
+  uint64_t checksum_term_ = 0;
+  std::map<std::string, uint64_t> entry_hashes_;
+  uint64_t data_checksum_ = 0;
 
   std::mutex confirmation_mutex_;
   std::atomic<uint64_t> confirmation_count_ = 0;

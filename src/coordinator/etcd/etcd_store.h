@@ -20,6 +20,8 @@ struct EtcdStoreOptions {
   std::filesystem::path directory;
   // The client URLs of an etcd cluster that someone else runs. No member is supervised then.
   std::vector<std::string> external_urls;
+  // A member that is only paused or cut off could still form a quorum later, so it is not removed early.
+  Duration member_removal_timeout = std::chrono::seconds(30);
 };
 
 // With three supervised members, no committed write is lost while at most one of their directories is empty

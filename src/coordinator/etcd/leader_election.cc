@@ -19,28 +19,37 @@ constexpr Duration kLeaseMargin = 200ms;
 Instant get_time() { return get_system_runtime().get_time(); }
 
 // The wall clock usually keeps terms rising even if the stored one has been lost.
-uint64_t select_next_term(const std::optional<EtcdValue>& previous_term) {
+uint64_t select_next_term(uint64_t previous_term) {
   const uint64_t milliseconds = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  return std::max<uint64_t>(milliseconds, previous_term ? std::stoull(previous_term->bytes) + 1 : 1);
+  return std::max<uint64_t>(milliseconds, previous_term + 1);
 }
 
 }  // namespace
 
 LeaderElection::LeaderRecord LeaderElection::LeaderRecord::parse_value(const EtcdValue& value) {
   const auto record = nlohmann::json::parse(value.bytes);
-  return {record.at("name"), record.at("term"), record.at("commit_count"), value.lease_id};
+  return {record.at("name"),
+          record.at("term"),
+          record.at("commit_count"),
+          value.lease_id,
+          {record.value("previous_term", uint64_t{0}), record.value("previous_commit_count", uint64_t{0})}};
 }
 
 Bytes LeaderElection::LeaderRecord::format_value() const {
-  return nlohmann::json{{"name", name}, {"term", term}, {"commit_count", commit_count}}.dump();
+  return nlohmann::json{{"name", name},
+                        {"term", term},
+                        {"commit_count", commit_count},
+                        {"previous_term", previous_commit.term},
+                        {"previous_commit_count", previous_commit.commit_count}}
+      .dump();
 }
 
 LeaderElection::LeaderElection(ElectionOptions options)
     : options_(std::move(options)),
-      leader_key_(options_.key_prefix + "leader"),
       http_client_(options_.client_options),
       election_client_(http_client_, options_.urls, kElectionRequestTimeout),
       data_client_(http_client_, options_.urls, kDataRequestTimeout),
+      continuity_(options_.lease_duration, options_.max_observation_gap),
       thread_(get_system_runtime().start_thread("etcd-election", [this] { run_election(); })) {}
 
 LeaderElection::~LeaderElection() {
@@ -67,14 +76,13 @@ std::optional<LeaderElection::LeaderRecord> LeaderElection::get_own_record() {
 }
 
 std::optional<Leadership> LeaderElection::get_leadership() {
-  if (const std::optional<LeaderRecord> record = get_own_record()) {
-    return Leadership{record->term, record->name, /*is_self=*/true};
-  }
+  const std::optional<LeaderRecord> own_record = get_own_record();
   const std::lock_guard lock(mutex_);
-  if (!leader_ || own_deadline_) {
+  if (!own_record && (!leader_ || own_deadline_)) {
     return std::nullopt;
   }
-  return Leadership{leader_->term, leader_->name, /*is_self=*/false};
+  const LeaderRecord& record = own_record ? *own_record : *leader_;
+  return Leadership{record.term, record.name, own_record.has_value(), continuity_.get_min_continuous_term()};
 }
 
 std::string LeaderElection::get_last_error() {
@@ -91,10 +99,13 @@ void LeaderElection::resign_leadership(uint64_t term) {
   }
 }
 
-void LeaderElection::suspend_campaigns(Duration duration) { next_campaign_time_ = get_time() + duration; }
+void LeaderElection::suspend_campaigns(Duration duration) {
+  const std::lock_guard lock(mutex_);
+  next_campaign_time_ = std::max(next_campaign_time_, get_time() + duration);
+}
 
 std::optional<LeaderElection::LeaderRecord> LeaderElection::read_leader_record(EtcdClient& client) {
-  const std::optional<EtcdValue> value = client.read_value(leader_key_);
+  const std::optional<EtcdValue> value = client.read_value(options_.keys.leader_key);
   return value ? std::optional(LeaderRecord::parse_value(*value)) : std::nullopt;
 }
 
@@ -111,20 +122,30 @@ bool LeaderElection::confirm_leadership(uint64_t term) {
   return false;
 }
 
-bool LeaderElection::commit_writes(uint64_t term, std::vector<EtcdWrite> writes) {
+bool LeaderElection::commit_writes(uint64_t term, std::vector<EtcdWrite> writes, uint64_t data_checksum) {
   const std::lock_guard commit_lock(commit_mutex_);
   std::optional<LeaderRecord> record = get_own_record();
   if (!record || record->term != term) {
     return false;
   }
-  const EtcdCondition condition{leader_key_, record->format_value()};
+  const EtcdCondition condition{options_.keys.leader_key, record->format_value()};
   ++record->commit_count;
-  writes.push_back({{leader_key_, record->format_value()}, record->lease_id});
+  writes.push_back({{options_.keys.leader_key, record->format_value()}, record->lease_id});
+  writes.push_back(
+      {{options_.keys.term_key, StorePosition{{term, record->commit_count}, data_checksum}.format_value()}});
   try {
+    const std::optional<bool> is_promotion_pending =
+        data_client_.run_transaction_and_find_key({condition}, writes, options_.keys.promotion_key);
     // The comparison also fails if an earlier attempt, whose response was lost, has been applied.
-    if (!data_client_.run_transaction({condition}, writes) &&
-        data_client_.read_value(leader_key_).value_or(EtcdValue{}).bytes != record->format_value()) {
+    if (!is_promotion_pending.has_value() &&
+        data_client_.read_value(options_.keys.leader_key).value_or(EtcdValue{}).bytes !=
+            record->format_value()) {
       throw_error(ErrorCode::kUnavailable, "term={} ended during a commit", term);
+    }
+    // The second copy of the writes may be on a member whose log does not show yet that its promotion is
+    // committed, and which could not restart the cluster. Any later entry carries that commit index.
+    if (is_promotion_pending.value_or(true)) {
+      data_client_.run_transaction({}, {{{options_.keys.promotion_key + "-barrier", ""}}});
     }
   } catch (const Error&) {
     resign_leadership(term);
@@ -133,6 +154,7 @@ bool LeaderElection::commit_writes(uint64_t term, std::vector<EtcdWrite> writes)
   const std::lock_guard lock(mutex_);
   if (own_deadline_ && leader_->term == term) {
     leader_ = record;
+    record_observation();
   }
   return true;
 }
@@ -141,6 +163,14 @@ void LeaderElection::set_leader(std::optional<LeaderRecord> leader, std::optiona
   const std::lock_guard lock(mutex_);
   leader_ = std::move(leader);
   own_deadline_ = own_deadline;
+  if (leader_) {
+    record_observation();
+  }
+}
+
+void LeaderElection::record_observation() {
+  continuity_.observe_leader({leader_->term, leader_->commit_count}, leader_->previous_commit,
+                             options_.get_restart_count(), get_time());
 }
 
 void LeaderElection::run_election() {
@@ -168,6 +198,7 @@ void LeaderElection::renew_lease(const LeaderRecord& record) {
   const std::lock_guard lock(mutex_);
   if (own_deadline_) {
     own_deadline_ = request_time + options_.lease_duration - kLeaseMargin;
+    record_observation();
   }
 }
 
@@ -183,22 +214,26 @@ void LeaderElection::observe_leader() {
     election_client_.revoke_lease(record->lease_id);
   }
   set_leader(std::nullopt);
-  if (get_time() >= next_campaign_time_.load()) {
+  if (std::unique_lock lock(mutex_); get_time() >= next_campaign_time_) {
+    lock.unlock();
     start_campaign();
   }
 }
 
 void LeaderElection::start_campaign() {
-  const std::string term_key = options_.key_prefix + "term";
+  const std::string& term_key = options_.keys.term_key;
   const std::optional<EtcdValue> previous_term = election_client_.read_value(term_key);
+  const StorePosition position = StorePosition::parse_value(previous_term.value_or(EtcdValue{}).bytes);
   const Instant request_time = get_time();
   const LeaderRecord record{.name = options_.candidate_name,
-                            .term = select_next_term(previous_term),
-                            .lease_id = election_client_.grant_lease(options_.lease_duration)};
+                            .term = select_next_term(position.commit.term),
+                            .lease_id = election_client_.grant_lease(options_.lease_duration),
+                            .previous_commit = position.commit};
   const bool has_won = election_client_.run_transaction(
-      {{leader_key_, std::nullopt},
+      {{options_.keys.leader_key, std::nullopt},
        {term_key, previous_term ? std::optional(previous_term->bytes) : std::nullopt}},
-      {{{leader_key_, record.format_value()}, record.lease_id}, {{term_key, std::to_string(record.term)}}});
+      {{{options_.keys.leader_key, record.format_value()}, record.lease_id},
+       {{term_key, StorePosition{{record.term, 0}, position.data_checksum}.format_value()}}});
   if (has_won) {
     set_leader(record, request_time + options_.lease_duration - kLeaseMargin);
   }

@@ -1,7 +1,6 @@
 // Elects one coordinator through a key with a lease, and fences the writes of the others.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -9,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/etcd/continuity_tracker.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/etcd/stop_signal.h"
 
@@ -17,11 +17,14 @@ namespace halograph {
 struct ElectionOptions {
   HttpClientOptions client_options;
   std::vector<std::string> urls;
-  std::string key_prefix;
+  StoreKeys keys;
   std::string candidate_name;
   std::chrono::seconds lease_duration{};
   // Whether a candidate's process has certainly ended, so that its lease need not expire first.
   std::function<bool(const std::string& name)> has_candidate_exited;
+  // Both as in ContinuityTracker.
+  Duration max_observation_gap{};
+  std::function<uint64_t()> get_restart_count;
 };
 
 // The methods are those of MetadataStore. The destructor resigns.
@@ -34,13 +37,11 @@ class LeaderElection {
   void resign_leadership(uint64_t term);
   void suspend_campaigns(Duration duration);
   bool confirm_leadership(uint64_t term);
-  bool commit_writes(uint64_t term, std::vector<EtcdWrite> writes);
+  // `data_checksum` is that of the data after the writes.
+  bool commit_writes(uint64_t term, std::vector<EtcdWrite> writes, uint64_t data_checksum);
 
   // The failure of the latest request, or an empty string.
   std::string get_last_error();
-
-  // Its value names the leader's lease and counts its commits.
-  const std::string& get_leader_key() const { return leader_key_; }
 
  private:
   // The value of the leader key. Every commit compares it and raises commit_count, so a repeated request
@@ -50,6 +51,7 @@ class LeaderElection {
     uint64_t term = 0;
     uint64_t commit_count = 0;
     uint64_t lease_id = 0;
+    CommitId previous_commit;  // the store's latest one when the term began
 
     static LeaderRecord parse_value(const EtcdValue& value);
     Bytes format_value() const;
@@ -60,20 +62,22 @@ class LeaderElection {
   void observe_leader();
   void start_campaign();
   void set_leader(std::optional<LeaderRecord> leader, std::optional<Instant> own_deadline = {});
+  // Needs mutex_, and a leader_ that the store has just confirmed.
+  void record_observation();
   // The record of this candidate's term while that lasts.
   std::optional<LeaderRecord> get_own_record();
   std::optional<LeaderRecord> read_leader_record(EtcdClient& client);
 
   const ElectionOptions options_;
-  const std::string leader_key_;
   HttpClient http_client_;
   EtcdClient election_client_;
   EtcdClient data_client_;
   StopSignal stop_signal_;
   std::mutex commit_mutex_;
-  std::atomic<Instant> next_campaign_time_ = Instant::min();
 
   std::mutex mutex_;
+  Instant next_campaign_time_ = Instant::min();
+  ContinuityTracker continuity_;
   std::optional<LeaderRecord> leader_;
   // Set while leader_ is this candidate: when its term ends unless the lease is renewed.
   std::optional<Instant> own_deadline_;

@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A member that is only paused or cut off could still form a quorum later, so it is not removed early.
-constexpr Duration kRemovalTimeout = 30s;
 // etcd maps the database, so its size also counts as resident memory.
 constexpr uint64_t kMinReclaimableBytes = uint64_t{4} << 20;
 // Defragmentation blocks a member, so the members take turns of this length.
@@ -37,8 +35,9 @@ const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const Et
 }
 
 MemberMaintenance::MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
-                                     HttpClient& http_client)
+                                     HttpClient& http_client, Duration removal_timeout)
     : cluster_(cluster),
+      removal_timeout_(removal_timeout),
       http_client_(http_client),
       client_(http_client, {get_etcd_client_url(coordinator)}, 1s),
       defragmentation_client_(http_client, {get_etcd_client_url(coordinator)}, 30s) {}
@@ -82,7 +81,7 @@ bool MemberMaintenance::is_member_down(const EtcdMember& member) {
     return true;
   }
   const Instant now = get_system_runtime().get_time();
-  return now - unreachable_since_.emplace(member.id, now).first->second > kRemovalTimeout;
+  return now - unreachable_since_.emplace(member.id, now).first->second > removal_timeout_;
 }
 
 }  // namespace halograph

@@ -17,7 +17,7 @@ const CoordinatorConfig& find_coordinator(const ClusterConfig& cluster, const Et
 class MemberMaintenance {
  public:
   MemberMaintenance(const ClusterConfig& cluster, const CoordinatorConfig& coordinator,
-                    HttpClient& http_client);
+                    HttpClient& http_client, Duration removal_timeout);
 
   // Keeps the database file within about twice its live data. As the Raft leader, also removes a third
   // member that is down: the other two then both hold every entry, so they can restart without it.
@@ -28,6 +28,7 @@ class MemberMaintenance {
   bool is_member_down(const EtcdMember& member);
 
   const ClusterConfig& cluster_;
+  const Duration removal_timeout_;
   HttpClient& http_client_;
   EtcdClient client_;
   EtcdClient defragmentation_client_;

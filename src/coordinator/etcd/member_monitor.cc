@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/etcd/member_maintenance.h"
+#include "coordinator/etcd/store_position.h"
 
 namespace halograph {
 namespace {
@@ -15,6 +16,10 @@ constexpr Duration kMonitorInterval = 200ms;
 // A member without a quorum stops, so that logs can be compared: soon if another supervisor waits for that.
 constexpr Duration kQuorumTimeoutWithWaitingPeer = 3s;
 constexpr Duration kQuorumTimeout = 30s;
+constexpr Duration kMinVerificationInterval = 10s;
+constexpr Duration kMaxVerificationInterval = 300s;
+// A large database is verified less often, so that this takes a hundredth of the time.
+constexpr int kVerificationIntervalFactor = 100;
 
 bool promote_learner(SupervisedMember& member) {
   // A restart of two members relies on their records to tell whether the third can be a voter.
@@ -25,11 +30,14 @@ bool promote_learner(SupervisedMember& member) {
   if (std::ranges::count_if(member.fetch_statuses(), has_recorded_learner) < 2) {
     return false;
   }
+  const std::string promotion_key = StoreKeys(member.cluster).promotion_key;
   const std::vector<EtcdMember> members = member.make_peer_client().list_members();
   if (const EtcdMember* own_member = member.find_own_member(members);
       own_member != nullptr && own_member->is_learner) {
+    member.make_peer_client().run_transaction({}, {{{promotion_key, member.self.name}}});
     member.make_peer_client().promote_learner(*member.learner_id);
   }
+  member.make_peer_client().run_transaction({}, {{{promotion_key, std::nullopt}}});
   spdlog::info("the etcd member has caught up and votes");
   member.learner_id.reset();
   return true;
@@ -74,6 +82,13 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
   return has_quorum;
 }
 
+// If no other member has the checksum either, a copy of its database would repair nothing.
+bool is_database_damaged(SupervisedMember& member) {
+  const std::optional<MemberData> data = read_member_data(member.http_client, member.cluster, member.self);
+  return data && !data->is_intact &&
+         (member.is_sole_member() || std::ranges::count(member.verify_other_databases(), true) > 0);
+}
+
 bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
   // A slow machine gets longer after each attempt that reached no quorum.
   if (time_without_quorum < extend_duration(kQuorumTimeoutWithWaitingPeer, member.stop_count)) {
@@ -97,7 +112,8 @@ bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) 
 
 void monitor_member(SupervisedMember& member) {
   Runtime& runtime = get_system_runtime();
-  MemberMaintenance maintenance(member.cluster, member.self, member.http_client);
+  MemberMaintenance maintenance(member.cluster, member.self, member.http_client, member.removal_timeout);
+  Instant verification_time = Instant::min();
   Instant quorum_loss_time = kNoDeadline;
   bool has_had_quorum = false;
   while (member.process->is_running() &&
@@ -107,6 +123,16 @@ void monitor_member(SupervisedMember& member) {
       member.is_learner = member.is_removed = false;
       member.failed_start_count = member.stop_count = 0;
       quorum_loss_time = kNoDeadline;
+      if (const Instant start_time = runtime.get_time(); start_time >= verification_time) {
+        member.has_damaged_database = is_database_damaged(member);
+        if (member.has_damaged_database) {
+          spdlog::error("stopping the etcd member, whose database fails its checksum");
+          return;
+        }
+        verification_time =
+            start_time + std::clamp(kVerificationIntervalFactor * (runtime.get_time() - start_time),
+                                    kMinVerificationInterval, kMaxVerificationInterval);
+      }
       continue;
     }
     quorum_loss_time = std::min(quorum_loss_time, runtime.get_time());

@@ -33,7 +33,7 @@ void discard_directory(SupervisedMember& member) {
   member.directory.discard_contents();
   member.update_status([](SupervisorStatus& status) { status.member_ids.clear(); });
   member.failed_start_count = 0;
-  member.is_learner = member.is_removed = false;
+  member.is_learner = member.is_removed = member.has_damaged_database = false;
 }
 
 void join_with_empty_directory(SupervisedMember& member, const std::vector<EtcdMember>& members) {
@@ -72,6 +72,12 @@ void start_sole_member(SupervisedMember& member) {
     throw_error(ErrorCode::kCorruption, "the log in {} is unreadable; restore the directory, or empty it",
                 member.directory.get_data_path().native());
   }
+  if (member.has_damaged_database) {
+    throw_error(
+        ErrorCode::kCorruption,
+        "the database in {} fails its checksum; stop the coordinator, and restore or empty the directory",
+        member.directory.get_data_path().native());
+  }
   log.has_data() ? start_process(member, member.cluster.coordinators) : create_cluster(member, {});
 }
 
@@ -102,14 +108,17 @@ const CoordinatorConfig* find_inviting_coordinator(const ClusterConfig& cluster,
   return nullptr;
 }
 
-// Nothing unless the other two members have a quorum.
+// Nothing unless the other two members have a quorum. While just one of them has a damaged database, this
+// directory may be the second intact copy, and a learner could receive the damage in a snapshot.
 std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMember& member,
                                                                  const SupervisorStatuses& statuses) {
   if (std::ranges::count_if(statuses, [](const auto& entry) { return entry.second.wait_id == 0; }) < 2) {
     return std::nullopt;
   }
   try {
-    return member.make_peer_client().list_members();
+    const std::vector<EtcdMember> members = member.make_peer_client().list_members();
+    const std::vector<bool> are_intact = member.verify_other_databases();
+    return are_intact.size() == 2 && are_intact[0] == are_intact[1] ? std::optional(members) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -146,15 +155,13 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member) {
 
 void start_as_source(SupervisedMember& member, const SupervisorStatuses& statuses) {
   end_wait(member);
+  ++member.cluster_restart_count;
   start_process(member, member.cluster.coordinators);
-  const auto get_rank = [](const SupervisorStatus& status) {
-    return std::pair(!status.is_removed, status.log.position);
-  };
   const SupervisorStatus* partner = nullptr;
   for (const EtcdMember& other : wait_for_log_replay(member)) {
     const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
     if (!other.is_learner && entry != statuses.end() && entry->first != member.self.name &&
-        (partner == nullptr || get_rank(entry->second) > get_rank(*partner))) {
+        (partner == nullptr || is_better_partner(entry->second, *partner))) {
       partner = &entry->second;
     }
   }
@@ -183,6 +190,7 @@ bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source
   if (own_member == nullptr) {
     return false;
   }
+  ++member.cluster_restart_count;
   spdlog::info("restarting etcd from the log of {}", source.name);
   if (own_member->id == status.log.member_id && !status.log.is_empty() && !status.is_damaged) {
     start_process(member, member.cluster.coordinators);
@@ -197,9 +205,11 @@ SupervisorStatus begin_wait(SupervisedMember& member) {
                           .log = member.directory.read_log(),
                           .is_learner = member.is_learner,
                           .is_removed = member.is_removed,
-                          .member_ids = member.directory.read_member_ids()};
-  status.is_damaged =
-      member.failed_start_count >= kFailedStartsOfDamagedDirectory || is_log_unreadable(member, status.log);
+                          .member_ids = member.directory.read_member_ids(),
+                          .has_failed_start = member.failed_start_count > 0};
+  status.is_damaged = member.has_damaged_database ||
+                      member.failed_start_count >= kFailedStartsOfDamagedDirectory ||
+                      is_log_unreadable(member, status.log);
   member.update_status([&](SupervisorStatus& published_status) { published_status = status; });
   return status;
 }

@@ -17,6 +17,12 @@ class PrefixMirror {
   // A linearizable read. The result is valid until the next call.
   const std::map<std::string, Bytes>& read_contents();
 
+  // That of the latest read.
+  uint64_t get_revision() const { return revision_; }
+
+  // Makes the next read a full one.
+  void discard_copy() { fingerprint_.clear(); }
+
   // Whether the next read can start from the copy. A compaction of etcd ends that too.
   bool has_usable_copy();
 

@@ -55,4 +55,12 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   return std::nullopt;
 }
 
+bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right) {
+  const auto get_rank = [](const SupervisorStatus& status) {
+    return std::tuple(!status.is_removed, !status.is_damaged && !status.has_failed_start,
+                      status.log.position);
+  };
+  return get_rank(left) > get_rank(right);
+}
+
 }  // namespace halograph

@@ -24,7 +24,8 @@ struct SupervisorStatus {
   uint64_t new_cluster_token = 0;
   // As of the start of the wait.
   MemberLog log;
-  // The log is unreadable, or etcd repeatedly failed to start on the directory.
+  // The log is unreadable, the database fails its checksum, or etcd repeatedly failed to start on the
+  // directory.
   bool is_damaged = false;
   // The member does not know of its promotion, so it cannot campaign.
   bool is_learner = false;
@@ -32,6 +33,8 @@ struct SupervisorStatus {
   bool is_removed = false;
   // As recorded in the directory. A learner is promoted only after every voter has recorded it.
   MemberIds member_ids;
+  // etcd has ended during a start since it last had a quorum.
+  bool has_failed_start = false;
 };
 
 // By coordinator name, of the supervisors that answered.
@@ -41,5 +44,8 @@ using SupervisorStatuses = std::map<std::string, SupervisorStatus>;
 // is empty, old or damaged. Nothing if a member that has not answered, or still runs, may be the only one
 // with some entry. If all logs are empty, the result is the member that creates the cluster.
 std::optional<std::string> select_restart_source(const SupervisorStatuses& statuses);
+
+// Whether the source should invite `left` rather than `right`. Either is safe.
+bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right);
 
 }  // namespace halograph

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include "common/backoff.h"
+#include "coordinator/etcd/store_position.h"
 
 namespace halograph {
 
@@ -12,10 +13,11 @@ Duration extend_duration(Duration duration, int attempt_count) {
 }
 
 SupervisedMember::SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
-                                   const std::filesystem::path& path)
+                                   const std::filesystem::path& path, Duration peer_removal_timeout)
     : cluster(std::move(cluster_config)),
       self(std::move(coordinator)),
       directory(path),
+      removal_timeout(peer_removal_timeout),
       http_client(make_member_client_options(cluster)) {}
 
 Duration SupervisedMember::get_request_timeout() const {
@@ -32,6 +34,19 @@ std::vector<std::string> SupervisedMember::get_other_client_urls() const {
     }
   }
   return urls;
+}
+
+std::vector<bool> SupervisedMember::verify_other_databases() {
+  std::vector<bool> results;
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    if (coordinator.name == self.name) {
+      continue;
+    }
+    if (const std::optional<MemberData> data = read_member_data(http_client, cluster, coordinator)) {
+      results.push_back(data->is_intact);
+    }
+  }
+  return results;
 }
 
 const EtcdMember* SupervisedMember::find_own_member(const std::vector<EtcdMember>& members) const {

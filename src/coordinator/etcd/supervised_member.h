@@ -1,6 +1,7 @@
 // The state that the start and the monitoring of a coordinator's etcd member share.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -21,7 +22,7 @@ Duration extend_duration(Duration duration, int attempt_count);
 class SupervisedMember {
  public:
   SupervisedMember(ClusterConfig cluster_config, CoordinatorConfig coordinator,
-                   const std::filesystem::path& path);
+                   const std::filesystem::path& path, Duration peer_removal_timeout);
 
   bool is_sole_member() const { return cluster.coordinators.size() == 1; }
 
@@ -38,6 +39,9 @@ class SupervisedMember {
     return fetch_applied_members(http_client, coordinator, get_request_timeout());
   }
 
+  // Whether the database of each other member that answers matches its checksum.
+  std::vector<bool> verify_other_databases();
+
   // Null if `members` has none at this coordinator's address.
   const EtcdMember* find_own_member(const std::vector<EtcdMember>& members) const;
 
@@ -53,6 +57,8 @@ class SupervisedMember {
   const ClusterConfig cluster;
   const CoordinatorConfig self;
   const MemberDirectory directory;
+  const Duration removal_timeout;
+  std::atomic<uint64_t> cluster_restart_count = 0;
   HttpClient http_client;
   StopSignal stop_signal;
 
@@ -66,6 +72,7 @@ class SupervisedMember {
   // As of the last stop.
   bool is_learner = false;
   bool is_removed = false;
+  bool has_damaged_database = false;
 
  private:
   std::mutex mutex_;

@@ -8,8 +8,9 @@ namespace {
 
 class Supervisor final : public EtcdSupervisor {
  public:
-  Supervisor(ClusterConfig cluster, CoordinatorConfig self, const std::filesystem::path& directory)
-      : member_(std::move(cluster), std::move(self), directory) {
+  Supervisor(ClusterConfig cluster, CoordinatorConfig self, const std::filesystem::path& directory,
+             Duration removal_timeout)
+      : member_(std::move(cluster), std::move(self), directory, removal_timeout) {
     find_etcd_program();
     if (!member_.is_sole_member()) {
       status_server_ =
@@ -24,6 +25,8 @@ class Supervisor final : public EtcdSupervisor {
   }
 
   std::string get_wait_reason() override { return member_.get_wait_reason(); }
+
+  uint64_t get_cluster_restart_count() override { return member_.cluster_restart_count; }
 
  private:
   void supervise_member() {
@@ -55,8 +58,9 @@ class Supervisor final : public EtcdSupervisor {
 
 std::unique_ptr<EtcdSupervisor> start_etcd_supervisor(const ClusterConfig& cluster,
                                                       const CoordinatorConfig& coordinator,
-                                                      const std::filesystem::path& directory) {
-  return std::make_unique<Supervisor>(cluster, coordinator, directory);
+                                                      const std::filesystem::path& directory,
+                                                      Duration removal_timeout) {
+  return std::make_unique<Supervisor>(cluster, coordinator, directory, removal_timeout);
 }
 
 }  // namespace halograph

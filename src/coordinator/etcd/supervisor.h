@@ -13,6 +13,7 @@
 #include <string>
 
 #include "common/cluster_config.h"
+#include "common/runtime.h"
 
 namespace halograph {
 
@@ -23,10 +24,14 @@ class EtcdSupervisor {
 
   // Why the member is stopped; empty while it runs. Thread-safe.
   virtual std::string get_wait_reason() = 0;
+
+  // How often the member has taken part in a restart after a comparison of logs. Thread-safe.
+  virtual uint64_t get_cluster_restart_count() = 0;
 };
 
 std::unique_ptr<EtcdSupervisor> start_etcd_supervisor(const ClusterConfig& cluster,
                                                       const CoordinatorConfig& coordinator,
-                                                      const std::filesystem::path& directory);
+                                                      const std::filesystem::path& directory,
+                                                      Duration removal_timeout);
 
 }  // namespace halograph

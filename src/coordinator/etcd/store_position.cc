@@ -1,0 +1,65 @@
+#include "coordinator/etcd/store_position.h"
+
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "common/checksum.h"
+#include "coordinator/etcd/member_process.h"
+
+namespace halograph {
+
+StoreKeys::StoreKeys(const ClusterConfig& cluster)
+    : data_prefix(fmt::format("halograph/{}/data/", cluster.cluster_id)),
+      leader_key(fmt::format("halograph/{}/election/leader", cluster.cluster_id)),
+      term_key(fmt::format("halograph/{}/election/term", cluster.cluster_id)),
+      promotion_key(fmt::format("halograph/{}/election/promotion", cluster.cluster_id)) {}
+
+StorePosition StorePosition::parse_value(const Bytes& value) {
+  std::istringstream fields(value);
+  StorePosition position;
+  if (uint64_t checksum = 0; fields >> position.commit.term >> position.commit.commit_count >> checksum) {
+    position.data_checksum = checksum;
+  }
+  return position;
+}
+
+Bytes StorePosition::format_value() const {
+  return fmt::format("{} {} {}", commit.term, commit.commit_count,
+                     data_checksum ? std::to_string(*data_checksum) : "");
+}
+
+uint64_t compute_entry_hash(const std::string& key, const Bytes& value) {
+  return compute_hash(value, compute_hash(key));
+}
+
+bool matches_data_checksum(EtcdClient& client, const StoreKeys& keys,
+                           const std::map<std::string, Bytes>& contents, uint64_t revision) {
+  const std::optional<EtcdValue> position = client.read_value(keys.term_key, revision);
+  if (!position) {
+    return contents.empty();
+  }
+  uint64_t checksum = 0;
+  for (const auto& [key, value] : contents) {
+    checksum += compute_entry_hash(key, value);
+  }
+  return StorePosition::parse_value(position->bytes).data_checksum.value_or(checksum) == checksum;
+}
+
+std::optional<MemberData> read_member_data(HttpClient& http_client, const ClusterConfig& cluster,
+                                           const CoordinatorConfig& coordinator) {
+  constexpr Duration kReadTimeout = std::chrono::seconds(6);
+  const StoreKeys keys(cluster);
+  EtcdClient client(http_client, {get_etcd_client_url(coordinator)}, kReadTimeout);
+  try {
+    const EtcdRange range = client.find_prefix_range(keys.data_prefix);
+    MemberData data{client.read_range(range)};
+    data.is_intact = matches_data_checksum(client, keys, data.contents, range.revision);
+    return data;
+  } catch (const Error& error) {
+    spdlog::debug("cannot read the etcd member of {}: {}", coordinator.name, error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace halograph

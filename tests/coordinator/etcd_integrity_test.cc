@@ -1,0 +1,189 @@
+// Damaged databases, unusable members, promotions, and rollbacks under a running coordinator.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "coordinator/etcd/member_directory.h"
+#include "net/credentials.h"
+#include "net/http_server.h"
+#include "tests/coordinator/etcd_test_cluster.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr auto& wait_until = EtcdTestCluster::wait_until;
+const std::string kStoredKey = "halograph/test/data/saved";
+const std::string kPromotionKey = "halograph/test/election/promotion";
+
+std::filesystem::path get_database_path(const EtcdTestCluster& cluster, int index) {
+  return MemberDirectory(cluster.get_directory(index)).get_data_path() / "member/snap/db";
+}
+
+void flush_database(EtcdTestCluster& cluster, int index) {
+  EtcdClient client = cluster.make_client(index);
+  ASSERT_TRUE(client.read_value(kStoredKey));
+  client.reclaim_space(client.get_member_status());
+}
+
+void flip_bit_of_stored_key(const EtcdTestCluster& cluster, int index) {
+  Bytes database = read_file(get_database_path(cluster, index));
+  ASSERT_NE(database.find(kStoredKey), Bytes::npos);
+  for (size_t offset = 0; (offset = database.find(kStoredKey)) != Bytes::npos;) {
+    database[offset + kStoredKey.size() - 1] ^= 1;
+  }
+  write_file_atomically(get_database_path(cluster, index), database);
+}
+
+class DamagedDatabaseTest : public testing::TestWithParam<int> {};
+
+// Only two members remain, so the damaged one is the source of the restart or its partner.
+TEST_P(DamagedDatabaseTest, IsReplacedFromTheIntactOne) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.commit_value("saved", "20");
+  cluster.make_client(2).list_members();
+  cluster.stop_store(2);
+  cluster.wait_for_voters({0, 1});
+  flush_database(cluster, GetParam());
+  cluster.kill_all_stores();
+  flip_bit_of_stored_key(cluster, GetParam());
+  cluster.start_all_stores();
+
+  wait_until("a read", [&] {
+    EXPECT_THAT(cluster.get_store(GetParam()).read_prefix(""), ElementsAre(Pair("saved", "20")));
+    return true;
+  });
+  for (int index = 0; index < 3; ++index) {
+    wait_until("the key on each member",
+               [&] { return cluster.make_client(index, 2s).read_value(kStoredKey).has_value(); });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, DamagedDatabaseTest, testing::Values(0, 1));
+
+TEST(EtcdIntegrityTest, SoleMemberWithADamagedDatabaseStopsAndSaysWhy) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  cluster.commit_value("saved", "20");
+  flush_database(cluster, 0);
+  cluster.kill_all_stores();
+  flip_bit_of_stored_key(cluster, 0);
+  cluster.start_store(0);
+
+  wait_until("the reason", [&] {
+    return cluster.get_store(0).get_unavailability_reason().find("fails its checksum") != std::string::npos;
+  });
+  EXPECT_EQ(cluster.find_member_pid(0), 0);
+}
+
+TEST(EtcdIntegrityTest, AcceptsDataThatALeaderOfRelease020WroteWithoutAChecksum) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  cluster.commit_value("saved", "10");
+  cluster.make_client(0).run_transaction({},
+                                         {{{"halograph/test/election/term", "17"}}, {{kStoredKey, "20"}}});
+  cluster.stop_store(0);
+  cluster.start_store(0);
+  cluster.commit_value("later", "30");
+  EXPECT_THAT(cluster.get_store(0).read_prefix(""), ElementsAre(Pair("later", "30"), Pair("saved", "20")));
+}
+
+TEST(EtcdIntegrityTest, ClientPassesOverAnUntrustedMemberAndOneWithoutTheGateway) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  cluster.commit_value("saved", "20");
+  const TemporaryDirectory directory;
+  create_credentials(directory.get_path() / "credentials", {.host_names = {"127.0.0.1"}});
+  const CredentialPaths credentials = get_credential_paths(directory.get_path() / "credentials");
+  for (const bool uses_tls : {true, false}) {
+    const std::unique_ptr<HttpServer> server = start_http_server(
+        uses_tls ? HttpServerOptions{.certificate_file = credentials.node_certificate,
+                                     .key_file = credentials.node_key}
+                 : HttpServerOptions{},
+        [](const HttpServerRequest&) { return HttpResponse{.status = 404, .body = "404 page not found"}; });
+    EtcdClient client(cluster.get_http_client(),
+                      {fmt::format("{}://127.0.0.1:{}", uses_tls ? "https" : "http", server->get_port()),
+                       get_etcd_client_url(cluster.get_config().coordinators[0])},
+                      60s);
+    EXPECT_NO_THROW(EXPECT_EQ(client.read_value(kStoredKey).value().bytes, "20"));
+  }
+}
+
+TEST(EtcdIntegrityTest, RunningCoordinatorNoticesARollbackOfAnExternalStore) {
+  EtcdTestCluster external(1);
+  external.start_store(0);
+  const std::filesystem::path& directory = external.get_config().credentials_directory;
+  const CredentialPaths credentials = get_credential_paths(directory);
+  for (const auto& [path, name] : {std::pair(credentials.authority_certificate, "etcd-ca.pem"),
+                                   std::pair(credentials.node_certificate, "etcd-client.pem"),
+                                   std::pair(credentials.node_key, "etcd-client-key.pem")}) {
+    std::filesystem::copy(path, directory / name);
+  }
+  const std::unique_ptr<EtcdStore> store =
+      start_etcd_store({.cluster = {.cluster_id = "other",
+                                    .credentials_directory = directory,
+                                    .coordinators = {{"a"}},
+                                    .failure_timeout_seconds = 600},
+                        .coordinator_name = "a",
+                        .external_urls = {get_etcd_client_url(external.get_config().coordinators[0])}});
+  Leadership leadership;
+  // Returns whether the new term continues the previous one.
+  const auto start_next_term = [&] {
+    const uint64_t previous_term = leadership.term;
+    store->resign_leadership(previous_term);
+    wait_until("the next term", [&] {
+      leadership = store->get_leadership().value_or(Leadership{});
+      return leadership.term > previous_term;
+    });
+    EXPECT_TRUE(store->commit_writes(leadership.term, {{"saved", "10"}}));
+    return leadership.min_continuous_term <= previous_term;
+  };
+  start_next_term();
+  EXPECT_TRUE(start_next_term());
+  external.back_up_directory(0);
+  ASSERT_TRUE(store->commit_writes(leadership.term, {{"saved", "20"}}));
+  external.stop_store(0);
+  external.restore_directory(0);
+  external.start_store(0);
+  EXPECT_FALSE(start_next_term());
+  EXPECT_TRUE(start_next_term());
+}
+
+TEST(EtcdIntegrityTest, CommitDuringAPromotionIsConfirmedOnlyAfterAFurtherEntry) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  cluster.wait_for_leader();
+  EtcdClient client = cluster.make_client(0);
+  const auto count_entries_of_commit = [&] {
+    const uint64_t revision = client.find_prefix_range(kStoredKey).revision;
+    cluster.commit_value("saved", "20");
+    return client.find_prefix_range(kStoredKey).revision - revision;
+  };
+  EXPECT_EQ(count_entries_of_commit(), 1);
+  client.run_transaction({}, {{{kPromotionKey, "coordinator-1"}}});
+  EXPECT_EQ(count_entries_of_commit(), 2);
+}
+
+TEST(EtcdIntegrityTest, LearnerMarksItsPromotionInTheStore) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.stop_store(2);
+  cluster.wait_for_voters({0, 1});
+  cluster.start_store(2);
+  cluster.wait_for_voters({0, 1, 2});
+  EtcdClient client = cluster.make_client(0);
+  EXPECT_FALSE(client.read_value(kPromotionKey));
+  uint64_t revision = client.find_prefix_range(kPromotionKey).revision;
+  while (revision > 0 && !client.read_value(kPromotionKey, revision)) {
+    --revision;
+  }
+  EXPECT_GT(revision, 0);
+}
+
+}  // namespace
+}  // namespace halograph
