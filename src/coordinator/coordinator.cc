@@ -12,6 +12,9 @@ namespace halograph {
 namespace {
 
 constexpr Duration kLeadershipPollInterval = std::chrono::milliseconds(20);
+// A little longer than the lease that a paused leader loses.
+constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
+constexpr Duration kPermanentSuspension = std::chrono::years(1);
 
 // Passes heartbeats to the present leader. A follower only counts their senders: a worker without a leader
 // repeats its heartbeat to every coordinator.
@@ -66,15 +69,32 @@ class ElectedCoordinator : public Coordinator {
         environment_(std::move(environment)),
         stop_condition_(environment_.runtime.make_condition_variable()) {
     environment_.network.set_service_handler(Service::kControl, control_handler_);
+    if (options_.cluster.coordinators.size() > 1) {
+      watchdog_.start_watching(kControlThreadTimeout);
+    }
     control_thread_ = environment_.runtime.start_thread("control", [this] { run_terms(); });
   }
 
   ~ElectedCoordinator() override {
     environment_.network.set_service_handler(Service::kControl, nullptr);
-    ElectedCoordinator::stop_leading();
+    stop_control_thread();
   }
 
   void stop_leading() override {
+    environment_.store.suspend_campaigns(kPermanentSuspension);
+    stop_control_thread();
+  }
+
+  ApiResponse handle_request(const ApiRequest& request) override {
+    // The control thread of an ended term may be blocked, and would never answer.
+    const std::optional<Leadership> leadership = environment_.store.get_leadership();
+    return route_request(options_, environment_,
+                         leadership && leadership->is_self ? control_handler_->get_leader() : nullptr,
+                         request);
+  }
+
+ private:
+  void stop_control_thread() {
     {
       const std::lock_guard lock(mutex_);
       is_stopping_ = true;
@@ -85,17 +105,13 @@ class ElectedCoordinator : public Coordinator {
     }
   }
 
-  ApiResponse handle_request(const ApiRequest& request) override {
-    return route_request(options_, environment_, control_handler_->get_leader(), request);
-  }
-
- private:
   void run_terms() {
     uint64_t last_term = 0;
     // When this process last saw a leader, and the first term since which it has seen one without a long gap.
     Instant leader_seen_time;
     std::optional<uint64_t> first_seen_term;
     while (!wait_for_stop(kLeadershipPollInterval)) {
+      watchdog_.record_progress();
       const std::optional<Leadership> leadership = environment_.store.get_leadership();
       if (convert_to_seconds(environment_.runtime.get_time() - leader_seen_time) >=
           options_.cluster.failure_timeout_seconds) {
@@ -106,7 +122,9 @@ class ElectedCoordinator : public Coordinator {
       }
       if (leadership->is_self && leadership->term != last_term) {
         last_term = leadership->term;
-        run_term(last_term, first_seen_term);
+        run_term(last_term, first_seen_term
+                                ? std::optional(std::max(*first_seen_term, leadership->min_continuous_term))
+                                : std::nullopt);
       }
       leader_seen_time = environment_.runtime.get_time();
       first_seen_term = first_seen_term.value_or(leadership->term);
@@ -114,7 +132,8 @@ class ElectedCoordinator : public Coordinator {
   }
 
   void run_term(uint64_t term, std::optional<uint64_t> first_seen_term) {
-    const auto leader = std::make_shared<Leader>(options_.cluster, environment_, term, first_seen_term);
+    const auto leader =
+        std::make_shared<Leader>(options_, environment_, watchdog_, planners_, term, first_seen_term);
     control_handler_->set_leader(leader);
     if (wait_for_stop(Duration::zero())) {
       leader->stop_term();
@@ -136,6 +155,8 @@ class ElectedCoordinator : public Coordinator {
   const std::shared_ptr<ControlHandler> control_handler_ = std::make_shared<ControlHandler>(
       environment_.runtime, convert_to_duration(options_.cluster.failure_timeout_seconds));
   ReachabilityMonitor reachability_monitor_{options_.cluster, environment_, control_handler_->get_contacts()};
+  PlannerPool planners_{environment_.runtime};
+  ControlWatchdog watchdog_{environment_.runtime, environment_.store};
   std::mutex mutex_;
   std::unique_ptr<ConditionVariable> stop_condition_;
   bool is_stopping_ = false;

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "cli/certificate_validity.h"
 #include "cli/cluster/cluster_directory.h"
@@ -27,6 +28,7 @@ namespace {
 constexpr Duration kShutdownReportDelay = std::chrono::milliseconds(500);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(25);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kExitTimeout = std::chrono::seconds(5);
 // By default each handler thread gets a malloc arena, which keeps the memory of the largest request that the
 // thread has served. The resident size then rises for hours. See journal/step-history.md.
 constexpr int kMaxArenaCount = 2;
@@ -76,11 +78,24 @@ void wait_for_shutdown_checkpoints(ApiGateway& gateway) {
   }
 }
 
+// A request or a planner may wait for a dataset without a bound. Every confirmed change is in the store, and
+// the etcd member ends with this process.
+void schedule_forced_exit() {
+  std::thread([] {
+    std::this_thread::sleep_for(kExitTimeout);
+    std::_Exit(EXIT_SUCCESS);
+  }).detach();
+}
+
 void run_coordinator(const CoordinatorArguments& arguments) {
   const sigset_t signals = block_termination_signals();
   raise_descriptor_limit();
   ::mallopt(M_ARENA_MAX, kMaxArenaCount);
-  const CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
+  CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
+  const std::string machine = arguments.machine.empty() ? get_host_name() : arguments.machine;
+  if (options.cluster.coordinators.size() == 1 && arguments.etcd_urls.empty()) {
+    options.store_machine = machine;
+  }
   const CoordinatorConfig& self = get_coordinator_config(options.cluster, arguments.name);
   const DirectoryLock directory_lock(arguments.directory);
   const std::unique_ptr<EtcdStore> store =
@@ -94,8 +109,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
       start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset, get_wall_time,
                                   [&] { return machine_list_mirror.get_list(); }, is_api_reachable});
   ApiGateway gateway(options, arguments.name, *coordinator, *store);
-  spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name,
-               arguments.machine.empty() ? get_host_name() : arguments.machine,
+  spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));
 
   int signal_number = 0;
@@ -103,6 +117,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   spdlog::info("received signal {}; shutting down", signal_number);
   wait_for_shutdown_checkpoints(gateway);
   coordinator->stop_leading();
+  schedule_forced_exit();
   store->abort_reads();
 }
 
@@ -116,7 +131,7 @@ void add_coordinator_command(CLI::App& app) {
   command->add_option("--directory", arguments->directory, "This coordinator's state, on a local disk")
       ->required();
   command->add_option("--machine", arguments->machine,
-                      "The machine's name in the log (default: the host name)");
+                      "As for the workers on this machine (default: the host name)");
   command
       ->add_option("--etcd", arguments->etcd_urls,
                    "Client URLs of an existing etcd cluster, with commas (default: supervise a member)")

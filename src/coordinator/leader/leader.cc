@@ -40,23 +40,29 @@ class Leader::ProbeHandler : public ConnectionHandler {
   std::string worker_;
 };
 
-Leader::Leader(const ClusterConfig& config, const CoordinatorEnvironment& environment, uint64_t term,
+Leader::Leader(const CoordinatorOptions& options, const CoordinatorEnvironment& environment,
+               ControlWatchdog& watchdog, PlannerPool& planners, uint64_t term,
                std::optional<uint64_t> first_seen_term)
     : environment_(environment),
+      watchdog_(watchdog),
+      planners_(planners),
       term_(term),
       first_seen_term_(first_seen_term),
-      state_{.config = config},
+      state_{.config = options.cluster,
+             .store_machine = options.store_machine,
+             .machine_list_signing_key = options.administrator_token_hash},
       event_condition_(environment.runtime.make_condition_variable()),
       commit_condition_(environment.runtime.make_condition_variable()) {}
 
 void Leader::run_term() {
+  std::string reason;
   try {
     load_state();
     while (true) {
       run_iteration();
     }
   } catch (const std::exception& error) {
-    spdlog::warn("term {} ends: {}", term_, error.what());
+    reason = error.what();
   }
   {
     const std::lock_guard lock(mutex_);
@@ -70,7 +76,8 @@ void Leader::run_term() {
     spdlog::warn("term {} ends when its lease expires: {}", term_, error.what());
   }
   sessions_.reset();
-  planner_threads_.clear();
+  // This comes last, because the log may block.
+  spdlog::warn("term {} ends: {}", term_, reason);
 }
 
 void Leader::stop_term() {
@@ -113,10 +120,12 @@ void Leader::post_event(Event event) {
 
 void Leader::load_state() {
   const proto::MachineList own_machine_list = environment_.get_machine_list();
-  const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
-  state_.now = environment_.runtime.get_time();
-  state_.wall_time = environment_.get_wall_time();
-  load_cluster_state(contents, state_);
+  watchdog_.run_bounded_operation([&] {
+    const std::map<std::string, Bytes> contents = environment_.store.read_prefix("");
+    state_.now = environment_.runtime.get_time();
+    state_.wall_time = environment_.get_wall_time();
+    load_cluster_state(contents, state_);
+  });
   // A mark from before the first term that this process watched may itself come from an old copy of the
   // store.
   const bool is_continuous = first_seen_term_ && state_.record.verified_term() >= *first_seen_term_;
@@ -130,6 +139,9 @@ void Leader::load_state() {
   state_.guard.start_time = state_.now;
   state_.guard.previous_leader_term = state_.record.leader_term();
   state_.record.set_leader_term(std::max(state_.record.leader_term() + 1, term_));
+  if (state_.guard.previous_leader_term == 0) {
+    state_.record.set_store_epoch(state_.record.leader_term());
+  }
   state_.pending.is_cluster_record_changed = true;
   compare_own_machine_list_with_store(state_, own_machine_list);
   next_check_time_ = state_.now;
@@ -157,8 +169,10 @@ void Leader::run_iteration() {
   }
   state_.now = environment_.runtime.get_time();
   state_.wall_time = environment_.get_wall_time();
+  watchdog_.record_progress();
   for (const Event& event : events) {
     event();
+    watchdog_.record_progress();
   }
   const bool is_check_due = state_.now >= next_check_time_;
   if (is_check_due) {
@@ -199,6 +213,7 @@ std::vector<std::shared_ptr<Leader::Call>> Leader::run_ready_calls() {
     }
     // The next call sees this one's consequences, such as the start of a submitted job.
     reconcile_cluster(state_);
+    watchdog_.record_progress();
     calls.push_back(call);
     return true;
   });
@@ -207,33 +222,38 @@ std::vector<std::shared_ptr<Leader::Call>> Leader::run_ready_calls() {
 
 void Leader::commit_changes() {
   for (const std::vector<MetadataWrite>& transaction : take_pending_writes(state_)) {
-    if (!environment_.store.commit_writes(term_, transaction)) {
+    if (!watchdog_.run_bounded_operation(
+            [&] { return environment_.store.commit_writes(term_, transaction); })) {
       throw_error(ErrorCode::kUnavailable, "a commit was refused because another coordinator leads");
     }
   }
 }
 
 void Leader::start_layout_plans() {
-  for (const std::string& job_id : std::exchange(state_.pending.layout_request_job_ids, {})) {
+  const std::vector<std::string> job_ids = std::exchange(state_.pending.layout_request_job_ids, {});
+  for (const std::string& job_id : std::set(job_ids.begin(), job_ids.end())) {
     const auto entry = state_.jobs.find(job_id);
-    if (entry == state_.jobs.end() || !entry->second.generation.move ||
-        planner_threads_.contains(entry->second.generation.move->sequence_number)) {
+    if (entry == state_.jobs.end() || !entry->second.generation.move) {
       continue;
     }
     const Job& job = entry->second;
     const Move& move = *job.generation.move;
-    planner_threads_[move.sequence_number] =
-        environment_.runtime.start_thread("planner", [this, record = job.record, config = job.config, move] {
-          const LayoutResult result = plan_move_layout(environment_, record, config, move.targets);
-          post_event([this, job_id = record.job_id(), sequence_number = move.sequence_number, result] {
-            planner_threads_.erase(sequence_number);
-            const auto job = state_.jobs.find(job_id);
-            if (job != state_.jobs.end() && job->second.generation.move &&
-                job->second.generation.move->sequence_number == sequence_number) {
-              apply_move_layout(state_, job->second, result.layout, result.error);
-            }
-          });
-        });
+    planners_.submit_plan(job_id, [weak_leader = weak_from_this(), &environment = environment_,
+                                   record = job.record, config = job.config, move] {
+      const LayoutResult result = plan_move_layout(environment, record, config, move.targets);
+      const std::shared_ptr<Leader> leader = weak_leader.lock();
+      if (!leader) {
+        return;
+      }
+      leader->post_event([&state = leader->state_, job_id = record.job_id(),
+                          sequence_number = move.sequence_number, result] {
+        const auto job = state.jobs.find(job_id);
+        if (job != state.jobs.end() && job->second.generation.move &&
+            job->second.generation.move->sequence_number == sequence_number) {
+          apply_move_layout(state, job->second, result.layout, result.error);
+        }
+      });
+    });
   }
 }
 

@@ -9,6 +9,8 @@
 
 #include "coordinator/interfaces/coordinator_environment.h"
 #include "coordinator/leader/cluster_state.h"
+#include "coordinator/leader/control_watchdog.h"
+#include "coordinator/leader/planner_pool.h"
 #include "coordinator/leader/worker_sessions.h"
 
 namespace halograph {
@@ -20,9 +22,11 @@ class Leader : public std::enable_shared_from_this<Leader> {
   using StateFunction = std::function<void(ClusterState&)>;
   using StatePredicate = std::function<bool(const ClusterState&)>;
 
-  // `environment` must outlive run_term and every call of call_with_state. Since `first_seen_term`, this
-  // process has seen the store with a leader, without a gap in which it could have restarted.
-  Leader(const ClusterConfig& config, const CoordinatorEnvironment& environment, uint64_t term,
+  // The references must outlive run_term and every call of call_with_state, and `environment` also
+  // `planners`. Since `first_seen_term`, this process has seen the store with a leader, without a gap in
+  // which it could have restarted.
+  Leader(const CoordinatorOptions& options, const CoordinatorEnvironment& environment,
+         ControlWatchdog& watchdog, PlannerPool& planners, uint64_t term,
          std::optional<uint64_t> first_seen_term);
 
   uint64_t get_term() const { return term_; }
@@ -62,6 +66,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void start_layout_plans();
 
   const CoordinatorEnvironment& environment_;
+  ControlWatchdog& watchdog_;
+  PlannerPool& planners_;
   const uint64_t term_;
   const std::optional<uint64_t> first_seen_term_;
 
@@ -69,7 +75,6 @@ class Leader : public std::enable_shared_from_this<Leader> {
   ClusterState state_;
   std::unique_ptr<WorkerSessions> sessions_;
   std::vector<std::shared_ptr<Call>> waiting_calls_;
-  std::map<uint64_t, std::unique_ptr<Thread>> planner_threads_;  // by Move::sequence_number
   Instant next_check_time_;
 
   std::mutex mutex_;
