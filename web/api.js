@@ -20,11 +20,11 @@ export function setCoordinatorUrls(coordinatorUrls) {
   if (coordinatorUrls.includes(OWN_URL)) urls = [...new Set([OWN_URL, ...coordinatorUrls])];
 }
 
-async function fetchJson(url, method, path, { body, timeoutSeconds }) {
+async function fetchJson(url, method, path, { body, timeoutSeconds }, headers) {
   try {
     const response = await fetch(url + path, {
       method,
-      headers: { Authorization: `Bearer ${getToken()}` },
+      headers: { Authorization: `Bearer ${getToken()}`, ...headers },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(1000 * timeoutSeconds),
     });
@@ -38,13 +38,15 @@ async function fetchJson(url, method, path, { body, timeoutSeconds }) {
 }
 
 // Returns the parsed reply, or throws ApiError. `options` has timeoutSeconds and optionally a body.
-// Tries each coordinator once, starting with the last that answered, so the request must be safe to repeat.
+// Tries each coordinator once, starting with the last that answered. A change takes effect once.
 export async function sendRequest(method, path, options) {
   const firstIndex = urlIndex;
+  const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
   let failure = null;
   for (let attempt = 0; attempt < urls.length; attempt += 1) {
     const index = (firstIndex + attempt) % urls.length;
-    const { status, body } = await fetchJson(urls[index], method, path, options);
+    const headers = method === "GET" ? {} : { "Halograph-Attempt": `${requestId}/${attempt}` };
+    const { status, body } = await fetchJson(urls[index], method, path, options, headers);
     if (status !== 0) urlIndex = index;
     if (status === 200) return body;
     // A coordinator's own explanation says more than a connection error.

@@ -48,7 +48,8 @@ ApiRequest make_api_request(HttpServerRequest& request) {
           .query = request.query,
           .token = get_bearer_token(request),
           .idempotency_key = get_header(request, "idempotency-key"),
-          .body = std::move(request.body)};
+          .body = std::move(request.body),
+          .request_attempt = get_header(request, "halograph-attempt")};
 }
 
 HttpResponse make_http_response(int status, const std::string& content_type, Bytes body) {
@@ -161,7 +162,7 @@ HttpResponse ApiGateway::forward_request(HttpServerRequest& request, const Leade
                           .headers = {{kForwardedHeader, "1"}},
                           .body = std::move(request.body),
                           .timeout = kForwardTimeout};
-    for (const char* name : {"authorization", "idempotency-key", "content-type"}) {
+    for (const char* name : {"authorization", "idempotency-key", "halograph-attempt", "content-type"}) {
       if (request.headers.contains(name)) {
         forwarded.headers[name] = request.headers.at(name);
       }

@@ -11,6 +11,8 @@ namespace {
 // The generation in the file's name is the list's version.
 constexpr std::string_view kPieceName = "machines";
 
+}  // namespace
+
 proto::MachineList read_latest_list(FileSystem& file_system, const std::filesystem::path& directory) {
   proto::MachineList latest_list;
   for (const proto::Piece& piece : list_piece_files(file_system, directory)) {
@@ -26,8 +28,6 @@ proto::MachineList read_latest_list(FileSystem& file_system, const std::filesyst
   }
   return latest_list;
 }
-
-}  // namespace
 
 MachineListStore::MachineListStore(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system),

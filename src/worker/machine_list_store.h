@@ -10,6 +10,12 @@
 
 namespace halograph {
 
+// Of a MachineListStore, in the worker's directory.
+constexpr std::string_view kMachineListDirectoryName = "cluster";
+
+// The stored list with the highest version, or one of version 0.
+proto::MachineList read_latest_list(FileSystem& file_system, const std::filesystem::path& directory);
+
 // Thread-safe; only the constructor blocks. The list is a piece file in `directory`, which is written in the
 // background until that succeeds. The references must outlive the store.
 class MachineListStore {

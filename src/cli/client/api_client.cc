@@ -9,6 +9,7 @@
 #include "cli/interruption.h"
 #include "cli/terminal_text.h"
 #include "common/backoff.h"
+#include "common/checksum.h"
 #include "common/files.h"
 #include "dataset/byte_source.h"
 #include "net/credentials.h"
@@ -92,6 +93,7 @@ struct ApiClient::Round {
   std::optional<HttpResponse> response;
   std::vector<std::string> failures;
   size_t refusal_count = 0;
+  size_t untrusted_count = 0;
   bool has_timed_out = false;
 };
 
@@ -106,9 +108,8 @@ ApiClient::ApiClient(ClientOptions options)
   }
 }
 
-ApiClient::Round ApiClient::try_each_coordinator(const HttpRequest& request) {
+ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest()>& make_attempt) {
   Round round;
-  HttpRequest attempt = request;
   const size_t first_index = preferred_index_;
   for (size_t offset = 0; offset < cluster_.coordinator_urls.size() && !round.response; ++offset) {
     throw_if_interrupted();
@@ -116,11 +117,13 @@ ApiClient::Round ApiClient::try_each_coordinator(const HttpRequest& request) {
       options_.check_cluster();
     }
     const size_t index = (first_index + offset) % cluster_.coordinator_urls.size();
-    attempt.url = cluster_.coordinator_urls[index] + request.url;
+    HttpRequest attempt = make_attempt();
+    attempt.url.insert(0, cluster_.coordinator_urls[index]);
     try {
       HttpResponse response = http_client_.send_request(attempt);
       has_reached_cluster_ = true;
-      if (response.status == 503) {
+      // A proxy answers 502 or 504 for a coordinator that is down.
+      if (response.status >= 502 && response.status <= 504) {
         round.failures.push_back(
             fmt::format("{}: {}", cluster_.coordinator_urls[index], get_error_message(response)));
       } else {
@@ -128,7 +131,12 @@ ApiClient::Round ApiClient::try_each_coordinator(const HttpRequest& request) {
         round.response = std::move(response);
       }
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kTimeout) {
+      // Certificates are the client's problem only if it trusts no coordinator's.
+      const bool is_final =
+          error.get_code() == ErrorCode::kPermissionDenied
+              ? ++round.untrusted_count == cluster_.coordinator_urls.size()
+              : error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kTimeout;
+      if (is_final) {
         throw;
       }
       round.failures.emplace_back(error.what());
@@ -139,12 +147,26 @@ ApiClient::Round ApiClient::try_each_coordinator(const HttpRequest& request) {
   return round;
 }
 
-Bytes ApiClient::send_request(HttpRequest request) {
+Bytes ApiClient::send_request(HttpRequest request, Instant deadline) {
   request.headers["Authorization"] = "Bearer " + token_;
   Runtime& runtime = get_system_runtime();
   const Instant start_time = runtime.get_time();
+  const std::string request_id = encode_hex(generate_random_bytes(16));
+  uint64_t attempt_count = 0;
+  const auto make_attempt = [&] {
+    const Instant now = runtime.get_time();
+    if (now >= deadline) {
+      throw_error(ErrorCode::kTimeout, "no coordinator of {} answered", options_.cluster_file);
+    }
+    HttpRequest attempt = request;
+    attempt.timeout = std::min(attempt.timeout, std::max(deadline - now, kMinRetryDelay));
+    if (request.method == "POST" || request.method == "DELETE") {
+      attempt.headers["Halograph-Attempt"] = fmt::format("{}/{}", request_id, attempt_count++);
+    }
+    return attempt;
+  };
   for (int failure_count = 0;; ++failure_count) {
-    Round round = try_each_coordinator(request);
+    Round round = try_each_coordinator(make_attempt);
     if (round.response && round.response->status / 100 == 2) {
       return std::move(round.response->body);
     }
@@ -166,8 +188,8 @@ Bytes ApiClient::send_request(HttpRequest request) {
   }
 }
 
-nlohmann::json ApiClient::get_json(const std::string& path) {
-  return nlohmann::json::parse(send_request({.url = path, .timeout = kFirstAttemptTimeout}));
+nlohmann::json ApiClient::get_json(const std::string& path, Instant deadline) {
+  return nlohmann::json::parse(send_request({.url = path, .timeout = kFirstAttemptTimeout}, deadline));
 }
 
 nlohmann::json ApiClient::send_json(const std::string& method, const std::string& path,

@@ -27,11 +27,12 @@ class ApiClient {
   explicit ApiClient(ClientOptions options);
 
   // `request.url` is a path, and `request.timeout` is that of a first attempt. Tries each coordinator in turn
-  // until one gives an answer other than 503, so the request must be safe to repeat. Returns the body.
-  // Throws Error with the coordinator's message, or CommandExit when interrupted or out of retries.
-  Bytes send_request(HttpRequest request);
+  // until one gives an answer other than 502, 503 or 504. It numbers the attempts of a POST or DELETE, so
+  // that the request takes effect once. Returns the body. Throws Error with the coordinator's message,
+  // kTimeout at `deadline`, or CommandExit when interrupted or out of retries.
+  Bytes send_request(HttpRequest request, Instant deadline = kNoDeadline);
 
-  nlohmann::json get_json(const std::string& path);
+  nlohmann::json get_json(const std::string& path, Instant deadline = kNoDeadline);
 
   // Returns null for an empty reply.
   nlohmann::json send_json(const std::string& method, const std::string& path,
@@ -43,7 +44,7 @@ class ApiClient {
  private:
   struct Round;
 
-  Round try_each_coordinator(const HttpRequest& request);
+  Round try_each_coordinator(const std::function<HttpRequest()>& make_attempt);
 
   const ClientOptions options_;
   const ClusterConfig cluster_;

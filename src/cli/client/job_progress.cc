@@ -33,6 +33,25 @@ void throw_unless_succeeded(const std::string& job_id, const nlohmann::json& pro
   }
 }
 
+// Also the request that begins at the timeout, as with --timeout 0, gets time for a reply.
+nlohmann::json fetch_progress(ApiClient& client, const std::string& path, const WaitOptions& options,
+                              Instant start_time) {
+  constexpr double kReplySeconds = 2;
+  constexpr double kMaxTimeoutSeconds = 1e9;
+  if (!options.timeout_seconds || !(*options.timeout_seconds < kMaxTimeoutSeconds)) {
+    return client.get_json(path);
+  }
+  try {
+    return client.get_json(path, start_time + convert_to_duration(*options.timeout_seconds + kReplySeconds));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kTimeout) {
+      throw;
+    }
+    throw CommandExit(kExitWaitTimeout,
+                      fmt::format("{} within --timeout {}", error.what(), *options.timeout_seconds));
+  }
+}
+
 }  // namespace
 
 bool has_job_ended(const nlohmann::json& progress) {
@@ -70,7 +89,7 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
   std::string previous_reason;
   bool had_archive_error = false;
   while (true) {
-    const nlohmann::json progress = client.get_json(path);
+    const nlohmann::json progress = fetch_progress(client, path, options, start_time);
     const std::string state = get_displayed_state(progress);
     const std::string reason = has_job_ended(progress) ? "" : progress.value("reason", "");
     if (options.shows_progress) {

@@ -13,6 +13,7 @@
 #include "common/parallel.h"
 #include "net/address.h"
 #include "net/tcp_network.h"
+#include "worker/directory_ownership.h"
 #include "worker/operating_system.h"
 
 namespace halograph {
@@ -80,6 +81,7 @@ void run_worker(const WorkerArguments& arguments) {
                 arguments.cluster_file.native());
   }
   const DirectoryLock directory_lock(arguments.directory);
+  assign_directory_to_cluster(arguments.directory, cluster.cluster_id);
   TcpNetworkOptions network_options = make_network_options(arguments, cluster);
   network_options.thread_count = choose_network_thread_count(network_options.listen_address);
   const std::unique_ptr<Network> network = make_tcp_network(network_options);

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "common/checksum.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
 namespace {
@@ -18,9 +20,9 @@ void throw_if_guard_is_active(const ClusterState& state) {
   if (state.guard.is_active) {
     throw_error(
         ErrorCode::kUnavailable,
-        "the leader is checking its metadata against the workers and waits for machines [{}]; start all "
-        "but one of them, or remove one that is gone for good with `halograph remove-machine`",
-        fmt::join(list_missing_machines(state), ", "));
+        "the leader is checking its metadata against the workers and waits for {}; start them, or give up "
+        "a machine's workers that are gone for good with `halograph remove-machine`",
+        describe_missing_workers(state));
   }
 }
 
@@ -41,6 +43,7 @@ void ApiCall::access_state(const Leader::StateFunction& function, const Leader::
       [&](ClusterState& state) {
         authorize_caller(state);
         throw_if_guard_is_active(state);
+        register_attempt(state);
         function(state);
       },
       is_ready, deadline);
@@ -49,8 +52,46 @@ void ApiCall::access_state(const Leader::StateFunction& function, const Leader::
 void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
   leader_.call_with_state([&](ClusterState& state) {
     authorize_caller(state);
+    register_attempt(state);
     function(state);
   });
+}
+
+void ApiCall::register_attempt(ClusterState& state) {
+  const std::string& attempt = request_.request_attempt;
+  if (attempt.empty() || request_.method == "GET") {
+    return;
+  }
+  static const std::regex attempt_pattern("([-0-9A-Za-z]+)/([0-9]{1,9})");
+  std::smatch match;
+  if (attempt.size() > kMaxQuotedBytes || !std::regex_match(attempt, match, attempt_pattern)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "Halograph-Attempt is '{}', expected ID/NUMBER in at most {} bytes, with letters, digits and "
+                "- in the ID",
+                abbreviate_text(attempt, kMaxQuotedBytes), kMaxQuotedBytes);
+  }
+  request_key_ = compute_checksum(
+      fmt::format("{} {} {} {}", caller_.name(), match.str(1), request_.method, request_.path));
+  if (const auto entry = state.requests.find(request_key_); entry != state.requests.end()) {
+    request_record_ = entry->second;
+  }
+  const uint64_t attempt_number = std::stoull(match.str(2));
+  if (attempt_number < request_record_.attempt_number()) {
+    throw_error(ErrorCode::kConflict, "attempt {} of this request is superseded by attempt {}",
+                attempt_number, request_record_.attempt_number());
+  }
+  if (attempt_number > request_record_.attempt_number()) {
+    is_new_attempt_ = true;
+    request_record_.set_attempt_number(attempt_number);
+    put_request(state, request_key_, request_record_);
+  }
+}
+
+void ApiCall::mark_request_applied(ClusterState& state) {
+  if (!request_key_.empty()) {
+    request_record_.set_is_applied(true);
+    put_request(state, request_key_, request_record_);
+  }
 }
 
 void ApiCall::authorize_caller(const ClusterState& state) {
@@ -66,6 +107,8 @@ void ApiCall::authorize_caller(const ClusterState& state) {
   const auto user = std::ranges::find_if(
       state.users, [&](const auto& item) { return is_equal_secret(item.second.token_hash(), token_hash); });
   if (user == state.users.end()) {
+    // The store may have lost the user.
+    throw_if_guard_is_active(state);
     throw AuthenticationError("the token is revoked; ask an administrator for a new one");
   }
   caller_ = user->second;

@@ -43,6 +43,14 @@ class ApiCall {
   // Like access_state, but also during the rollback guard.
   void access_unverified_state(const Leader::StateFunction& function);
 
+  // For a change that must not be repeated, within access_state: whether an earlier attempt of this request
+  // has made it, and the record that this one has.
+  bool is_request_applied() const { return request_record_.is_applied(); }
+  void mark_request_applied(ClusterState& state);
+
+  // Whether the client has sent this attempt after every one that a leader had seen before.
+  bool is_new_attempt() const { return is_new_attempt_; }
+
   // Throws kInvalidArgument unless the query parameter is absent or a number in [minimum, maximum].
   template <typename Number>
   std::optional<Number> get_query_number(const std::string& name, Number minimum, Number maximum) const;
@@ -59,6 +67,8 @@ class ApiCall {
 
  private:
   void authorize_caller(const ClusterState& state);
+  // Throws kConflict if the client has abandoned this attempt for a later one.
+  void register_attempt(ClusterState& state);
 
   const CoordinatorOptions& options_;
   const CoordinatorEnvironment& environment_;
@@ -67,6 +77,9 @@ class ApiCall {
   Access access_;
   std::vector<std::string> path_parameters_;
   proto::UserRecord caller_;
+  std::string request_key_;  // empty without a request ID
+  proto::RequestRecord request_record_;
+  bool is_new_attempt_ = false;
 };
 
 ApiResponse make_json_response(const nlohmann::json& body, int status = 200);

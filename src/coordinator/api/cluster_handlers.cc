@@ -7,6 +7,7 @@
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -31,8 +32,7 @@ std::vector<const Worker*> list_machine_workers(const ClusterState& state, const
 }
 
 void require_known_machine(const ClusterState& state, const std::string& machine) {
-  if (list_machine_workers(state, machine).empty() && !is_machine_draining(state, machine) &&
-      !state.guard.unlisted_machines.contains(machine)) {
+  if (list_machine_workers(state, machine).empty() && !is_machine_draining(state, machine)) {
     throw_error(ErrorCode::kNotFound, "no worker is on machine '{}'; `halograph workers` lists the machines",
                 machine);
   }
@@ -83,6 +83,29 @@ std::string describe_drain_dependency(const ClusterState& state, const std::stri
     }
   }
   return describe_replica_dependency(state, machine);
+}
+
+void remove_absent_workers(ClusterState& state, const std::string& machine) {
+  std::vector<const Worker*> workers = list_machine_workers(state, machine);
+  const bool has_live_worker =
+      std::erase_if(workers, [](const Worker* worker) { return worker->status == WorkerStatus::kLive; }) > 0;
+  // Every worker that runs has connected by then.
+  const bool is_guard_blocked =
+      state.guard.is_active && has_lasted(state, state.guard.start_time, get_failure_timeout(state));
+  if (has_live_worker && state.guard.is_active && !is_guard_blocked) {
+    throw_error(ErrorCode::kUnavailable, "the workers of machine {} are still connecting to the leader",
+                machine);
+  }
+  const bool was_awaited = (!has_live_worker || is_guard_blocked) && forget_awaited_workers(state, machine);
+  if (has_live_worker && (!is_guard_blocked || (workers.empty() && !was_awaited))) {
+    throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
+  }
+  if (!has_live_worker && (!was_awaited || is_machine_draining(state, machine))) {
+    set_machine_draining(state, machine, false);
+  }
+  for (const Worker* worker : workers) {
+    forget_worker(state, std::string(worker->info.name()));
+  }
 }
 
 std::string get_valid_user_name(const json& body) {
@@ -160,18 +183,15 @@ ApiResponse handle_undrain_machine(ApiCall& call) {
 
 ApiResponse handle_remove_machine(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
+  bool is_removed = false;
   call.access_unverified_state([&](ClusterState& state) {
-    const std::vector<const Worker*> workers = list_machine_workers(state, machine);
-    if (std::ranges::count(workers, WorkerStatus::kLive, &Worker::status) > 0) {
-      throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
+    if (!call.is_request_applied()) {
+      remove_absent_workers(state, machine);
+      call.mark_request_applied(state);
     }
-    set_machine_draining(state, machine, false);
-    state.guard.unlisted_machines.erase(machine);
-    for (const Worker* worker : workers) {
-      forget_worker(state, std::string(worker->info.name()));
-    }
+    is_removed = list_machine_workers(state, machine).empty();
   });
-  return make_json_response({{"machine", machine}, {"is_removed", true}});
+  return make_json_response({{"machine", machine}, {"is_removed", is_removed}});
 }
 
 ApiResponse handle_get_caller(ApiCall& call) {
@@ -206,7 +226,12 @@ ApiResponse handle_create_user(ApiCall& call) {
     if (state.users.size() >= kMaxUserCount) {
       throw_error(ErrorCode::kResourceExhausted, "the cluster has {} users; delete some", state.users.size());
     }
+    // The store keeps no token, so a repetition issues another one. A late duplicate must not revoke that.
+    if (call.is_request_applied() && !call.is_new_attempt()) {
+      throw_error(ErrorCode::kUnavailable, "this attempt has issued a token already; send the next attempt");
+    }
     put_user(state, user);
+    call.mark_request_applied(state);
   });
   return make_json_response({{"name", user.name()}, {"token", token}});
 }
@@ -214,10 +239,14 @@ ApiResponse handle_create_user(ApiCall& call) {
 ApiResponse handle_delete_user(ApiCall& call) {
   const std::string& name = call.get_path_parameter(0);
   call.access_state([&](ClusterState& state) {
+    if (call.is_request_applied()) {
+      return;
+    }
     if (!state.users.contains(name)) {
       throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
     }
     delete_user(state, name);
+    call.mark_request_applied(state);
   });
   return make_json_response({{"name", name}, {"is_deleted", true}});
 }

@@ -71,9 +71,13 @@ ApiResponse handle_cancel_job(ApiCall& call) {
   const double wait_seconds =
       call.get_query_number("wait_seconds", 0.0, kMaxWaitSeconds).value_or(kMaxWaitSeconds);
   call.access_state([&](ClusterState& state) {
+    if (call.is_request_applied()) {
+      return;
+    }
     Job& job = call.get_owned_job(state);
     if (is_job_unfinished(job)) {
       cancel_job(state, job, call.get_caller().name(), saves_first);
+      call.mark_request_applied(state);
     } else if (job.record.state() != proto::JobRecord::CANCELLED) {
       throw_error(ErrorCode::kConflict, "job {} has already {}", job.record.job_id(),
                   get_job_state_name(job));

@@ -283,6 +283,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
   JobConfig config;
   JobConfig predicted_config;
   call.access_state([&](ClusterState& state) {
+    if (call.is_request_applied()) {
+      return;
+    }
     const Job& job = call.get_owned_job(state);
     json settings = format_job_config(job.config);
     settings["steps"] = get_json_integer(body, "steps", 0, INT32_MAX).value_or(job.config.steps);
@@ -292,6 +295,10 @@ ApiResponse handle_resume_job(ApiCall& call) {
     record = job.record;
     predicted_config = predict_resolved_config(state, config);
   });
+  ApiResponse response = make_json_response({{"job_id", call.get_path_parameter(0)}});
+  if (call.is_request_applied()) {
+    return response;
+  }
   const auto partition_count = static_cast<uint32_t>(worker_count.value_or(record.requested_worker_count()));
   proto::Layout layout = record.layout();
   read_dataset(call, record.dataset_location(), record.dataset_checksum(), [&](const Dataset& dataset) {
@@ -304,6 +311,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     }
   });
   call.access_state([&](ClusterState& state) {
+    if (call.is_request_applied()) {
+      return;
+    }
     Job& job = call.get_owned_job(state);
     require_resumable(job, config);
     require_memory_for_layout(state, layout);
@@ -320,8 +330,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
                               call.get_caller().name(), config.steps, partition_count, config.learning_rate,
                               get_committed_step(job)));
     revise_manifest(state, job);
+    call.mark_request_applied(state);
   });
-  return make_json_response({{"job_id", record.job_id()}});
+  return response;
 }
 
 }  // namespace halograph

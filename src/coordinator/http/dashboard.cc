@@ -37,8 +37,8 @@ Dashboard::Dashboard(std::vector<std::string> coordinator_urls)
 
 std::optional<HttpResponse> Dashboard::handle_request(const HttpServerRequest& request) const {
   if (request.method == "OPTIONS" && has_coordinator_origin(request)) {
-    return HttpResponse{
-        .headers = {{"access-control-allow-headers", "authorization"}, {"access-control-max-age", "600"}}};
+    return HttpResponse{.headers = {{"access-control-allow-headers", "authorization, halograph-attempt"},
+                                    {"access-control-max-age", "600"}}};
   }
   if (request.method != "GET" && request.method != "HEAD") {
     return std::nullopt;

@@ -133,7 +133,12 @@ void mark_membership_changed(ClusterState& state) {
 
 void add_job_event(ClusterState& state, Job& job, const std::string& message) {
   auto& events = *job.record.mutable_events();
-  const uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
+  uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
+  // A rollback has lost an unknown number of events. Epochs count milliseconds, so they rise faster.
+  if (job.record.store_epoch() != state.record.store_epoch() && (index > 0 || job.manifest)) {
+    index = std::max(index, state.record.store_epoch());
+  }
+  job.record.set_store_epoch(state.record.store_epoch());
   if (events.size() >= kMaxEventCount) {
     const auto is_routine = [](const proto::JobEvent& event) {
       return event.message().starts_with(kSavedStepEventPrefix);

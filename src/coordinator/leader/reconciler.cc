@@ -100,6 +100,7 @@ void run_periodic_checks(ClusterState& state) {
   plan_spare_prefetches(state);
   repair_replicas(state);
   forget_expired_workers(state);
+  update_unverified_workers(state);
   update_machine_list(state);
   delete_expired_uploads(state);
   remove_expired_download_leases(state);

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <regex>
 #include <tuple>
 
 #include "common/error.h"
+#include "coordinator/leader/administrative_state.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/state_persistence.h"
 
@@ -50,17 +52,41 @@ void report_rollback(ClusterState& state, const std::string& source, const std::
   spdlog::warn("the metadata store was rolled back: {} knows {}", source, evidence);
   state.guard.trust = StoreTrust::kRolledBack;
   state.record.set_verified_term(0);
+  state.record.set_store_epoch(state.record.leader_term());
   state.pending.is_cluster_record_changed = true;
   if (!std::exchange(state.guard.is_active, true)) {
     state.guard.start_time = state.now;
   }
 }
 
+// Outdated metadata may name workers that were removed long ago, so later metadata replaces its references.
+void set_referenced_workers(ClusterState& state, const std::string& source_id,
+                            const std::set<WorkerLocation>& locations) {
+  auto& references = state.guard.referenced_workers;
+  for (auto& [location, source_ids] : references) {
+    source_ids.erase(source_id);
+  }
+  for (const WorkerLocation& location : locations) {
+    references[location].insert(source_id);
+  }
+  std::erase_if(references, [](const auto& item) { return item.second.empty(); });
+}
+
 // A worker's `list` has no machines until the leader asks for them.
 void adopt_machine_list(ClusterState& state, const std::string& source, const proto::MachineList& list) {
   report_rollback(state, source, fmt::format("version={} of the list of machines", list.version()));
   if (!list.machines().empty()) {
-    state.guard.unlisted_machines.insert(list.machines().begin(), list.machines().end());
+    std::set<WorkerLocation> locations;
+    for (const proto::Member& worker : list.workers()) {
+      locations.emplace(worker.machine(), worker.worker());
+    }
+    if (locations.empty()) {
+      for (const std::string& machine : list.machines()) {
+        locations.emplace(machine, "");
+      }
+    }
+    set_referenced_workers(state, "", locations);
+    restore_administrative_state(state, list);
     state.guard.adopted_machine_list_version = list.version();
   }
 }
@@ -87,6 +113,7 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   const Generation known_generation = job.record.generation();
   record.mutable_events()->Swap(job.record.mutable_events());
   record.set_is_generation_running(false);
+  *record.mutable_possibly_saved_checkpoints() = job.record.possibly_saved_checkpoints();
   if (!record.layout().has_partition_map()) {
     *record.mutable_layout()->mutable_partition_map() = manifest.partition_map();
   }
@@ -101,11 +128,13 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   job.is_manifest_changed = true;
   initialize_job_from_record(state, job);
   distrust_saved_step(state, job);
+  std::set<WorkerLocation> holders;
   for (const proto::Piece& piece : manifest.pieces()) {
     for (const proto::Replica& replica : piece.replicas()) {
-      state.guard.unlisted_machines.insert(replica.machine());
+      holders.emplace(replica.machine(), replica.worker());
     }
   }
+  set_referenced_workers(state, manifest.job_id(), holders);
   restart_job(state, job, known_generation);
   add_job_event(
       state, job,
@@ -130,6 +159,118 @@ void cancel_repeated_submissions(ClusterState& state) {
                  fmt::format("job {} has the same Idempotency-Key", saved_job_id->second));
     }
   }
+}
+
+// Whether the store has held the job since its last rollback, and then deleted it and evicted its tombstone.
+bool was_tombstone_evicted(const ClusterState& state, const proto::Manifest& manifest) {
+  proto::JobRecord record;
+  return !state.jobs.contains(manifest.job_id()) && !state.tombstones.contains(manifest.job_id()) &&
+         record.ParseFromString(manifest.job_record()) &&
+         record.store_epoch() == state.record.store_epoch() && record.submission_sequence_number() > 0 &&
+         record.submission_sequence_number() < state.record.evicted_sequence_number();
+}
+
+void add_worker_location(google::protobuf::RepeatedPtrField<proto::Member>& members,
+                         const WorkerLocation& location) {
+  proto::Member& member = *members.Add();
+  member.set_machine(location.first);
+  member.set_worker(location.second);
+}
+
+proto::MachineList make_machine_list(const ClusterState& state, uint64_t version) {
+  const std::set<std::string> machines = list_machines(state);
+  proto::MachineList list;
+  list.set_cluster_id(state.config.cluster_id);
+  list.set_version(version);
+  list.mutable_machines()->Assign(machines.begin(), machines.end());
+  for (const auto& [name, worker] : state.workers) {
+    add_worker_location(*list.mutable_workers(), {worker.info.machine(), name});
+  }
+  add_administrative_state(state, list);
+  return list;
+}
+
+bool has_replied(const ClusterState& state, const Worker& worker) {
+  return worker.status == WorkerStatus::kLive && !has_unknown_metadata(state, worker) &&
+         worker.highest_leader_term == state.record.leader_term();
+}
+
+const Worker* find_worker_at(const ClusterState& state, const WorkerLocation& location) {
+  if (!location.second.empty()) {
+    return find_worker(state, location.second);
+  }
+  const auto entry = std::ranges::find_if(
+      state.workers, [&](const auto& item) { return item.second.info.machine() == location.first; });
+  return entry == state.workers.end() ? nullptr : &entry->second;
+}
+
+std::set<WorkerLocation> list_missing_workers(const ClusterState& state) {
+  std::set<WorkerLocation> locations;
+  for (const auto& [name, worker] : state.workers) {
+    // An earlier leader re-created the replicas of a worker that it had lost, if the store is right.
+    const bool is_excused = state.guard.trust == StoreTrust::kContinuous &&
+                            worker.status == WorkerStatus::kLost && !worker.was_lost_in_term;
+    if (!has_replied(state, worker) && !is_excused) {
+      locations.emplace(worker.info.machine(), name);
+    }
+  }
+  for (const auto& [location, source_ids] : state.guard.referenced_workers) {
+    if (find_worker_at(state, location) == nullptr) {
+      locations.insert(location);
+    }
+  }
+  return locations;
+}
+
+std::set<std::string> list_machines(const std::set<WorkerLocation>& locations) {
+  std::set<std::string> machines;
+  for (const auto& [machine, name] : locations) {
+    machines.insert(machine);
+  }
+  return machines;
+}
+
+bool is_later_than_manifest(const Job& job, Step step, Generation generation) {
+  return !job.manifest || std::pair(step, generation) >
+                              std::pair<Step, Generation>(job.manifest->step(), job.manifest->generation());
+}
+
+// If a disk was lost together with the store, a missing worker may hold the only manifest of these pieces.
+void record_possibly_saved_checkpoints(ClusterState& state, Job& job) {
+  std::set<std::pair<Step, Generation>> checkpoints;
+  for (const auto& [name, machine] : state.replicas.get_job_holders(job.record.job_id())) {
+    for (const proto::Piece& piece : state.replicas.get_inventory(name).at(job.record.job_id()).pieces()) {
+      if (is_later_than_manifest(job, piece.step(), piece.generation())) {
+        checkpoints.emplace(piece.step(), piece.generation());
+      }
+    }
+  }
+  job.record.clear_possibly_saved_checkpoints();
+  for (const auto& [step, generation] : checkpoints) {
+    proto::CheckpointId& checkpoint = *job.record.add_possibly_saved_checkpoints();
+    checkpoint.set_step(step);
+    checkpoint.set_generation(generation);
+    state.pending.changed_job_ids.insert(job.record.job_id());
+  }
+}
+
+// Returns whether any was removed.
+bool remove_unverified_workers(ClusterState& state,
+                               const std::function<bool(const proto::Member&)>& is_selected) {
+  auto& workers = *state.record.mutable_unverified_workers();
+  const auto removed = std::ranges::remove_if(workers, is_selected);
+  if (removed.empty()) {
+    return false;
+  }
+  workers.erase(removed.begin(), removed.end());
+  state.pending.is_cluster_record_changed = true;
+  for (auto& [job_id, job] : state.jobs) {
+    if (workers.empty() && !job.record.possibly_saved_checkpoints().empty()) {
+      job.record.clear_possibly_saved_checkpoints();
+      mark_job_changed(state, job);
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -160,8 +301,11 @@ void compare_stored_job_with_store(ClusterState& state, Worker& worker, const st
           state, job_id,
           {stored.manifest_step(), stored.manifest_generation(), stored.manifest_revision()})) {
     worker.unknown_manifest_job_ids.insert(job_id);
-    report_rollback(state, describe_worker(worker),
-                    fmt::format("step={} of job {}", stored.manifest_step(), job_id));
+    // Otherwise only the manifest tells whether the job was lost or deleted.
+    if (state.jobs.contains(job_id) || state.record.evicted_sequence_number() == 0) {
+      report_rollback(state, describe_worker(worker),
+                      fmt::format("step={} of job {}", stored.manifest_step(), job_id));
+    }
   }
   const auto entry = state.jobs.find(job_id);
   if (entry != state.jobs.end() && stored.highest_generation() > entry->second.record.generation()) {
@@ -191,21 +335,19 @@ bool has_unknown_metadata(const ClusterState& state, const Worker& worker) {
 }
 
 void update_machine_list(ClusterState& state) {
-  if (state.now < state.next_machine_list_time) {
+  const std::pair source_version(state.record.sequence_number(), state.membership_version);
+  if (state.now < state.next_machine_list_time ||
+      std::exchange(state.machine_list_source_version, source_version) == source_version) {
     return;
   }
-  const std::set<std::string> machines = list_machines(state);
-  const bool is_current = state.machine_list.version() == get_known_machine_list_version(state) &&
-                          std::ranges::equal(machines, state.machine_list.machines());
-  if (machines.size() < 2 || is_current) {
+  const uint64_t version = get_known_machine_list_version(state);
+  const proto::MachineList list = make_machine_list(state, version);
+  if (list.machines_size() < 2 || list.SerializeAsString() == state.machine_list.SerializeAsString()) {
     return;
   }
   state.next_machine_list_time = state.now + get_failure_timeout(state) / 10;
-  state.machine_list.set_cluster_id(state.config.cluster_id);
   // Terms follow the wall clock, so the version usually rises even if every earlier one is lost.
-  state.machine_list.set_version(
-      std::max(get_known_machine_list_version(state) + 1, state.record.leader_term()));
-  state.machine_list.mutable_machines()->Assign(machines.begin(), machines.end());
+  state.machine_list = make_machine_list(state, std::max(version + 1, state.record.leader_term()));
   put_machine_list(state);
   for (const auto& [name, worker] : state.workers) {
     state.pending.outdated_workers.insert(name);
@@ -215,6 +357,9 @@ void update_machine_list(ClusterState& state) {
 void adopt_stored_manifests(ClusterState& state, Worker& worker,
                             const google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) {
   for (const proto::Manifest& manifest : manifests) {
+    if (was_tombstone_evicted(state, manifest)) {
+      put_tombstone(state, manifest.job_id());
+    }
     if (is_manifest_unknown(state, manifest.job_id(),
                             {manifest.step(), manifest.generation(), manifest.revision()})) {
       report_rollback(state, describe_worker(worker),
@@ -230,31 +375,57 @@ void adopt_stored_manifests(ClusterState& state, Worker& worker,
   }
 }
 
-std::set<std::string> list_missing_machines(const ClusterState& state) {
-  std::set<std::string> unlisted_machines = state.guard.unlisted_machines;
-  std::set<std::string> machines;
-  for (const auto& [name, worker] : state.workers) {
-    unlisted_machines.erase(worker.info.machine());
-    const bool has_replied = worker.status == WorkerStatus::kLive && !has_unknown_metadata(state, worker) &&
-                             worker.highest_leader_term == state.record.leader_term();
-    // An earlier leader re-created the replicas of a worker that it had lost, if the store is right.
-    const bool is_excused = state.guard.trust == StoreTrust::kContinuous &&
-                            worker.status == WorkerStatus::kLost && !worker.was_lost_in_term;
-    if (!has_replied && !is_excused) {
-      machines.insert(worker.info.machine());
+std::string describe_missing_workers(const ClusterState& state) {
+  constexpr size_t kMaxNameCount = 10;
+  const std::set<WorkerLocation> locations = list_missing_workers(state);
+  std::vector<std::string> names;
+  for (const auto& [machine, name] : locations) {
+    if (!name.empty() && names.size() <= kMaxNameCount) {
+      names.push_back(names.size() < kMaxNameCount ? name : "...");
     }
   }
-  machines.merge(unlisted_machines);
-  return machines;
+  return fmt::format("machines [{}] (workers [{}])", fmt::join(list_machines(locations), ", "),
+                     fmt::join(names, ", "));
+}
+
+bool forget_awaited_workers(ClusterState& state, const std::string& machine) {
+  const size_t reference_count = std::erase_if(state.guard.referenced_workers, [&](const auto& item) {
+    return item.first.first == machine && find_worker_at(state, item.first) == nullptr;
+  });
+  return remove_unverified_workers(
+             state, [&](const proto::Member& member) { return member.machine() == machine; }) ||
+         reference_count > 0;
+}
+
+void retain_possibly_saved_checkpoints(const Job& job, proto::Retention& retention) {
+  for (const proto::CheckpointId& checkpoint : job.record.possibly_saved_checkpoints()) {
+    if (checkpoint.step() >= retention.saved_step()) {
+      *retention.add_retained() = checkpoint;
+    }
+  }
+}
+
+void update_unverified_workers(ClusterState& state) {
+  remove_unverified_workers(state, [&](const proto::Member& member) {
+    const Worker* worker = find_worker_at(state, {member.machine(), member.worker()});
+    return worker != nullptr && has_replied(state, *worker);
+  });
 }
 
 void update_rollback_guard(ClusterState& state) {
   const bool is_manifest_outstanding = std::ranges::any_of(state.workers, [&](const auto& item) {
     return item.second.status == WorkerStatus::kLive && has_unknown_metadata(state, item.second);
   });
+  const std::set<WorkerLocation> missing_workers = list_missing_workers(state);
+  std::set<std::string> missing_machines = list_machines(missing_workers);
+  // If the store is old, so may be the workers on its machine, and a manifest's other holder may be missing.
+  if (state.guard.trust != StoreTrust::kContinuous && !missing_machines.empty() &&
+      list_machines(state).contains(state.store_machine)) {
+    missing_machines.insert(state.store_machine);
+  }
   const GuardStatus status{
       .trust = state.guard.trust,
-      .missing_machine_count = list_missing_machines(state).size(),
+      .missing_machine_count = missing_machines.size(),
       .has_timeout_elapsed = state.now - state.guard.start_time >= get_failure_timeout(state)};
   if (is_manifest_outstanding || !is_rollback_excluded(status)) {
     return;
@@ -267,7 +438,18 @@ void update_rollback_guard(ClusterState& state) {
   }
   state.record.set_verified_term(state.guard.store_term);
   state.pending.is_cluster_record_changed = true;
-  state.guard.unlisted_machines.clear();
+  state.guard.referenced_workers.clear();
+  if (state.guard.trust != StoreTrust::kContinuous && !missing_workers.empty()) {
+    remove_unverified_workers(state, [&](const proto::Member& member) {
+      return missing_workers.contains({member.machine(), member.worker()});
+    });
+    for (const WorkerLocation& location : missing_workers) {
+      add_worker_location(*state.record.mutable_unverified_workers(), location);
+    }
+    for (auto& [job_id, job] : state.jobs) {
+      record_possibly_saved_checkpoints(state, job);
+    }
+  }
   for (const auto& [name, worker] : state.workers) {
     state.pending.outdated_workers.insert(name);
   }

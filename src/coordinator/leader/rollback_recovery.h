@@ -18,15 +18,23 @@ void compare_own_machine_list_with_store(ClusterState& state, const proto::Machi
 // Whether the worker has a manifest or a list of machines that the leader must ask for.
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker);
 
-// Issues a MachineList if the machines have changed. A burst of changes gives few lists.
+// Issues a MachineList if its contents have changed. A burst of changes gives few lists.
 void update_machine_list(ClusterState& state);
 
 // Replaces the record and the manifest of every job of which `manifests` has a later one.
 void adopt_stored_manifests(ClusterState& state, Worker& worker,
                             const google::protobuf::RepeatedPtrField<proto::Manifest>& manifests);
 
-// The machines that the guard waits for.
-std::set<std::string> list_missing_machines(const ClusterState& state);
+// The machines and workers that the guard waits for.
+std::string describe_missing_workers(const ClusterState& state);
+
+// Gives up the absent workers on `machine` that only the guard knows. Returns whether there was one.
+bool forget_awaited_workers(ClusterState& state, const std::string& machine);
+
+// A worker without which the guard ended may hold the manifest of a checkpoint that the store has lost. Its
+// pieces are retained until that worker replies or is given up, or the job saves a later step.
+void retain_possibly_saved_checkpoints(const Job& job, proto::Retention& retention);
+void update_unverified_workers(ClusterState& state);
 
 // Ends the guard once a rollback is excluded or repaired.
 void update_rollback_guard(ClusterState& state);

@@ -15,6 +15,7 @@ const std::string kClusterKey = "cluster";
 const std::string kJobPrefix = "jobs/";
 const std::string kMachineListKey = "machines";
 const std::string kManifestPrefix = "manifests/";
+const std::string kRequestPrefix = "requests/";
 const std::string kSegmentPrefix = "segments/";
 const std::string kTombstonePrefix = "tombstones/";
 const std::string kUserPrefix = "users/";
@@ -23,6 +24,7 @@ const std::string kWorkerPrefix = "workers/";
 constexpr size_t kMaxTransactionWrites = 100;
 constexpr size_t kMaxMergedTransactionBytes = size_t{512} << 10;
 constexpr size_t kMaxTombstoneCount = 10'000;
+constexpr size_t kMaxRequestCount = 10'000;
 
 template <typename Message>
 Message parse_record(const std::string& key, const Bytes& value) {
@@ -221,6 +223,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     } else if (key.starts_with(kTombstonePrefix)) {
       state.tombstones[key.substr(kTombstonePrefix.size())] =
           parse_record<proto::Tombstone>(key, value).sequence_number();
+    } else if (key.starts_with(kRequestPrefix)) {
+      state.requests[key.substr(kRequestPrefix.size())] = parse_record<proto::RequestRecord>(key, value);
     } else if (key.starts_with(kUserPrefix)) {
       state.users[key.substr(kUserPrefix.size())] = parse_record<proto::UserRecord>(key, value);
     } else if (key.starts_with(kWorkerPrefix)) {
@@ -264,22 +268,27 @@ std::vector<Transaction> take_pending_writes(ClusterState& state) {
   return merge_transactions(std::move(transactions));
 }
 
-void delete_job(ClusterState& state, const std::string& job_id) {
+void put_tombstone(ClusterState& state, const std::string& job_id) {
   proto::Tombstone tombstone;
   tombstone.set_sequence_number(take_sequence_number(state));
   state.tombstones[job_id] = tombstone.sequence_number();
   Transaction writes = {{kTombstonePrefix + job_id, tombstone.SerializeAsString()}};
-  for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {
-    writes.push_back({key, std::nullopt});
-  }
   if (state.tombstones.size() > kMaxTombstoneCount) {
     const auto oldest =
         std::ranges::min_element(state.tombstones, {}, [](auto& item) { return item.second; });
     writes.push_back({kTombstonePrefix + oldest->first, std::nullopt});
+    state.record.set_evicted_sequence_number(oldest->second);
     state.tombstones.erase(oldest);
   }
   state.pending.transactions.push_back(std::move(writes));
   mark_retention_changed(state, job_id);
+}
+
+void delete_job(ClusterState& state, const std::string& job_id) {
+  put_tombstone(state, job_id);
+  for (const std::string& key : list_stored_keys(state.jobs.at(job_id))) {
+    state.pending.transactions.back().push_back({key, std::nullopt});
+  }
   state.pending.changed_job_ids.erase(job_id);
   state.repair_job_ids.erase(job_id);
   state.repair_backlog.erase(job_id);
@@ -299,13 +308,28 @@ proto::MachineList read_machine_list(MetadataStore& store) {
 }
 
 void put_user(ClusterState& state, const proto::UserRecord& user) {
+  take_sequence_number(state);
   state.users[user.name()] = user;
   state.pending.transactions.push_back({{kUserPrefix + user.name(), user.SerializeAsString()}});
 }
 
 void delete_user(ClusterState& state, const std::string& name) {
+  take_sequence_number(state);
   state.users.erase(name);
   state.pending.transactions.push_back({{kUserPrefix + name, std::nullopt}});
+}
+
+void put_request(ClusterState& state, const std::string& key, proto::RequestRecord request) {
+  request.set_sequence_number(take_sequence_number(state));
+  state.requests[key] = request;
+  Transaction writes = {{kRequestPrefix + key, request.SerializeAsString()}};
+  if (state.requests.size() > kMaxRequestCount) {
+    const auto oldest = std::ranges::min_element(state.requests, {},
+                                                 [](auto& item) { return item.second.sequence_number(); });
+    writes.push_back({kRequestPrefix + oldest->first, std::nullopt});
+    state.requests.erase(oldest);
+  }
+  state.pending.transactions.push_back(std::move(writes));
 }
 
 }  // namespace halograph

@@ -22,11 +22,17 @@ std::vector<std::vector<MetadataWrite>> take_pending_writes(ClusterState& state)
 // Removes a finished job or an upload. Workers then delete its files.
 void delete_job(ClusterState& state, const std::string& job_id);
 
+// Records the deletion of a job that the state does not hold.
+void put_tombstone(ClusterState& state, const std::string& job_id);
+
 // Every coordinator copies the stored list to its directory. Without one, the result has version 0.
 void put_machine_list(ClusterState& state);
 proto::MachineList read_machine_list(MetadataStore& store);
 
 void put_user(ClusterState& state, const proto::UserRecord& user);
 void delete_user(ClusterState& state, const std::string& name);
+
+// Only the latest requests are kept.
+void put_request(ClusterState& state, const std::string& key, proto::RequestRecord request);
 
 }  // namespace halograph

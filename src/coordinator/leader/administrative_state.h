@@ -1,0 +1,15 @@
+// Carries users, drains and deletions through a rollback of the store, in the MachineList that workers keep.
+#pragma once
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// Sets the administrative_state and signature of `list`, whose version is set.
+void add_administrative_state(const ClusterState& state, proto::MachineList& list);
+
+// `list` is later than the store. Without a valid signature, as after a rotation of the administrator's
+// token, it changes nothing.
+void restore_administrative_state(ClusterState& state, const proto::MachineList& list);
+
+}  // namespace halograph

@@ -1,0 +1,61 @@
+"""Old copies and losses of the directories of a local cluster's processes."""
+
+import contextlib
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+from .cluster import LocalCluster
+from .http_client import HttpResponse, send_request
+from .processes import find_processes_using, wait_until
+
+
+def get_directory(cluster: LocalCluster, name: str) -> Path:
+    return Path(cluster.processes[name]["directory"])
+
+
+def kill_coordinator(cluster: LocalCluster, name: str) -> None:
+    cluster.kill_process(name)
+    # Its etcd member follows it.
+    etcd_directory = get_directory(cluster, name) / "etcd"
+    wait_until(lambda: not find_processes_using(etcd_directory), "etcd to end")
+
+
+def kill_processes(cluster: LocalCluster, names: Iterable[str]) -> None:
+    """Coordinators end first, so that they record no worker as lost."""
+    for name in sorted(names):
+        if cluster.processes[name]["role"] == "coordinator":
+            kill_coordinator(cluster, name)
+        else:
+            cluster.kill_process(name)
+
+
+def restart_processes(cluster: LocalCluster, names: Iterable[str]) -> None:
+    for name in names:
+        cluster.restart_process(name)
+
+
+def back_up_directories(cluster: LocalCluster, names: list[str]) -> None:
+    """Restarts the processes."""
+    kill_processes(cluster, names)
+    for name in names:
+        shutil.copytree(get_directory(cluster, name), cluster.directory / f"old-{name}")
+    restart_processes(cluster, names)
+
+
+def restore_directories(cluster: LocalCluster, names: list[str]) -> None:
+    """The processes must have ended."""
+    for name in names:
+        shutil.rmtree(get_directory(cluster, name))
+        (cluster.directory / f"old-{name}").rename(get_directory(cluster, name))
+
+
+def get_first_reply(cluster: LocalCluster, path: str) -> HttpResponse:
+    """The first coordinator's reply, also if its status is 503."""
+
+    def try_request() -> HttpResponse | None:
+        with contextlib.suppress(OSError):
+            return send_request(cluster.config["coordinator_urls"][0], "GET", path, token=cluster.token)
+        return None
+
+    return wait_until(try_request, f"a reply to GET {path}")

@@ -1,0 +1,172 @@
+"""The metadata store returns to an old state, or a worker's directory comes from another cluster."""
+
+import shutil
+import time
+
+import pytest
+from e2e_support import EndlessJob, wait_until
+from e2e_support.store_faults import (
+    back_up_directories,
+    get_directory,
+    get_first_reply,
+    kill_processes,
+    restart_processes,
+    restore_directories,
+)
+
+FAILURE_TIMEOUT = 2
+COORDINATOR = ["coordinator-0"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster("--failure-timeout", FAILURE_TIMEOUT)
+
+
+def run_job(cluster, dataset):
+    job_id = cluster.submit_job(dataset, 2, "--steps", 5, "--threads", 1)
+    cluster.run_command("wait", job_id)
+    return job_id
+
+
+def roll_back_store(cluster):
+    kill_processes(cluster, COORDINATOR)
+    restore_directories(cluster, COORDINATOR)
+    restart_processes(cluster, COORDINATOR)
+
+
+def assert_unavailable_beyond_failure_timeout(cluster, path):
+    wait_until(lambda: b"waits for machines" in get_first_reply(cluster, path).body, "the rollback guard")
+    time.sleep(2 * FAILURE_TIMEOUT)
+    assert get_first_reply(cluster, path).status == 503
+
+
+def wait_for_machine_lists(cluster, text):
+    def has_text(name):
+        try:
+            return any(
+                text.encode() in path.read_bytes()
+                for path in get_directory(cluster, name).glob("cluster/*.piece")
+            )
+        except FileNotFoundError:
+            return False
+
+    wait_until(lambda: all(map(has_text, cluster.get_process_names("worker"))), f"{text} in every list", 30)
+
+
+def test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback(cluster, small_dataset):
+    run_job(cluster, small_dataset)
+    machine_processes = cluster.get_process_names(machine="machine-0")
+    back_up_directories(cluster, machine_processes)
+    job_id = run_job(cluster, small_dataset)
+    kill_processes(cluster, cluster.processes)
+    restore_directories(cluster, machine_processes)
+    restart_processes(cluster, machine_processes)
+    assert_unavailable_beyond_failure_timeout(cluster, f"/v1/jobs/{job_id}/progress")
+    cluster.restart_process("worker-1")
+    assert cluster.get_progress(job_id)["saved_step"] == 5
+
+
+def test_emptied_store_waits_for_every_worker_of_a_machine(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, workers_per_machine=2)
+    job_id = run_job(cluster, small_dataset)
+    for name in cluster.get_process_names("worker"):
+        wait_for_machine_lists(cluster, name)
+    kill_processes(cluster, cluster.processes)
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+    restart_processes(cluster, [*COORDINATOR, "worker-0", "worker-2"])
+    assert_unavailable_beyond_failure_timeout(cluster, "/v1/jobs")
+    restart_processes(cluster, ["worker-1", "worker-3"])
+    assert cluster.get_progress(job_id)["saved_step"] == 5
+
+
+def test_remove_machine_gives_up_the_absent_workers_that_a_new_leader_waits_for(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, workers_per_machine=2)
+    kill_processes(cluster, [*COORDINATOR, "worker-1", "worker-3"])
+    restart_processes(cluster, COORDINATOR)
+    wait_until(
+        lambda: b"(workers [worker-1, worker-3])" in get_first_reply(cluster, "/v1/jobs").body,
+        "their names",
+        30,
+    )
+    for machine in ("machine-0", "machine-1"):
+        cluster.run_command("remove-machine", machine)
+    assert [worker["name"] for worker in cluster.get_json("/v1/workers")["workers"]] == [
+        "worker-0",
+        "worker-2",
+    ]
+    assert "live worker" in cluster.run_command("remove-machine", "machine-0", exit_status=1).stderr
+
+
+def test_users_drains_and_deletions_survive_a_rollback(cluster, small_dataset):
+    def add_user(name):
+        return cluster.send_request("POST", "/v1/users", body={"name": name}).parse_json()["token"]
+
+    job_id = run_job(cluster, small_dataset)
+    revoked_token = add_user("revoked-user")
+    back_up_directories(cluster, COORDINATOR)
+    cluster.run_command("user", "remove", "revoked-user")
+    cluster.run_command("delete", job_id)
+    cluster.send_request("POST", "/v1/machines/machine-1/drain")
+    added_token = add_user("added-user")
+    wait_for_machine_lists(cluster, "added-user")
+    expected_states = [worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]]
+    roll_back_store(cluster)
+    assert cluster.send_request("GET", "/v1/user", token=added_token).status == 200
+    assert cluster.send_request("GET", "/v1/user", token=revoked_token).status == 401
+    assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 404
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 2, "the workers")
+    assert [worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]] == expected_states
+
+
+@pytest.mark.xfail(strict=True, reason="only the store holds a job until it has saved a step")
+def test_job_without_a_saved_step_survives_a_rollback(cluster, small_dataset):
+    back_up_directories(cluster, COORDINATOR)
+    job_id = cluster.submit_job(small_dataset, 3)
+    roll_back_store(cluster)
+    assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 200
+
+
+def test_event_index_is_not_reused_after_a_rollback(cluster, small_dataset):
+    job = EndlessJob(cluster, small_dataset, 2)
+
+    def get_events():
+        return cluster.get_json(f"/v1/jobs/{job.job_id}/logs")["events"]
+
+    job.save_checkpoint()
+    back_up_directories(cluster, COORDINATOR)
+    job.save_checkpoint()
+    last_index = get_events()[-1]["index"]
+    roll_back_store(cluster)
+    assert min(event["index"] for event in get_events() if "rolled back" in event["message"]) > last_index
+
+
+@pytest.mark.parametrize("has_cluster_id_file", [True, False])
+def test_worker_directory_of_another_cluster_is_set_aside(
+    cluster, start_cluster, small_dataset, has_cluster_id_file
+):
+    run_job(cluster, small_dataset)
+    wait_for_machine_lists(cluster, "machine-1")
+    cluster.kill_process("worker-1")
+    directory = get_directory(cluster, "worker-1")
+    pieces = set(directory.glob("jobs/*/results-*.piece"))
+    assert pieces
+    if not has_cluster_id_file:
+        (directory / "cluster_id").unlink(missing_ok=True)
+
+    other_cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT)
+    other_cluster.kill_process("worker-1")
+    wait_until(lambda: other_cluster.get_json("/v1/health")["worker_count"] == 1, "the worker's loss")
+    command = other_cluster.processes["worker-1"]["command"]
+    command[command.index("--directory") + 1] = str(directory)
+    other_cluster.restart_process("worker-1")
+    try:
+        wait_until(lambda: other_cluster.get_json("/v1/health")["worker_count"] == 2, "the moved worker")
+        assert other_cluster.get_json("/v1/jobs")["jobs"] == []
+    finally:
+        other_cluster.kill_process("worker-1")
+
+    # No other worker can supply the pieces.
+    cluster.kill_process("worker-0")
+    cluster.restart_process("worker-1")
+    wait_until(lambda: set(directory.glob("jobs/*/results-*.piece")) == pieces, "the files to return")
