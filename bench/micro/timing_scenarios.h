@@ -79,7 +79,7 @@ inline std::vector<PartitionId> find_top_quartile(const std::vector<double>& cou
   return partitions;
 }
 
-// `partitions` are always three times slower, so they skip two of three passes.
+// `partitions` are always three times slower.
 inline GetFinishTime make_constant_timing(std::vector<PartitionId> partitions) {
   return [partitions = std::move(partitions)](PartitionId partition, double start_time) {
     return start_time + (std::ranges::count(partitions, partition) > 0 ? 3 : 1);

@@ -31,6 +31,13 @@ JobQuorum::JobQuorum(Transport& transport, JobQuorumOptions options, const proto
     return;
   }
   weights_ = gather_weights(transport);
+  if (options_.limits_prediction_error && options_.share < 1 && replay_bytes_.empty()) {
+    const std::vector<double>& counts = weights_.training_node_counts;
+    error_monitor_.emplace(counts[transport.get_partition()] /
+                           std::accumulate(counts.begin(), counts.end(), 0.0));
+  }
+  // Those of release 0.2.0 have one deferred value fewer, and no prediction reads that segment.
+  previous_values_.resize(previous_values_.empty() ? 0 : options_.segments.deferred_end);
   QuorumSettings settings = {options_.shape, options_.segments, weights_, first_step_};
   quorum_ = options_.participation_source
                 ? make_replayed_quorum(transport, settings, options_.participation_source, previous_values_)
@@ -50,6 +57,7 @@ QuorumWeights JobQuorum::gather_weights(Transport& transport) const {
 bool JobQuorum::start_pass(Step step, bool allows_late_passes, bool is_barrier, BoundaryExchange& exchange,
                            const RowTrace* trace) {
   is_quorum_step_ = !weights_.node_counts.empty() && exchange.is_stale_step(step);
+  allows_late_passes &= !error_monitor_ || error_monitor_->is_prediction_accurate(1 - options_.share);
   StepRules rules = {.is_stale = is_quorum_step_,
                      .allows_late_passes = is_quorum_step_ && allows_late_passes && options_.share < 1};
   rules.is_barrier = is_barrier || !rules.allows_late_passes || step == first_step_;
@@ -69,6 +77,9 @@ void JobQuorum::submit_pass(std::span<const float> values, BoundaryExchange& exc
   if (options_.participation_source) {
     previous_values_.assign(values.data(), values.data() + options_.segments.deferred_end);
   }
+  if (error_monitor_) {
+    error_monitor_->observe_pass(values.first(options_.segments.settled_end));
+  }
   quorum_->submit_pass(values, exchange.get_sent_versions());
   exchange.send_deferred_frames();
 }
@@ -80,6 +91,12 @@ ReducedUpdate JobQuorum::wait_for_update(BoundaryExchange& exchange) {
     exchange.admit_passes(participation_.step, participation_.passes);
   }
   return update;
+}
+
+void JobQuorum::observe_totals(std::span<const float> gradient, double prediction_error) {
+  if (error_monitor_) {
+    error_monitor_->observe_update(gradient, prediction_error);
+  }
 }
 
 double JobQuorum::get_late_share() const {

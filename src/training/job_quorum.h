@@ -6,6 +6,7 @@
 
 #include "exchange/boundary_exchange.h"
 #include "training.pb.h"
+#include "training/quorum/prediction_error.h"
 #include "training/quorum/quorum.h"
 #include "training/quorum/replay_record.h"
 
@@ -16,6 +17,8 @@ double get_quorum_share(const JobConfig& config, uint32_t partition_count);
 
 struct JobQuorumOptions {
   double share = 1;
+  // Whether updates wait for every partition unless a late one's gradient would be predicted accurately.
+  bool limits_prediction_error = true;
   QuorumShape shape;
   ValueSegments segments;
   // Of this partition.
@@ -38,6 +41,10 @@ class JobQuorum {
                   const RowTrace* trace);
   void submit_pass(std::span<const float> values, BoundaryExchange& exchange);
   ReducedUpdate wait_for_update(BoundaryExchange& exchange);
+
+  // A pass carries get_prediction_error, and observe_totals takes the update's sums.
+  double get_prediction_error() const { return error_monitor_ ? error_monitor_->get_own_error() : 0; }
+  void observe_totals(std::span<const float> gradient, double prediction_error);
 
   // These describe the last update. A snapshot, a change of the exchange mode and the job's end need a
   // complete one.
@@ -63,6 +70,8 @@ class JobQuorum {
   ReplayRecord replay_record_;
   QuorumWeights weights_;  // empty in lockstep
   std::unique_ptr<Quorum> quorum_;
+  // It only restricts the timing, so a checkpoint or a replay needs none of its state.
+  std::optional<PredictionErrorMonitor> error_monitor_;
   std::vector<float> previous_values_;
   bool is_quorum_step_ = false;
   Participation participation_;

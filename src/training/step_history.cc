@@ -15,6 +15,9 @@ namespace {
 
 using google::protobuf::internal::WireFormatLite;
 
+// Under a quorum, a record can take several bytes per partition.
+constexpr size_t kMaxUnsealedBytes = 1 << 20;
+
 // Calls visit_field(is_record, bytes) for each field of a serialized ModelState. `bytes` include the tag.
 template <typename Visitor>
 void visit_fields(ByteView model_state, const Visitor& visit_field) {
@@ -99,7 +102,8 @@ Bytes StepHistory::serialize_state(const proto::ModelState& state) const {
 
 std::optional<HistorySegment> StepHistory::seal_records(int64_t min_record_count, proto::ModelState& state) {
   const int64_t first_step = state.sealed_history().step_count() + 1;
-  if (state.step() + 1 - state.history_size() - first_step < min_record_count) {
+  if (state.step() + 1 - state.history_size() - first_step < min_record_count &&
+      records_.size() <= kMaxUnsealedBytes) {
     return std::nullopt;
   }
   visit_records(

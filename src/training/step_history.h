@@ -36,7 +36,7 @@ class StepHistory {
   // What serialize_message would give if `state` also had the earlier records.
   Bytes serialize_state(const proto::ModelState& state) const;
 
-  // If it holds at least `min_record_count` records, gives them up and describes them in
+  // If it holds at least `min_record_count` records or over 1 MiB, gives them up and describes them in
   // state.sealed_history.
   std::optional<HistorySegment> seal_records(int64_t min_record_count, proto::ModelState& state);
 

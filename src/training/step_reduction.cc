@@ -19,6 +19,7 @@ enum FieldIndex : size_t {
   kRowNorms,
   kErrorsBeforeCorrection,
   kErrorsAfterCorrection,
+  kPredictionError,
   kCurvatureShares,  // the number of passes that measured a curvature
   // One curvature per exchange point, then the number of partitions with each max_staleness from 0 to the
   // bound.
@@ -61,6 +62,7 @@ std::span<const float> StepReduction::encode_share(const StepTotals& share, Byte
   fields[kRowNorms] = static_cast<float>(share.effects.cache_errors.rows);
   fields[kErrorsBeforeCorrection] = static_cast<float>(share.effects.cache_errors.errors_before_correction);
   fields[kErrorsAfterCorrection] = static_cast<float>(share.effects.cache_errors.errors_after_correction);
+  fields[kPredictionError] = static_cast<float>(share.prediction_error);
   fields[kCurvatureShares] =
       std::ranges::any_of(share.effects.curvatures, [](double value) { return value != 0; }) ? 1 : 0;
   const std::span<float> current_fields = get_current_fields();
@@ -89,6 +91,7 @@ StepTotals StepReduction::decode_totals(ReducedUpdate update, ByteView weights_d
       .max_staleness = std::ssize(staleness_counts) - 1,
       .requests = {fields[kCheckpointRequests] > 0, current_fields[kPendingCheckpoints] > 0},
       .effects = {{fields[kRowNorms], fields[kErrorsBeforeCorrection], fields[kErrorsAfterCorrection]}}};
+  totals.prediction_error = fields[kPredictionError];
   totals.loss_settlement = fields[kSettledLoss] - fields[kLoss];
   while (totals.max_staleness > 0 && staleness_counts[totals.max_staleness] == 0) {
     --totals.max_staleness;

@@ -19,6 +19,7 @@ struct StepTotals {
   int64_t max_staleness = 0;
   StepRequests requests;
   StalenessEffects effects;
+  double prediction_error = 0;  // see PredictionErrorMonitor
   // Of totals only: the update's part of the late passes' losses minus their predictions.
   double loss_settlement = 0;
 };

@@ -102,6 +102,7 @@ class PartitionTrainer final : public Trainer {
     JobQuorumOptions quorum_options = quorum_options_;
     quorum_options.segments = reduction_->get_segments();
     quorum_options.share = get_quorum_share(spec_.config, transport.get_partition_count());
+    quorum_options.limits_prediction_error = spec_.config.guard;
     quorum_.emplace(transport, std::move(quorum_options), state_, std::move(previous_values));
     return has_restored_caches;
   }
@@ -223,8 +224,9 @@ class PartitionTrainer final : public Trainer {
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     const double loss = model_->compute_gradient(updater_->get_parameters().weights, step, *exchange_,
                                                  reduction_->get_gradient(), reduction_->get_statistics());
-    return reduction_->encode_share(
-        {loss, exchange_->get_max_staleness(), requests, exchange_->take_effects()}, weights_digest_);
+    return reduction_->encode_share({loss, exchange_->get_max_staleness(), requests,
+                                     exchange_->take_effects(), quorum_->get_prediction_error()},
+                                    weights_digest_);
   }
 
   // Whether a snapshot or the job's end may follow the next update.
@@ -246,7 +248,9 @@ class PartitionTrainer final : public Trainer {
       max_staleness_ = exchange_->get_max_staleness();
     }
     evaluator_->continue_deferred_evaluation();
-    return reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
+    StepTotals totals = reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
+    quorum_->observe_totals(reduction_->get_gradient(), totals.prediction_error);
+    return totals;
   }
 
   // Applies the gradient that compute_gradient has left.

@@ -80,12 +80,9 @@ void StepStatistics::fill_report(proto::RunReport& report) const {
                              std::clamp<uint64_t>(step_count_, 1, recent_late_steps_.size()));
   report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
   for (const StepMeasurement& measurement : recent_steps_) {
-    // A late worker skips passes, and those steps take no time.
-    proto::StepTiming& timing = *report.add_recent_steps() = make_step_timing(
-        measurement.is_late ? std::ranges::max(recent_steps_, {}, get_busy_time) : measurement);
+    proto::StepTiming& timing = *report.add_recent_steps() = make_step_timing(measurement);
     timing.set_step(measurement.step);
     timing.set_is_fresh(measurement.is_fresh);
-    timing.set_is_late(measurement.is_late);
   }
   proto::RunStatistics& statistics = *report.mutable_statistics() = totals_;
   statistics.set_step_seconds_median(get_step_seconds_quantile(0.5));

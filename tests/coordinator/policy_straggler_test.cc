@@ -125,21 +125,6 @@ TEST_F(StragglerDetectorTest, SmallerSlowdownInLockstepNeedsTheLongWindow) {
   EXPECT_LT(get_speeds()[3], 1);
 }
 
-TEST_F(StragglerDetectorTest, LateWorkerIsNamedButMovedOnlyBeyondWhatAQuorumHides) {
-  set_all(&PartitionTiming::cpu_seconds, kBusySeconds);
-  timings_[3].is_late = true;
-  timings_[3].busy_seconds = 2.9 * kBusySeconds;
-  timings_.push_back({.busy_seconds = 1.8 * kBusySeconds, .cpu_seconds = kBusySeconds});
-  run_steps(100);
-  EXPECT_EQ(detector_.get_cause(4), StragglerCause::kNone);
-  EXPECT_EQ(detector_.get_cause(3), StragglerCause::kCompute);
-  EXPECT_THAT(get_speeds(), Each(1));
-  timings_[3].busy_seconds = 6 * kBusySeconds;
-  run_steps(12);
-  EXPECT_THAT(get_speeds(), ElementsAre(1, 1, 1, DoubleNear(0.12, 1e-9), 1));
-  EXPECT_NEAR(get_estimate().critical_seconds, 2 * kBusySeconds, 1e-9);
-}
-
 TEST_F(StragglerDetectorTest, MachinesOfDifferentSpeedsAreNoNoise) {
   timings_[0].busy_seconds *= 0.6;
   run_steps(50);

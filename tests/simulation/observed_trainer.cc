@@ -106,7 +106,7 @@ class ObservedTrainer final : public Trainer {
     return get_quorum_share(start_.config, start_.partition_map.partition_count) < 1;
   }
 
-  // Under a quorum the time passes inside the pass, so that a skipped one takes none.
+  // Under a quorum the time passes inside the pass, so that a slow one is late.
   void observe_pass() {
     observers_.update_checker.record_pass(job_id_, generation_, partition_, get_model_state().step());
     if (has_quorum()) {
@@ -167,7 +167,7 @@ class ObservedTrainer final : public Trainer {
   std::unique_ptr<Trainer> trainer_;
 };
 
-// Scales the gradient of each pass that follows a skipped one, and so started late.
+// Scales the gradient of each pass that sends rows early, as those of a late partition do.
 class GradientScalingMesh final : public ForwardingMesh {
  public:
   GradientScalingMesh(std::unique_ptr<PeerMesh> mesh, float factor)
@@ -177,7 +177,7 @@ class GradientScalingMesh final : public ForwardingMesh {
     constexpr size_t kMinWeightCount = 64;
     if (lane == Lane::kQuorum && tag == kOwnPassTag) {
       ReceivedPass pass = decode_pass(message);
-      if (std::exchange(last_step_, pass.header.step).value_or(pass.header.step) + 1 < pass.header.step) {
+      if (pass.header.is_barrier == 0 && pass.header.deadline > pass.header.step + 2) {
         std::for_each_n(pass.values.begin(), kMinWeightCount, [&](float& value) { value *= factor_; });
       }
       message = encode_pass(pass.header, pass.values);
@@ -187,7 +187,6 @@ class GradientScalingMesh final : public ForwardingMesh {
 
  private:
   float factor_;
-  std::optional<Step> last_step_;
 };
 
 }  // namespace

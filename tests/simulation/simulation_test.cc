@@ -110,7 +110,7 @@ TEST(SimulationTest, StragglersAreMovedUnderFaults) {
 TEST(SimulationTest, QuorumJobsSurviveFaults) {
   expect_events(
       expect_no_violation(draw_scenarios(kFirstQuorumSeed, kFirstQuorumSeed + kQuorumSeedCount - 1)),
-      {"late pass", "skipped pass", "history continues across a recovery", "digest after a move or rebuild",
+      {"late pass", "history continues across a recovery", "digest after a move or rebuild",
        "finished job extended"});
 }
 

@@ -106,7 +106,7 @@ void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelSt
     record_event("late pass");
   }
   if (state.skipped_pass_count() > 0) {
-    record_event("skipped pass");
+    report_violation("updates", "{} passes were never computed", state.skipped_pass_count());
   }
 }
 

@@ -28,6 +28,9 @@ class TimingModel {
             shape, share, std::move(get_finish_time),
             {std::vector<double>(shape.partition_count, 1), std::vector<double>(shape.partition_count, 1)}) {}
 
+  // A late machine then continues at the newest weights, as in the records of release 0.2.0.
+  void enable_skipped_passes() { skips_passes_ = true; }
+
   PlannedUpdate operator()(PartitionId partition, Step step, StepRules rules) {
     if (!rules.is_stale || machines_.empty()) {
       return restart_in_lockstep(partition, step);
@@ -41,7 +44,7 @@ class TimingModel {
     Bytes record;
     PhaseSet own_phases;
     for (Machine& machine : machines_) {
-      if (machine.finish_time <= close_time + kReductionTime) {
+      if (!skips_passes_ || machine.finish_time <= close_time + kReductionTime) {
         start_pass(machine, step, rules);
         own_phases = machine.partition == partition ? machine.passes.back().pass.phases : own_phases;
       }
@@ -166,6 +169,7 @@ class TimingModel {
   QuorumWeights weights_;
   std::vector<Machine> machines_;
   double start_time_ = 0;
+  bool skips_passes_ = false;
 };
 
 }  // namespace halograph

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <set>
 
 #include "collective/all_reduce.h"
@@ -83,10 +84,14 @@ QuorumRun run_quorum(
   return run;
 }
 
-MakeQuorum make_modeled_quorum(GetFinishTime get_finish_time) {
-  return [get_finish_time = std::move(get_finish_time)](Transport& transport,
-                                                        const QuorumSettings& settings) {
-    return make_replayed_quorum(transport, settings, TimingModel(settings.shape, 0.7, get_finish_time), {});
+MakeQuorum make_modeled_quorum(GetFinishTime get_finish_time, bool skips_passes = false) {
+  return [get_finish_time = std::move(get_finish_time), skips_passes](Transport& transport,
+                                                                      const QuorumSettings& settings) {
+    TimingModel timing(settings.shape, 0.7, get_finish_time);
+    if (skips_passes) {
+      timing.enable_skipped_passes();
+    }
+    return make_replayed_quorum(transport, settings, timing, {});
   };
 }
 
@@ -176,8 +181,10 @@ INSTANTIATE_TEST_SUITE_P(Sizes, QuorumTest,
 
 TEST_P(QuorumTest, CountsEachComputedValueExactlyOnce) {
   const auto [partition_count, settled_count] = GetParam();
-  const QuorumRun run =
-      run_quorum(partition_count, settled_count, make_modeled_quorum(get_time_with_slow_machines));
+  check_run(run_quorum(partition_count, settled_count, make_modeled_quorum(get_time_with_slow_machines)),
+            partition_count, settled_count);
+  const QuorumRun run = run_quorum(partition_count, settled_count,
+                                   make_modeled_quorum(get_time_with_slow_machines, /*skips_passes=*/true));
   EXPECT_LT(run.computed_passes.size() + 20, partition_count * kStepCount);
   check_run(run, partition_count, settled_count);
 }
@@ -225,6 +232,29 @@ TEST_P(QuorumTest, ARealTimingIsReplayedBitForBit) {
   EXPECT_EQ(replay.computed_passes, run.computed_passes);
   EXPECT_TRUE(
       std::ranges::equal(run.updates, replay.updates, {}, &ReducedUpdate::sums, &ReducedUpdate::sums));
+}
+
+// Partition 3 delays update 1, so it has a lead from pass 2 on. Its pass 3 then lasts until update 5 has
+// closed.
+TEST(TimedQuorumTest, ALatePartitionComputesEveryPass) {
+  constexpr uint32_t kPartitionCount = 4;
+  std::promise<void> update_closed;
+  const QuorumRun run = run_quorum(
+      kPartitionCount, 5,
+      [](Transport& transport, const QuorumSettings& settings) {
+        return make_timed_quorum(transport, settings, 0.5);
+      },
+      [&](PartitionId partition, Step step) {
+        if (partition == 3 && step == 1) {
+          get_system_runtime().sleep_for(500ms);
+        } else if (partition == 3 && step == 3) {
+          update_closed.get_future().wait_for(5s);
+        } else if (partition == 0 && step == 6) {
+          update_closed.set_value();
+        }
+      });
+  EXPECT_EQ(run.computed_passes.size(), kPartitionCount * kStepCount);
+  check_run(run, kPartitionCount, 5);
 }
 
 TEST(GroupEstimatorTest, PredictsALateMemberAndSettlesTheDifferenceOnceInParts) {
@@ -290,7 +320,7 @@ TEST(LeadEstimatorTest, HasALargerLeadWhileThePartitionIsLateAndAfterALongDelay)
   EXPECT_EQ(estimator.get_lead(), 1);
   estimator.observe_update(
       {.step = 3, .passes = {shape.make_scheduled_pass(1, 3)}, .delays = {{1, encode_delay(1.9)}}});
-  EXPECT_EQ(estimator.get_lead(), 4);
+  EXPECT_EQ(estimator.get_lead(), shape.get_max_lag());
 }
 
 TEST(SliceOwnersTest, AnOwnerThatIsOftenSlowIsReplacedByTheFastestMember) {

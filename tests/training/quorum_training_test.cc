@@ -73,8 +73,8 @@ class QuorumTrainingTest : public testing::Test {
             }};
   }
 
-  const MemoryGraph graph_ = make_memory_graph(1600);
-  const PartitionMap map_ = graph_.make_partition_map(kPartitionCount);
+  MemoryGraph graph_ = make_memory_graph(1600);
+  PartitionMap map_ = graph_.make_partition_map(kPartitionCount);
   JobConfig config_ = {
       .hidden = 16, .dropout = 0.1, .steps = 80, .guard = false, .quorum = "0.7", .evaluation_interval = 7};
 };
@@ -82,7 +82,7 @@ class QuorumTrainingTest : public testing::Test {
 TEST_F(QuorumTrainingTest, LatePassesCostLittleAccuracy) {
   const proto::ModelState state = parse_state(run_generation({}, make_timing()));
   EXPECT_TRUE(state.depends_on_timing());
-  EXPECT_GT(state.skipped_pass_count(), 30);
+  EXPECT_EQ(state.skipped_pass_count(), 0);
   EXPECT_GT(state.late_pass_count(), 30);
   config_.quorum = "1";
   const proto::ModelState lockstep_state = parse_state(run_generation({}, nullptr));
@@ -93,14 +93,44 @@ TEST_F(QuorumTrainingTest, LatePassesCostLittleAccuracy) {
               0.03 * (lockstep_state.history(0).loss() - expected_loss));
 }
 
+// With 100 training nodes per partition, the dropout masks decide most of a gradient's change.
+TEST_F(QuorumTrainingTest, TheGuardAllowsNoLatePassWhoseGradientIsUnpredictable) {
+  config_.guard = true;
+  config_.dropout = 0.3;
+  config_.learning_rate = 0.002;
+  const proto::ModelState state = parse_state(run_generation({}, make_timing()));
+  EXPECT_EQ(state.late_pass_count(), 0);
+  config_.quorum = "1";
+  EXPECT_TRUE(state.weights() == parse_state(run_generation({}, nullptr)).weights());
+}
+
+TEST_F(QuorumTrainingTest, TheGuardAllowsLatePassesOnceItHasMeasuredSmallPredictionErrors) {
+  config_.guard = true;
+  graph_ = make_memory_graph(16'000);
+  map_ = graph_.make_partition_map(kPartitionCount);
+  config_.dropout = 0;
+  config_.learning_rate = 0.001;
+  config_.steps = 120;
+  const proto::ModelState state = parse_state(run_generation({}, make_timing()));
+  EXPECT_GT(state.late_pass_count(), 30);
+  EXPECT_GT(std::ranges::find_if(state.history(), &proto::StepRecord::late_share) - state.history().begin(),
+            30);
+  const GenerationInput checkpoint = run_generation(make_replay(state), nullptr, 39);
+  EXPECT_TRUE(parse_state(run_generation(checkpoint, nullptr)).weights() == state.weights());
+}
+
 TEST_F(QuorumTrainingTest, AReplayHasTheSameWeightsAcrossARestore) {
   for (const int64_t staleness : {4, 5, 8, 20}) {
     config_.staleness = staleness;
     config_.precision = staleness % 5 == 0 ? "int8" : "bf16";
-    const proto::ModelState original = parse_state(run_generation({}, make_timing()));
-    const GenerationInput checkpoint = run_generation(make_replay(original), nullptr, 30);
-    EXPECT_LE(parse_state(checkpoint).step(), 40);
-    EXPECT_EQ(parse_state(run_generation(checkpoint, nullptr)).weights(), original.weights());
+    TimingModel skipping_timing = make_timing();
+    skipping_timing.enable_skipped_passes();
+    for (const TimingModel& timing : {make_timing(), skipping_timing}) {
+      const proto::ModelState original = parse_state(run_generation({}, timing));
+      const GenerationInput checkpoint = run_generation(make_replay(original), nullptr, 30);
+      EXPECT_LE(parse_state(checkpoint).step(), 40);
+      EXPECT_EQ(parse_state(run_generation(checkpoint, nullptr)).weights(), original.weights());
+    }
   }
 }
 
@@ -109,7 +139,7 @@ TEST_F(QuorumTrainingTest, AWhitenedJobLearnsFromPartialStatisticsAndIsReplayed)
   config_.learning_rate = kAutomatic;
   config_.precision = "int8";
   const proto::ModelState original = parse_state(run_generation({}, make_timing()));
-  EXPECT_GT(original.skipped_pass_count(), 30);
+  EXPECT_GT(original.late_pass_count(), 30);
   EXPECT_LT(original.history().rbegin()->loss(), 0.3 * original.history(0).loss());
   const GenerationInput checkpoint = run_generation(make_replay(original), nullptr, 30);
   EXPECT_EQ(parse_state(run_generation(checkpoint, nullptr)).weights(), original.weights());

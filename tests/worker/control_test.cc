@@ -170,18 +170,6 @@ TEST_F(WorkerControlTest, AShutdownEndsAtItsTimeoutOrWhenNoCoordinatorIsLeft) {
   }
 }
 
-TEST(StepStatisticsTest, SkippedStepsReportTheTimeOfTheLatePass) {
-  StepStatistics statistics;
-  statistics.add_step({.step = 1, .step_time = 1s});
-  statistics.add_step({.step = 2, .is_late = true, .step_time = 3s});
-  statistics.add_step({.step = 3, .is_late = true, .step_time = 1ms});
-  proto::RunReport report;
-  statistics.fill_report(report);
-  EXPECT_EQ(report.recent_steps(0).busy_seconds(), 1);
-  EXPECT_EQ(report.recent_steps(2).busy_seconds(), 3);
-  EXPECT_EQ(report.recent_steps(2).step(), 3);
-}
-
 TEST(StepStatisticsTest, SeparatesEvaluationsFromTheQuantilesOfPlainSteps) {
   StepStatistics statistics;
   for (int index = 1; index <= 200; ++index) {

@@ -52,7 +52,6 @@ void fill_measurements(const proto::RunReport& report, Step step, PartitionTimin
   timing.cpu_seconds = measured.cpu_seconds();
   timing.run_queue_seconds = measured.run_queue_seconds();
   timing.round_trip_seconds = measured.round_trip_seconds();
-  timing.is_late = measured.is_late();
 }
 
 // Returns null unless every partition has reported a step.

@@ -11,8 +11,6 @@ namespace {
 // The slowdown from which the cause of a partition is kCompute, without and with starvation.
 constexpr double kStragglerSlowdown = 1.6;
 constexpr double kStarvedSlowdown = 1.25;
-// The same in a step whose update closed on a quorum.
-constexpr double kQuorumStragglerSlowdown = 2.4;
 // Smaller differences are within the jitter of the operating system's scheduler.
 constexpr double kMinimumDelaySeconds = 0.002;
 // A worker that mostly waits does not determine the step time.
@@ -102,16 +100,11 @@ std::optional<StepSample> make_step_sample(Step step, Instant time,
   const double round_trip_threshold =
       std::max({kRoundTripRatio * compute_median_of(timings, &PartitionTiming::round_trip_seconds),
                 kMinimumDelaySeconds, kRoundTripStepShare * sample.step_seconds});
-  const bool has_late_partition = std::ranges::any_of(timings, &PartitionTiming::is_late);
   for (size_t index = 0; index < timings.size(); ++index) {
-    PartitionObservation observation{
-        .is_late = timings[index].is_late,
-        .critical_seconds = busy_seconds[index] / (timings[index].is_late ? kHiddenSlowdown : 1),
-        .slowdown = slowdowns[index],
-        .starvation = starvations[index]};
-    const double threshold = has_late_partition                       ? kQuorumStragglerSlowdown
-                             : observation.starvation > kStarvedRatio ? kStarvedSlowdown
-                                                                      : kStragglerSlowdown;
+    PartitionObservation observation{.critical_seconds = busy_seconds[index],
+                                     .slowdown = slowdowns[index],
+                                     .starvation = starvations[index]};
+    const double threshold = observation.starvation > kStarvedRatio ? kStarvedSlowdown : kStragglerSlowdown;
     if (observation.slowdown > threshold &&
         own_seconds[index] > std::max(threshold * median_seconds, min_busy_seconds)) {
       observation.cause = StragglerCause::kCompute;

@@ -19,7 +19,6 @@ struct PartitionTiming {
   double cpu_seconds = 0;
   double run_queue_seconds = 0;
   double round_trip_seconds = 0;
-  bool is_late = false;
 
   // Proportional to the partition's work.
   double expected_seconds = 1;
@@ -36,8 +35,7 @@ enum class StragglerCause : uint8_t { kNone, kCompute, kNetwork };
 // The ratios are relative to the median partition. They exclude the time for which a worker waited for a core
 // that it shares with other workers, because another partition map would not shorten it.
 struct PartitionObservation {
-  bool is_late = false;
-  // The step time that this partition alone would allow: its busy time or, if late, a part of that.
+  // The step time that this partition alone would allow: its busy time.
   double critical_seconds = 0;
   // Of the busy time per unit of work.
   double slowdown = 1;
@@ -56,8 +54,6 @@ struct StepSample {
   std::vector<PartitionObservation> partitions;
 };
 
-// A quorum hides a worker that is up to this much slower than the others.
-constexpr double kHiddenSlowdown = 3;
 // The starvation from which a smaller slowdown suffices. One other process on the core makes it 2.
 constexpr double kStarvedRatio = 1.7;
 

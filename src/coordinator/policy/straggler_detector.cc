@@ -21,7 +21,8 @@ struct WindowLength {
 using Window = std::ranges::subrange<std::deque<StepSample>::const_iterator>;
 
 constexpr WindowLength kShortWindow = {12, std::chrono::seconds(3)};
-// In lockstep, a smaller slowdown than kHiddenSlowdown moves work too, relative to the median worker or to
+constexpr double kShortWindowSlowdown = 3;
+// A smaller slowdown than kShortWindowSlowdown moves work too, relative to the median worker or to
 // the partition's baseline. Noise reaches both for the short window.
 constexpr WindowLength kLongWindow = {24, std::chrono::seconds(6)};
 constexpr double kLockstepSlowdown = 2.4;
@@ -65,12 +66,12 @@ bool is_sustained(const Window& window, PartitionId partition, Predicate predica
 bool is_computing_slowly(const Window& short_window, const Window& long_window, PartitionId partition,
                          double lockstep_slowdown) {
   const auto exceeds_slowdown = [](const PartitionObservation& step, double slowdown) {
-    return step.cause == StragglerCause::kCompute &&
-           step.slowdown > (step.is_late ? kHiddenSlowdown : slowdown);
+    return step.cause == StragglerCause::kCompute && step.slowdown > slowdown;
   };
   return is_sustained(short_window, partition,
                       [&](const PartitionObservation& step) {
-                        return exceeds_slowdown(step, step.starvation > kStarvedRatio ? 1 : kHiddenSlowdown);
+                        return exceeds_slowdown(step,
+                                                step.starvation > kStarvedRatio ? 1 : kShortWindowSlowdown);
                       }) ||
          is_sustained(long_window, partition, [&](const PartitionObservation& step) {
            return exceeds_slowdown(step, lockstep_slowdown);

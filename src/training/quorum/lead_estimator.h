@@ -11,11 +11,10 @@ namespace halograph {
 class LeadEstimator {
  public:
   LeadEstimator(PartitionId partition, QuorumShape shape, Step first_step)
-      : partition_(partition), max_lead_(shape.get_max_lead()), last_joined_step_(first_step - 1) {}
+      : partition_(partition), max_lead_(shape.get_max_lag()), last_joined_step_(first_step - 1) {}
 
-  int64_t get_lead() const {
-    return std::max(static_cast<int64_t>(std::ceil(lead_)), is_late_ ? std::min(kLateLead, max_lead_) : 0);
-  }
+  // A late partition may be falling further behind, and a larger lead takes effect only with its next pass.
+  int64_t get_lead() const { return is_late_ ? max_lead_ : static_cast<int64_t>(std::ceil(lead_)); }
 
   // The rows of one pass must last until the next pass joins. A pass that delayed its update by half a step
   // needed a step more, since the next one may be as slow.
@@ -33,8 +32,6 @@ class LeadEstimator {
  private:
   // A machine that was slow is likely to be slow again, and a small lead costs few rows (journal/quorum.md).
   static constexpr double kStepsPerDecrement = 32;
-  // A late partition may be falling further behind, and a larger lead takes effect only with its next pass.
-  static constexpr int64_t kLateLead = 3;
 
   PartitionId partition_;
   int64_t max_lead_;

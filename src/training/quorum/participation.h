@@ -15,11 +15,8 @@ struct QuorumShape {
   uint32_t partition_count = 1;
   uint32_t phase_count = 1;
 
-  // A pass joins at the latest this many updates after its own.
+  // A pass joins at the latest this many updates after its own. No larger lead is of use.
   int64_t get_max_lag() const { return std::min<int64_t>(3, phase_count / 2); }
-
-  // The largest useful argument of choose_sent_phases: a pass and the next one may both have the largest lag.
-  int64_t get_max_lead() const { return std::min<int64_t>(2 * get_max_lag() - 1, int64_t{phase_count} - 2); }
 
   // What a partition contributes to an update in lockstep.
   JoinedPass make_scheduled_pass(PartitionId partition, Step step) const {

@@ -21,7 +21,8 @@ class Quorum {
  public:
   virtual ~Quorum() = default;
 
-  // The phases that a stale pass sends, or none if this partition skips the pass.
+  // The phases that a stale pass sends, or none if this partition skips the pass. Only the records of
+  // release 0.2.0 have skipped passes.
   virtual PhaseSet plan_pass(Step step, StepRules rules, std::span<const Step> sent_versions) = 0;
 
   // `sent_versions` are those after the pass.

@@ -64,8 +64,7 @@ class TimedQuorum final : public Quorum {
       : transport_(transport),
         partition_(transport.get_partition()),
         shape_(settings.shape),
-        lead_estimator_(partition_, shape_, settings.first_step),
-        next_pass_step_(settings.first_step) {
+        lead_estimator_(partition_, shape_, settings.first_step) {
     transport.start_quorum_thread(
         [settings = std::move(settings), share, queue = queue_](Transport& own_transport, Runtime& runtime) {
           reduce_updates(own_transport, runtime, settings, share, *queue);
@@ -73,9 +72,6 @@ class TimedQuorum final : public Quorum {
   }
 
   PhaseSet plan_pass(Step step, StepRules rules, std::span<const Step> sent_versions) override {
-    if (step < next_pass_step_) {
-      return {};
-    }
     const int64_t lead = rules.allows_late_passes ? lead_estimator_.get_lead() : 0;
     header_ = {.step = step,
                .phases = rules.is_stale ? choose_sent_phases(step, lead, sent_versions)
@@ -85,8 +81,7 @@ class TimedQuorum final : public Quorum {
   }
 
   void submit_pass(std::span<const float> values, std::span<const Step> sent_versions) override {
-    next_pass_step_ = header_.step + std::max<Step>(count_closed_updates(), 1);
-    header_.deadline = std::min(get_row_deadline(sent_versions), next_pass_step_ + shape_.get_max_lag());
+    header_.deadline = std::min(get_row_deadline(sent_versions), header_.step + 1 + shape_.get_max_lag());
     transport_.send_message(partition_, Lane::kQuorum, kOwnPassTag, encode_pass(header_, values),
                             TrafficClass::kAllReduce);
     if (!has_failed()) {
@@ -113,17 +108,10 @@ class TimedQuorum final : public Quorum {
     return queue_->error != nullptr;
   }
 
-  // Those that have closed during this pass.
-  Step count_closed_updates() const {
-    const std::lock_guard lock(queue_->mutex);
-    return std::ssize(queue_->updates);
-  }
-
   Transport& transport_;
   PartitionId partition_;
   QuorumShape shape_;
   LeadEstimator lead_estimator_;
-  Step next_pass_step_;
   PassHeader header_;
   std::shared_ptr<UpdateQueue> queue_ = std::make_shared<UpdateQueue>();
 };

@@ -78,6 +78,10 @@ def check_updates(job: JobEvidence, history: list[Record], passes: list[JoinedPa
 def check_summary(job: JobEvidence, result: Record, passes: list[JoinedPass], report: Report) -> None:
     summary, history = result["summary"], result["history"]
     total_count = sum(list_partition_counts(history))
+    is_complete = len(passes) == total_count
+    report.check_promise(
+        Promise.EACH_PASS_ONCE, is_complete, job.job_id, "has", len(passes), "of", total_count
+    )
     expected = {
         "computed_pass_share": len(passes) / total_count,
         "late_pass_share": sum(item.version < item.update for item in passes) / total_count,
