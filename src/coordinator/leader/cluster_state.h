@@ -80,8 +80,6 @@ struct RollbackGuard {
   bool is_active = true;
   // The highest term of an earlier leader that the store or a worker knew.
   uint64_t previous_leader_term = 0;
-  // Named by manifests or by a MachineList, although the store lists no worker on them.
-  std::set<std::string> unlisted_machines;
   // The workers that adopted metadata names, each with the IDs of the jobs whose manifests do so. An empty ID
   // stands for the MachineList.
   std::map<WorkerLocation, std::set<std::string>> referenced_workers;

@@ -158,6 +158,7 @@ proto::Retention make_retention(const ClusterState& state, const Job& job) {
     committed.set_step(job.manifest->step());
     committed.set_generation(job.manifest->generation());
   }
+  retain_possibly_saved_checkpoints(job, retention);
   return retention;
 }
 

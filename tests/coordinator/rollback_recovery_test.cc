@@ -1,0 +1,116 @@
+#include "coordinator/leader/rollback_recovery.h"
+
+#include "checkpoint/retention.h"
+#include "tests/coordinator/leader_fixture.h"
+
+namespace halograph {
+namespace {
+
+class RollbackRecoveryTest : public RunningJobTest {
+ protected:
+  void restart_on_store(std::map<std::string, Bytes> store) {
+    store_ = std::move(store);
+    start_term();
+    state_.guard.trust = StoreTrust::kUnknown;
+  }
+
+  void send_manifest(const std::string& name, const proto::Manifest& manifest) {
+    *heartbeats_.at(name).add_stored_manifests() = manifest;
+    send_heartbeat(name);
+    heartbeats_.at(name).clear_stored_manifests();
+  }
+
+  bool is_released(const std::string& name, const proto::Piece& piece) {
+    return std::ranges::any_of(get_directive(name).retentions(), [&](const proto::Retention& retention) {
+      return is_deletable(piece, retention);
+    });
+  }
+
+  // Returns a piece on "a" of a later generation than the store's, while the guard has ended without "c".
+  proto::Piece end_guard_without_a_worker() {
+    start_workers({"c"});
+    save_checkpoint(10);
+    restart_on_store(store_);
+    proto::Piece piece = encode_piece("results-0", 50, 2, "payload").piece;
+    edit_stored_job("a").set_highest_generation(2);
+    store_piece("a", piece);
+    send_heartbeat("b");
+    advance_seconds(11);
+    EXPECT_FALSE(state_.guard.is_active);
+    return piece;
+  }
+};
+
+TEST_F(RollbackRecoveryTest, PiecesAboveTheSavedStepAreKeptUntilTheMissingWorkerReplies) {
+  const proto::Piece piece = end_guard_without_a_worker();
+  EXPECT_FALSE(is_released("a", piece));
+  start_term();
+  send_heartbeat("a");
+  send_heartbeat("b");
+  ASSERT_FALSE(state_.guard.is_active);
+  EXPECT_FALSE(is_released("a", piece));
+  send_heartbeat("c");
+  advance_seconds(1);
+  EXPECT_TRUE(is_released("a", piece));
+}
+
+TEST_F(RollbackRecoveryTest, JobStaysDeletedAfterTheEvictionOfItsTombstone) {
+  save_checkpoint(10);
+  const proto::Manifest manifest = *get_job().manifest;
+  lose_worker("b");
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  delete_job(state_, kJobId);
+  for (int index = 0; state_.tombstones.contains(kJobId); ++index) {
+    state_.jobs[std::to_string(index)];
+    delete_job(state_, std::to_string(index));
+  }
+  start_workers({"b"});
+  send_manifest("b", manifest);
+  EXPECT_FALSE(state_.jobs.contains(kJobId));
+  ASSERT_FALSE(state_.guard.is_active);
+  EXPECT_TRUE(get_directive("b").retentions().at(0).is_deleted());
+}
+
+TEST_F(RollbackRecoveryTest, JobThatAnEarlierStoreLostIsRestoredDespiteEvictedTombstones) {
+  save_checkpoint(10);
+  const proto::Manifest manifest = *get_job().manifest;
+  restart_on_store({});
+  state_.record.set_store_epoch(7);
+  state_.record.set_evicted_sequence_number(1000);
+  send_manifest("b", manifest);
+  EXPECT_TRUE(state_.jobs.contains(kJobId));
+}
+
+TEST_F(RollbackRecoveryTest, GuardDoesNotWaitForMachinesThatOnlyAnOutdatedManifestNames) {
+  save_checkpoint(10);
+  proto::Manifest outdated_manifest = *get_job().manifest;
+  for (const char* name : {"removed-1", "removed-2"}) {
+    proto::Replica& replica = *outdated_manifest.mutable_pieces(0)->add_replicas();
+    replica.set_worker(name);
+    replica.set_machine(name);
+  }
+  save_checkpoint(20);
+  const proto::Manifest manifest = *get_job().manifest;
+  restart_on_store({});
+  send_manifest("a", outdated_manifest);
+  send_manifest("b", manifest);
+  advance_seconds(11);
+  EXPECT_FALSE(state_.guard.is_active);
+}
+
+TEST_F(RollbackRecoveryTest, OnlyAMachineListWithAValidSignatureRestoresUsers) {
+  proto::UserRecord user;
+  user.set_name("ada");
+  put_user(state_, user);
+  advance_seconds(2);
+  *heartbeats_.at("a").mutable_machine_list() = state_.machine_list;
+  for (const bool has_same_key : {false, true}) {
+    restart_on_store({});
+    state_.machine_list_signing_key = has_same_key ? "" : "another key";
+    send_heartbeat("a");
+    EXPECT_EQ(state_.users.contains("ada"), has_same_key);
+  }
+}
+
+}  // namespace
+}  // namespace halograph
