@@ -19,6 +19,8 @@ shopt -s extglob nullglob
 
 # Must be less than the time in --signal.
 save_timeout_seconds=480
+# The job starts on the workers that have joined once their number has not changed for this long.
+join_timeout_seconds=${HALOGRAPH_JOIN_TIMEOUT:-30}
 
 is_ending=false
 trap 'is_ending=true' USR1
@@ -30,10 +32,14 @@ shift 2
 
 allocation="$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}"
 cluster_directory="$work_directory/cluster-$allocation"
-state_directory="${TMPDIR:-/tmp}/halograph-$allocation"
+# Each node appends its name, because TMPDIR may be shared.
+state_prefix="${TMPDIR:-/tmp}/halograph-$allocation"
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 coordinator_count=$((${#hosts[@]} >= 3 ? 3 : 1))
 export HALOGRAPH_CLUSTER="$cluster_directory/cluster.json"
+# The loss of one process or node must not end the others.
+srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
+srun_process_ids=()
 
 # Sets latest_archive to the archive with the newest complete checkpoint, if there is one, and deletes all
 # else that earlier allocations left.
@@ -52,14 +58,23 @@ prune_archives() {
   done
 }
 
+list_live_hosts() {
+  local node_list
+  node_list=$(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%N) && scontrol show hostnames "$node_list"
+}
+
+has_lost_node() {
+  local names
+  names=$(list_live_hosts) && (($(wc -l <<<"$names") < ${#hosts[@]}))
+}
+
 # With --no-kill, Slurm keeps the allocation when this script's node $1 fails, although nothing would export
-# the results. Another node runs this function.
+# the results. Every node runs this function. Node N polls N times less often, which spares Slurm's controller.
 # shellcheck disable=SC2317
 requeue_after_node_failure() {
-  local node_list names
-  while sleep 20; do
-    if node_list=$(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%N) &&
-      names=$(scontrol show hostnames "$node_list") && ! grep -qxF "$1" <<<"$names"; then
+  local names
+  while sleep $((20 * (SLURM_PROCID > 1 ? SLURM_PROCID : 1))); do
+    if names=$(list_live_hosts) && ! grep -qxF "$1" <<<"$names"; then
       scontrol requeue "$SLURM_JOB_ID"
     fi
   done
@@ -68,53 +83,129 @@ requeue_after_node_failure() {
 start_cluster() {
   halograph cluster init --directory "$cluster_directory" --dataset-root "$dataset" \
     --dataset-root "$work_directory" --coordinator "${hosts[@]:0:coordinator_count}" >/dev/null
-  # The loss of one process or node must not end the others.
-  local srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0) index
+  # shellcheck disable=SC2016
+  local run_node=(bash -c 'exec halograph "$@" --directory "$0-$(uname -n)/$1"' "$state_prefix") index
   for ((index = 0; index < coordinator_count; index++)); do
-    "${srun[@]}" --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" halograph coordinator \
-      --name "coordinator-$index" --cluster "$HALOGRAPH_CLUSTER" --directory "$state_directory/coordinator" &
+    "${srun[@]}" --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" "${run_node[@]}" coordinator \
+      --name "coordinator-$index" --cluster "$HALOGRAPH_CLUSTER" &
+    srun_process_ids+=($!)
   done
-  "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 halograph worker \
-    --cluster "$HALOGRAPH_CLUSTER" --directory "$state_directory/worker" &
-  "${srun[@]}" --nodes=1 --ntasks=1 --nodelist="${hosts[-1]}" \
-    bash -c "$(declare -f requeue_after_node_failure); requeue_after_node_failure ${hosts[0]}" &
+  "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 "${run_node[@]}" worker --cluster "$HALOGRAPH_CLUSTER" &
+  srun_process_ids+=($!)
+  "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 bash -c \
+    "$(declare -f list_live_hosts requeue_after_node_failure); requeue_after_node_failure ${hosts[0]}" &
+  monitor_process_id=$!
   # A client gives up within seconds while no coordinator listens yet.
   for ((index = 0; index < 100; index++)); do
-    if halograph workers --retry-timeout 3 &>/dev/null; then
+    if halograph workers --retry-timeout 3 &>/dev/null || has_lost_node; then
       break
     fi
   done
 }
 
-prune_archives
-job_flags=()
-if [[ -n "$latest_archive" ]]; then
-  # The archive replaces the state from which the first allocation started.
-  job_flags=(--resume-from "$latest_archive")
+# Stops the cluster and deletes its replicas from the nodes.
+remove_cluster() {
+  local node_count
+  kill "${srun_process_ids[@]}" 2>/dev/null
+  wait "${srun_process_ids[@]}"
+  # shellcheck disable=SC2016
+  node_count=$(list_live_hosts | wc -l) &&
+    timeout 60 "${srun[@]}" --nodes="$node_count" --ntasks="$node_count" --ntasks-per-node=1 \
+      bash -c 'rm -rf "$0-$(uname -n)"' "$state_prefix"
+}
+
+# Sets start_flags to the flags that name the job's initial state, and job_flags to the others.
+split_flags() {
+  start_flags=()
+  job_flags=()
   while (($# > 0)); do
-    case "$1" in
-      --initial-weights | --resume-from) shift ;;
-      --initial-weights=* | --resume-from=*) ;;
+    case "$1 ${2-}" in
+      --archive-directory[\ =]*)
+        echo "--archive-directory is not allowed: the script archives every checkpoint in $work_directory." >&2
+        exit 2
+        ;;
+      --@(initial-weights|resume-from|replay)\ ?* | --@(new-output-layer|allow-mismatch)\ @(on|off))
+        start_flags+=("$1=$2")
+        shift
+        ;;
+      --@(initial-weights|resume-from|replay|new-output-layer|allow-mismatch)[\ =]*) start_flags+=("$1") ;;
       *) job_flags+=("$1") ;;
     esac
     shift
   done
-fi
+}
 
+# The archive replaces the state from which the first allocation started, and no other.
+select_initial_state() {
+  local record="$work_directory/.start-flags"
+  if [[ -z "$latest_archive" ]]; then
+    echo "${start_flags[*]}" >"$record"
+  elif [[ -n "${start_flags[*]}" && -f "$record" && "${start_flags[*]}" != "$(<"$record")" ]]; then
+    echo "$work_directory holds a job that did not start with ${start_flags[*]}." \
+      "Omit these flags to continue it, or choose another WORK_DIRECTORY." >&2
+    exit 2
+  else
+    start_flags=(--resume-from "$latest_archive")
+  fi
+}
+
+# Sets job_id. The upload of the initial state fails if a node fails during it, so an error is retried once.
+submit_job() {
+  local command=(halograph submit "$dataset" --workers "${#hosts[@]}"
+    --archive-directory "$work_directory/archive-$allocation" "${start_flags[@]}" "${job_flags[@]}") status=0
+  job_id=$("${command[@]}") || status=$?
+  ((status == 1)) || return "$status"
+  sleep "$join_timeout_seconds"
+  job_id=$("${command[@]}")
+}
+
+# A job that has not run yet waits for all of its workers, including that of a node that has failed.
+wait_for_job() {
+  local worker_count previous_count='' status
+  while true; do
+    halograph wait "$job_id" --timeout "$join_timeout_seconds" --quiet 2>/dev/null && status=0 || status=$?
+    ((status == 6)) || break
+    worker_count=$(halograph status "$job_id" --json | sed -n 's/.* but the cluster has \([0-9]*\) usable.*/\1/p') ||
+      continue
+    if [[ -z "$worker_count" ]]; then
+      break
+    elif ((worker_count == 0)); then
+      ! has_lost_node || return 1
+    elif [[ "$worker_count" == "$previous_count" ]]; then
+      halograph cancel "$job_id"
+      halograph resume "$job_id" --workers "$worker_count"
+    fi
+    previous_count=$worker_count
+  done
+  halograph wait "$job_id"
+}
+
+split_flags "$@"
+prune_archives
+select_initial_state
 start_cluster
-job_id=$(halograph submit "$dataset" --workers "${#hosts[@]}" \
-  --archive-directory "$work_directory/archive-$allocation" "${job_flags[@]}" "$@")
 
-# In the background, because the signal interrupts only the shell's `wait`.
-{ halograph wait "$job_id" && halograph export "$job_id" --output "$work_directory/run" --overwrite; } &
-exit_status=1
-if ! $is_ending; then
-  wait $! && exit_status=0 || exit_status=$?
+submit_job && exit_status=0 || exit_status=$?
+if ((exit_status == 0)); then
+  # In the background, because the signal interrupts only the shell's `wait`.
+  {
+    wait_for_job
+    halograph export "$job_id" --output "$work_directory/run" --overwrite
+  } &
+  exit_status=1
+  if ! $is_ending; then
+    wait $! && exit_status=0 || exit_status=$?
+  fi
+  if $is_ending && ((exit_status != 0)); then
+    timeout "$save_timeout_seconds" halograph checkpoint "$job_id" ||
+      echo "The last steps are not saved, so the next allocation repeats them." >&2
+  fi
 fi
 
-if $is_ending && ((exit_status != 0)); then
-  timeout "$save_timeout_seconds" halograph checkpoint "$job_id" ||
-    echo "The last steps are not saved, so the next allocation repeats them." >&2
+remove_cluster || echo "The nodes may still have the directories $state_prefix-*." >&2
+kill "$monitor_process_id" 2>/dev/null || true
+# Status 1 is a refused request, and 5 means that no coordinator answers.
+if { $is_ending && ((exit_status != 0)); } || { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
   scontrol requeue "$SLURM_JOB_ID"
   exit
 fi

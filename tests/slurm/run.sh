@@ -119,4 +119,8 @@ echo "steps = $step_count" >job.toml
 wait_until has_slurm_job_field JobState=COMPLETED
 jq -e --slurp "map(.step) == [range(1; $step_count + 1)]" work/run/history.jsonl
 [[ "$(echo work/*)" == "work/archive-1-2 work/cluster-1-2 work/run" ]]
+for index in 1 2 3 4; do
+  process_id=$(ip netns pids "node$index" | head -n 1)
+  [[ -d "/proc/$process_id/root/run/local/slurmd" && ! -e "/proc/$process_id/root/run/local/halograph-1-2-node$index" ]]
+done
 echo "Passed after $SECONDS s: three allocations computed each of $step_count steps once."

@@ -1,0 +1,123 @@
+"""train.sbatch with the real binary and stubs of Slurm's commands. tests/slurm/run.sh uses a real Slurm."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+from e2e_support import BINARY, REPOSITORY, RunDirectory, train_graph, wait_until
+
+pytestmark = pytest.mark.private_namespaces
+
+HOSTS = [f"127.0.0.{index}" for index in range(1, 5)]
+# The file live-hosts is Slurm's view of the allocation. A node in failed-hosts starts no task.
+STUBS = {
+    "srun": """
+        hosts=$SLURM_JOB_NODELIST
+        while [[ $1 == --* ]]; do
+          [[ $1 != --nodelist=* ]] || hosts=${1#*=}
+          shift
+        done
+        trap 'kill -KILL $(jobs -p); wait' TERM
+        for host in $hosts; do
+          grep -qxF $host failed-hosts && continue
+          unshare --uts bash -c 'hostname $0 && exec "$@"' $host "$@" &
+        done
+        wait""",
+    "scontrol": "if [[ $1 == show ]]; then printf '%s\\n' $3; else touch requeued; fi",
+    "squeue": "cat live-hosts",
+    "sleep": "exec /bin/sleep 0.1",
+}
+
+
+@pytest.fixture
+def start_allocation(small_dataset, tmp_path):
+    """Runs the script in tmp_path. All nodes share one TMPDIR."""
+    for name in ("bin", "tmp"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "bin/halograph").symlink_to(BINARY)
+    for name, script in STUBS.items():
+        (tmp_path / "bin" / name).write_text(f"#!/bin/bash\n{script}\n")
+        (tmp_path / "bin" / name).chmod(0o755)
+    (tmp_path / "live-hosts").write_text("\n".join(HOSTS))
+    (tmp_path / "failed-hosts").touch()
+
+    @contextlib.contextmanager
+    def start_script(restart_count, *flags):
+        environment = {
+            **os.environ,
+            "PATH": f"{tmp_path / 'bin'}:{os.environ['PATH']}",
+            "TMPDIR": str(tmp_path / "tmp"),
+            "HALOGRAPH_JOIN_TIMEOUT": "2",
+            "SLURM_JOB_ID": "1",
+            "SLURM_RESTART_COUNT": str(restart_count),
+            "SLURM_JOB_NODELIST": " ".join(HOSTS),
+        }
+        command = ["bash", REPOSITORY / "examples/deployment/train.sbatch", small_dataset, "work"]
+        command += ["--hidden=8", "--threads=1", *map(str, flags)]
+        with subprocess.Popen(command, cwd=tmp_path, env=environment, start_new_session=True) as process:
+            try:
+                yield process
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+
+    return start_script
+
+
+def test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights(
+    start_allocation, small_dataset, tmp_path
+):
+    initial = train_graph(small_dataset, tmp_path / "initial", 1, "--hidden", 8, "--steps", 1).path
+    flags = ("--new-output-layer", "--allow-mismatch", "--checkpoint-interval", 10, "--initial-weights")
+
+    def list_archived_steps():
+        return [int(path.name.split("-")[1]) for path in tmp_path.glob("work/archive-1-0/job-*/step-*")]
+
+    with start_allocation(0, *flags, initial / "model.safetensors", "--steps", 1_000_000) as script:
+        wait_until(list_archived_steps, "an archived checkpoint")
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait() == 0
+    assert (tmp_path / "requeued").exists()
+    assert list(tmp_path.glob("tmp/*")) == []
+    step_count = max(list_archived_steps()) + 5
+
+    with start_allocation(1, *flags, initial / "best_model.safetensors", "--steps", step_count) as script:
+        assert script.wait() == 2
+    with start_allocation(1, *flags, initial / "model.safetensors", "--steps", step_count) as script:
+        assert script.wait() == 0
+
+    history = RunDirectory(tmp_path / "work/run").read_history()
+    assert len(history) == step_count
+    assert history[0]["generation"] < history[-1]["generation"]
+    assert list(tmp_path.glob("tmp/*")) == []
+
+
+def test_another_archive_directory_is_refused(start_allocation):
+    with start_allocation(0, "--steps", 1, "--archive-directory", "work/backup") as script:
+        assert script.wait(timeout=60) == 2
+
+
+def test_the_job_starts_without_a_node_that_has_failed(start_allocation, tmp_path):
+    (tmp_path / "failed-hosts").write_text(HOSTS[-1])
+    with start_allocation(0, "--steps", 5) as script:
+        assert script.wait(timeout=120) == 0
+    assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 5
+
+
+def test_the_script_requeues_if_failed_nodes_keep_the_cluster_from_forming(start_allocation, tmp_path):
+    (tmp_path / "failed-hosts").write_text("\n".join(HOSTS[:3]))
+    (tmp_path / "live-hosts").write_text(f"{HOSTS[0]}\n{HOSTS[3]}")
+    with start_allocation(0):
+        wait_until((tmp_path / "requeued").exists, "the requeue")
+
+
+def test_another_node_requeues_if_the_first_and_the_last_have_failed(start_allocation, tmp_path):
+    (tmp_path / "failed-hosts").write_text(HOSTS[-1])
+    with start_allocation(0, "--steps", 1_000_000) as script:
+        wait_until(lambda: list(tmp_path.glob("tmp/*/coordinator/etcd*")), "the cluster to start")
+        script.kill()
+        script.wait()
+        (tmp_path / "live-hosts").write_text("\n".join(HOSTS[1:-1]))
+        wait_until((tmp_path / "requeued").exists, "the requeue")
