@@ -61,5 +61,15 @@ TEST(SamplePartitionTest, ASampleOfADatasetHasTheRealHaloOfItsNodes) {
   EXPECT_EQ(part.halo_row_count, sample.halo_row_count);
 }
 
+TEST(SamplePartitionTest, TheSourcesOfEachNodeOfACopyAscend) {
+  const MemoryGraph graph = make_memory_graph(4'000);
+  const ShardData data = make_partition_copy(
+      read_sample_partition(MemoryDataset(graph), graph.make_partition_map(3), 1, 333), 5, 16);
+  for (size_t node = 0; node < data.input_node_ids.size(); ++node) {
+    ASSERT_TRUE(std::is_sorted(data.edge_sources.begin() + data.edge_offsets[node],
+                               data.edge_sources.begin() + data.edge_offsets[node + 1]));
+  }
+}
+
 }  // namespace
 }  // namespace halograph

@@ -142,6 +142,11 @@ ShardData make_partition_copy(const SamplePartition& sample, PartitionId partiti
                (index / owner_count * kPermutationFactor + mix_bits(owner) % node_count) % node_count;
     }
   }
+  // ShardData requires this order. Which value belongs to which edge affects no time.
+  for (uint32_t node = 0; node < node_count; ++node) {
+    std::sort(data.edge_sources.begin() + data.edge_offsets[node],
+              data.edge_sources.begin() + data.edge_offsets[node + 1]);
+  }
   return data;
 }
 
