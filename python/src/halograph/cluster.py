@@ -10,7 +10,7 @@ from typing import Any
 
 from .api import ApiClient
 from .binary import run_command
-from .errors import JobCancelledError, JobFailedError, UsageError, WaitTimeoutError
+from .errors import ClusterUnavailableError, JobCancelledError, JobFailedError, UsageError, WaitTimeoutError
 from .options import ModelChoice, StrPath
 from .progress import Progress, ProgressCallback
 from .results import Results
@@ -104,7 +104,14 @@ class Job:
         previous: Progress | None = None
         while True:
             path = f"{self._path}/progress?wait_seconds={WATCH_INTERVAL_SECONDS if previous else 0}"
-            reply = self._cluster._get_json(path, WATCH_RETRY_SECONDS, deadline - time.monotonic())
+            try:
+                reply = self._cluster._get_json(path, WATCH_RETRY_SECONDS, deadline - time.monotonic())
+            except ClusterUnavailableError as error:
+                if time.monotonic() < deadline:
+                    raise
+                raise WaitTimeoutError(
+                    f"the state of job {self.job_id} is unknown after {timeout} s: {error}"
+                ) from error
             progress = Progress.parse_reply(reply)
             if progress != previous:
                 yield progress
