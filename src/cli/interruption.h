@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <functional>
 
 namespace halograph {
 
@@ -10,14 +11,18 @@ namespace halograph {
 // stack, which crashes any other thread. Must be called before any other thread starts.
 void start_termination_thread();
 
-// From now on, the first such signal only sets a flag, and a repeated one ends the process. SIGHUP stays
-// ignored under nohup. The first call must precede the start of any thread.
+// From now on, such a signal only sets a flag, except that a second SIGINT ends the process. A closed
+// terminal, timeout(1) and the death of a parent with several threads each send their signal more than once.
+// SIGHUP stays ignored under nohup. The first call must precede the start of any thread.
 void defer_interruptions();
 
 bool is_interrupted();
 
 // Throws CommandExit if the flag is set.
 void throw_if_interrupted();
+
+// Calls `run_cleanup`, during which throw_if_interrupted does not throw in this thread.
+void run_without_interruption(const std::function<void()>& run_cleanup);
 
 // For a node: blocks SIGTERM and SIGINT in this thread and in every thread that it starts afterwards, so that
 // sigwait receives them.

@@ -1,10 +1,12 @@
-// Exclusive use of a node's directory.
+// Exclusive use of a directory.
 #pragma once
 
 #include <sys/types.h>
 
 #include <filesystem>
 #include <optional>
+#include <set>
+#include <string>
 
 #include "common/files.h"
 
@@ -21,8 +23,16 @@ class DirectoryLock {
  public:
   explicit DirectoryLock(const std::filesystem::path& directory);
 
+  // Removes everything in the directory but the lock and `kept_names`.
+  void remove_entries(const std::set<std::string>& kept_names = {}) const;
+
+  // Removes the directory and releases the lock. Must be the last call. Unlike remove_all, it never removes a
+  // file of the next holder.
+  void remove_directory();
+
  private:
-  File file_;
+  std::filesystem::path directory_;
+  std::optional<File> file_;
 };
 
 // The ID of the process that holds the lock of `directory`, if one does.

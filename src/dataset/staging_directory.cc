@@ -1,12 +1,11 @@
 #include "dataset/staging_directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <cstdio>
-#include "common/directory_lock.h"
 
 namespace halograph {
 namespace {
@@ -32,26 +31,34 @@ StagingDirectory::StagingDirectory(const fs::path& output_directory, std::vector
   check_output_is_replaceable();
   partial_directory_ =
       output_directory_.parent_path() / fmt::format(".{}.partial", output_directory_.filename().native());
-  fs::create_directories(partial_directory_);
-  lock_file_.emplace(partial_directory_ / "lock", O_RDWR | O_CREAT);
-  if (!try_lock_file(*lock_file_, LOCK_EX)) {
+  try {
+    lock_.emplace(partial_directory_);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kConflict) {
+      throw;
+    }
     throw_error(ErrorCode::kConflict, "another process is writing {}", output_directory_.native());
   }
-  if (fs::exists(partial_directory_ / "previous") && !fs::exists(output_directory_)) {
-    fs::rename(partial_directory_ / "previous", output_directory_);
-  }
-  for (const fs::path& directory : {get_path(), get_scratch_path(), partial_directory_ / "previous"}) {
-    fs::remove_all(directory);
-  }
+  restore_previous_output();
+  lock_->remove_entries();
   fs::create_directory(get_path());
   fs::create_directory(get_scratch_path());
 }
 
 StagingDirectory::~StagingDirectory() {
-  std::error_code ignored_error;
-  // Restores the earlier result if publish_files failed between its two renames.
-  fs::rename(partial_directory_ / "previous", output_directory_, ignored_error);
-  fs::remove_all(partial_directory_, ignored_error);
+  try {
+    restore_previous_output();
+    lock_->remove_directory();
+  } catch (const std::exception& error) {
+    spdlog::warn("{} is not removed: {}", partial_directory_.native(), error.what());
+  }
+}
+
+// Needed if publish_files has ended between its two renames.
+void StagingDirectory::restore_previous_output() const {
+  if (fs::exists(partial_directory_ / "previous") && !fs::exists(output_directory_)) {
+    fs::rename(partial_directory_ / "previous", output_directory_);
+  }
 }
 
 void StagingDirectory::check_output_is_replaceable() const {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/files.h"
+#include "common/directory_lock.h"
 
 namespace halograph {
 
@@ -31,11 +31,12 @@ class StagingDirectory {
 
  private:
   void check_output_is_replaceable() const;
+  void restore_previous_output() const;
 
   std::filesystem::path output_directory_;
   std::filesystem::path partial_directory_;
   std::vector<std::string> file_names_;
-  std::optional<File> lock_file_;
+  std::optional<DirectoryLock> lock_;
 };
 
 }  // namespace halograph

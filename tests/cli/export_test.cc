@@ -79,17 +79,21 @@ TEST(CsvFieldTest, KeepsUsersTextAsText) {
 
 TEST(StagedResultsTest, ChangesTheOutputOnlyWhenItPublishes) {
   const TemporaryDirectory output;
-  for (const char* name : {kSummaryFileName, kScoresFileName, "notes.txt"}) {
-    write_file_atomically(output.get_path() / name, "old");
-  }
-  write_file_atomically(StagedResults(output.get_path()).get_path() / kSummaryFileName, "abandoned");
-  EXPECT_EQ(read_file(output.get_path() / kSummaryFileName), "old");
-  {
-    const StagedResults staging(output.get_path());
-    write_file_atomically(staging.get_path() / kSummaryFileName, "new");
-    staging.publish_files(kNodeFileNames);
-  }
-  EXPECT_EQ(read_file(output.get_path() / kSummaryFileName), "new");
+  const auto publish_result = [&](const char* digest, bool has_scores) {
+    const StagedResults staging(output.get_path(), "job-1", /*overwrites=*/false);
+    if (has_scores) {
+      write_file_atomically(staging.get_path() / kScoresFileName, digest);
+    }
+    staging.publish_files({{"job_id", "job-1"}, {"weights_digest", digest}});
+  };
+  write_file_atomically(output.get_path() / "notes.txt", "old");
+  publish_result("old", /*has_scores=*/true);
+  write_file_atomically(
+      StagedResults(output.get_path(), "job-1", /*overwrites=*/false).get_path() / kSummaryFileName,
+      "abandoned");
+  EXPECT_EQ(find_result_files(output.get_path()).weights_digest, "old");
+  publish_result("new", /*has_scores=*/false);
+  EXPECT_EQ(find_result_files(output.get_path()).weights_digest, "new");
   EXPECT_THAT(get_system_file_system().list_directory(output.get_path()),
               testing::ElementsAre("notes.txt", kSummaryFileName));
 }

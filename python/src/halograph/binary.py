@@ -86,8 +86,7 @@ class ErrorStream:
 def start_process(arguments: Sequence[str], output: IO[bytes], errors: IO[bytes]) -> subprocess.Popen[bytes]:
     """The child gets SIGTERM if the interpreter dies.
 
-    It has its own session, so that a terminal's Ctrl-C reaches it once, through stop_process: a second signal
-    would end it without a checkpoint.
+    It has its own session, so that a terminal's Ctrl-C reaches it only through stop_process.
     """
     prctl = ctypes.CDLL(None).prctl
     return subprocess.Popen(

@@ -5,6 +5,7 @@
 #include "cli/arguments/prepare_flags.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/exit_status.h"
+#include "cli/export/result_files.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -23,6 +24,15 @@ void GraphInput::add_to_command(CLI::App& command) {
 }
 
 bool GraphInput::is_prepared() const { return is_prepared_dataset(location_); }
+
+void GraphInput::check_files_are_kept(const std::filesystem::path& output_directory) const {
+  check_input_is_kept(output_directory, location_);
+  for (const CLI::Option* flag : prepare_flags_) {
+    if (flag->get_type_name() == "FILE" && flag->count() > 0) {
+      check_input_is_kept(output_directory, flag->as<std::string>());
+    }
+  }
+}
 
 std::string GraphInput::make_dataset(const std::filesystem::path& scratch_directory,
                                      PrepareOptions options) const {

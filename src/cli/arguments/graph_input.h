@@ -23,6 +23,9 @@ class GraphInput {
   bool is_prepared() const;
   const PrepareOptions& get_prepare_options() const { return prepare_options_; }
 
+  // Throws kConflict if results in `output_directory` could replace or remove one of the input's files.
+  void check_files_are_kept(const std::filesystem::path& output_directory) const;
+
   // Returns the absolute location of a dataset: the argument if it is one, and otherwise `scratch_directory`
   // after preparing the argument into it with `options`.
   std::string make_dataset(const std::filesystem::path& scratch_directory, PrepareOptions options) const;

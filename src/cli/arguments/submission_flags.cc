@@ -1,9 +1,10 @@
 #include "cli/arguments/submission_flags.h"
 
 #include "cli/arguments/common_flags.h"
+#include "cli/arguments/resumed_checkpoint.h"
 #include "cli/exit_status.h"
 #include "cli/export/model_input.h"
-#include "cli/export/run_directory.h"
+#include "cli/export/staged_results.h"
 #include "cli/notice.h"
 #include "common/files.h"
 #include "dataset/job_view.h"
@@ -74,11 +75,11 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
   job_flags_.add_to_command(command);
 }
 
-Submission SubmissionFlags::read_submission() const {
+Submission SubmissionFlags::read_submission(const std::string& model_checksum) const {
   Submission submission{.worker_count = worker_count_, .name = name_};
   nlohmann::json settings = nlohmann::json::object();
   if (!resume_directory_.empty()) {
-    submission.checkpoint = find_stored_checkpoint(get_system_file_system(), resume_directory_);
+    submission.checkpoint = find_checkpoint_to_resume(resume_directory_, model_checksum);
     const proto::Manifest& manifest = submission.checkpoint->manifest;
     settings = nlohmann::json::parse(manifest.config_json());
     if (worker_count_ == 0) {
@@ -86,6 +87,7 @@ Submission SubmissionFlags::read_submission() const {
     }
   }
   if (!replay_directory_.empty()) {
+    restore_interrupted_results(replay_directory_);
     submission.replay = read_replay(replay_directory_);
     settings = submission.replay->settings;
     submission.worker_count = submission.replay->worker_count;
@@ -103,6 +105,13 @@ Submission SubmissionFlags::read_submission() const {
     apply_layers_of_weights(initial_weights_path_, settings, submission.config);
   }
   return submission;
+}
+
+void SubmissionFlags::check_weights_are_kept(const std::filesystem::path& output_directory) const {
+  const std::filesystem::path path = initial_weights_path_;
+  if (!path.empty() && !find_result_files(path.parent_path()).recorded_names.contains(path.filename())) {
+    check_input_is_kept(output_directory, path);
+  }
 }
 
 PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submission,

@@ -16,8 +16,15 @@ class SubmissionFlags {
   void add_to_command(CLI::App& command);
 
   // Everything that does not depend on the dataset. With --resume-from, the settings and the worker count
-  // default to those of the checkpoint.
-  Submission read_submission() const;
+  // default to those of the checkpoint. `model_checksum` is that of find_checkpoint_to_resume.
+  Submission read_submission(const std::string& model_checksum = "") const;
+
+  // Whether a flag or the --config file has the job setting `name`.
+  bool has_setting(const std::string& name) const { return job_flags_.read_settings().contains(name); }
+
+  // Throws kConflict if results in `output_directory` could replace --initial-weights, unless those are an
+  // earlier result in it.
+  void check_weights_are_kept(const std::filesystem::path& output_directory) const;
 
   // `options` with the preparation of the model that the job starts from: that of --initial-weights, or that
   // of the RUN_DIR of --resume-from or --replay.

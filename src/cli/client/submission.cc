@@ -113,4 +113,13 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
   return reply.at("job_id");
 }
 
+void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum) {
+  const nlohmann::json description = client.get_json(get_job_path(job_id));
+  const std::string checksum = description.at("dataset_info").at("checksum");
+  if (checksum != expected_checksum) {
+    throw_error(ErrorCode::kConflict, "dataset {} was replaced: it has checksum {}, expected {}",
+                description.at("dataset").get<std::string>(), checksum, expected_checksum);
+  }
+}
+
 }  // namespace halograph

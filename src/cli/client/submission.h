@@ -27,4 +27,8 @@ struct Submission {
 // Returns the job ID. Retries create no second job.
 std::string submit_job(ApiClient& client, const Submission& submission);
 
+// Throws kConflict unless the job reads a dataset with `expected_checksum`. A job keeps the checksum that its
+// location had at the submission.
+void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum);
+
 }  // namespace halograph

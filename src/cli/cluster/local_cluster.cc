@@ -11,6 +11,7 @@
 #include "cli/cluster/resource_errors.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "common/directory_lock.h"
 #include "common/http_client.h"
 #include "coordinator/etcd/etcd_client.h"
@@ -178,6 +179,7 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
   }
   config_.failure_timeout_seconds = options.failure_timeout_seconds.value_or(config_.failure_timeout_seconds);
   lifetime_ = options.lifetime;
+  max_restart_count_ = options.max_restart_count;
   write_cluster_file();
   std::ranges::for_each(config_.coordinators, check_ports_are_free);
   std::filesystem::create_directories(directory_ / "logs");
@@ -208,7 +210,7 @@ void LocalCluster::wait_until_ready() {
       for (const Node& node : nodes_ | std::views::take(layout_.coordinator_count)) {
         check_log_for_resource_error(get_log_path(node), node.log_offset);
       }
-      restart_ended_nodes(/*max_restart_count=*/0);
+      restart_ended_nodes();
       if (runtime.get_time() > deadline) {
         throw_error(ErrorCode::kTimeout, "the cluster is not ready after {} s: {}; see the logs in {}/logs",
                     convert_to_seconds(kStartTimeout), reason, directory_.native());
@@ -227,25 +229,21 @@ void LocalCluster::wait_until_ready() {
   }
 }
 
-std::vector<std::string> LocalCluster::restart_ended_nodes(int max_restart_count) {
-  std::vector<std::string> names;
+void LocalCluster::restart_ended_nodes() {
   for (Node& node : nodes_) {
     if (is_process_running(node.process)) {
       continue;
     }
-    if (++node.restart_count > max_restart_count) {
+    if (++node.restart_count > max_restart_count_) {
       check_log_for_resource_error(get_log_path(node), node.log_offset);
       throw_error(ErrorCode::kUnavailable, "{} has ended{}. The end of {}:\n{}", node.name,
                   node.restart_count > 1 ? fmt::format(" {} times", node.restart_count) : "",
                   get_log_path(node).native(), read_log_end(get_log_path(node)));
     }
     start_node(node);
-    names.push_back(node.name);
-  }
-  if (!names.empty()) {
     write_cluster_file();
+    print_notice("warning: {} ended unexpectedly and was restarted", node.name);
   }
-  return names;
 }
 
 // The recorded pids are never used: they miss restarted nodes, and may have been reused. A node that has not

@@ -27,6 +27,8 @@ struct LocalClusterOptions {
   std::vector<std::string> dataset_roots;
   std::optional<double> failure_timeout_seconds;
   ProcessLifetime lifetime = ProcessLifetime::kIndependent;
+  // How often each node may end and be restarted, from the start of the cluster on.
+  int max_restart_count = 0;
 };
 
 // The caller holds the DirectoryLock of the directory or of a parent. The destructor stops no process.
@@ -42,9 +44,9 @@ class LocalCluster {
   // Stops the nodes of the directory, whoever started them. Workers get `timeout` to save a checkpoint.
   void stop_cluster(Duration timeout) const;
 
-  // Starts again the nodes that start_cluster started and that have ended, and returns their names.
-  // Throws, with the end of its log, for a node that has ended more than `max_restart_count` times.
-  std::vector<std::string> restart_ended_nodes(int max_restart_count);
+  // Starts again the nodes that start_cluster started and that have ended, with a warning.
+  // Throws, with the end of its log, for a node that has ended more than max_restart_count times.
+  void restart_ended_nodes();
 
   std::filesystem::path get_cluster_file() const;
   const ClusterLayout& get_layout() const { return layout_; }
@@ -74,6 +76,7 @@ class LocalCluster {
   std::filesystem::path directory_;
   std::filesystem::path program_;
   ProcessLifetime lifetime_ = ProcessLifetime::kIndependent;
+  int max_restart_count_ = 0;
   ClusterConfig config_;
   ClusterLayout layout_;
   std::vector<Node> nodes_;

@@ -9,7 +9,7 @@
 #include <fstream>
 #include <optional>
 
-#include "common/files.h"
+#include "common/directory_lock.h"
 #include "common/runtime.h"
 
 namespace halograph {
@@ -17,6 +17,7 @@ namespace {
 
 constexpr uint32_t kLowestPort = 10000;
 constexpr uint32_t kPortLimit = 65536;
+constexpr Duration kLockRetryInterval = std::chrono::milliseconds(1);
 
 bool is_port_free(uint16_t port) {
   const int descriptor = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
@@ -73,8 +74,8 @@ uint16_t reserve_ports(const std::filesystem::path& owner_directory) {
       std::filesystem::temp_directory_path() / fmt::format("halograph-ports-{}", ::geteuid());
   std::filesystem::create_directories(registry);
   const File lock(registry, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-  if (TEMP_FAILURE_RETRY(::flock(lock.get_descriptor(), LOCK_EX)) != 0) {
-    throw_system_error("lock", registry.native());
+  while (!try_lock_file(lock, LOCK_EX)) {
+    get_system_runtime().sleep_for(kLockRetryInterval);
   }
   const std::vector<uint16_t> blocks = list_candidate_blocks();
   const size_t first_index = get_system_runtime().generate_random_number() % blocks.size();

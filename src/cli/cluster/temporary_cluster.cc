@@ -18,7 +18,8 @@ TemporaryCluster::TemporaryCluster(const std::filesystem::path& directory, int w
     : cluster_(directory) {
   cluster_.start_cluster({.layout = ClusterLayout{kMachineCount, std::max(worker_count, kMachineCount), 1},
                           .dataset_roots = {"/", dataset_location},
-                          .lifetime = ProcessLifetime::kBoundToParent});
+                          .lifetime = ProcessLifetime::kBoundToParent,
+                          .max_restart_count = kMaxRestartCount});
   client_.emplace(ClientOptions{.cluster_file = cluster_.get_cluster_file(),
                                 .check_cluster = [this] { restart_crashed_nodes(); }});
 }
@@ -35,9 +36,7 @@ void TemporaryCluster::stop_gracefully() { cluster_.stop_cluster(kCheckpointTime
 
 void TemporaryCluster::restart_crashed_nodes() {
   const std::lock_guard lock(mutex_);
-  for (const std::string& name : cluster_.restart_ended_nodes(kMaxRestartCount)) {
-    print_notice("warning: {} ended unexpectedly and was restarted", name);
-  }
+  cluster_.restart_ended_nodes();
 }
 
 }  // namespace halograph

@@ -6,7 +6,7 @@
 #include "cli/arguments/job_environment.h"
 #include "cli/arguments/job_flags.h"
 #include "cli/client/job_progress.h"
-#include "cli/client/submission.h"
+#include "cli/client/temporary_job.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands.h"
 #include "cli/export/job_report.h"
@@ -64,22 +64,22 @@ std::filesystem::path get_run_directory(const CompareFlags& flags, std::string_v
 nlohmann::json run_variant(JobEnvironment& environment, const CompareFlags& flags, std::string_view variant,
                            const JobConfig& config) {
   ApiClient& client = environment.get_client();
-  const std::string job_id =
-      submit_job(client, {.dataset_location = environment.get_dataset_location(),
-                          .worker_count = flags.worker_count,
-                          .name = fmt::format("compare: {}, seed {}", variant, config.seed),
-                          .config = config});
+  TemporaryJob job(client, {.dataset_location = environment.get_dataset_location(),
+                            .worker_count = flags.worker_count,
+                            .name = fmt::format("compare: {}, seed {}", variant, config.seed),
+                            .config = config});
+  const std::string& job_id = job.get_job_id();
   print_notice("Running {} as variant {} with seed {}", job_id, variant, config.seed);
   wait_for_job(client, job_id);
   const nlohmann::json summary =
       flags.output_directory.empty()
           ? make_summary(download_saved_job(client, job_id))
           : export_job(client, job_id, {.output_directory = get_run_directory(flags, variant, config.seed)});
-  client.send_json("DELETE", get_job_path(job_id));
+  job.delete_job();
   const std::string metric = summary.at("selection_metric");
   return {{"variant", variant},
           {"seed", config.seed},
-          {metric, summary.at(metric)},
+          {metric, summary.value(metric, nlohmann::json())},
           {"steps", summary.at("steps")},
           {"fresh_step_count", summary.at("fresh_step_count")},
           {"job_seconds", summary.at("job_seconds")},

@@ -79,13 +79,10 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
   return config;
 }
 
-void check_output_directory(const PredictFlags& flags) {
-  if (std::filesystem::exists(flags.output_directory / kModelFileName)) {
+void check_no_training_results(const std::filesystem::path& directory) {
+  if (std::filesystem::exists(directory / kModelFileName) || !find_result_files(directory).job_id.empty()) {
     throw_error(ErrorCode::kConflict, "{} holds the results of a training job; choose another --output",
-                flags.output_directory.native());
-  }
-  if (!flags.overwrites) {
-    check_no_other_results(flags.output_directory);
+                directory.native());
   }
 }
 
@@ -130,6 +127,7 @@ nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, 
 }
 
 void run_predict_command(const PredictFlags& flags) {
+  restore_interrupted_results(flags.run_directory);
   const nlohmann::json training_summary = read_json_file(flags.run_directory / kSummaryFileName);
   if (!training_summary.contains("config") || !training_summary.contains("dataset_info")) {
     throw_error(ErrorCode::kInvalidArgument, "{} is not the output of train or export",
@@ -141,10 +139,13 @@ void run_predict_command(const PredictFlags& flags) {
   const std::vector<float> weights = read_weights_file(
       make_model_spec(config, training),
       flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName));
-  check_output_directory(flags);
+  check_no_training_results(flags.output_directory);
+  flags.input.check_files_are_kept(flags.output_directory);
 
   defer_interruptions();
-  const StagedResults staging(flags.output_directory);
+  const StagedResults staging(flags.output_directory, /*job_id=*/"", flags.overwrites);
+  // Again under the lock, for which this command may have waited.
+  check_no_training_results(flags.output_directory);
   const std::unique_ptr<JobEnvironment> environment =
       make_environment(flags, adapt_prepare_options(flags.input, training), staging.get_path().parent_path());
   const std::string& location = environment->get_dataset_location();
@@ -154,9 +155,10 @@ void run_predict_command(const PredictFlags& flags) {
     check_graph_matches_training(training, graph, flags.input.is_prepared());
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
-  const SavedJob job = run_inference(
-      environment->get_client(), {location, flags.worker_count, "predict", spec, weights, flags.selection},
-      staging.get_path());
+  const SavedJob job =
+      run_inference(environment->get_client(),
+                    {location, graph.checksum, flags.worker_count, "predict", spec, weights, flags.selection},
+                    staging.get_path());
   write_named_results(job, training.label_names, staging.get_path());
 
   nlohmann::json summary = {{"weights_digest", encode_hex(compute_weights_digest(weights))},
@@ -164,8 +166,7 @@ void run_predict_command(const PredictFlags& flags) {
                             {"node_count", graph.node_count},
                             {"selection_metric", training_summary.at("selection_metric")}};
   summary.update(select_metrics(job, training, graph));
-  write_json_file(staging.get_path() / kSummaryFileName, summary);
-  staging.publish_files(kNodeFileNames);
+  staging.publish_files(summary);
   fmt::print("Wrote the predictions of {} nodes to {}: {}\n", graph.node_count,
              flags.output_directory.native(), describe_metrics(summary));
 }

@@ -1,7 +1,7 @@
 // train: one job on a temporary local cluster, from the input files to the results.
-#include "checkpoint/manifest.h"
 #include "cli/arguments/common_flags.h"
 #include "cli/arguments/graph_input.h"
+#include "cli/arguments/resumed_checkpoint.h"
 #include "cli/arguments/submission_flags.h"
 #include "cli/client/job_progress.h"
 #include "cli/cluster/cluster_directory.h"
@@ -10,15 +10,26 @@
 #include "cli/exit_status.h"
 #include "cli/export/best_model.h"
 #include "cli/export/job_report.h"
+#include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/interruption.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
+#include "cli/training_state.h"
 #include "common/checksum.h"
 #include "training/trainer.h"
 
 namespace halograph {
 namespace {
+
+// Keys of a run's settings.
+constexpr const char* kLearningRateKey = "--learning-rate";
+constexpr const char* kDatasetChecksumKey = "the dataset's checksum";
+constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
+// Present once --resume has changed the learning rate.
+constexpr const char* kChangedRateKey = "has_changed_learning_rate";
+// The checksum of the summary.json that the run may replace, because it began with --overwrite.
+constexpr const char* kReplacedSummaryKey = "replaced_summary_checksum";
 
 struct TrainFlags {
   GraphInput input;
@@ -45,106 +56,125 @@ nlohmann::json describe_settings(const Submission& submission) {
 nlohmann::json describe_inputs(const Submission& submission, const DatasetInfo& dataset) {
   const Bytes& initial_state = submission.initial_model_state;
   const auto& checkpoint = submission.checkpoint;
-  return {{"the dataset's checksum", dataset.checksum},
+  return {{kDatasetChecksumKey, dataset.checksum},
           {"the checksum of --initial-weights", initial_state.empty() ? "" : compute_checksum(initial_state)},
-          {"the checksum of --resume-from",
-           checkpoint ? find_piece(checkpoint->manifest, kModelPieceName)->checksum() : ""}};
+          {kResumedChecksumKey, checkpoint ? get_model_checksum(*checkpoint) : ""}};
 }
 
-// RUN_DIR/.halograph holds the settings of the run and, until it has succeeded, its cluster and dataset.
+// For a run that recorded no job ID.
+bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& settings) {
+  const nlohmann::json& config = summary.at("config");
+  for (const auto& [name, value] : config.items()) {
+    const nlohmann::json setting = settings.value(get_flag_name(name), value);
+    const bool is_automatic =
+        setting == "auto" || (setting == 0 && (name == "threads" || name == "wire_bits"));
+    if (setting != value && !is_automatic) {
+      return false;
+    }
+  }
+  return summary.at("dataset_checksum") == settings.at(kDatasetChecksumKey);
+}
+
 class TrainingRun {
  public:
   explicit TrainingRun(const TrainFlags& flags)
       : flags_(flags),
         run_directory_(flags.export_options.output_directory),
-        state_directory_(run_directory_ / ".halograph"),
-        lock_(state_directory_) {}
+        state_(run_directory_),
+        settings_(read_run_settings(run_directory_)) {}
 
   void run_to_end(Submission submission) {
     const bool overwrites = flags_.export_options.overwrites;
-    const bool has_earlier_run = std::filesystem::exists(get_settings_path());
-    if (flags_.resumes && (!has_earlier_run || std::filesystem::exists(get_finished_path()))) {
+    if (flags_.resumes && !state_.has_unfinished_job()) {
       throw_error(ErrorCode::kConflict, "{} holds no unfinished run, which --resume needs",
                   run_directory_.native());
     }
-    if (!has_earlier_run && !overwrites) {
+    const bool is_finished = has_results_of_run();
+    if (!state_.has_unfinished_job() && !is_finished && !overwrites) {
       check_no_other_results(run_directory_);
     }
     // The settings are compared first by themselves, because preparing the input may take minutes.
-    nlohmann::json settings = describe_settings(submission);
-    bool continues = has_earlier_run && can_continue_run(settings);
-    const PrepareOptions prepare_options =
-        flags_.input.is_prepared()
-            ? PrepareOptions()
-            : flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
-    flags_.submission.attach_dataset(submission,
-                                     flags_.input.make_dataset(get_dataset_directory(), prepare_options));
-    const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
-    submission.config = make_model_spec(submission.config, dataset).config;
-    settings = describe_settings(submission);
-    settings.update(describe_inputs(submission, dataset));
+    bool continues = !settings_.empty() && can_continue_run(describe_settings(submission));
+    const nlohmann::json settings = attach_dataset(submission);
     continues = continues && can_continue_run(settings);
 
-    const bool is_finished = std::filesystem::exists(get_finished_path()) &&
-                             std::filesystem::exists(run_directory_ / kSummaryFileName);
     if (continues && is_finished && !overwrites) {
       print_notice("This run has already finished; pass --overwrite to repeat it.");
-    } else {
-      std::filesystem::remove(get_finished_path());
-      if (!continues || is_finished) {
-        remove_cluster();
-      }
-      write_json_file(get_settings_path(), settings);
+    } else if (continues && state_.has_unfinished_job() &&
+               !(overwrites && settings_.contains(kChangedRateKey))) {
+      update_learning_rate(settings.at(kLearningRateKey));
       run_job(submission);
-      write_file_atomically(get_finished_path(), "");
+    } else {
+      begin_new_run(settings);
+      run_job(submission);
     }
     if (flags_.exports_best) {
       export_best_results(submission);
     }
-    remove_working_files();
     print_result();
   }
 
-  // After a failure: a run with no saved step is forgotten, so that other settings are accepted.
-  void remove_unless_resumable() const {
-    if (has_nothing_to_resume_) {
-      std::filesystem::remove(get_settings_path());
-    }
-    if (!std::filesystem::exists(get_settings_path())) {
-      std::filesystem::remove_all(state_directory_);
-    } else if (!std::filesystem::exists(get_cluster_directory())) {
-      remove_working_files();
-    }
-  }
-
  private:
-  std::filesystem::path get_settings_path() const { return state_directory_ / "settings.json"; }
-  std::filesystem::path get_finished_path() const { return state_directory_ / "finished"; }
-  std::filesystem::path get_cluster_directory() const { return state_directory_ / "cluster"; }
-  std::filesystem::path get_dataset_directory() const { return state_directory_ / "dataset"; }
-
-  // The cluster file goes first: a directory without one is never continued.
-  void remove_cluster() const {
-    std::filesystem::remove(get_cluster_directory() / kClusterFileName);
-    std::filesystem::remove_all(get_cluster_directory());
+  // Whether the run has finished, and RUN_DIR still holds its results.
+  bool has_results_of_run() const {
+    const std::optional<std::string> job_id = state_.read_finished_job_id();
+    const ResultFiles results = find_result_files(run_directory_);
+    if (!job_id || results.job_id.empty()) {
+      return false;
+    }
+    return job_id->empty() ? has_settings_of_run(read_json_file(run_directory_ / kSummaryFileName), settings_)
+                           : results.belongs_to_job(*job_id);
   }
 
-  void remove_working_files() const {
-    remove_cluster();
-    std::filesystem::remove_all(get_dataset_directory());
+  // Null if RUN_DIR has no summary.json.
+  nlohmann::json compute_summary_checksum() const {
+    const std::filesystem::path path = run_directory_ / kSummaryFileName;
+    return std::filesystem::is_regular_file(path) ? nlohmann::json(compute_checksum(read_file(path)))
+                                                  : nullptr;
+  }
+
+  bool may_replace_results() const {
+    const nlohmann::json checksum = settings_.value(kReplacedSummaryKey, nlohmann::json());
+    return flags_.export_options.overwrites ||
+           (!checksum.is_null() && checksum == compute_summary_checksum());
+  }
+
+  // Prepares the input if it is no dataset, completes `submission`, and returns all of its settings.
+  nlohmann::json attach_dataset(Submission& submission) const {
+    PrepareOptions options = flags_.input.get_prepare_options();
+    if (!flags_.input.is_prepared()) {
+      options = flags_.submission.adapt_prepare_options(submission, std::move(options));
+    }
+    flags_.submission.attach_dataset(submission,
+                                     flags_.input.make_dataset(state_.get_new_dataset_directory(), options));
+    const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
+    submission.config = make_model_spec(submission.config, dataset).config;
+    nlohmann::json settings = describe_settings(submission);
+    settings.update(describe_inputs(submission, dataset));
+    return settings;
   }
 
   // Whether the earlier run has these settings. Unless it may be overwritten, a difference throws kConflict.
   bool can_continue_run(const nlohmann::json& settings) const {
-    nlohmann::json previous = read_json_file(get_settings_path());
+    nlohmann::json previous = settings_;
     if (flags_.resumes) {
-      previous.erase("--learning-rate");
+      previous.erase(kLearningRateKey);
+    }
+    // Release 0.1.0, which had no --optimizer, had other defaults for these. Its runs keep them.
+    for (const char* name : {"learning_rate", "layer_norm"}) {
+      if (!previous.contains("--optimizer") && !flags_.submission.has_setting(name)) {
+        previous.erase(get_flag_name(name));
+      }
     }
     std::vector<std::string> differences;
     for (const auto& item : settings.items()) {
       if (previous.contains(item.key()) && previous.at(item.key()) != item.value()) {
         differences.push_back(fmt::format("{} was {} and is now {}", item.key(),
                                           previous.at(item.key()).dump(), item.value().dump()));
+        if (item.key() == kDatasetChecksumKey && is_prepared_dataset(state_.get_dataset_directory())) {
+          differences.back() +=
+              fmt::format("; the run's dataset is {}", state_.get_dataset_directory().native());
+        }
       }
     }
     if (!differences.empty() && !flags_.export_options.overwrites) {
@@ -157,13 +187,32 @@ class TrainingRun {
     return differences.empty();
   }
 
+  void update_learning_rate(const nlohmann::json& learning_rate) {
+    if (flags_.submission.has_setting("learning_rate") && settings_.at(kLearningRateKey) != learning_rate) {
+      settings_.update({{kLearningRateKey, learning_rate}, {kChangedRateKey, true}});
+      state_.write_settings(settings_);
+    }
+  }
+
+  // The settings are written once the coordinator has accepted them.
+  void begin_new_run(const nlohmann::json& settings) {
+    if (!settings_.value(kResumedChecksumKey, "").empty()) {
+      // Throws if only the earlier run made --resume-from unambiguous.
+      flags_.submission.read_submission();
+    }
+    settings_ = settings;
+    if (flags_.export_options.overwrites) {
+      settings_[kReplacedSummaryKey] = compute_summary_checksum();
+    }
+    state_.begin_new_run();
+  }
+
   // Returns the ID of the cluster's only job, after submitting or resuming it as needed.
-  std::string start_job(ApiClient& client, const Submission& submission) {
+  std::string start_job(ApiClient& client, const Submission& submission) const {
     const nlohmann::json jobs = client.get_json("/v1/jobs").at("jobs");
     if (jobs.empty()) {
-      has_nothing_to_resume_ = true;
       std::string job_id = submit_job(client, submission);
-      has_nothing_to_resume_ = false;
+      state_.write_settings(settings_);
       return job_id;
     }
     nlohmann::json job = jobs.front();
@@ -175,7 +224,7 @@ class TrainingRun {
                   "the run in {} reads its dataset from {}, not from {}; move it back to continue the run",
                   run_directory_.native(), dataset_location, submission.dataset_location);
     }
-    const double learning_rate = submission.config.learning_rate;
+    const double learning_rate = settings_.at(kLearningRateKey);
     while (description.at("config").at("learning_rate") != learning_rate && !has_job_ended(job)) {
       job = client.send_json("POST", get_job_path(job_id, "/cancel?wait_seconds=2"), {{"save", false}});
     }
@@ -187,23 +236,54 @@ class TrainingRun {
     return job_id;
   }
 
-  // The temporary cluster is the only other way to these weights.
-  void export_failed_job(ApiClient& client, const std::string& job_id) {
+  // The temporary cluster is the only other way to these weights. A run with no saved step is removed, so
+  // that other settings are accepted.
+  void export_failed_job(ApiClient& client, const std::string& job_id) const {
     const nlohmann::json saved_step = client.get_json(get_job_path(job_id, "/progress")).at("saved_step");
-    has_nothing_to_resume_ = saved_step.is_null();
-    if (!saved_step.is_null()) {
-      const std::filesystem::path directory = run_directory_ / "last-saved";
-      export_job(client, job_id, {.output_directory = directory, .has_checkpoint = true, .overwrites = true});
+    if (saved_step.is_null()) {
+      state_.remove_run();
+      return;
+    }
+    const std::filesystem::path directory = run_directory_ / "last-saved";
+    try {
+      export_job(client, job_id,
+                 {.output_directory = directory,
+                  .has_checkpoint = true,
+                  .overwrites = flags_.export_options.overwrites});
       print_notice("Step {} was saved and is in {}.", saved_step.dump(), directory.native());
+    } catch (const Error& error) {
+      print_notice("warning: step {} stays in {}, but is not exported: {}", saved_step.dump(),
+                   state_.get_cluster_directory().native(), error.what());
     }
   }
 
-  void run_job(const Submission& submission) {
-    if (!std::filesystem::exists(get_cluster_directory() / kClusterFileName)) {
-      remove_cluster();
+  // The user may replace a dataset while the job runs, and the results need its node IDs. Returns the path of
+  // the copy, or an empty one.
+  std::filesystem::path save_node_ids(const std::string& dataset_location) const {
+    const std::unique_ptr<Dataset> dataset =
+        open_dataset(dataset_location, {.expected_checksum = settings_.at(kDatasetChecksumKey)});
+    if (!dataset->get_info().has_node_ids) {
+      return {};
     }
-    TemporaryCluster cluster(get_cluster_directory(), submission.worker_count, submission.dataset_location);
+    copy_node_ids(*dataset, state_.get_node_ids_path());
+    return state_.get_node_ids_path();
+  }
+
+  void run_job(Submission& submission) const {
+    ExportOptions options = flags_.export_options;
+    if (flags_.input.is_prepared()) {
+      options.node_ids_file = save_node_ids(submission.dataset_location);
+    } else {
+      state_.adopt_new_dataset();
+      submission.dataset_location = resolve_location(state_.get_dataset_directory());
+    }
+    TemporaryCluster cluster(state_.get_cluster_directory(), submission.worker_count,
+                             submission.dataset_location);
     const std::string job_id = start_job(cluster.get_client(), submission);
+    check_job_dataset(cluster.get_client(), job_id, settings_.at(kDatasetChecksumKey));
+    if (!may_replace_results()) {
+      check_no_other_results(run_directory_, job_id);
+    }
     try {
       wait_for_job(cluster.get_client(), job_id);
     } catch (const CommandExit& error) {
@@ -215,19 +295,17 @@ class TrainingRun {
       }
       throw;
     }
-    ExportOptions options = flags_.export_options;
-    options.overwrites = true;
+    options.overwrites = may_replace_results();
     export_job(cluster.get_client(), job_id, options);
+    state_.mark_finished(job_id);
   }
 
   void export_best_results(const Submission& submission) const {
-    if (!flags_.export_options.overwrites) {
-      check_no_other_results(run_directory_ / kBestDirectoryName,
-                             read_json_file(run_directory_ / kSummaryFileName).at("job_id"));
-    }
-    remove_cluster();
-    TemporaryCluster cluster(get_cluster_directory(), submission.worker_count, submission.dataset_location);
-    export_best_model(cluster.get_client(), run_directory_, submission.dataset_location);
+    state_.remove_cluster();
+    TemporaryCluster cluster(state_.get_cluster_directory(), submission.worker_count,
+                             submission.dataset_location);
+    export_best_model(cluster.get_client(), run_directory_, submission.dataset_location,
+                      flags_.export_options.overwrites);
   }
 
   void print_result() const {
@@ -251,21 +329,21 @@ class TrainingRun {
 
   const TrainFlags& flags_;
   const std::filesystem::path run_directory_;
-  const std::filesystem::path state_directory_;
-  const DirectoryLock lock_;
-  bool has_nothing_to_resume_ = false;
+  const TrainingState state_;
+  // Those of the earlier run, until a new one begins.
+  nlohmann::json settings_;
 };
 
 void run_train_command(const TrainFlags& flags) {
-  Submission submission = flags.submission.read_submission();
+  const std::filesystem::path& run_directory = flags.export_options.output_directory;
+  restore_interrupted_results(run_directory);
+  // A job adds its own checkpoints to the archive from which it began.
+  Submission submission =
+      flags.submission.read_submission(read_run_settings(run_directory).value(kResumedChecksumKey, ""));
+  flags.input.check_files_are_kept(run_directory);
+  flags.submission.check_weights_are_kept(run_directory);
   defer_interruptions();
-  TrainingRun run(flags);
-  try {
-    run.run_to_end(std::move(submission));
-  } catch (const std::exception&) {
-    run.remove_unless_resumable();
-    throw;
-  }
+  TrainingRun(flags).run_to_end(std::move(submission));
 }
 
 void add_train_command(CLI::App& app) {

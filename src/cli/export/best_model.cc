@@ -54,16 +54,16 @@ std::string describe_better_step(const nlohmann::json& summary) {
 }
 
 void export_best_model(ApiClient& client, const std::filesystem::path& run_directory,
-                       const std::string& dataset_location) {
+                       const std::string& dataset_location, bool overwrites) {
   nlohmann::json summary = read_json_file(run_directory / kSummaryFileName);
   if (summary.at("best_step").is_null()) {
     throw_error(ErrorCode::kConflict, "{} has no best model, because no step was validated",
                 run_directory.native());
   }
-  const StagedResults staging(run_directory / kBestDirectoryName);
+  const StagedResults staging(run_directory / kBestDirectoryName, summary.at("job_id"), overwrites);
   const Bytes model = read_file(run_directory / kBestModelFileName);
   write_file_atomically(staging.get_path() / kModelFileName, model);
-  for (const char* name : {kBestModelFileName, "model.json", "history.jsonl"}) {
+  for (const char* name : {kBestModelFileName, kModelDescriptionFileName, kHistoryFileName}) {
     std::filesystem::copy_file(run_directory / name, staging.get_path() / name);
     File(staging.get_path() / name, O_RDONLY).sync_to_disk();
   }
@@ -71,16 +71,16 @@ void export_best_model(ApiClient& client, const std::filesystem::path& run_direc
   const std::vector<float> weights = decode_safetensors(spec, model);
   const ResultSelection selection{.has_scores = spec.config.output_scores,
                                   .has_embeddings = spec.config.output_embeddings};
-  const SavedJob job =
-      run_inference(client, {dataset_location, summary.at("workers"), "best model", spec, weights, selection},
-                    staging.get_path());
+  const SavedJob job = run_inference(client,
+                                     {dataset_location, summary.at("dataset_checksum"), summary.at("workers"),
+                                      "best model", spec, weights, selection},
+                                     staging.get_path());
   write_named_results(job, job.dataset.label_names, staging.get_path());
   if (summary.at("exported_model") != "best") {
     describe_best_model(weights, summary);
   }
   summary.update(get_saved_metrics(job.state));
-  write_json_file(staging.get_path() / kSummaryFileName, summary);
-  staging.publish_files(kNodeFileNames);
+  staging.publish_files(summary);
 }
 
 }  // namespace halograph

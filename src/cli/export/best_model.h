@@ -9,9 +9,6 @@
 
 namespace halograph {
 
-// The subdirectory of a RUN_DIR that export_best_model writes.
-constexpr const char* kBestDirectoryName = "best";
-
 // Makes the top-level metrics and the digest of `summary` describe the best `weights`.
 void describe_best_model(std::span<const float> weights, nlohmann::json& summary);
 
@@ -21,6 +18,6 @@ std::string describe_better_step(const nlohmann::json& summary);
 // Writes a RUN_DIR of the best model below `run_directory`. It needs only those files and the dataset, not
 // the training job.
 void export_best_model(ApiClient& client, const std::filesystem::path& run_directory,
-                       const std::string& dataset_location);
+                       const std::string& dataset_location, bool overwrites);
 
 }  // namespace halograph

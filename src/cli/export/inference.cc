@@ -1,7 +1,7 @@
 #include "cli/export/inference.h"
 
 #include "cli/client/job_progress.h"
-#include "cli/client/submission.h"
+#include "cli/client/temporary_job.h"
 #include "cli/export/node_results.h"
 #include "training/trainer.h"
 
@@ -38,16 +38,23 @@ JobConfig make_inference_config(const JobConfig& training, const ResultSelection
 
 SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
                        const std::filesystem::path& directory) {
-  const std::string job_id =
-      submit_job(client, {.dataset_location = request.dataset_location,
-                          .worker_count = request.worker_count,
-                          .name = request.job_name,
-                          .config = make_inference_config(request.spec.config, request.selection),
-                          .initial_model_state = make_initial_model_state(request.spec, request.weights)});
+  TemporaryJob temporary_job(
+      client, {.dataset_location = request.dataset_location,
+               .worker_count = request.worker_count,
+               .name = request.job_name,
+               .config = make_inference_config(request.spec.config, request.selection),
+               .initial_model_state = make_initial_model_state(request.spec, request.weights)});
+  const std::string& job_id = temporary_job.get_job_id();
+  try {
+    check_job_dataset(client, job_id, request.dataset_checksum);
+  } catch (const Error&) {
+    temporary_job.delete_job();
+    throw;
+  }
   wait_for_job(client, job_id);
   SavedJob job = download_saved_job(client, job_id);
   download_node_results(client, job, directory);
-  client.send_json("DELETE", get_job_path(job_id));
+  temporary_job.delete_job();
   return job;
 }
 

@@ -12,6 +12,7 @@ namespace halograph {
 
 struct InferenceRequest {
   std::string dataset_location;
+  std::string dataset_checksum;
   int worker_count = 1;
   std::string job_name;
   // Of the training job, with the dataset's has_edge_weights.
@@ -20,7 +21,8 @@ struct InferenceRequest {
   ResultSelection selection;
 };
 
-// Downloads the .npy files of the nodes into `directory`, then deletes the job and returns it.
+// Downloads the .npy files of the nodes into `directory`, then deletes the job and returns it. Throws
+// kConflict if the dataset has another checksum.
 SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
                        const std::filesystem::path& directory);
 

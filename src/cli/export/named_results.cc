@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <charconv>
+#include <fstream>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "cli/export/node_results.h"
@@ -33,17 +35,18 @@ std::string format_header_row(const DatasetInfo& dataset, const std::vector<std:
   return row;
 }
 
-// Calls visit_row(node_id, values) for each row of predictions.npy. Without `dataset`, an ID is the row.
+using ReadNextId = std::function<std::string()>;
+// Starts a pass over the user's node IDs. Empty if there are none.
+using OpenNodeIds = std::function<ReadNextId()>;
+
+// Calls visit_row(node_id, values) for each row of predictions.npy. Without `open_ids`, an ID is the row.
 template <typename VisitRow>
-void scan_predictions(const Dataset* dataset, const std::filesystem::path& directory,
+void scan_predictions(const OpenNodeIds& open_ids, const std::filesystem::path& directory,
                       const VisitRow& visit_row) {
   const NpyReader predictions(directory / kPredictionsFileName);
   const uint64_t column_count = predictions.get_column_count();
   const uint64_t rows_per_chunk = kValuesPerChunk / column_count + 1;
-  std::optional<NodeIdReader> id_reader;
-  if (dataset != nullptr) {
-    id_reader.emplace(*dataset);
-  }
+  const ReadNextId read_next_id = open_ids ? open_ids() : nullptr;
   std::vector<float> values;
   for (uint64_t row = 0; row < predictions.get_row_count(); ++row) {
     if (row % rows_per_chunk == 0) {
@@ -51,13 +54,13 @@ void scan_predictions(const Dataset* dataset, const std::filesystem::path& direc
       values.resize(std::min(rows_per_chunk, predictions.get_row_count() - row) * column_count);
       predictions.read_rows(row, std::span(values));
     }
-    visit_row(id_reader ? id_reader->read_next_id() : std::to_string(row),
+    visit_row(read_next_id ? read_next_id() : std::to_string(row),
               std::span(values).subspan(row % rows_per_chunk * column_count, column_count));
   }
 }
 
 // Returns the number of node IDs that got an apostrophe, and sets `example` to one of them.
-uint64_t write_prediction_table(const DatasetInfo& info, const Dataset* dataset,
+uint64_t write_prediction_table(const DatasetInfo& info, const OpenNodeIds& open_ids,
                                 const std::vector<std::string>& label_names,
                                 const std::filesystem::path& directory, std::string& example) {
   std::vector<std::string> label_fields(label_names.size());
@@ -65,13 +68,13 @@ uint64_t write_prediction_table(const DatasetInfo& info, const Dataset* dataset,
   const bool has_class_names = info.task == Task::kMulticlass && !label_fields.empty();
   TextWriter table(directory / kPredictionTableFileName);
   std::optional<TextWriter> id_file;
-  if (dataset != nullptr) {
+  if (open_ids) {
     id_file.emplace(directory / kNodeIdsFileName);
   }
   table.write_line(format_header_row(info, label_fields));
   uint64_t formula_count = 0;
   std::string line;
-  scan_predictions(dataset, directory, [&](const std::string& node_id, std::span<const float> values) {
+  scan_predictions(open_ids, directory, [&](const std::string& node_id, std::span<const float> values) {
     if (id_file) {
       id_file->write_line(node_id);
     }
@@ -93,10 +96,11 @@ uint64_t write_prediction_table(const DatasetInfo& info, const Dataset* dataset,
   return formula_count;
 }
 
-void write_exact_predictions(Task task, const Dataset* dataset, const std::vector<std::string>& label_names,
+void write_exact_predictions(Task task, const OpenNodeIds& open_ids,
+                             const std::vector<std::string>& label_names,
                              const std::filesystem::path& directory) {
   TextWriter file(directory / kExactPredictionsFileName);
-  scan_predictions(dataset, directory, [&](const std::string& node_id, std::span<const float> values) {
+  scan_predictions(open_ids, directory, [&](const std::string& node_id, std::span<const float> values) {
     nlohmann::json prediction = nlohmann::json::array();
     for (const float value : values) {
       if (task == Task::kRegression) {
@@ -114,9 +118,25 @@ void write_exact_predictions(Task task, const Dataset* dataset, const std::vecto
   file.finish_file();
 }
 
-std::unique_ptr<Dataset> try_open_dataset(const SavedJob& job) {
+ReadNextId open_id_file(const std::filesystem::path& path) {
+  return [path, stream = std::make_shared<std::ifstream>(path)] {
+    std::string node_id;
+    if (!std::getline(*stream, node_id)) {
+      throw_error(ErrorCode::kIo, "cannot read the ID of every node from {}", path.native());
+    }
+    return node_id;
+  };
+}
+
+OpenNodeIds find_node_ids(const SavedJob& job, const std::filesystem::path& node_ids_file) {
+  if (!node_ids_file.empty()) {
+    return [node_ids_file] { return open_id_file(node_ids_file); };
+  }
   try {
-    return open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
+    const std::shared_ptr<Dataset> dataset =
+        open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
+    return
+        [dataset] { return [reader = NodeIdReader(*dataset)]() mutable { return reader.read_next_id(); }; };
   } catch (const Error& error) {
     print_notice(
         "warning: {} and {} are not written, because the node IDs are in the dataset: {}. Pass "
@@ -143,22 +163,33 @@ std::string format_csv_field(std::string_view text) {
   return quoted_field + '"';
 }
 
+void copy_node_ids(const Dataset& dataset, const std::filesystem::path& path) {
+  std::filesystem::remove(path);
+  TextWriter file(path);
+  NodeIdReader reader(dataset);
+  for (uint64_t row = 0; row < dataset.get_info().node_count; ++row) {
+    throw_if_interrupted();
+    file.write_line(reader.read_next_id());
+  }
+  file.finish_file();
+}
+
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
-                         const std::filesystem::path& directory) {
+                         const std::filesystem::path& directory, const std::filesystem::path& node_ids_file) {
   if (!label_names.empty()) {
     write_file_atomically(directory / kLabelNamesFileName, fmt::format("{}\n", fmt::join(label_names, "\n")));
   }
-  const std::unique_ptr<Dataset> dataset = job.dataset.has_node_ids ? try_open_dataset(job) : nullptr;
-  if (job.dataset.has_node_ids && !dataset) {
+  const OpenNodeIds open_ids = job.dataset.has_node_ids ? find_node_ids(job, node_ids_file) : nullptr;
+  if (job.dataset.has_node_ids && !open_ids) {
     return;
   }
   const auto label_name = std::ranges::find_if(label_names, is_formula);
   std::string example = label_name == label_names.end() ? "" : *label_name;
   const uint64_t formula_count =
       std::ranges::count_if(label_names, is_formula) +
-      write_prediction_table(job.dataset, dataset.get(), label_names, directory, example);
+      write_prediction_table(job.dataset, open_ids, label_names, directory, example);
   if (formula_count > 0) {
-    write_exact_predictions(job.dataset.task, dataset.get(), label_names, directory);
+    write_exact_predictions(job.dataset.task, open_ids, label_names, directory);
     print_notice(
         "warning: {} has an apostrophe before {} node IDs or label names, such as {:?}, so that a "
         "spreadsheet "

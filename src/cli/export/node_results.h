@@ -26,9 +26,14 @@ void download_node_results(ApiClient& client, const SavedJob& job, const std::fi
 
 // From predictions.npy, writes predictions.csv and the user's own names, if there are any: node_ids.txt and
 // label_names.txt. Warns instead if the node IDs are in a dataset that this host cannot read. If
-// predictions.csv has to alter a name, also writes predictions.jsonl and warns.
+// predictions.csv has to alter a name, also writes predictions.jsonl and warns. `node_ids_file`, unless it is
+// empty, is a result of copy_node_ids that replaces the dataset.
 void write_named_results(const SavedJob& job, const std::vector<std::string>& label_names,
-                         const std::filesystem::path& directory);
+                         const std::filesystem::path& directory,
+                         const std::filesystem::path& node_ids_file = {});
+
+// Writes the node IDs of `dataset` to `path`, one per line.
+void copy_node_ids(const Dataset& dataset, const std::filesystem::path& path);
 
 // Quotes `text` where CSV requires it. Text that a spreadsheet would run as a formula gets an apostrophe.
 std::string format_csv_field(std::string_view text);

@@ -3,6 +3,7 @@
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/piece_writer.h"
 #include "cli/client/piece_transfer.h"
+#include "cli/cluster/cluster_directory.h"
 #include "cli/export/best_model.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
@@ -10,6 +11,7 @@
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
+#include "model/architecture.h"
 #include "model/export.h"
 #include "training/model_state.h"
 
@@ -18,12 +20,6 @@ namespace {
 
 // A replica may be damaged, and a lease expires while this process is paused.
 constexpr int kMaxAttemptCount = 3;
-
-nlohmann::json read_existing_summary(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kSummaryFileName;
-  const nlohmann::json summary = std::filesystem::exists(path) ? read_json_file(path) : nlohmann::json();
-  return summary.is_object() ? summary : nlohmann::json::object();
-}
 
 void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory) {
   FileSystem& file_system = get_system_file_system();
@@ -52,63 +48,66 @@ std::vector<float> select_weights(const SavedJob& job, const ResultSelection& se
                                    : load_result_weights(job.spec, job.state);
 }
 
+// The job's own location, unless that has another dataset by now and the user has named a copy.
+std::string select_inference_dataset(const SavedJob& job, const ExportOptions& options) {
+  try {
+    if (!options.dataset_location.empty()) {
+      open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
+    }
+  } catch (const Error& error) {
+    // After any other error, the workers may still be able to read it.
+    if (error.get_code() == ErrorCode::kConflict) {
+      return resolve_location(options.dataset_location);
+    }
+  }
+  return job.dataset_location;
+}
+
+// ModelState::release cannot tell, because it is also empty for a later release's job of no steps.
+bool was_saved_by_first_release(const SavedJob& job) {
+  return !nlohmann::json::parse(job.manifest.config_json()).contains("optimizer");
+}
+
 // Writes the files with one row per node, and returns the metrics of `weights` if it had to compute them.
 nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vector<float>& weights,
                                 const ExportOptions& options, const std::filesystem::path& directory) {
-  const ResultSelection& selection = options.selection;
+  ResultSelection selection = options.selection;
   if (!job.manifest.is_final() && !selection.has_scores && !selection.has_embeddings) {
     return nlohmann::json::object();
   }
   nlohmann::json metrics = nlohmann::json::object();
-  if (job.manifest.is_final() && weights == load_result_weights(job.spec, job.state) &&
+  // With a linear head, release 0.1.0 saved another layer's output as the embeddings.
+  const bool has_outdated_embeddings = job.manifest.is_final() && job.spec.config.output_embeddings &&
+                                       has_linear_head(job.spec) && was_saved_by_first_release(job);
+  if (has_outdated_embeddings) {
+    selection.has_scores |= job.spec.config.output_scores;
+    selection.has_embeddings = true;
+  }
+  if (job.manifest.is_final() && !has_outdated_embeddings &&
+      weights == load_result_weights(job.spec, job.state) &&
       (job.spec.config.output_scores || !selection.has_scores) &&
       (job.spec.config.output_embeddings || !selection.has_embeddings)) {
     download_node_results(client, job, directory);
   } else {
-    const InferenceRequest request{job.dataset_location,
+    const InferenceRequest request{select_inference_dataset(job, options),
+                                   job.dataset.checksum,
                                    static_cast<int>(job.manifest.partition_map().partition_count()),
                                    fmt::format("export of job {}", job.job_id),
                                    job.spec,
                                    weights,
                                    selection};
-    const SavedJob inference_job = run_inference(client, request, directory);
-    if (inference_job.dataset.checksum != job.dataset.checksum) {
-      throw_error(ErrorCode::kConflict, "dataset {} has checksum {}, but job {} was trained on {}",
-                  job.dataset_location, inference_job.dataset.checksum, job.job_id, job.dataset.checksum);
-    }
-    metrics = get_saved_metrics(inference_job.state);
+    metrics = get_saved_metrics(run_inference(client, request, directory).state);
   }
   if (!options.dataset_location.empty()) {
     job.dataset_location = options.dataset_location;
   }
-  write_named_results(job, job.dataset.label_names, directory);
+  write_named_results(job, job.dataset.label_names, directory, options.node_ids_file);
   return metrics;
-}
-
-// An earlier export's per-node files stay if they belong to the same weights, and its checkpoint and best
-// model if they belong to the same job.
-std::vector<std::string_view> list_outdated_names(const std::filesystem::path& directory,
-                                                  const nlohmann::json& summary) {
-  const nlohmann::json previous = read_existing_summary(directory);
-  const auto has_changed = [&](const char* key) {
-    return previous.value(key, nlohmann::json()) != summary.at(key);
-  };
-  std::vector<std::string_view> names = {kBestModelFileName};
-  if (has_changed("job_id") || has_changed("weights_digest")) {
-    names.insert(names.end(), kNodeFileNames.begin(), kNodeFileNames.end());
-  }
-  if (has_changed("job_id") && previous.contains("job_id")) {
-    names.push_back(kExportedCheckpointName);
-    if (read_existing_summary(directory / kBestDirectoryName)["job_id"] == previous.at("job_id")) {
-      names.emplace_back(kBestDirectoryName);
-    }
-  }
-  return names;
 }
 
 nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const ExportOptions& options) {
   const std::vector<float> weights = select_weights(job, options.selection);
-  const StagedResults staging(options.output_directory);
+  const StagedResults staging(options.output_directory, job.job_id, options.overwrites);
   const std::filesystem::path& directory = staging.get_path();
   if (options.has_checkpoint) {
     download_checkpoint(client, job, directory / kExportedCheckpointName);
@@ -120,39 +119,23 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
         directory / kBestModelFileName,
         encode_safetensors(job.spec, decode_weights(job.spec, job.state.best_weights()), input_description));
   }
-  write_json_file(directory / "model.json", describe_model(job.spec));
-  write_history(client, job, directory / "history.jsonl");
+  write_json_file(directory / kModelDescriptionFileName, describe_model(job.spec));
+  write_history(client, job, directory / kHistoryFileName);
 
   nlohmann::json summary = make_summary(job);
   if (options.selection.model == "best" && !has_best_model_as_result(job.spec.config, job.state)) {
     describe_best_model(weights, summary);
   }
   summary.update(write_node_files(client, job, weights, options, directory));
-  write_json_file(directory / kSummaryFileName, summary);
-
-  staging.publish_files(list_outdated_names(options.output_directory, summary));
+  staging.publish_files(summary);
   print_model_warnings(summary);
   return summary;
 }
 
 }  // namespace
 
-void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id) {
-  if (!job_id.empty() && read_existing_summary(directory).value("job_id", "") == job_id) {
-    return;
-  }
-  std::vector<std::string_view> names = {kSummaryFileName, kModelFileName, kExportedCheckpointName};
-  names.insert(names.end(), kNodeFileNames.begin(), kNodeFileNames.end());
-  for (const std::string_view name : names) {
-    if (std::filesystem::exists(directory / name)) {
-      throw_error(ErrorCode::kConflict,
-                  "{} exists and is not a result of this job; choose another --output, or pass --overwrite",
-                  (directory / name).native());
-    }
-  }
-}
-
 nlohmann::json export_job(ApiClient& client, const std::string& job_id, const ExportOptions& options) {
+  restore_interrupted_results(options.output_directory);
   if (!options.overwrites) {
     check_no_other_results(options.output_directory, job_id);
   }

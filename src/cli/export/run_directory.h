@@ -5,12 +5,11 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "cli/export/result_files.h"
+
 namespace halograph {
 
 class ApiClient;
-
-constexpr const char* kModelFileName = "model.safetensors";
-constexpr const char* kBestModelFileName = "best_model.safetensors";
 
 struct ResultSelection {
   std::string model = "final";  // or "best"
@@ -28,13 +27,12 @@ struct ExportOptions {
   bool overwrites = false;
   // Where this host can read the dataset's node IDs, if not at the job's location.
   std::string dataset_location;
+  // If not empty, the result of copy_node_ids, which is read instead of the dataset.
+  std::filesystem::path node_ids_file;
 };
 
 // Returns the contents of summary.json. Results that the job did not save are computed by a further job.
 // After a failure, the output directory has its previous files.
 nlohmann::json export_job(ApiClient& client, const std::string& job_id, const ExportOptions& options);
-
-// Throws kConflict if `directory` holds results, unless they are those of `job_id`.
-void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id = "");
 
 }  // namespace halograph

@@ -1,0 +1,89 @@
+#include "cli/export/result_files.h"
+
+#include <algorithm>
+
+#include "checkpoint/checkpoint_directory.h"
+#include "cli/export/entry_replacement.h"
+#include "cli/export/node_results.h"
+#include "common/files.h"
+
+namespace halograph {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::set<std::string> list_result_names(bool is_of_training) {
+  std::set<std::string> names(kNodeFileNames.begin(), kNodeFileNames.end());
+  names.insert(kSummaryFileName);
+  if (is_of_training) {
+    names.insert({kModelFileName, kBestModelFileName, kModelDescriptionFileName, kHistoryFileName,
+                  std::string(kExportedCheckpointName)});
+  }
+  return names;
+}
+
+}  // namespace
+
+ResultFiles find_result_files(const fs::path& directory) {
+  const fs::path path = directory / kSummaryFileName;
+  const auto summary = nlohmann::json::parse(fs::is_regular_file(path) ? read_file(path) : "", nullptr,
+                                             /*allow_exceptions=*/false);
+  ResultFiles files;
+  std::set<std::string> listed_names;
+  if (summary.contains("weights_digest")) {
+    files.job_id = summary.value("job_id", "");
+    files.weights_digest = summary.at("weights_digest");
+    listed_names = summary.value(kResultFilesKey, list_result_names(!files.job_id.empty()));
+  }
+  for (const std::string& name : list_result_names(/*is_of_training=*/true)) {
+    if (has_directory_entry(directory / name)) {
+      (listed_names.contains(name) ? files.recorded_names : files.foreign_names).insert(name);
+    }
+  }
+  return files;
+}
+
+void throw_foreign_result(const fs::path& path) {
+  throw_error(ErrorCode::kConflict,
+              "{} exists and is not a result of this job; choose another --output, or pass --overwrite",
+              path.native());
+}
+
+void check_no_other_results(const fs::path& directory, const std::string& job_id) {
+  const ResultFiles files = find_result_files(directory);
+  if (files.belongs_to_job(job_id)) {
+    return;
+  }
+  if (!files.recorded_names.empty()) {
+    throw_foreign_result(directory / kSummaryFileName);
+  }
+  if (!files.foreign_names.empty()) {
+    throw_foreign_result(directory / *files.foreign_names.begin());
+  }
+}
+
+void check_input_is_kept(const fs::path& directory, const fs::path& input) {
+  std::error_code ignored_error;
+  const fs::path relative_path = fs::relative(input, directory, ignored_error);
+  if (input.empty() || relative_path.empty()) {
+    return;
+  }
+  // An input directory's own files can have only these names of results.
+  const std::vector<std::string> read_names =
+      relative_path == "." ? std::vector<std::string>{kNodeIdsFileName, kLabelNamesFileName}
+                           : std::vector<std::string>{*relative_path.begin()};
+  const ResultFiles files = find_result_files(directory);
+  for (const std::string& name : read_names) {
+    if (name == kBestDirectoryName) {
+      check_input_is_kept(directory / name, input);
+    }
+    if (files.foreign_names.contains(name) || (files.recorded_names.contains(name) && relative_path != ".")) {
+      throw_error(ErrorCode::kConflict,
+                  "{} is an input of this command and has the name of a result; rename it, or choose another "
+                  "--output",
+                  (directory / name).native());
+    }
+  }
+}
+
+}  // namespace halograph

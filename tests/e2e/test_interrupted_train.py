@@ -1,0 +1,198 @@
+"""What a later `train` makes of an unfinished run."""
+
+import contextlib
+import json
+import re
+import signal
+from pathlib import Path
+
+import pytest
+from e2e_support import (
+    LocalCluster,
+    RunDirectory,
+    make_community_graph,
+    run_halograph,
+    start_halograph,
+    train_graph,
+    wait_until,
+)
+from e2e_support.tables import GRAPH, NODE_COUNT
+
+MODEL = ("--workers", 2, "--threads", 1, "--hidden", 8)
+ENDLESS_JOB = (*MODEL, "--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
+
+
+@contextlib.contextmanager
+def start_job(graph, run, *flags):
+    """Yields the process of `train`, its cluster and its job ID once the job has made a step."""
+    log_path = run.with_suffix(".log")
+    log_path.unlink(missing_ok=True)
+    with start_halograph("train", graph, "--output", run, *ENDLESS_JOB, *flags, log_path=log_path) as process:
+        wait_until(lambda: re.search(r"step \d+/", log_path.read_text()) or process.poll(), "the job")
+        assert process.poll() is None, log_path.read_text()
+        cluster = LocalCluster(run / ".halograph/cluster")
+        cluster.read_cluster_file()
+        job_id = cluster.get_json("/v1/jobs")["jobs"][0]["job_id"]
+        cluster.wait_for_progress(
+            job_id, lambda job: job["state"] == "running" and job["step"] > (job["saved_step"] or 0)
+        )
+        yield process, cluster, job_id
+
+
+def interrupt_job(graph, run, *flags):
+    """Returns the job's description."""
+    with start_job(graph, run, *flags) as (process, cluster, job_id):
+        description = cluster.get_json(f"/v1/jobs/{job_id}")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 130
+    return description
+
+
+@contextlib.contextmanager
+def pause_and_end_job(process, cluster, job_id, *resume_flags):
+    """Lets an endless job end after a few more steps. `train` is paused until the exit."""
+    process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "State:\tT" in Path(f"/proc/{process.pid}/status").read_text(), "the pause")
+    # Outlasts the last request of `train`, which would otherwise report the cancellation.
+    cluster.get_json(f"/v1/jobs/{job_id}/progress?wait_seconds=1")
+    cluster.run_command("cancel", job_id)
+    step_count = cluster.get_progress(job_id)["saved_step"] + 20
+    cluster.run_command("resume", job_id, "--steps", step_count, *resume_flags)
+    cluster.run_command("wait", job_id, exit_status=None)
+    yield
+    process.send_signal(signal.SIGCONT)
+
+
+def end_job(process, cluster, job_id, *resume_flags):
+    """Returns the exit status of `train`."""
+    with pause_and_end_job(process, cluster, job_id, *resume_flags):
+        pass
+    return process.wait()
+
+
+def test_the_results_of_another_job_stay(shared_cluster, small_dataset, tmp_path):
+    run = tmp_path / "run"
+    job_id = shared_cluster.submit_job(small_dataset, 1, "--steps", 1)
+    with start_job(small_dataset, run) as training:
+        shared_cluster.finish_job(job_id, run, "--checkpoint")
+        assert end_job(*training) == 1
+    train = ("train", small_dataset, "--output", run, *ENDLESS_JOB)
+
+    assert "not a result of this job" in run_halograph(*train, exit_status=1).stderr
+    assert RunDirectory(run).read_summary()["job_id"] == job_id
+
+    run_halograph(*train, "--overwrite")
+    assert RunDirectory(run).read_summary()["job_id"] == training[2]
+
+
+def test_a_run_that_began_with_overwrite_continues_without_it(small_dataset, tmp_path):
+    run = train_graph(small_dataset, tmp_path / "run", 1, "--steps", 1)
+    job_id = interrupt_job(small_dataset, run.path, "--overwrite")["job_id"]
+    with start_job(small_dataset, run.path, "--resume") as training:
+        assert end_job(*training) == 0
+    assert run.read_summary()["job_id"] == job_id
+
+
+def test_a_failed_job_keeps_other_files_in_last_saved(small_dataset, tmp_path):
+    run = tmp_path / "run"
+    earlier_digest = train_graph(small_dataset, run / "last-saved", 1, "--steps", 1).read_digest()
+    with start_job(small_dataset, run) as training:
+        assert end_job(*training, "--learning-rate", 1e30) == 3
+    assert RunDirectory(run / "last-saved").read_digest() == earlier_digest
+
+
+def test_overwrite_discards_a_run_whose_learning_rate_was_changed(small_dataset, tmp_path):
+    run = tmp_path / "run"
+    job_id = interrupt_job(small_dataset, run, "--learning-rate", 0.02)["job_id"]
+    assert interrupt_job(small_dataset, run, "--learning-rate", 0.001, "--resume")["job_id"] == job_id
+    assert interrupt_job(small_dataset, run, "--learning-rate", 0.001, "--overwrite")["job_id"] != job_id
+
+
+def test_resume_without_a_learning_rate_keeps_that_of_the_run(small_dataset, tmp_path):
+    interrupt_job(small_dataset, tmp_path / "run", "--learning-rate", 0.002)
+    assert interrupt_job(small_dataset, tmp_path / "run", "--resume")["config"]["learning_rate"] == 0.002
+
+
+def test_a_run_of_release_0_1_0_keeps_the_defaults_of_that_release(small_dataset, tmp_path):
+    run = tmp_path / "run"
+    model = ("--model", "gin", "--hidden", 128)
+    expected = interrupt_job(small_dataset, run, *model, "--learning-rate", 0.01, "--layer-norm", "off")
+    settings = json.loads((run / ".halograph/settings.json").read_text())
+    del settings["--optimizer"]
+    (run / ".halograph/settings.json").write_text(json.dumps(settings))
+
+    continued = interrupt_job(small_dataset, run, *model)
+
+    assert (continued["job_id"], continued["config"]) == (expected["job_id"], expected["config"])
+
+
+@pytest.mark.parametrize("flags", [(), ("--overwrite", "--loss", "huber")])
+def test_a_refused_command_leaves_the_checkpoints_and_the_dataset_of_the_run(flags, small_dataset, tmp_path):
+    run = tmp_path / "run"
+    job_id = interrupt_job(small_dataset.parent / "input", run)["job_id"]
+    other_graph = make_community_graph(seed=1).write_files(tmp_path / "other")
+
+    run_halograph("train", other_graph, "--output", run, *ENDLESS_JOB, *flags, exit_status=1)
+
+    assert interrupt_job(run / ".halograph/dataset", run)["job_id"] == job_id
+
+
+def test_a_run_from_an_archive_continues_after_adding_to_that_archive(small_dataset, tmp_path):
+    archive = tmp_path / "archive"
+    train_graph(
+        small_dataset, tmp_path / "first", 2, "--hidden", 8, "--steps", 2, "--archive-directory", archive
+    )
+    job_id = interrupt_job(small_dataset, tmp_path / "run", "--resume-from", archive)["job_id"]
+    assert list(archive.glob(f"{job_id}/step-*"))
+    assert interrupt_job(small_dataset, tmp_path / "run", "--resume-from", archive)["job_id"] == job_id
+
+
+def test_the_cluster_of_a_finished_run_is_never_continued(small_dataset, tmp_path):
+    """An interruption of --export-best leaves such a cluster, with a job other than the training job."""
+    run = train_graph(small_dataset, tmp_path / "run", 2, "--steps", 5)
+    cluster = LocalCluster(run.path / ".halograph/cluster")
+    try:
+        cluster.start_cluster()
+        cluster.run_command("wait", cluster.submit_job(small_dataset, 2, "--steps", 0))
+    finally:
+        cluster.stop_cluster()
+    for path in run.path.glob("[!.]*"):
+        path.unlink()
+
+    assert train_graph(small_dataset, run.path, 2, "--steps", 5).read_summary()["steps"] == 5
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
+def test_a_repeated_signal_still_saves_a_checkpoint(signal_number, small_dataset, tmp_path):
+    run = tmp_path / "run"
+    with start_job(small_dataset, run) as (process, cluster, _):
+        # Without the coordinator, the checkpoint cannot be saved before the second signal.
+        cluster.pause_process("coordinator-0")
+        process.send_signal(signal_number)
+        wait_until(lambda: "Saving a checkpoint" in run.with_suffix(".log").read_text(), "the first signal")
+        process.send_signal(signal_number)
+        status_path = Path(f"/proc/{process.pid}/status")
+        wait_until(lambda: re.search(r"ShdPnd:\t0+\n|State:\tZ", status_path.read_text()), "its delivery")
+        cluster.resume_process("coordinator-0")
+        assert process.wait() == 128 + signal_number
+
+    with start_job(small_dataset, run) as (_, cluster, job_id):
+        assert cluster.get_progress(job_id)["saved_step"]
+
+
+@pytest.mark.parametrize("exports_best", [False, True])
+def test_results_describe_the_trained_dataset_after_it_was_replaced(exports_best, tmp_path):
+    run, dataset = tmp_path / "run", tmp_path / "dataset"
+    graph = GRAPH.write_files(tmp_path / "graph")
+    node_ids = "".join(f"sensor {index}\n" for index in range(NODE_COUNT))
+    (graph / "node_ids.txt").write_text(node_ids)
+    run_halograph("prepare", graph, "--output", dataset)
+    (graph / "node_ids.txt").write_text(node_ids.replace("sensor", "other"))
+
+    with start_job(dataset, run, *["--export-best"] * exports_best) as (process, cluster, job_id):
+        with pause_and_end_job(process, cluster, job_id):
+            run_halograph("prepare", graph, "--output", dataset)
+        assert process.wait() == (1 if exports_best else 0)
+
+    assert (run / "node_ids.txt").read_text() == node_ids
+    assert list(run.glob("best/*")) == []

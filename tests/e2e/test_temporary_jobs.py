@@ -1,0 +1,90 @@
+"""The jobs and clusters that `train`, `export`, `predict` and `compare` create for themselves."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+from e2e_support import (
+    BINARY,
+    make_community_graph,
+    prepare_graph,
+    run_halograph,
+    start_halograph,
+    train_graph,
+    wait_until,
+)
+
+JOB = ("--steps", 2, "--hidden", 8, "--threads", 1)
+
+
+@pytest.mark.parametrize("command", ["predict", "compare"])
+def test_an_interrupted_command_deletes_its_job(command, start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster()
+    arguments = [train_graph(small_dataset, tmp_path / "run", 1, *JOB).path] if command == "predict" else []
+    # The job cannot start, because the cluster has two workers.
+    arguments += [
+        small_dataset,
+        "--workers",
+        3,
+        "--output",
+        tmp_path / "output",
+        "--cluster",
+        cluster.cluster_file,
+    ]
+    with start_halograph(command, *arguments, log_path=tmp_path / "log") as process:
+        wait_until(lambda: "step" in (tmp_path / "log").read_text(), "the job")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == 130
+    assert cluster.get_json("/v1/jobs")["jobs"] == []
+
+
+def test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset(
+    shared_cluster, small_graph, tmp_path
+):
+    dataset = prepare_graph(small_graph, tmp_path)
+    job_id = shared_cluster.submit_job(dataset, 2, *JOB)
+    expected = shared_cluster.finish_job(job_id, tmp_path / "expected", "--scores")
+    copy = dataset.rename(tmp_path / "copy")
+    prepare_graph(make_community_graph(seed=1), tmp_path)
+
+    shared_cluster.run_command("export", job_id, "--output", tmp_path / "run", "--scores", exit_status=1)
+    run = shared_cluster.export_job(job_id, tmp_path / "run", "--scores", "--dataset", copy)
+
+    np.testing.assert_array_equal(run.read_array("scores"), expected.read_array("scores"))
+
+
+def test_compare_reports_an_undefined_metric_as_null(tmp_path):
+    graph = make_community_graph()
+    graph.labels = np.zeros((1000, 2), np.uint8)
+    graph.labels[graph.train_index[0]] = 1
+    dataset = prepare_graph(graph, tmp_path, "--task", "multilabel")
+    result = run_halograph("compare", dataset, "--workers", 1, *JOB, "--steps", 40, "--json")
+    assert json.loads(result.stdout)["gap"] is None
+
+
+def test_train_restarts_a_node_that_ends_before_the_cluster_is_ready(small_dataset, tmp_path):
+    """The first start of etcd kills the coordinator, which is its parent."""
+    script = (
+        f'mkdir {tmp_path}/started 2>/dev/null && kill -KILL $PPID && exit\nexec {shutil.which("etcd")} "$@"'
+    )
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\n{script}\n")
+    (tmp_path / "etcd").chmod(0o755)
+    environment = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+
+    result = run_halograph(
+        "train", small_dataset, "--workers", 1, *JOB, "--output", tmp_path / "run", env=environment
+    )
+
+    assert "coordinator-0 ended unexpectedly and was restarted" in result.stderr
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="scripts/test.sh installs strace")
+def test_train_works_without_flock(small_dataset, tmp_path):
+    strace = ["strace", "-o", tmp_path / "trace", "--trace=flock", "--inject=flock:error=ENOSYS"]
+    train = ["train", small_dataset, "--workers", 1, *JOB, "--output", tmp_path / "run"]
+    subprocess.run([*strace, BINARY, *map(str, train)], check=True)
+    assert "(INJECTED)" in (tmp_path / "trace").read_text()
