@@ -55,7 +55,7 @@ void ArchiveWriter::write_piece(Step step, const proto::Piece& piece,
     durable_step_ = step;
   }
   // The manifest's commit syncs the directory, and with it the link.
-  if (is_history_piece(piece) && link_archived_piece(file_name, directory)) {
+  if (is_history_piece(piece) && link_archived_piece(piece, directory)) {
     return;
   }
   PieceWriter writer(file_system_, directory, piece, partition_);
@@ -74,10 +74,10 @@ bool ArchiveWriter::is_caused_by_publication(const Error& error, Step step) cons
   return error.get_code() == ErrorCode::kNotFound && is_published(step);
 }
 
-bool ArchiveWriter::link_archived_piece(const std::string& file_name,
-                                        const std::filesystem::path& directory) {
+bool ArchiveWriter::link_archived_piece(const proto::Piece& piece, const std::filesystem::path& directory) {
   const std::vector<std::string> names = list_archive_entries(file_system_, directory_);
-  return !names.empty() &&
+  const std::string file_name = get_piece_file_name(piece);
+  return !names.empty() && is_piece_file_intact(file_system_, directory_ / names.back(), piece) &&
          file_system_.link_file(directory_ / names.back() / file_name, directory / file_name);
 }
 

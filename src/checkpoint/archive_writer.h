@@ -18,7 +18,7 @@ class ArchiveWriter {
                 proto::Manifest job_manifest, PartitionId partition, int64_t keep_count);
 
   // Adds `piece` to the checkpoint of `step`, unless an earlier attempt did. A history piece that the archive
-  // has already is linked. Otherwise `write_contents` must append the whole file. The history pieces must
+  // has intact is linked. Otherwise `write_contents` must append the whole file. The history pieces must
   // precede the model, whose presence then shows that they are complete. Abandoned checkpoints are deleted
   // first, so that they cannot fill the file system.
   void add_piece(Step step, const proto::Piece& piece,
@@ -36,7 +36,7 @@ class ArchiveWriter {
  private:
   bool is_caused_by_publication(const Error& error, Step step) const;
   std::filesystem::path get_partial_directory(Step step) const;
-  bool link_archived_piece(const std::string& file_name, const std::filesystem::path& directory);
+  bool link_archived_piece(const proto::Piece& piece, const std::filesystem::path& directory);
   // Returns nothing while a piece is missing.
   std::optional<proto::Manifest> make_manifest(Step step, bool is_final) const;
   void write_piece(Step step, const proto::Piece& piece,

@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint_directory.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -46,6 +47,20 @@ std::optional<std::filesystem::path> find_latest_archive_entry(FileSystem& file_
   return job_ids.empty() ? std::nullopt : find_latest_archive_entry(file_system, path / job_ids.front());
 }
 
+// No step needs a history piece, so a damaged one must not make the backup useless.
+void drop_damaged_history(FileSystem& file_system, StoredCheckpoint& checkpoint) {
+  auto& pieces = *checkpoint.manifest.mutable_pieces();
+  for (auto piece = pieces.begin(); piece != pieces.end();) {
+    if (!is_history_piece(*piece) || is_piece_file_intact(file_system, checkpoint.directory, *piece)) {
+      ++piece;
+      continue;
+    }
+    spdlog::warn("{} is missing or damaged; the job's history will lack its steps",
+                 (checkpoint.directory / get_piece_file_name(*piece)).native());
+    piece = pieces.erase(piece);
+  }
+}
+
 void verify_piece_sizes(FileSystem& file_system, const StoredCheckpoint& checkpoint) {
   for (const proto::Piece& piece : checkpoint.manifest.pieces()) {
     verify_file_size(file_system, checkpoint.directory / get_piece_file_name(piece), piece,
@@ -78,6 +93,7 @@ StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::file
         "{} holds no checkpoint; expected the output of `export --checkpoint` or of --archive-directory",
         path.native());
   }
+  drop_damaged_history(file_system, *checkpoint);
   verify_piece_sizes(file_system, *checkpoint);
   return *checkpoint;
 }

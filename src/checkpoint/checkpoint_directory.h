@@ -27,6 +27,7 @@ struct StoredCheckpoint {
 
 // Reads the checkpoint that `path` names: a checkpoint directory, a RUN_DIR, one job's archive (its latest
 // checkpoint), or an archive directory with a single job. Checks that every piece's file has the right size.
+// Omits a damaged history piece, with a warning.
 // Throws kNotFound, kInvalidArgument if `path` is ambiguous, or kCorruption.
 StoredCheckpoint find_stored_checkpoint(FileSystem& file_system, const std::filesystem::path& path);
 

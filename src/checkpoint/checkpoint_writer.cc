@@ -42,6 +42,8 @@ struct CheckpointWriter::Session {
   std::unique_ptr<ReplicaClient> client;
   CheckpointStatus status;  // guarded by mutex_
   Bytes spare_buffer;       // likewise
+  // Until when the archive's thread waits for history pieces that this worker lacks.
+  Instant history_deadline = kNoDeadline;
 };
 
 // Only the writer's thread changes it. The archive's thread reads `encoded` once that is set.
@@ -430,13 +432,26 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
 
 void CheckpointWriter::archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece) {
   CheckpointDestination& destination = checkpoint.session->destination;
-  destination.archive->add_piece(checkpoint.step, piece, [&](PieceWriter& writer) {
-    for (uint64_t offset = 0; offset < piece.byte_count(); offset += kArchiveCopyBytes) {
-      archive_loop_.throw_if_stopping();
-      writer.append_bytes(store_.read_range(destination.job_id, piece, offset,
-                                            std::min(kArchiveCopyBytes, piece.byte_count() - offset)));
+  try {
+    destination.archive->add_piece(checkpoint.step, piece, [&](PieceWriter& writer) {
+      for (uint64_t offset = 0; offset < piece.byte_count(); offset += kArchiveCopyBytes) {
+        archive_loop_.throw_if_stopping();
+        writer.append_bytes(store_.read_range(destination.job_id, piece, offset,
+                                              std::min(kArchiveCopyBytes, piece.byte_count() - offset)));
+      }
+    });
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound || !is_history_piece(piece) ||
+        store_.has_piece(destination.job_id, piece)) {
+      throw;
     }
-  });
+    // The leader has a surviving history piece copied to this worker. A lost one must not stop the backups.
+    Instant& deadline = checkpoint.session->history_deadline;
+    deadline = std::min(deadline, runtime_.get_time() + response_timeout_ / 2);
+    if (runtime_.get_time() < deadline) {
+      throw;
+    }
+  }
 }
 
 void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending,

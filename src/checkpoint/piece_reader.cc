@@ -50,4 +50,15 @@ void verify_file_size(FileSystem& file_system, const std::filesystem::path& path
   }
 }
 
+bool is_piece_file_intact(FileSystem& file_system, const std::filesystem::path& directory,
+                          const proto::Piece& piece) {
+  const std::filesystem::path path = directory / get_piece_file_name(piece);
+  try {
+    verify_file_checksum(file_system, path, piece, [](uint64_t /*offset*/, uint64_t /*byte_count*/) {});
+    return file_system.get_file_size(path) == piece.byte_count();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace halograph

@@ -23,4 +23,8 @@ void verify_file_checksum(FileSystem& file_system, const std::filesystem::path& 
 void verify_file_size(FileSystem& file_system, const std::filesystem::path& path, const proto::Piece& piece,
                       std::string_view remedy);
 
+// Whether the file of `piece` in `directory` can be read and has the right size and checksum.
+bool is_piece_file_intact(FileSystem& file_system, const std::filesystem::path& directory,
+                          const proto::Piece& piece);
+
 }  // namespace halograph

@@ -46,6 +46,16 @@ TEST_F(RetainedCheckpointTest, LeasedStepIsCopiedOffADrainingMachine) {
   EXPECT_THAT(list_replicated_steps({"b", "c", "d"}), ElementsAre(10, 20));
 }
 
+TEST_F(RunningJobTest, MoveIsAbandonedWhenItsSpareIsDrained) {
+  start_workers({"spare"});
+  begin_move(state_, get_job(), {.workers = {"a", "spare"}, .layout = get_job().record.layout()});
+  advance_seconds(1);
+  ASSERT_TRUE(get_job().generation.move);
+  state_.record.add_draining_machines(std::string("spare"));
+  advance_seconds(1);
+  EXPECT_FALSE(get_job().generation.move);
+}
+
 TEST_F(RetainedCheckpointTest, SoleHoldersAreNotForgotten) {
   lose_worker("a");
   lose_worker("b");

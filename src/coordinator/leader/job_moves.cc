@@ -83,7 +83,8 @@ bool are_move_workers_available(const ClusterState& state, const Job& job) {
   return std::ranges::all_of(job.generation.move->workers, [&](const std::string& name) {
     const Worker* worker = find_worker(state, name);
     return worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
-           !worker->faults.is_excluded;
+           !worker->faults.is_excluded &&
+           (worker->partition || !is_machine_draining(state, worker->info.machine()));
   });
 }
 

@@ -190,6 +190,9 @@ std::string describe_replica_dependency(const ClusterState& state, const std::st
   const auto describe_missing_copy = [](const std::string& job_id) {
     return fmt::format("job {} does not have its checkpoint on two other machines yet", job_id);
   };
+  if (!is_machine_draining(state, machine)) {
+    return "another request has undone the drain";
+  }
   for (const std::string& job_id : state.unfinished_job_ids) {
     if (has_unsafe_pending_piece(state, state.jobs.at(job_id), machine)) {
       return describe_missing_copy(job_id);
