@@ -74,6 +74,10 @@ size_t DurabilityChecker::count_with_destroyed(std::set<std::string> machines,
   return machines.size();
 }
 
+size_t DurabilityChecker::count_presumed_machines(const StoredPiece& stored) {
+  return count_with_destroyed(list_holding_machines(stored), match_piece(stored));
+}
+
 void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const json& checkpoint) {
   const AtomicSection atomic_section;
   const auto is_manifest_replicated = [&](const Version& minimum_version) {

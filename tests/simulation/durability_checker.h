@@ -29,6 +29,11 @@ class DurabilityChecker {
   // the last replica of several. If so, records their destruction.
   bool permit_destruction(const std::vector<Node*>& target_nodes, const std::vector<StoredPiece>& pieces);
 
+  std::set<std::string> list_holding_machines(const StoredPiece& stored,
+                                              const std::vector<Node*>& ignored_nodes = {});
+  // Includes those on which a fault destroyed the piece.
+  size_t count_presumed_machines(const StoredPiece& stored);
+
   bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
 
   // A temporary file of the job, or one beyond its `checkpoint_count` latest checkpoints, or an empty string.
@@ -40,8 +45,6 @@ class DurabilityChecker {
  private:
   using PieceFilter = std::function<bool(const StoredPiece&)>;
 
-  std::set<std::string> list_holding_machines(const StoredPiece& stored,
-                                              const std::vector<Node*>& ignored_nodes = {});
   std::set<std::string> list_manifest_machines(const PieceFilter& is_selected);
   // Adds the machines on which a selected file was destroyed, and returns the total.
   size_t count_with_destroyed(std::set<std::string> machines, const PieceFilter& is_selected) const;

@@ -38,7 +38,8 @@ FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, Sim
   while (enabled_kinds_.empty()) {
     for (const FaultKind& kind : get_fault_kinds()) {
       const bool is_in_mix =
-          scenario.fault_mix == FaultMix::kAny || std::ranges::count(kind.mixes, scenario.fault_mix) > 0;
+          scenario.seed >= kind.first_seed &&
+          (scenario.fault_mix == FaultMix::kAny || std::ranges::count(kind.mixes, scenario.fault_mix) > 0);
       if (scenario.fault_kind.empty() ? is_in_mix && random_.draw_chance(enabled_share)
                                       : scenario.fault_kind == kind.name) {
         enabled_kinds_.insert(enabled_kinds_.end(), kind.weight, &kind);
@@ -48,6 +49,9 @@ FaultInjector::FaultInjector(const Scenario& scenario, Scheduler& scheduler, Sim
   set_event_listener([this](const std::string& name) { handle_event(name); });
   if (scenario.link_open_time > 0s) {
     impair_worker_links();
+  }
+  for (Node* worker : scenario.delays_reports ? cluster.get_workers() : Nodes{}) {
+    delay_reports(*worker);
   }
   if (scenario.straggler == Straggler::kNone && scenario.fault_count > 0) {
     schedule_next_fault();
@@ -67,6 +71,24 @@ void FaultInjector::impair_worker_links() {
   }
 }
 
+void FaultInjector::delay_reports(Node& worker) {
+  const auto change_links = [this, &worker](auto change_link) {
+    for (const Node* coordinator : cluster_.select_nodes(&Node::is_coordinator)) {
+      (cluster_.get_fabric().*change_link)(worker.name, coordinator->name);
+    }
+  };
+  const Duration timeout = scenario_.failure_timeout;
+  const Duration start_delay = random_.draw_duration(timeout / 20, timeout / 4);
+  scheduler_.schedule_action(start_delay, nullptr, [=] { change_links(&Fabric::cut_link); });
+  scheduler_.schedule_action(start_delay + random_.draw_duration(timeout / 20, timeout / 3), nullptr,
+                             [=, this, &worker] {
+                               change_links(&Fabric::heal_link);
+                               if (!workload_.have_all_jobs_succeeded()) {
+                                 delay_reports(worker);
+                               }
+                             });
+}
+
 bool FaultInjector::may_caches_be_rebuilt() const {
   return durability_checker_.has_destroyed_pieces() || total_fault_time_ >= 2 * scenario_.failure_timeout;
 }
@@ -74,7 +96,9 @@ bool FaultInjector::may_caches_be_rebuilt() const {
 std::vector<std::string> FaultInjector::list_fault_events() {
   std::vector<std::string> names;
   for (const FaultKind& kind : get_fault_kinds()) {
-    names.push_back(get_fault_event(kind.name));
+    if (kind.first_seed == 0) {
+      names.push_back(get_fault_event(kind.name));
+    }
   }
   return names;
 }

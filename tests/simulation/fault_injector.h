@@ -20,7 +20,7 @@ class FaultInjector {
   // replicas.
   bool may_caches_be_rebuilt() const;
 
-  // The names of the events that count each kind of fault.
+  // The names of the events that count each kind of fault that all seeds share.
   static std::vector<std::string> list_fault_events();
 
  private:
@@ -34,6 +34,7 @@ class FaultInjector {
     int weight;
     // Besides FaultMix::kAny.
     std::vector<FaultMix> mixes = {};
+    uint64_t first_seed = 0;
   };
 
   static const std::vector<FaultKind>& get_fault_kinds();
@@ -41,6 +42,7 @@ class FaultInjector {
   void schedule_next_fault();
   void start_straggler();
   void impair_worker_links();
+  void delay_reports(Node& worker);
   void handle_event(const std::string& name);
   void inject_fault(Node* suggested_node);
   // Runs `undo` after a time that may be far below or above the failure timeout.
@@ -98,6 +100,11 @@ class FaultInjector {
   bool drain_machine(Node& worker);
   bool request_checkpoint(Node& worker);
   bool cancel_job(Node& worker);
+  bool fail_reads(Node& worker);
+  bool corrupt_one_read(Node& worker);
+  bool make_files_unreadable(Node& worker);
+  bool drain_stopped_machine(Node& worker);
+  bool roll_back_shared_disk(Node& worker);
 
   const Scenario& scenario_;
   Scheduler& scheduler_;

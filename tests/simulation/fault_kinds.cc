@@ -65,6 +65,15 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"drained machine", &FaultInjector::drain_machine, 2, {kLasting}},
       {"checkpoint request", &FaultInjector::request_checkpoint, 1},
       {"cancellation and resumption", &FaultInjector::cancel_job, 1},
+      {"read errors", &FaultInjector::fail_reads, 8, {}, kFirstStorageSeed},
+      {"one corrupt read", &FaultInjector::corrupt_one_read, 4, {}, kFirstStorageSeed},
+      {"unreadable files", &FaultInjector::make_files_unreadable, 8, {}, kFirstStorageSeed},
+      {"drain of a stopped machine", &FaultInjector::drain_stopped_machine, 12, {}, kFirstStorageSeed},
+      {"store rollback with a lost disk",
+       &FaultInjector::roll_back_shared_disk,
+       30,
+       {},
+       kFirstSharedDiskSeed},
   };
   return kinds;
 }
@@ -155,7 +164,7 @@ void FaultInjector::cut_temporarily(const Nodes& sources, const Nodes& destinati
   undo_later([=] { change_links(&Fabric::heal_link); });
 }
 
-// The promises cover a rollback of the store or a loss of files, but not both at once.
+// The promises cover no further loss of files during a rollback of the store.
 bool FaultInjector::permit_loss_of_directories(const Nodes& workers) {
   std::vector<StoredPiece> pieces;
   for (Node* worker : workers) {
@@ -454,6 +463,48 @@ bool FaultInjector::request_checkpoint(Node& /*worker*/) {
 
 bool FaultInjector::cancel_job(Node& /*worker*/) {
   workload_.request_job_action(random_.draw_bits() % scenario_.jobs.size(), "cancel");
+  return true;
+}
+
+bool FaultInjector::fail_reads(Node& worker) {
+  worker.disk.add_read_failures(1);
+  undo_later([&worker] { worker.disk.add_read_failures(-1); });
+  return true;
+}
+
+bool FaultInjector::corrupt_one_read(Node& worker) {
+  scheduler_.schedule_action(0s, nullptr, [&worker] { worker.disk.corrupt_next_read(); });
+  return true;
+}
+
+bool FaultInjector::make_files_unreadable(Node& worker) {
+  if (!permit_loss_of_directories({&worker})) {
+    return false;
+  }
+  for (const StoredPiece& stored : worker.disk.list_durable_pieces()) {
+    worker.disk.add_bad_block(stored);
+  }
+  return true;
+}
+
+bool FaultInjector::drain_stopped_machine(Node& worker) {
+  stop_temporarily(select_workers(get_machine_nodes(worker.machine)), /*loses_power=*/false);
+  return drain_machine(worker);
+}
+
+// The machine of `worker` may hold the only other copy of the latest manifest, and returns late.
+bool FaultInjector::roll_back_shared_disk(Node& worker) {
+  const Nodes workers = select_workers(get_machine_nodes(draw_coordinator().machine));
+  if (std::ranges::any_of(workers, &Node::power_loss_count) ||
+      !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
+      !roll_back_store(worker)) {
+    return false;
+  }
+  stop_temporarily(workers, /*loses_power=*/false);
+  for (Node* target_node : workers) {
+    target_node->disk.get_files().copy_from(backups_[target_node->name]);
+  }
+  stop_temporarily(select_workers(get_machine_nodes(worker.machine)), /*loses_power=*/false);
   return true;
 }
 

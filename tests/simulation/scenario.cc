@@ -102,6 +102,24 @@ void slow_down_link_opening(Scenario& scenario, Random& random) {
   job.worker_count = scenario.worker_count - (has_missing_links && job.config.rebalance ? 0 : 2);
 }
 
+void aim_faults_at_storage(Scenario& scenario, Random& random) {
+  scenario.fault_mix = FaultMix::kAny;
+  scenario.fault_count = random.draw_integer(3, 16);
+  scenario.machine_count = std::max(scenario.machine_count, 3);
+  scenario.worker_count = std::max(scenario.worker_count, scenario.machine_count);
+  scenario.delays_reports = random.draw_chance(0.4);
+  for (JobScenario& job : scenario.jobs) {
+    job.config.keep_checkpoints = random.draw_integer(1, 3);
+    job.config.checkpoint_interval = random.draw_element<int>({5, 10});
+  }
+  if (scenario.delays_reports) {
+    // The final checkpoint replaces a pending one, whose replica target is often a spare.
+    JobScenario& job = scenario.jobs[0];
+    job.worker_count = random.draw_integer(1, 2);
+    job.config.steps = job.submitted_step_count = 10 * random.draw_integer(2, 4) + 1;
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed) {
@@ -134,7 +152,9 @@ Scenario draw_scenario(uint64_t seed) {
   if (scenario.fault_mix == FaultMix::kAny && random.draw_chance(0.08)) {
     add_straggler(scenario);
   }
-  if (seed >= kFirstSlowLinkSeed) {
+  if (seed >= kFirstStorageSeed) {
+    aim_faults_at_storage(scenario, random);
+  } else if (seed >= kFirstSlowLinkSeed) {
     slow_down_link_opening(scenario, random);
   } else if (seed >= kFirstQuorumSeed) {
     add_quorum(scenario, random);

@@ -16,6 +16,7 @@ enum class Defect : uint8_t {
   kIgnoredSync,        // Disks ignore file syncs.
   kRepeatedUpdate,     // A recovery restores weights that already have the next update.
   kLostManifests,      // The workers' manifests vanish when the store is rolled back.
+  kShortRetention,     // A job keeps one checkpoint, whatever its user asked for.
   kStuckRecovery,      // A recovery never ends.
   kLostSettlement,     // A late pass arrives without its gradient.
   kDoubledSettlement,  // A late pass arrives with twice its gradient.
@@ -45,6 +46,10 @@ constexpr uint64_t kFirstQuorumSeed = 2'000'000;
 constexpr uint64_t kFirstSlowLinkSeed = 3'000'000;
 // From this seed on, one machine also lacks several of its links for good.
 constexpr uint64_t kFirstMissingLinkSeed = 4'000'000;
+// From this seed on, jobs retain several checkpoints, reads fail and the workers' reports are delayed.
+constexpr uint64_t kFirstStorageSeed = 26'000'000;
+// From this seed on, a coordinator's machine may also lose its whole disk: the store and its workers' files.
+constexpr uint64_t kFirstSharedDiskSeed = 27'000'000;
 
 struct JobScenario {
   JobConfig config;
@@ -81,6 +86,8 @@ struct Scenario {
   Duration max_fault_interval{};
   // Whether faults may destroy the last replica of a cache piece.
   bool may_lose_caches = false;
+  // Whether the leader receives the reports of each worker in bursts, until the jobs have succeeded.
+  bool delays_reports = false;
   Straggler straggler = Straggler::kNone;
   // Unless it is 0, links between workers open on demand.
   Duration link_open_time{};

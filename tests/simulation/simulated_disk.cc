@@ -8,6 +8,18 @@ namespace halograph::simulation {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+void notify_observer(const SimulatedDisk::Observer& observe_file, const fs::path& path) {
+  const AtomicSection atomic_section;
+  const std::optional<proto::Piece> piece = parse_piece_file_name(path.filename().native());
+  if (piece && path.parent_path().parent_path().filename() == kJobsDirectoryName) {
+    observe_file({path.parent_path().filename(), *piece});
+  }
+}
+
+}  // namespace
+
 class SimulatedDisk::DelayedFile final : public WritableFile {
  public:
   DelayedFile(SimulatedDisk& disk, std::unique_ptr<WritableFile> file)
@@ -37,7 +49,8 @@ fs::path SimulatedDisk::get_path(const StoredPiece& stored) {
 
 bool SimulatedDisk::has_durable_piece(const StoredPiece& stored) {
   const std::optional<Bytes> contents = files_.read_durable_file(get_path(stored));
-  return contents && compute_checksum(*contents) == stored.piece.checksum();
+  return contents && !unreadable_paths_.contains(get_path(stored)) &&
+         compute_checksum(*contents) == stored.piece.checksum();
 }
 
 std::vector<StoredPiece> SimulatedDisk::list_durable_pieces(std::string_view name_prefix) {
@@ -69,7 +82,14 @@ std::unique_ptr<WritableFile> SimulatedDisk::create_file(const fs::path& path) {
 
 Bytes SimulatedDisk::read_range(const fs::path& path, uint64_t offset, uint64_t byte_count) {
   wait_for_disk(500us, /*is_read=*/true);
-  return files_.read_range(path, offset, byte_count);
+  if (read_failure_count_ > 0 || unreadable_paths_.contains(path)) {
+    throw_error(ErrorCode::kIo, "read {}: Input/output error", path.native());
+  }
+  Bytes bytes = files_.read_range(path, offset, byte_count);
+  if (!bytes.empty() && std::exchange(is_next_read_corrupt_, false)) {
+    bytes.back() ^= 1;
+  }
+  return bytes;
 }
 
 std::optional<uint64_t> SimulatedDisk::get_file_size(const fs::path& path) {
@@ -88,6 +108,8 @@ void SimulatedDisk::create_directory(const fs::path& directory) {
 void SimulatedDisk::rename_path(const fs::path& source, const fs::path& target) {
   wait_for_disk();
   files_.rename_path(source, target);
+  unreadable_paths_.erase(target);
+  notify_observer(observe_new_file_, target);
 }
 
 bool SimulatedDisk::link_file(const fs::path& source, const fs::path& target) {
@@ -97,6 +119,7 @@ bool SimulatedDisk::link_file(const fs::path& source, const fs::path& target) {
 
 void SimulatedDisk::remove_path(const fs::path& path) {
   wait_for_disk();
+  notify_observer(observe_deletion_, path);
   files_.remove_path(path);
 }
 

@@ -1,6 +1,7 @@
 // A worker's disk: files in memory, with latency and with a view of what would survive a power loss.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,20 @@ class SimulatedDisk final : public FileSystem {
     write_blockage_count_ += write_count;
     read_blockage_count_ += read_count;
   }
+  // While the count is positive, reads fail.
+  void add_read_failures(int count) { read_failure_count_ += count; }
+  // The next read returns a wrong bit, although the file is intact.
+  void corrupt_next_read() { is_next_read_corrupt_ = true; }
+  // Reads of the file fail until it is written again.
+  void add_bad_block(const StoredPiece& stored) { unreadable_paths_.insert(get_path(stored)); }
+
+  using Observer = std::function<void(const StoredPiece&)>;
+  // They are called after a piece file gets its name, and before one is removed.
+  void set_observers(Observer observe_new_file, Observer observe_deletion) {
+    observe_new_file_ = std::move(observe_new_file);
+    observe_deletion_ = std::move(observe_deletion);
+  }
+
   // A defect that the checkers must notice: a file's sync reports success and does nothing.
   void ignore_file_syncs() { ignores_file_syncs_ = true; }
 
@@ -29,7 +44,7 @@ class SimulatedDisk final : public FileSystem {
   MemoryFileSystem& get_files() { return files_; }
 
   static std::filesystem::path get_path(const StoredPiece& stored);
-  // Whether the file has the right checksum and would survive a power loss.
+  // Whether the file is readable, has the right checksum and would survive a power loss.
   bool has_durable_piece(const StoredPiece& stored);
   std::vector<StoredPiece> list_durable_pieces(std::string_view name_prefix = "");
 
@@ -53,7 +68,12 @@ class SimulatedDisk final : public FileSystem {
   Duration max_sync_time_ = 5ms;
   int write_blockage_count_ = 0;
   int read_blockage_count_ = 0;
+  int read_failure_count_ = 0;
+  bool is_next_read_corrupt_ = false;
+  std::set<std::filesystem::path> unreadable_paths_;
   bool ignores_file_syncs_ = false;
+  Observer observe_new_file_;
+  Observer observe_deletion_;
 };
 
 }  // namespace halograph::simulation

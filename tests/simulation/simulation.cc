@@ -48,14 +48,20 @@ void check_completion(Scheduler& scheduler, const Workload& workload) {
   });
 }
 
-void check_cleanup(Scheduler& scheduler, Workload& workload) {
+// Waits until `find_file` returns an empty string.
+void wait_for_files(Scheduler& scheduler, const std::function<std::string()>& find_file,
+                    const std::string& checker, std::string_view expected_change) {
   const Instant deadline = scheduler.get_time() + kStallTimeout;
-  for (std::string file; !(file = workload.find_surplus_file()).empty();) {
+  for (std::string file; !(file = find_file()).empty();) {
     if (scheduler.get_time() > deadline) {
-      report_violation("cleanup", "{} is never deleted", file);
+      report_violation(checker, "{} is never {}", file, expected_change);
     }
     scheduler.run_until([&, time = scheduler.get_time() + 500ms] { return scheduler.get_time() >= time; });
   }
+}
+
+void check_cleanup(Scheduler& scheduler, Workload& workload) {
+  wait_for_files(scheduler, [&] { return workload.find_surplus_file(); }, "cleanup", "deleted");
 }
 
 }  // namespace
@@ -70,7 +76,8 @@ void run_simulation(const Scenario& scenario) {
   StalenessChecker staleness_checker;
   UpdateChecker update_checker;
   DurabilityChecker durability_checker(cluster, scenario.may_lose_caches);
-  Workload workload(scenario, durability_checker);
+  RetentionChecker retention_checker(cluster, durability_checker);
+  Workload workload(scenario, durability_checker, retention_checker);
   const FaultInjector fault_injector(scenario, scheduler, cluster, workload, durability_checker);
   cluster.start_all_nodes(
       {.prepare_worker =
@@ -88,6 +95,9 @@ void run_simulation(const Scenario& scenario) {
       report_violation("updates", "caches were rebuilt although their replicas survived and soon returned");
     }
     check_cleanup(scheduler, workload);
+    wait_for_files(
+        scheduler, [&] { return retention_checker.find_unrepaired_piece(); }, "retention", "repaired");
+    retention_checker.handle_job_deletion();
     workload.delete_jobs();
     check_cleanup(scheduler, workload);
   } catch (const std::exception& error) {

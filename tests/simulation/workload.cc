@@ -30,9 +30,11 @@ std::string get_job_path(const std::string& job_id, std::string_view suffix) {
 
 }  // namespace
 
-Workload::Workload(const Scenario& scenario, DurabilityChecker& durability_checker)
+Workload::Workload(const Scenario& scenario, DurabilityChecker& durability_checker,
+                   RetentionChecker& retention_checker)
     : scenario_(scenario),
       durability_checker_(durability_checker),
+      retention_checker_(retention_checker),
       remaining_worker_count_(scenario.worker_count) {
   for (const JobScenario& job : scenario.jobs) {
     jobs_.push_back({job, ProgressChecker(job.config), fmt::format("key-{}", jobs_.size())});
@@ -64,6 +66,7 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
 void Workload::submit_job(Coordinator& coordinator, Job& job) {
   JobConfig config = job.scenario.config;
   config.steps = job.scenario.submitted_step_count;
+  config.keep_checkpoints = scenario_.defect == Defect::kShortRetention ? 1 : config.keep_checkpoints;
   const json body = {{"dataset", kDatasetLocation},
                      {"workers", job.scenario.worker_count},
                      {"config", format_job_config(config)}};
@@ -153,6 +156,7 @@ bool Workload::poll_checkpoint(Coordinator& coordinator, Job& job) {
   }
   job.progress_checker.check_checkpoint(before, checkpoint);
   durability_checker_.check_saved_checkpoint(job.id, checkpoint);
+  retention_checker_.record_saved_checkpoint(job.id, checkpoint, job.scenario.config.keep_checkpoints);
   job.checkpoint = checkpoint;
   return true;
 }
@@ -170,8 +174,12 @@ void Workload::handle_missing_job(Job& job) {
 
 void Workload::send_drain_requests(Coordinator& coordinator) {
   for (const auto& [machine, is_draining] : std::map(drain_requests_)) {
-    send_request(coordinator,
-                 {is_draining ? "POST" : "DELETE", fmt::format("/v1/machines/{}/drain", machine)});
+    const std::vector<StoredPiece> pieces = retention_checker_.list_retained_pieces();
+    const auto [status, body] = send_request(
+        coordinator, {is_draining ? "POST" : "DELETE", fmt::format("/v1/machines/{}/drain", machine)});
+    if (status == 200 && body.at("is_drained")) {
+      retention_checker_.check_drained_machine(machine, pieces);
+    }
   }
 }
 
@@ -186,6 +194,7 @@ void Workload::check_exclusions(Coordinator& coordinator) const {
 }
 
 void Workload::handle_store_rollback() {
+  retention_checker_.handle_store_rollback();
   for (Job& job : jobs_) {
     job.progress_checker.forget_unsaved_progress();
     job.is_unseen_since_rollback = true;

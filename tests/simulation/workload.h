@@ -7,13 +7,15 @@
 
 #include "tests/simulation/durability_checker.h"
 #include "tests/simulation/progress_checker.h"
+#include "tests/simulation/retention_checker.h"
 #include "tests/simulation/update_checker.h"
 
 namespace halograph::simulation {
 
 class Workload {
  public:
-  Workload(const Scenario& scenario, DurabilityChecker& durability_checker);
+  Workload(const Scenario& scenario, DurabilityChecker& durability_checker,
+           RetentionChecker& retention_checker);
 
   // One client runs inside each coordinator process, so it stops and pauses with it.
   [[noreturn]] void run_client(Process& process, Coordinator& coordinator);
@@ -74,6 +76,7 @@ class Workload {
 
   const Scenario& scenario_;
   DurabilityChecker& durability_checker_;
+  RetentionChecker& retention_checker_;
   int remaining_worker_count_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;

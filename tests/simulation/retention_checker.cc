@@ -1,0 +1,110 @@
+#include "tests/simulation/retention_checker.h"
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "checkpoint/manifest.h"
+#include "tests/simulation/outcome.h"
+
+namespace halograph::simulation {
+
+RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker)
+    : durability_checker_(durability_checker) {
+  for (Node* worker : cluster.get_workers()) {
+    worker->disk.set_observers(
+        [this, worker](const StoredPiece& stored) { handle_new_file(*worker, stored); },
+        [this, worker](const StoredPiece& stored) { handle_deletion(*worker, stored); });
+  }
+}
+
+void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) {
+  if (stored.piece.name() != kManifestPieceName) {
+    return;
+  }
+  MemoryFileSystem& files = worker.disk.get_files();
+  const std::filesystem::path path = SimulatedDisk::get_path(stored);
+  const proto::Manifest manifest = parse_manifest(
+      files.read_range(path, kPieceHeaderBytes, files.get_file_size(path).value() - kPieceHeaderBytes),
+      path.native());
+  Job& job = jobs_[stored.job_id];
+  const auto [entry, is_new] = job.checkpoints.try_emplace({manifest.step(), manifest.generation()});
+  entry->second.pieces.assign(manifest.pieces().begin(), manifest.pieces().end());
+  entry->second.manifest_machines.insert(worker.machine);
+  // A slow disk may store a manifest after a rollback has undone its commit.
+  for (const proto::Piece& piece : manifest.pieces()) {
+    if (is_new && !has_rollback_ && job.deleted_file_names.contains(get_piece_file_name(piece))) {
+      report_violation("retention", "{} was committed after its deletion", get_piece_file_name(piece));
+    }
+  }
+}
+
+void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) {
+  if (are_jobs_deleted_ || !worker.disk.has_durable_piece(stored)) {
+    return;
+  }
+  const std::string file_name = get_piece_file_name(stored.piece);
+  if (is_retained(stored)) {
+    report_violation("retention", "{} deletes the intact, retained {}", worker.name, file_name);
+  }
+  jobs_[stored.job_id].deleted_file_names.insert(file_name);
+}
+
+void RetentionChecker::record_saved_checkpoint(const std::string& job_id, const nlohmann::json& checkpoint,
+                                               size_t keep_count) {
+  Job& job = jobs_[job_id];
+  job.keep_count = keep_count;
+  job.checkpoints[Version(checkpoint.at("step"), checkpoint.at("generation"))].is_reported = true;
+}
+
+std::vector<StoredPiece> RetentionChecker::list_retained_pieces() const {
+  std::vector<StoredPiece> pieces;
+  for (const auto& [job_id, job] : jobs_) {
+    // A checkpoint may be saved, although no client saw it, once two machines have stored its manifest.
+    std::set<Step> later_steps;
+    for (const auto& [version, checkpoint] : job.checkpoints | std::views::reverse) {
+      if (later_steps.size() >= job.keep_count) {
+        break;
+      }
+      if (checkpoint.manifest_machines.size() >= 2 && later_steps.insert(version.first).second &&
+          checkpoint.is_reported) {
+        for (const proto::Piece& piece : checkpoint.pieces) {
+          pieces.push_back({job_id, piece});
+        }
+      }
+    }
+  }
+  return pieces;
+}
+
+bool RetentionChecker::is_retained(const StoredPiece& stored) const {
+  return std::ranges::any_of(list_retained_pieces(), [&](const StoredPiece& other) {
+    return other.job_id == stored.job_id && is_same_piece(other.piece, stored.piece);
+  });
+}
+
+void RetentionChecker::check_drained_machine(const std::string& machine,
+                                             const std::vector<StoredPiece>& pieces) {
+  const AtomicSection atomic_section;
+  for (const StoredPiece& stored : pieces) {
+    if (are_jobs_deleted_ || !durability_checker_.list_holding_machines(stored).contains(machine) ||
+        !is_retained(stored)) {
+      continue;
+    }
+    if (durability_checker_.count_presumed_machines(stored) < 3) {
+      report_violation("retention", "{} is drained, but {} is not on two other machines", machine,
+                       get_piece_file_name(stored.piece));
+    }
+    record_event("replica moved off a drained machine");
+  }
+}
+
+std::string RetentionChecker::find_unrepaired_piece() {
+  for (const StoredPiece& stored : list_retained_pieces()) {
+    if (durability_checker_.list_holding_machines(stored).size() == 1) {
+      return get_piece_file_name(stored.piece);
+    }
+  }
+  return "";
+}
+
+}  // namespace halograph::simulation

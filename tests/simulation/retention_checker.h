@@ -1,0 +1,53 @@
+// No retained checkpoint is deleted, left on a drained machine or left with one replica, and no released one
+// is committed.
+#pragma once
+
+#include "tests/simulation/durability_checker.h"
+
+namespace halograph::simulation {
+
+// Observes each rename and removal on the workers' disks. The arguments must outlive it.
+class RetentionChecker {
+ public:
+  RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker);
+
+  // `checkpoint` is a response of /checkpoint.
+  void record_saved_checkpoint(const std::string& job_id, const nlohmann::json& checkpoint,
+                               size_t keep_count);
+  // The pieces of the reported checkpoints that cannot have been replaced yet.
+  std::vector<StoredPiece> list_retained_pieces() const;
+
+  // `pieces` were retained when the request was sent that reported `machine` as drained.
+  void check_drained_machine(const std::string& machine, const std::vector<StoredPiece>& pieces);
+  // A retained piece that survives on only one machine, or an empty string.
+  std::string find_unrepaired_piece();
+
+  void handle_store_rollback() { has_rollback_ = true; }
+  void handle_job_deletion() { are_jobs_deleted_ = true; }
+
+ private:
+  using Version = std::pair<Step, Generation>;
+
+  struct Checkpoint {
+    std::vector<proto::Piece> pieces;
+    std::set<std::string> manifest_machines;  // that have ever stored it
+    bool is_reported = false;
+  };
+
+  struct Job {
+    std::map<Version, Checkpoint> checkpoints;
+    std::set<std::string> deleted_file_names;
+    size_t keep_count = 0;
+  };
+
+  void handle_new_file(Node& worker, const StoredPiece& stored);
+  void handle_deletion(Node& worker, const StoredPiece& stored);
+  bool is_retained(const StoredPiece& stored) const;
+
+  DurabilityChecker& durability_checker_;
+  std::map<std::string, Job> jobs_;
+  bool has_rollback_ = false;
+  bool are_jobs_deleted_ = false;
+};
+
+}  // namespace halograph::simulation
