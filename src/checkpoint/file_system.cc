@@ -25,7 +25,7 @@ bool is_missing_path_error(int error_number) { return error_number == ENOENT || 
 class SystemWritableFile final : public WritableFile {
  public:
   explicit SystemWritableFile(const std::filesystem::path& path)
-      : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+      : file_(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW) {}
 
   // New pages of the cache cost five times the processor time of a direct write. See
   // journal/checkpoint-replication.md.

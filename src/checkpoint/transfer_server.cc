@@ -19,8 +19,8 @@ constexpr size_t kMaxConnectionCount = 32;
 
 std::string format_path(ByteView secret, const TransferGrant& grant) {
   const std::string path =
-      fmt::format("/{}/{}/{}/{}", grant.job_id, get_piece_file_name(grant.piece), grant.piece.byte_count(),
-                  encode_url_component(grant.source_directory));
+      fmt::format("/{}/{}/{}/{}/{}", grant.job_id, get_piece_file_name(grant.piece), grant.piece.byte_count(),
+                  grant.expiry_time.time_since_epoch().count(), encode_url_component(grant.source_directory));
   return "/" + encode_hex(compute_hmac(secret, "transfer " + grant.method + path)) + path;
 }
 
@@ -30,15 +30,16 @@ std::optional<uint64_t> parse_count(std::string_view text) {
   return error == std::errc() && end == text.end() ? std::optional(count) : std::nullopt;
 }
 
-// Returns nothing unless the request's path is a result of format_path.
+// Returns nothing unless the request's path is a result of format_path that has not expired.
 std::optional<TransferGrant> verify_grant(ByteView secret, const HttpServerRequest& request) {
   std::vector<std::string> segments = request.path_segments;
-  segments.resize(5);
+  segments.resize(6);
   const std::optional<proto::Piece> piece = parse_piece_file_name(segments[2]);
-  if (!piece) {
+  const std::chrono::sys_seconds expiry_time{std::chrono::seconds(parse_count(segments[4]).value_or(0))};
+  if (!piece || expiry_time < std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())) {
     return std::nullopt;
   }
-  TransferGrant grant{request.method, segments[1], *piece, segments[4]};
+  TransferGrant grant{request.method, segments[1], *piece, segments[5], expiry_time};
   grant.piece.set_byte_count(parse_count(segments[3]).value_or(0));
   const std::string path = request.target.substr(0, request.target.find('?'));
   return is_equal_secret(path, format_path(secret, grant)) ? std::optional(grant) : std::nullopt;
@@ -108,7 +109,8 @@ std::unique_ptr<HttpServer> start_transfer_server(Network& network,
     const std::optional<TransferGrant> grant = verify_grant(secret, request);
     try {
       return grant ? transfer_range(network, *grant, request)
-                   : make_error_response(403, "the leader did not sign this URL for this method");
+                   : make_error_response(
+                         403, "the leader did not sign this URL for this method, or it has expired");
     } catch (const Error& error) {
       return make_error_response(error.get_code() == ErrorCode::kNotFound ? 404 : 503, error.what());
     }

@@ -1,7 +1,8 @@
 // A worker's HTTP port, at which clients download and upload pieces without the leader in between. The leader
-// authorizes each transfer with a signed URL. A URL names one immutable file, so it need not expire.
+// authorizes each transfer with a signed URL. It names one immutable file, and expires after an hour.
 #pragma once
 
+#include <chrono>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ struct TransferGrant {
   proto::Piece piece;
   // If not empty, a PUT without a body makes the worker read the bytes from the piece's file there.
   std::string source_directory;
+  std::chrono::sys_seconds expiry_time =
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + std::chrono::hours(1);
 };
 
 // One URL for each of `workers` that has a transfer_url. A request appends "?offset=N&length=N".

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "common/files.h"
+#include "common/dataset_roots.h"
 #include "dataset/http_source.h"
 
 namespace halograph {
@@ -10,10 +10,11 @@ namespace {
 
 class DirectorySource final : public ByteSource {
  public:
-  explicit DirectorySource(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  DirectorySource(std::filesystem::path directory, std::vector<std::string> roots)
+      : directory_(std::move(directory)), roots_(std::move(roots)) {}
 
   Bytes read_small_file(const std::string& file_name, uint64_t max_byte_count) const override {
-    const File file(directory_ / file_name, O_RDONLY);
+    const File file = open_file(file_name);
     const uint64_t byte_count = file.get_size();
     if (byte_count > max_byte_count) {
       throw_error(ErrorCode::kCorruption, "{} has {} bytes, expected at most {}", file.get_path().native(),
@@ -25,7 +26,7 @@ class DirectorySource final : public ByteSource {
   }
 
   void read_range(const RangeRequest& request) const override {
-    File(directory_ / request.file_name, O_RDONLY).read_at(request.offset, request.output);
+    open_file(request.file_name).read_at(request.offset, request.output);
     request.verify_output();
   }
 
@@ -33,7 +34,17 @@ class DirectorySource final : public ByteSource {
   uint64_t get_preferred_range_bytes() const override { return uint64_t{256} << 10; }
 
  private:
+  File open_file(const std::string& file_name) const {
+    // Opening a FIFO must not block.
+    File file(directory_ / file_name, O_RDONLY | O_NONBLOCK);
+    if (!roots_.empty()) {
+      require_path_below_roots(file.get_path(), read_real_path(file), roots_);
+    }
+    return file;
+  }
+
   std::filesystem::path directory_;
+  std::vector<std::string> roots_;
 };
 
 }  // namespace
@@ -46,7 +57,7 @@ std::unique_ptr<ByteSource> open_byte_source(const std::string& location, const 
   if (is_http_url(location)) {
     return open_http_source(location, {.cache_directory = options.cache_directory});
   }
-  return std::make_unique<DirectorySource>(location);
+  return std::make_unique<DirectorySource>(location, options.roots);
 }
 
 }  // namespace halograph

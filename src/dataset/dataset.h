@@ -112,6 +112,8 @@ struct DatasetOptions {
   std::string expected_checksum;
   // If not null, it counts the blocks that have been read, and must outlive the dataset.
   std::atomic<uint64_t>* read_block_count = nullptr;
+  // If not empty, reading a local file that is below none of these throws kPermissionDenied.
+  std::vector<std::string> roots;
 };
 
 // `location` is a directory or an http:// or https:// URL.

@@ -149,7 +149,7 @@ class HandlerThread {
 struct ClientConnection {
   beast::tcp_stream socket;
   beast::flat_buffer buffer;
-  // Set until the headers of the next request have arrived.
+  // The client's last progress. Empty while the handler runs.
   std::optional<Instant> idle_since;
   // Starts with the first complete request.
   std::shared_ptr<HandlerThread> handler_thread;
@@ -269,7 +269,6 @@ class BeastServer final : public HttpServer {
     try {
       connection.socket.expires_after(options_.transfer_timeout);
       co_await http::async_read_header(stream, connection.buffer, parser, use_awaitable);
-      connection.idle_since.reset();
       request = convert_header(parser.get());
       body_limit = options_.get_body_limit(request);
       counted_byte_count = reserve_body_bytes(parser.content_length().value_or(body_limit), body_limit);
@@ -286,6 +285,7 @@ class BeastServer final : public HttpServer {
       if (!connection.handler_thread) {
         connection.handler_thread = std::make_shared<HandlerThread>();
       }
+      connection.idle_since.reset();
       response = co_await asio::co_spawn(connection.handler_thread->get_context(), call_handler(request),
                                          use_awaitable);
     }
@@ -322,6 +322,7 @@ class BeastServer final : public HttpServer {
     }
     connection.buffer.reserve(kReadBufferBytes);
     while (!parser.is_done()) {
+      connection.idle_since = std::chrono::steady_clock::now();
       connection.socket.expires_after(options_.transfer_timeout);
       for (size_t byte_count = 0; byte_count < kBytesPerTransferTimeout && !parser.is_done();) {
         byte_count += co_await http::async_read_some(stream, connection.buffer, parser, use_awaitable);
@@ -335,6 +336,7 @@ class BeastServer final : public HttpServer {
                                  const http::response<http::string_body>& message) {
     http::response_serializer<http::string_body> serializer(message);
     while (!serializer.is_done()) {
+      connection.idle_since = std::chrono::steady_clock::now();
       connection.socket.expires_after(options_.transfer_timeout);
       for (size_t byte_count = 0; byte_count < kBytesPerTransferTimeout && !serializer.is_done();) {
         byte_count += co_await http::async_write_some(stream, serializer, use_awaitable);

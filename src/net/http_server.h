@@ -45,7 +45,8 @@ struct HttpServerOptions {
   };
   // Of all requests at once whose body may exceed 1 MiB. A further one gets status 503 without being read.
   size_t max_total_body_bytes = size_t{2} << 30;
-  // At the limit the longest-idle connection is closed or, if none is idle, the new one.
+  // At the limit the connection that has waited longest for its client is closed or, if none waits, the new
+  // one.
   size_t max_connection_count = 512;
   // For the TLS handshake, for a request's headers, and for each MiB of a body in either direction.
   Duration transfer_timeout = std::chrono::seconds(5);

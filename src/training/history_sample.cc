@@ -12,8 +12,10 @@ void add_history_points(HistorySample& history, const proto::RunReport& report, 
   point.set_max_staleness(report.max_staleness());
   point.set_is_fresh(summary.is_fresh());
   if (!summary.metrics().empty() && summary.metrics_step() > known_step) {
-    // Heartbeats sample the steps, so the evaluated one may be missing. It takes the nearest loss.
-    *history.try_emplace(summary.metrics_step(), point).first->second.mutable_metrics() = summary.metrics();
+    // Heartbeats sample the steps, so the evaluated one may be missing.
+    proto::HistoryPoint& evaluated_point = history.try_emplace(summary.metrics_step(), point).first->second;
+    evaluated_point.set_loss(summary.metrics_step_loss());
+    *evaluated_point.mutable_metrics() = summary.metrics();
   }
   thin_history(history);
 }

@@ -233,7 +233,8 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     *manifest.mutable_partition_map() = assignment.partition_map();
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
-    destination.archive_file_system = archive_file_systems_.get_file_system(config.archive_directory);
+    destination.archive_file_system = archive_file_systems_.get_file_system(
+        config.archive_directory, {assignment.dataset_roots().begin(), assignment.dataset_roots().end()});
     destination.archive.emplace(*destination.archive_file_system, config.archive_directory,
                                 std::move(manifest), assignment.partition(), config.keep_checkpoints);
   }

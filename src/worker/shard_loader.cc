@@ -69,9 +69,11 @@ LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, int t
   const PartitionMap map = get_partition_map(assignment);
   try {
     const std::unique_ptr<Dataset> dataset = environment_.open_dataset(
-        assignment.dataset_location(), {.cache_directory = cache_directory_,
-                                        .expected_checksum = assignment.dataset_checksum(),
-                                        .read_block_count = &read_block_count_});
+        assignment.dataset_location(),
+        {.cache_directory = cache_directory_,
+         .expected_checksum = assignment.dataset_checksum(),
+         .read_block_count = &read_block_count_,
+         .roots = {assignment.dataset_roots().begin(), assignment.dataset_roots().end()}});
     const DatasetInfo& info = dataset->get_info();
     if (map.shard_partitions.size() + 1 != info.shard_offsets.size()) {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",

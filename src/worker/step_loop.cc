@@ -23,6 +23,7 @@ void update_summary(proto::StepSummary& summary, const proto::StepRecord& record
   if (!record.metrics().empty()) {
     *summary.mutable_metrics() = record.metrics();
     summary.set_metrics_step(record.step());
+    summary.set_metrics_step_loss(record.loss());
   }
 }
 
@@ -31,6 +32,23 @@ void update_summary(proto::StepSummary& summary, const proto::ModelState& state)
   for (const proto::StepRecord& record : state.history()) {
     update_summary(summary, record);
   }
+}
+
+// A restored state may be a user's upload, and the leader stores its summary with the job.
+proto::StepSummary summarize_restored_state(const Trainer& trainer) {
+  constexpr size_t kMaxSummaryBytes = size_t{16} << 10;
+  proto::StepSummary summary;
+  summarize_model_state(trainer.get_model_state(), summary);
+  if (const auto& sealed = trainer.get_model_state().sealed_history(); sealed.step_count() > 0) {
+    update_summary(summary, sealed.latest_results());
+  }
+  trainer.visit_history([&](const proto::StepRecord& record) { update_summary(summary, record); });
+  if (summary.ByteSizeLong() > kMaxSummaryBytes) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the checkpoint's metrics and guard decision have {} bytes, expected at most {}",
+                summary.ByteSizeLong(), kMaxSummaryBytes);
+  }
+  return summary;
 }
 
 const proto::StepRecord& get_last_record(const proto::ModelState& state) {
@@ -54,15 +72,11 @@ bool is_move_checkpoint(const RunControls& controls, Step step) {
 StepLoop::StepLoop(StepLoopContext context) : context_(std::move(context)), first_step_(get_step()) {}
 
 void StepLoop::run_to_completion() {
+  const proto::StepSummary summary = summarize_restored_state(context_.trainer);
   context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
     report.set_phase(proto::RunReport::TRAINING);
     if (report.partition() == 0) {
-      summarize_model_state(context_.trainer.get_model_state(), *report.mutable_summary());
-      if (const auto& sealed = context_.trainer.get_model_state().sealed_history(); sealed.step_count() > 0) {
-        update_summary(*report.mutable_summary(), sealed.latest_results());
-      }
-      context_.trainer.visit_history(
-          [&](const proto::StepRecord& record) { update_summary(*report.mutable_summary(), record); });
+      *report.mutable_summary() = summary;
     }
   });
   context_.notify_change();

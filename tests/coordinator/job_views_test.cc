@@ -39,6 +39,19 @@ TEST_F(RunningJobTest, AJobThatShrankAndEndedInTheQueueListsNoPartition) {
   EXPECT_THAT(format_partitions(state_, get_job()), testing::IsEmpty());
 }
 
+TEST(JobHistoryTest, AnEvaluatedStepBetweenTwoReportsHasItsOwnLoss) {
+  proto::RunReport report;
+  report.set_step(30);
+  proto::StepSummary& summary = *report.mutable_summary();
+  summary.set_loss(1);
+  summary.set_metrics_step(25);
+  summary.set_metrics_step_loss(2);
+  (*summary.mutable_metrics())["validation_loss"] = 3;
+  HistorySample history;
+  add_history_points(history, report, 0);
+  EXPECT_EQ(history.at(25).loss(), 2);
+}
+
 TEST(JobHistoryTest, KeepsALossSpike) {
   HistorySample history;
   for (Step step = 1; step <= 25'000; ++step) {

@@ -24,3 +24,13 @@ def test_pages_cover_each_job_once_and_filters_select_jobs(start_cluster, small_
     assert list_job_ids("--owner", "a&b") == ([], 0, None)
     for query in ("state=done", "limit=0"):
         assert cluster.send_request("GET", f"/v1/jobs?{query}").status == 400
+
+
+def test_a_resumed_job_keeps_its_position(start_cluster, small_dataset):
+    cluster = start_cluster()
+    job_ids = [cluster.submit_job(small_dataset, 3) for _ in range(3)]
+    for _ in range(2):
+        cluster.run_command("cancel", job_ids[0])
+        cluster.run_command("resume", job_ids[0])
+
+    assert [job["job_id"] for job in cluster.get_json("/v1/jobs")["jobs"]] == job_ids

@@ -10,6 +10,7 @@
 #include "cli/json_files.h"
 #include "cli/notice.h"
 #include "common/directory_lock.h"
+#include "dataset/byte_source.h"
 #include "net/address.h"
 
 namespace halograph {
@@ -32,7 +33,10 @@ struct ClusterFlags {
 };
 
 std::vector<std::string> resolve_dataset_roots(std::vector<std::string> roots) {
-  std::ranges::transform(roots, roots.begin(), resolve_location);
+  // A root may be a link on this machine only.
+  for (std::string& root : roots) {
+    root = is_http_url(root) ? root : std::filesystem::absolute(root).lexically_normal().native();
+  }
   return roots;
 }
 

@@ -7,11 +7,14 @@
 #include <nlohmann/json.hpp>
 
 #include "common/byte_count.h"
+#include "common/dataset_roots.h"
 #include "common/error.h"
 #include "common/http_client.h"
 #include "coordinator/api/routes.h"
 #include "coordinator/leader/worker_pool.h"
 #include "dataset/byte_source.h"
+#include "model/optimizer.h"
+#include "model/whitening_layout.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -40,36 +43,57 @@ void validate_url(std::string_view key, const std::string& url) {
   }
 }
 
-// Without a trailing slash, so the root directory becomes the empty string.
-std::string normalize_location(const std::string& location) {
-  std::error_code error;
-  std::string result =
-      is_http_url(location) ? location : std::filesystem::weakly_canonical(location, error).native();
-  if (error) {
-    throw_error(ErrorCode::kInvalidArgument, "cannot resolve '{}': {}", location, error.message());
+std::string resolve_allowed_url(std::string_view key, const std::string& url,
+                                std::span<const std::string> roots) {
+  validate_url(key, url);
+  if (std::ranges::none_of(
+          roots, [&](const std::string& root) { return is_http_url(root) && is_below_root(url, root); })) {
+    throw_error(ErrorCode::kPermissionDenied, "{} '{}' is not below the cluster's dataset_roots [{}]", key,
+                url, fmt::join(roots, ", "));
   }
-  result.erase(result.find_last_not_of('/') + 1);
-  return result;
+  return url;
+}
+
+std::string resolve_allowed_path(std::string_view key, const std::filesystem::path& path,
+                                 std::span<const std::string> roots) {
+  if (!path.is_absolute() || path.native().find('\0') != std::string::npos) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is '{}', expected an absolute path or an HTTP(S) URL", key,
+                path.native());
+  }
+  // The first pass resolves no link after an absent component, but removes that component if ".." follows.
+  std::error_code error;
+  std::filesystem::path real_path = std::filesystem::weakly_canonical(path, error);
+  real_path = error ? real_path : std::filesystem::weakly_canonical(real_path, error);
+  if (error) {
+    throw_error(ErrorCode::kInvalidArgument, "cannot resolve '{}': {}", path.native(), error.message());
+  }
+  return require_path_below_roots(path, real_path, roots);
+}
+
+// A checkpoint's model state is one protobuf message.
+void require_storable_model(const ModelSpec& spec) {
+  constexpr uint64_t kMaxArrayBytes = (uint64_t{2} << 30) - (uint64_t{64} << 20);
+  // The weights and two moments; two versions of the best weights; the two arrays of weight averaging.
+  const bool has_averaging = is_whitened(spec.config) || (spec.config.guard && spec.config.staleness > 0);
+  const uint64_t array_count = spec.config.steps == 0 ? 3 : has_averaging ? 7 : 5;
+  const uint64_t byte_count =
+      sizeof(float) * (array_count * get_weight_count(spec) +
+                       (is_whitened(spec.config) ? WhiteningLayout(spec).preconditioner_size : 0));
+  if (byte_count > kMaxArrayBytes) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model has {} weights, so its checkpoint would need {}, expected at most {}; use fewer "
+                "features or a smaller hidden width",
+                get_weight_count(spec), format_byte_count(byte_count), format_byte_count(kMaxArrayBytes));
+  }
 }
 
 }  // namespace
 
 std::string resolve_allowed_location(std::string_view key, const std::string& location,
                                      std::span<const std::string> roots) {
-  if (is_http_url(location)) {
-    validate_url(key, location);
-  } else if (!location.starts_with('/')) {
-    throw_error(ErrorCode::kInvalidArgument, "{} is '{}', expected an absolute path or an HTTP(S) URL", key,
-                location);
-  }
-  std::string resolved = normalize_location(location);
-  if (std::ranges::none_of(roots, [&](const std::string& root) {
-        return (resolved + "/").starts_with(normalize_location(root) + "/");
-      })) {
-    throw_error(ErrorCode::kPermissionDenied,
-                "{} '{}' is not below the cluster's dataset_roots [{}] once links are resolved", key,
-                location, fmt::join(roots, ", "));
-  }
+  std::string resolved = is_http_url(location) ? resolve_allowed_url(key, location, roots)
+                                               : resolve_allowed_path(key, location, roots);
+  resolved.erase(resolved.find_last_not_of('/') + 1);
   try {
     static_cast<void>(nlohmann::json(resolved).dump());
   } catch (const nlohmann::json::type_error&) {
@@ -96,7 +120,9 @@ void require_writable_archive_directory(const std::string& directory) {
 }
 
 void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& dataset) {
-  validate_model_spec(make_model_spec(config, dataset));
+  const ModelSpec spec = make_model_spec(config, dataset);
+  validate_model_spec(spec);
+  require_storable_model(spec);
   if (config.steps > 0 && dataset.train_count == 0) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the dataset has no training nodes; prepare it with labels, or use `halograph predict`");

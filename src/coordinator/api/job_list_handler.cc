@@ -99,7 +99,9 @@ ApiResponse handle_list_jobs(ApiCall& call) {
   call.access_state([&](ClusterState& state) {
     for (const auto& [job_id, job] : state.jobs) {
       if (filter.matches_job(job)) {
-        entries.emplace_back(job.record.submission_sequence_number(), job_id);
+        const uint64_t first_number = job.record.first_sequence_number();
+        entries.emplace_back(first_number > 0 ? first_number : job.record.submission_sequence_number(),
+                             job_id);
       }
     }
   });

@@ -83,7 +83,13 @@ ApiResponse run_route(const CoordinatorOptions& options, const CoordinatorEnviro
     throw_error(ErrorCode::kUnavailable, "this coordinator is not the leader; retry the request");
   }
   ApiCall call(options, environment, *leader, request, route.access, std::move(parameters));
-  ApiResponse response = catch_errors([&] { return route.handle_call(call); });
+  ApiResponse response = catch_errors([&] {
+    // A revoked token gets 401 before its body is judged.
+    if (!request.body.empty()) {
+      call.access_unverified_state([](ClusterState& /*state*/) {});
+    }
+    return route.handle_call(call);
+  });
   if (response.status != 503 && !environment.store.confirm_leadership(leader->get_term())) {
     throw_error(ErrorCode::kUnavailable, "this coordinator lost its leadership; retry the request");
   }

@@ -98,11 +98,15 @@ template <typename Function>
 void read_dataset(const ApiCall& call, const std::string& location, const std::string& expected_checksum,
                   const Function& use_dataset) {
   try {
-    use_dataset(*call.get_environment().open_dataset(location, {.expected_checksum = expected_checksum}));
+    use_dataset(*call.get_environment().open_dataset(
+        location,
+        {.expected_checksum = expected_checksum, .roots = call.get_options().cluster.dataset_roots}));
   } catch (const Error& error) {
     const ErrorCode code = error.get_code();
     throw Error(
-        code == ErrorCode::kConflict || code == ErrorCode::kInternal ? code : ErrorCode::kInvalidArgument,
+        code == ErrorCode::kConflict || code == ErrorCode::kPermissionDenied || code == ErrorCode::kInternal
+            ? code
+            : ErrorCode::kInvalidArgument,
         error.what());
   }
 }
@@ -203,7 +207,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
     proto::Manifest manifest = record.upload_manifest();
     manifest.set_dataset_checksum(submission.dataset_checksum);
     record.clear_upload_manifest();
-    commit_manifest(state, job, std::move(manifest));
+    commit_uploaded_manifest(state, job, std::move(manifest));
   }
   return record.job_id();
 }
@@ -301,6 +305,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
   }
   const auto partition_count = static_cast<uint32_t>(worker_count.value_or(record.requested_worker_count()));
   proto::Layout layout = record.layout();
+  resolve_allowed_location("dataset", record.dataset_location(), call.get_options().cluster.dataset_roots);
   read_dataset(call, record.dataset_location(), record.dataset_checksum(), [&](const Dataset& dataset) {
     validate_job_for_dataset(config, dataset.get_info());
     // The job gets other workers, so a map that was balanced for slow ones is of no use.

@@ -19,8 +19,8 @@ namespace {
 constexpr int kMaxManifestCount = 8;
 constexpr int kMaxCopyOrderCount = 64;
 
-proto::Assignment make_assignment(const Job& job, Generation generation, PartitionId partition,
-                                  const proto::Layout& layout) {
+proto::Assignment make_assignment(const ClusterState& state, const Job& job, Generation generation,
+                                  PartitionId partition, const proto::Layout& layout) {
   proto::Assignment assignment;
   assignment.set_job_id(job.record.job_id());
   assignment.set_generation(generation);
@@ -28,6 +28,8 @@ proto::Assignment make_assignment(const Job& job, Generation generation, Partiti
   assignment.set_stop_step(get_replay_stop_step(job));
   assignment.set_config_json(job.record.config_json());
   assignment.set_dataset_location(job.record.dataset_location());
+  assignment.mutable_dataset_roots()->Assign(state.config.dataset_roots.begin(),
+                                             state.config.dataset_roots.end());
   assignment.set_dataset_checksum(job.record.dataset_checksum());
   *assignment.mutable_partition_map() = layout.partition_map();
   return assignment;
@@ -93,7 +95,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
     return;
   }
   proto::Assignment& assignment = *directive.mutable_assignment();
-  assignment = make_assignment(job, job.record.generation(), partition, job.record.layout());
+  assignment = make_assignment(state, job, job.record.generation(), partition, job.record.layout());
   for (const proto::JobMember& member : job.record.members()) {
     *assignment.add_members() = member.member();
   }
@@ -102,20 +104,22 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   }
 }
 
-void add_upcoming_assignment(const Job& job, const Worker& worker, proto::Directive& directive) {
+void add_upcoming_assignment(const ClusterState& state, const Job& job, const Worker& worker,
+                             proto::Directive& directive) {
   const Move& move = *job.generation.move;
   const auto entry = std::ranges::find(move.workers, worker.info.name());
   if (entry != move.workers.end() && needs_move_preparation(job, worker)) {
     *directive.mutable_upcoming_assignment() =
-        make_assignment(job, job.record.generation() + 1, entry - move.workers.begin(), move.layout);
+        make_assignment(state, job, job.record.generation() + 1, entry - move.workers.begin(), move.layout);
   }
 }
 
-void add_spare_prefetch(const Job& job, PartitionId partition, proto::Directive& directive) {
+void add_spare_prefetch(const ClusterState& state, const Job& job, PartitionId partition,
+                        proto::Directive& directive) {
   // The job may have shrunk since the prefetch was planned.
   if (partition < job.record.layout().partition_map().partition_count()) {
     *directive.mutable_upcoming_assignment() =
-        make_assignment(job, job.record.generation() + 1, partition, job.record.layout());
+        make_assignment(state, job, job.record.generation() + 1, partition, job.record.layout());
   }
 }
 
@@ -218,11 +222,11 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
       add_run(state, job, worker, directive);
     }
     if (job.generation.move) {
-      add_upcoming_assignment(job, worker, directive);
+      add_upcoming_assignment(state, job, worker, directive);
     }
   } else if (const auto& [job_id, partition] = worker.prefetched_partition;
              state.unfinished_job_ids.contains(job_id)) {
-    add_spare_prefetch(state.jobs.at(job_id), partition, directive);
+    add_spare_prefetch(state, state.jobs.at(job_id), partition, directive);
   }
   for (const std::string& job_id : state.repair_job_ids) {
     add_repairs(state, state.jobs.at(job_id), worker, directive);

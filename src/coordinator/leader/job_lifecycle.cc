@@ -230,6 +230,9 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.record.set_state(proto::JobRecord::QUEUED);
   job.record.clear_reason();
   job.record.set_first_generation(job.record.generation() + 1);
+  if (job.record.first_sequence_number() == 0) {
+    job.record.set_first_sequence_number(job.record.submission_sequence_number());
+  }
   job.record.set_submission_sequence_number(take_sequence_number(state));
   job.record.set_queue_time(state.wall_time - convert_to_seconds(state.now - request_time));
   job.queue_time = request_time;

@@ -11,7 +11,7 @@ CLONE_FS = 0x200
 NAMESPACE_FLAGS = {"net": 0x40000000, "mnt": 0x20000}
 
 
-def call_libc(name: str, *arguments: int) -> None:
+def call_libc(name: str, *arguments: int | bytes) -> None:
     if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments) != 0:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{name}{arguments}: {os.strerror(error_number)}")
