@@ -8,7 +8,12 @@
 namespace halograph {
 
 bool FeatureNameHashes::are_generated() const {
-  return ordered == hash_feature_names(list_generated_feature_names()).ordered;
+  return has_input_row_degrees() ||
+         ordered == hash_feature_names(list_generated_feature_names(/*has_input_row_degrees=*/false)).ordered;
+}
+
+bool FeatureNameHashes::has_input_row_degrees() const {
+  return ordered == hash_feature_names(list_generated_feature_names(/*has_input_row_degrees=*/true)).ordered;
 }
 
 FeatureNameHashes hash_feature_names(std::span<const std::string> names, size_t first_column,
@@ -21,8 +26,9 @@ FeatureNameHashes hash_feature_names(std::span<const std::string> names, size_t 
   return hashes;
 }
 
-std::vector<std::string> list_generated_feature_names() {
-  return {"generated constant", "generated log degree"};
+std::vector<std::string> list_generated_feature_names(bool has_input_row_degrees) {
+  return {"generated constant",
+          has_input_row_degrees ? "generated log degree" : "generated log graph degree"};
 }
 
 std::string normalize_name(std::string_view name) {

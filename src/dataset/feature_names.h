@@ -18,14 +18,17 @@ struct FeatureNameHashes {
   bool has_names() const { return unordered != 0 || ordered != 0; }
   // Whether the names are those of list_generated_feature_names.
   bool are_generated() const;
+  // Whether the features were generated as with PrepareOptions::uses_legacy_values.
+  bool has_input_row_degrees() const;
 };
 
 // Hashes the results of normalize_name. `hashes` is the result for the columns before `first_column`.
 FeatureNameHashes hash_feature_names(std::span<const std::string> names, size_t first_column = 0,
                                      FeatureNameHashes hashes = {});
 
-// The names of the features that a graph without any gets.
-std::vector<std::string> list_generated_feature_names();
+// The names of the features that a graph without any gets. They record whether the degree counts the input's
+// rows, or the graph's edges with the reverses that prepare added.
+std::vector<std::string> list_generated_feature_names(bool has_input_row_degrees);
 
 // Lower case without spaces and ASCII punctuation, so that "Node ID" and "node_id" are equal.
 std::string normalize_name(std::string_view name);

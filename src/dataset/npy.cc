@@ -241,7 +241,10 @@ template void NpyReader::read_elements(uint64_t, std::span<int64_t>) const;
 template void NpyReader::read_elements(uint64_t, std::span<float>) const;
 template void NpyReader::read_elements(uint64_t, std::span<double>) const;
 
-File create_npy_file(const std::filesystem::path& path) { return {path, O_WRONLY | O_CREAT | O_TRUNC}; }
+// The directory of an import has symbolic links to the user's arrays.
+File create_npy_file(const std::filesystem::path& path) {
+  return {path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW};
+}
 
 void finish_npy_file(const File& file, const NpyHeader& header) {
   file.write_at(0, format_npy_header(header));

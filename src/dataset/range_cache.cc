@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/arithmetic.h"
 #include "common/checksum.h"
 #include "common/files.h"
 
@@ -17,6 +18,12 @@ namespace fs = std::filesystem;
 constexpr std::string_view kEntryExtension = ".range";
 // The directory is listed again whenever this fraction of the capacity has been stored.
 constexpr uint64_t kListingsPerCapacity = 16;
+
+// A file occupies whole blocks, which have this size by default in ext4, XFS, Btrfs and tmpfs.
+uint64_t estimate_disk_bytes(uint64_t file_bytes) {
+  constexpr uint64_t kBlockBytes = 4096;
+  return divide_rounding_up(file_bytes, kBlockBytes) * kBlockBytes;
+}
 
 }  // namespace
 
@@ -50,7 +57,7 @@ bool RangeCache::load_range(const RangeRequest& request) {
 void RangeCache::store_range(const RangeRequest& request) {
   const fs::path path = get_entry_path(request);
   try {
-    if (reserve_bytes(request.output.size())) {
+    if (reserve_bytes(estimate_disk_bytes(request.output.size()))) {
       File(path, O_WRONLY | O_CREAT, 0600).write_at(0, view_bytes(request.output));
     }
   } catch (const std::runtime_error& error) {
@@ -79,7 +86,7 @@ void RangeCache::evict_entries(uint64_t required_bytes) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
     // Another instance may remove an entry at any time.
     std::error_code error;
-    const uint64_t byte_count = entry.file_size(error);
+    const uint64_t byte_count = estimate_disk_bytes(entry.file_size(error));
     if (!error && entry.path().extension() == kEntryExtension) {
       entries.emplace_back(entry.last_write_time(error), byte_count, entry.path());
       stored_bytes += byte_count;

@@ -9,7 +9,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kRangeBytes = 1000;
+constexpr size_t kRangeBytes = 4096;
 
 class RangeCacheTest : public testing::Test {
  protected:
@@ -73,6 +73,14 @@ TEST_F(RangeCacheTest, EvictsTheLeastRecentlyUsedEntry) {
   EXPECT_EQ(list_entries().size(), 3);
   EXPECT_FALSE(load_range(cache_, 2));
   EXPECT_TRUE(load_range(cache_, 1));
+}
+
+TEST_F(RangeCacheTest, CountsAWholeDiskBlockForASmallRange) {
+  std::string bytes(8, 'x');
+  for (uint64_t offset = 0; offset < 100; ++offset) {
+    cache_.store_range({"edges.bin", offset, bytes, "first", [] {}});
+  }
+  EXPECT_EQ(list_entries().size(), 3);
 }
 
 TEST_F(RangeCacheTest, SkipsARangeLargerThanItsCapacity) {

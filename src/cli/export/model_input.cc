@@ -54,6 +54,7 @@ bool has_reverse_edges(const DatasetInfo& dataset) {
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options) {
   options.min_sparse_feature_count = training.feature_count;
   options.model_class_names = training.label_names;
+  options.uses_legacy_values = training.feature_name_hashes.has_input_row_degrees();
   // Any other split would call some of the model's training nodes test nodes.
   options.seed = training.split_seed.value_or(options.seed);
   if (!options.is_undirected.has_value() && has_reverse_edges(training)) {
@@ -76,8 +77,19 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
                     : "the model was trained on generated degree features, but the graph has node features; "
                       "leave them out with --feature-columns none");
   }
-  if (training_names.has_names() && graph_names.has_names() &&
-      graph_names.ordered != training_names.ordered) {
+  if (training_names.are_generated()) {
+    // The two kinds of degree differ only where reverse edges were added.
+    if (graph_names.ordered != training_names.ordered && has_reverse_edges(graph) &&
+        graph.checksum != training.checksum) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "the {} has the degree features of release 0.2.0 or earlier, which omit the reverse edges that "
+          "--undirected adds; pass the input files instead of a dataset, or --allow-mismatch if both "
+          "inputs listed each edge in both directions",
+          training_names.has_input_row_degrees() ? "model" : "dataset");
+    }
+  } else if (training_names.has_names() && graph_names.has_names() &&
+             graph_names.ordered != training_names.ordered) {
     throw_error(ErrorCode::kInvalidArgument, "{}",
                 graph_names.unordered == training_names.unordered
                     ? "the graph has the model's feature columns in another order; list them in the order of "

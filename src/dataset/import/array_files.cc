@@ -3,7 +3,6 @@
 #include "common/error.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
-#include "dataset/import/node_matrix_file.h"
 #include "dataset/import/sparse_matrices.h"
 #include "dataset/input/text_lines.h"
 
@@ -40,28 +39,6 @@ void import_names(const TableOptions& options, ImportContext& context) {
   }
 }
 
-void reorder_array(const fs::path& path, const NodeTable& node_list, const NodeSet& nodes,
-                   ImportContext& context) {
-  constexpr uint64_t kValuesPerRead = 1 << 18;
-  const NpyReader array(fs::canonical(path));
-  check_row_count(array.get_path(), array.get_row_count(), nodes.dictionary.get_node_count(), nodes.source);
-  // This removes the link, not the user's file.
-  fs::remove(path);
-  const uint64_t column_count = array.get_column_count();
-  const uint64_t rows_per_read = kValuesPerRead / (column_count + 1) + 1;
-  const NodeMatrixFile file(path, array.get_row_count(), column_count);
-  std::vector<float> values;
-  uint64_t index = 0;
-  scan_node_rows(node_list, nodes, context, [&](const NodeRow& row) {
-    if (index % rows_per_read == 0) {
-      values.resize(std::min(rows_per_read, array.get_row_count() - index) * column_count);
-      array.read_rows(index, std::span(values));
-    }
-    file.write_values(row.node, 0,
-                      std::span(values).subspan(index++ % rows_per_read * column_count, column_count));
-  });
-}
-
 // scipy.io.mmwrite adds 1 to each index, so the tables beside its file may count from 0.
 int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, ImportContext& context) {
   NodeCollector collector(/*has_text_ids=*/false, context);
@@ -91,7 +68,7 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
       check_row_count(path, row_count, rows->node_count, rows->path);
     }
     context.findings.notes.push_back(fmt::format("{}: {}, one row per node.", path.native(), contents));
-    rows = {row_count, std::exchange(path, {})};
+    rows = {row_count, std::exchange(path, {}), rows && rows->is_numbered_from_one};
   };
   // A flag that selects columns refers to a table.
   for (const auto& [path, selectors] : {std::pair(&options.features_file, &options.feature_columns),
@@ -114,6 +91,13 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
   if (fs::path& path = options.labels_file; path.extension() == ".npy" && context.ignores_labels) {
     path.clear();
   } else if (path.extension() == ".npy") {
+    if (!options.missing_label.empty()) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "--missing-label applies to a table, but {} is an array; mark its missing labels with NaN or "
+          "a negative class",
+          path.native());
+    }
     add_file(path, link_array(path, "labels.npy", context), "labels");
   }
   if (options.splits_file.extension() == ".npy" && !context.ignores_labels) {
@@ -146,37 +130,6 @@ NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, Impor
   return {
       NodeDictionary::make_range(rows.node_count, first_id),
       fmt::format("the rows {} to {} of {}", first_id, first_id + rows.node_count - 1, rows.path.native())};
-}
-
-void reorder_array_rows(const ArrayRows& rows, const NodeTable& node_list, const NodeSet& nodes,
-                        bool is_requested, ImportContext& context) {
-  uint64_t row_index = 0;
-  bool is_in_order = true;
-  scan_node_rows(node_list, nodes, context,
-                 [&](const NodeRow& row) { is_in_order &= row.node == row_index++; });
-  check_row_count(rows.path, rows.node_count, nodes.dictionary.get_node_count(), nodes.source);
-  if (is_in_order) {
-    return;
-  }
-  if (!is_requested && nodes.dictionary.are_ids_rows()) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "row i of {} may belong to the node with ID i, or to row i of {}; pass --array-rows id or table",
-        rows.path.native(), nodes.source);
-  }
-  for (const std::string name : {"train_index.npy", "valid_index.npy", "test_index.npy"}) {
-    if (context.has_output(name)) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{} may hold node IDs or rows of {}; save it as text with one ID per line",
-                  fs::read_symlink(context.output_directory / name).native(), nodes.source);
-    }
-  }
-  for (const char* name :
-       {"features.npy", "labels.npy", "train_mask.npy", "valid_mask.npy", "test_mask.npy"}) {
-    if (context.has_output(name)) {
-      reorder_array(context.output_directory / name, node_list, nodes, context);
-    }
-  }
 }
 
 }  // namespace halograph

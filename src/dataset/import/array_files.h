@@ -24,9 +24,4 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
 // Gives each row its number as its ID.
 NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, ImportContext& context);
 
-// Gives row i of the arrays to the node in row i of `node_list`. Unless `is_requested`, throws
-// kInvalidArgument if it could as well belong to the node with ID i.
-void reorder_array_rows(const ArrayRows& rows, const NodeTable& node_list, const NodeSet& nodes,
-                        bool is_requested, ImportContext& context);
-
 }  // namespace halograph

@@ -129,8 +129,7 @@ class DglImporter {
                     metadata_path_.native(), key, fmt::join(role->default_names, ", "));
       }
       const ChunkList chunks = read_chunk_list(entry);
-      MatrixWriter writer(role->output_name, /*allows_missing_values=*/role->output_name == "labels.npy",
-                          context_);
+      MatrixWriter writer(role->output_name, context_);
       for (const std::filesystem::path& path : chunks.paths) {
         chunks.is_text ? writer.append_table(path, chunks.delimiter) : writer.append_array(path);
       }

@@ -6,6 +6,7 @@
 #include "dataset/import/columns.h"
 #include "dataset/import/feature_import.h"
 #include "dataset/import/fields.h"
+#include "dataset/input/edge_input.h"
 
 namespace halograph {
 namespace {
@@ -26,18 +27,72 @@ struct EdgeBatch {
   uint64_t skipped_count = 0;
 };
 
+// Whether the numbers may be dates such as 20240131, Unix times or years.
+bool has_date_range(const ColumnValues& values) {
+  return values.minimum >= 1e7 || (values.minimum >= 1900 && values.maximum <= 2100);
+}
+
+// Whether every sampled row has a time in column `begin`, and no earlier one in column `end`.
+bool has_time_intervals(const Table& table, size_t begin, size_t end) {
+  const ColumnValues values = describe_values(table, begin);
+  return std::ranges::all_of(table.get_layout().sample_rows, [&](const std::vector<std::string>& row) {
+    if (!values.numbers.empty()) {
+      return (has_date_range(values) || values.has_fraction) &&
+             parse_number(row[begin]) <= parse_number(row[end]);
+    }
+    return row[begin].find_first_not_of("0123456789-/:.+ TZ") == std::string::npos &&
+           row[begin].find_first_of("-/:") != std::string::npos;
+  });
+}
+
+// Throws if columns named like start and end may hold times, while two of `columns` hold the endpoints.
+void check_endpoints_are_not_times(const Table& table, size_t source, size_t destination,
+                                   std::vector<size_t> columns) {
+  if (!has_column_name(table, source, "start|from") || !has_column_name(table, destination, "end|to")) {
+    return;
+  }
+  std::erase_if(columns, [&](size_t column) {
+    return column == source || column == destination || describe_values(table, column).has_fraction;
+  });
+  const auto pair = std::ranges::adjacent_find(
+      columns, {}, [&](size_t column) { return describe_values(table, column).width; });
+  if (pair != columns.end() && (has_time_intervals(table, source, destination) ||
+                                (pair[1] < source && has_column_name(table, source, "start")))) {
+    table.refuse_table(
+        ": columns {} may be the edge's endpoints, or times beside the endpoints {}; select the endpoints "
+        "with "
+        "--source-column and --destination-column",
+        describe_columns(table, std::array{source, destination}), describe_columns(table, {pair, 2}));
+  }
+}
+
+// Throws if names such as dst_ip and src_ip contradict the direction that the positions give.
+void check_names_agree_with_positions(const Table& table, size_t source, size_t destination) {
+  if (has_column_name(table, source, ".*(dest|dst|target|tgt).*|(to|end).*|.*(to|end)") &&
+      has_column_name(table, destination, ".*(source|src|orig).*|(from|start).*|.*(from|start)")) {
+    table.refuse_table(
+        ": column {} is the edge's source by its position, but its destination by its name; select the "
+        "endpoints with --source-column and --destination-column",
+        table.describe_column(source));
+  }
+}
+
 // Without names, the endpoints are the first two columns.
 std::array<size_t, 2> select_endpoint_columns(const EdgeTable& edges, const ColumnRole& source_role,
                                               const ColumnRole& destination_role) {
   const Table& table = edges.table;
   const std::optional<size_t> source = find_column(table, source_role);
   const std::optional<size_t> destination = find_column(table, destination_role);
-  if (source && destination && source != destination) {
-    return {*source, *destination};
-  }
   std::vector<size_t> columns = list_other_columns(table, edges.feature_columns);
   std::erase(columns, edges.weight_column);
+  if (source && destination && source != destination) {
+    if (source_role.selector.empty() && destination_role.selector.empty()) {
+      check_endpoints_are_not_times(table, *source, *destination, columns);
+    }
+    return {*source, *destination};
+  }
   if (!source && !destination && (table.has_header() ? columns.size() == 2 : columns.size() >= 2)) {
+    check_names_agree_with_positions(table, columns[0], columns[1]);
     return {columns[0], columns[1]};
   }
   throw_missing_column(table, source ? "is the edge's destination" : "is the edge's source",
@@ -53,10 +108,10 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   const ColumnValues first = describe_values(table, 0);
   const ColumnValues second = describe_values(table, 1);
   const ColumnValues third = describe_values(table, 2);
-  // Dates such as 20240131, Unix times, years, or the seconds or the counter of a log.
+  // Dates, or the seconds or the counter of a log.
   const bool is_counter = third.is_ascending && third.distinct_count >= kMinEvidenceRowCount;
-  const bool has_times = third.minimum >= 1e7 || (third.minimum >= 1900 && third.maximum <= 2100) ||
-                         (!third.has_fraction && (third.maximum >= 1e5 || is_counter));
+  const bool has_times =
+      has_date_range(third) || (!third.has_fraction && (third.maximum >= 1e5 || is_counter));
   if (options.weight_column.empty() && edges.feature_columns.empty() &&
       (has_times || table.get_column_count() > 3)) {
     throw_missing_column(table, "is known to be the edge's weight rather than a time",
@@ -163,7 +218,7 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
   if (edges.weight_column && !weights_) {
     weights_.emplace(context_.output_directory / "edge_weight.npy");
   }
-  const FeatureColumns feature_columns(edges.table, edges.feature_columns, context_);
+  FeatureColumns feature_columns(edges.table, edges.feature_columns, context_);
   feature_count_ = feature_columns.get_width();
   if (feature_count_ > 0 && !features_) {
     features_.emplace(context_.output_directory / "edge_features.npy");
@@ -201,8 +256,13 @@ void EdgeWriter::append_table(const EdgeTable& edges, bool skips_unknown_edges) 
     if (weights_) {
       weights_->append_values(batch.weights);
     }
-    if (features_) {
-      features_->append_values(batch.features);
+    std::vector<float> features;
+    for (std::span<const float> packed_values = batch.features; !packed_values.empty();) {
+      std::ranges::copy(feature_columns.unpack_row(packed_values), std::back_inserter(features));
+      if (features.size() >= kElementsPerRead || packed_values.empty()) {
+        features_->append_values(features);
+        features.clear();
+      }
     }
     skipped_count += batch.skipped_count;
   });
@@ -219,6 +279,7 @@ void EdgeWriter::append_array(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected (edge_count, 2)", path.native(),
                 format_npy_shape(array.get_header().shape));
   }
+  check_dtype_holds_node_ids(array, dictionary_.get_node_count());
   const uint64_t element_count = array.get_row_count() * 2;
   std::vector<int64_t> ids;
   std::vector<InputNodeId> endpoints;

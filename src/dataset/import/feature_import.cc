@@ -12,6 +12,9 @@ namespace halograph {
 namespace {
 
 constexpr uint32_t kMaxSparseFeatureCount = uint32_t{1} << 20;
+// In packed rows. No feature has this value.
+constexpr float kMissingField = std::numeric_limits<float>::infinity();
+constexpr std::string_view kInvalidValueCause = "is missing or is not finite as a 32-bit float";
 
 uint32_t parse_feature_index(const Row& row, size_t column) {
   const std::optional<double> index = parse_number(row.fields[column]);
@@ -60,13 +63,17 @@ void import_sparse_features(const NodeTable& table, const NodeSet& nodes, Import
 }
 
 void import_dense_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {
-  const FeatureColumns columns(table.table, table.feature_columns, context);
+  FeatureColumns columns(table.table, table.feature_columns, context);
   const NodeMatrixFile file(context.output_directory / "features.npy", nodes.dictionary.get_node_count(),
                             columns.get_width());
   NodeRowWriter writer(file, context.memory_limit_bytes);
   const auto parse_row = [&](const Row& row, std::vector<float>& values) { columns.parse_row(row, values); };
   read_node_rows<float>(table, nodes, /*allows_duplicates=*/false, context, parse_row,
-                        std::bind_front(&NodeRowWriter::add_rows, &writer));
+                        [&](std::span<const NodeRow> rows, std::span<const float> packed_values) {
+                          for (const NodeRow& row : rows) {
+                            writer.add_rows({&row, 1}, columns.unpack_row(packed_values));
+                          }
+                        });
   writer.flush_rows();
   context.findings.feature_names = columns.get_names();
   context.findings.missing_feature_policy = "mean";
@@ -88,23 +95,41 @@ FeatureColumns::FeatureColumns(const Table& table, std::span<const size_t> colum
   }
 }
 
-void FeatureColumns::parse_row(const Row& row, std::vector<float>& values) const {
+void FeatureColumns::parse_row(const Row& row, std::vector<float>& packed_values) const {
   for (const auto& [column, width] : column_widths_) {
-    const size_t end = values.size() + width;
+    const size_t end = packed_values.size() + width;
     if (const std::optional<double> number = parse_number(row.fields[column]); number && width == 1) {
-      values.push_back(static_cast<float>(*number));
+      packed_values.push_back(static_cast<float>(*number));
     } else if (is_missing_value(row.fields[column])) {
-      values.resize(end, std::numeric_limits<float>::quiet_NaN());
-    } else if (!parse_vector(row.fields[column], values) || values.size() != end) {
+      if (refuses_missing_values_) {
+        row.throw_field_error(column, kInvalidValueCause);
+      }
+      packed_values.push_back(kMissingField);
+      continue;
+    } else if (!parse_vector(row.fields[column], packed_values) || packed_values.size() != end) {
       row.throw_field_error(
           column,
           fmt::format("is not {} of a form such as -1234.5 or 1.2e-3; correct it, or pass --ignore-columns",
                       width == 1 ? "a number" : fmt::format("a vector of {} numbers", width)));
     }
-    if (std::isinf(values.back()) || (std::isnan(values.back()) && refuses_missing_values_)) {
-      row.throw_field_error(column, "is missing or is not finite as a 32-bit float");
+    for (const float value : std::span(packed_values).last(width)) {
+      if (std::isinf(value) || (std::isnan(value) && refuses_missing_values_)) {
+        row.throw_field_error(column, kInvalidValueCause);
+      }
     }
   }
+}
+
+std::span<const float> FeatureColumns::unpack_row(std::span<const float>& packed_values) {
+  unpacked_row_.clear();
+  for (const auto& [column, width] : column_widths_) {
+    const bool is_missing = packed_values[0] == kMissingField;
+    for (size_t index = 0; index < width; ++index) {
+      unpacked_row_.push_back(is_missing ? std::numeric_limits<float>::quiet_NaN() : packed_values[index]);
+    }
+    packed_values = packed_values.subspan(is_missing ? 1 : width);
+  }
+  return unpacked_row_;
 }
 
 void import_features(const NodeTable& table, const NodeSet& nodes, ImportContext& context) {

@@ -14,14 +14,20 @@ class FeatureColumns {
   // One per value, or none if the table has no header.
   const std::vector<std::string>& get_names() const { return names_; }
 
-  // Appends get_width() values. Thread-safe.
-  void parse_row(const Row& row, std::vector<float>& values) const;
+  // Appends a row in packed form, where a missing vector is one value, so that a batch's memory is bounded by
+  // the size of its text. Thread-safe.
+  void parse_row(const Row& row, std::vector<float>& packed_values) const;
+
+  // Removes the first row of `packed_values` and returns its get_width() values, which the next call
+  // replaces.
+  std::span<const float> unpack_row(std::span<const float>& packed_values);
 
  private:
   bool refuses_missing_values_;
   std::vector<std::pair<size_t, size_t>> column_widths_;
   size_t width_ = 0;
   std::vector<std::string> names_;
+  std::vector<float> unpacked_row_;
 };
 
 // Writes features.npy. A dense table must have a row for every node. In a sparse table, unlisted features are

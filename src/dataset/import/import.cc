@@ -70,6 +70,7 @@ std::filesystem::path import_input(const std::filesystem::path& input, const Imp
                 input.native());
   }
   context.refuses_missing_features = options.missing_features == "refuse";
+  context.replaces_missing_features = !options.missing_features.empty() && !context.refuses_missing_features;
   switch (format) {
     case InputFormat::kNumpyLayout:
       for (const std::filesystem::path& path : list_part_files(input)) {

@@ -83,6 +83,10 @@ struct ImportFindings {
   std::vector<std::string> edge_feature_names;
   // Whether the features are a table's remaining columns, as opposed to an array or the user's selection.
   bool has_default_feature_columns = false;
+  // Whether features.npy holds degrees, because the input has no features.
+  bool has_generated_features = false;
+  // ImportContext::assignment_file in the order of the nodes; empty if it already is.
+  std::filesystem::path reordered_assignment_file;
   // ImportOptions::missing_features, or its default for this input.
   std::string missing_feature_policy = "refuse";
   std::string missing_edge_feature_policy = "refuse";
@@ -101,11 +105,13 @@ struct ImportContext {
   // As in PrepareOptions.
   uint32_t min_sparse_feature_count = 0;
   std::vector<std::string> model_class_names;
+  std::filesystem::path assignment_file;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
   // As in ImportOptions.
   bool ignores_labels = false;
   bool refuses_missing_features = false;
+  bool replaces_missing_features = false;
   ImportFindings findings;
 
   bool has_output(std::string_view name) const { return std::filesystem::exists(output_directory / name); }

@@ -1,6 +1,7 @@
 #include "dataset/import/label_import.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <limits>
 #include <map>
@@ -24,20 +25,42 @@ struct LabelSummary {
   bool has_numbers = false;
 };
 
-bool is_unlabeled(std::string_view text, const TableOptions& options) {
-  return text.empty() || text == options.missing_label;
+// A number matches in any spelling, such as -999 and -999.0.
+bool is_missing_label(std::string_view text, const TableOptions& options) {
+  if (options.missing_label.empty()) {
+    return false;
+  }
+  const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(text);
+  return text == options.missing_label || (number && number == parse_number(options.missing_label));
 }
 
-std::string_view get_label_name(std::string_view text, const TableOptions& options) {
-  const std::optional<bool> boolean = options.has_text_labels ? std::nullopt : parse_boolean(text);
-  return boolean ? (*boolean ? "True" : "False") : text;
+bool is_unlabeled(std::string_view text, const TableOptions& options) {
+  return text.empty() || is_missing_label(text, options);
+}
+
+// The class of each label. In a column of only booleans, these are "False" and "True" in any letter case. A
+// model of release 0.2.0 or earlier has those two names beside other classes too.
+std::map<std::string, std::string> name_classes(const LabelSummary& summary, const TableOptions& options,
+                                                const ImportContext& context) {
+  const auto labels = std::views::keys(summary.name_lines);
+  const bool has_only_booleans =
+      std::ranges::all_of(labels, [](const std::string& label) { return parse_boolean(label).has_value(); });
+  std::map<std::string, std::string> class_names;
+  for (const std::string& label : labels) {
+    const std::optional<bool> boolean = options.has_text_labels ? std::nullopt : parse_boolean(label);
+    const std::string boolean_name = boolean == true ? "True" : "False";
+    const bool is_boolean =
+        boolean && (has_only_booleans || std::ranges::count(context.model_class_names, boolean_name) > 0);
+    class_names[label] = is_boolean ? boolean_name : label;
+  }
+  return class_names;
 }
 
 LabelSummary summarize_labels(const Table& table, size_t column, const TableOptions& options,
                               ImportContext& context) {
   const auto parse_row = [&](const Row& row, LabelSummary& summary) {
-    const std::string_view name = get_label_name(row.fields[column], options);
-    if (is_unlabeled(row.fields[column], options)) {
+    const std::string_view name = row.fields[column];
+    if (is_unlabeled(name, options)) {
       return;
     }
     const std::optional<double> number = options.has_text_labels ? std::nullopt : parse_number(name);
@@ -61,10 +84,11 @@ LabelSummary summarize_labels(const Table& table, size_t column, const TableOpti
 }
 
 // Throws for a text label that is more likely a malformed number, a missing value or a misspelled class.
-void check_label_names(const Table& table, const LabelSummary& summary) {
+void check_label_names(const Table& table, const LabelSummary& summary,
+                       const std::map<std::string, std::string>& class_names) {
   std::map<std::string, std::string_view> names_by_folded_name;
   for (const auto& [name, line_number] : summary.name_lines) {
-    const auto [entry, is_new] = names_by_folded_name.emplace(fold_spelling(name), name);
+    const auto entry = names_by_folded_name.emplace(fold_spelling(name), class_names.at(name)).first;
     std::string cause;
     if (summary.has_numbers) {
       cause = is_missing_value(name) ? "" : "is not a number, but other labels are";
@@ -72,7 +96,7 @@ void check_label_names(const Table& table, const LabelSummary& summary) {
       cause = "may be a class or a missing value";
     } else if (name.find_first_not_of("0123456789,.- %$") == std::string::npos) {
       cause = "is not a number of the form -1234.5";
-    } else if (!is_new) {
+    } else if (entry->second != class_names.at(name)) {
       cause = "differs from " + quote_text(entry->second) +
               " only in letter case, Unicode form or a final period";
     }
@@ -85,18 +109,21 @@ void check_label_names(const Table& table, const LabelSummary& summary) {
   }
 }
 
-// The sorted class names of a label column; empty for numbers.
-std::vector<std::string> find_class_names(const Table& table, size_t column, const TableOptions& options,
-                                          ImportContext& context) {
+// The class name of each label of a column; empty for numbers.
+std::map<std::string, std::string> find_class_names(const Table& table, size_t column,
+                                                    const TableOptions& options, ImportContext& context) {
   const LabelSummary summary = summarize_labels(table, column, options, context);
   if (!summary.has_numbers && summary.name_lines.empty()) {
     table.refuse_table(": the label column {} has no values", table.describe_column(column));
   }
+  std::map<std::string, std::string> class_names = name_classes(summary, options, context);
   if (!options.has_text_labels) {
-    check_label_names(table, summary);
+    check_label_names(table, summary, class_names);
   }
-  const auto names = std::views::keys(summary.name_lines);
-  return {summary.has_numbers ? names.end() : names.begin(), names.end()};
+  if (summary.has_numbers) {
+    class_names.clear();
+  }
+  return class_names;
 }
 
 void write_label_names(const Table& table, std::span<const std::string> names, const ImportContext& context) {
@@ -117,9 +144,12 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
 std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
                                 ImportContext& context) {
   const std::vector<size_t>& columns = table.label_columns;
-  std::vector<std::string> class_names = columns.size() == 1
-                                             ? find_class_names(table.table, columns[0], options, context)
-                                             : std::vector<std::string>();
+  const std::map<std::string, std::string> label_classes =
+      columns.size() == 1 ? find_class_names(table.table, columns[0], options, context)
+                          : std::map<std::string, std::string>();
+  std::set<std::string> sorted_names;
+  std::ranges::copy(std::views::values(label_classes), std::inserter(sorted_names, sorted_names.end()));
+  std::vector<std::string> class_names(sorted_names.begin(), sorted_names.end());
   if (!class_names.empty() &&
       std::ranges::includes(std::set(context.model_class_names.begin(), context.model_class_names.end()),
                             class_names)) {
@@ -129,14 +159,20 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
   for (size_t index = 0; index < class_names.size(); ++index) {
     class_indices.emplace(class_names[index], static_cast<float>(index));
   }
+  for (const auto& [label, class_name] : label_classes) {
+    class_indices[label] = class_indices.at(class_name);
+  }
   write_label_names(table.table, columns.size() == 1 ? class_names : list_column_names(table.table, columns),
                     context);
+  std::atomic<bool> is_flag_unused = !options.missing_label.empty();
   const auto parse_label = [&](const Row& row, size_t column) {
     if (is_unlabeled(row.fields[column], options)) {
+      if (is_flag_unused && !row.fields[column].empty()) {
+        is_flag_unused = false;
+      }
       return kUnlabeled;
     }
-    return class_names.empty() ? row.parse_optional_value(column)
-                               : class_indices.at(get_label_name(row.fields[column], options));
+    return class_names.empty() ? row.parse_optional_value(column) : class_indices.at(row.fields[column]);
   };
 
   std::vector<bool> is_labeled(nodes.dictionary.get_node_count());
@@ -159,6 +195,11 @@ std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, co
         }
       });
   writer.flush_rows();
+  if (is_flag_unused) {
+    context.findings.notes.push_back(fmt::format("warning: --missing-label {} matches no label of {}",
+                                                 quote_text(options.missing_label),
+                                                 table.table.get_path().native()));
+  }
   return is_labeled;
 }
 

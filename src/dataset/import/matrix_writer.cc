@@ -7,8 +7,9 @@
 
 namespace halograph {
 
-MatrixWriter::MatrixWriter(std::string_view file_name, bool allows_missing_values, ImportContext& context)
-    : allows_missing_values_(allows_missing_values),
+MatrixWriter::MatrixWriter(std::string_view file_name, ImportContext& context)
+    : allows_missing_values_(file_name == "labels.npy" ||
+                             (file_name.ends_with("features.npy") && context.replaces_missing_features)),
       context_(context),
       writer_(context.output_directory / file_name) {}
 

@@ -12,8 +12,8 @@ namespace halograph {
 class MatrixWriter {
  public:
   // Writes `file_name` in context.output_directory. `context` must outlive the writer. Every value must be
-  // finite, except that `allows_missing_values` accepts NaN.
-  MatrixWriter(std::string_view file_name, bool allows_missing_values, ImportContext& context);
+  // finite, except for missing labels, and missing features with context.replaces_missing_features.
+  MatrixWriter(std::string_view file_name, ImportContext& context);
 
   // Appends a text file without a header.
   void append_table(const std::filesystem::path& path, std::optional<char> delimiter = std::nullopt);

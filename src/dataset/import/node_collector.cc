@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/error.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
 
 namespace halograph {
@@ -92,7 +93,9 @@ void NodeCollector::add_text_id(const Table& table, const std::string& text, uin
   if (const std::string_view cause = find_id_ambiguity(text); !has_text_ids_ && !cause.empty()) {
     throw_error(ErrorCode::kInvalidArgument, "{} {}, or pass --text-ids", describe_id(), cause);
   }
-  if (first_text_id_.empty()) {
+  // An unsigned 64-bit integer, such as a hash, is text only because it exceeds int64_t.
+  const bool is_large_integer = text[0] != '0' && text.find_first_not_of("0123456789") == std::string::npos;
+  if (first_text_id_.empty() && !is_large_integer) {
     first_text_id_ = describe_id();
   }
   if (first_formatted_number_.empty() && text.find_first_not_of("0123456789") != std::string::npos &&
@@ -135,6 +138,13 @@ NodeDictionary NodeCollector::finish_dictionary(const std::string& source, bool 
   dictionary_.finish_insertion();
   if (checks_spelling && !has_text_ids_) {
     check_spellings(source);
+    if (integer_count >= kMinEvidenceRowCount && dictionary_.find_node({-1}) == InputNodeId{0}) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{}: -1 is the only negative node ID, so it may mark a missing node or the end of the list; "
+          "remove its rows, or pass --text-ids or --nodes if it is a node",
+          source);
+    }
   }
   return std::move(dictionary_);
 }

@@ -22,8 +22,8 @@ class NodeCollector {
   uint64_t get_node_count() const { return dictionary_.get_node_count(); }
 
   // Unless `has_text_ids`, throws kInvalidArgument for text IDs that are probably mistakes: a few among
-  // integers, formatted numbers beside integers and, if `checks_spelling`, two spellings of one ID.
-  // `source` names the files in messages.
+  // integers, formatted numbers beside integers and, if `checks_spelling`, two spellings of one ID, and -1 as
+  // the only negative ID. `source` names the files in messages.
   NodeDictionary finish_dictionary(const std::string& source, bool checks_spelling) &&;
 
  private:

@@ -25,7 +25,6 @@ void check_node_count(uint64_t node_count) {
   }
 }
 
-// Parses only the spelling that formatting the integer gives back.
 // Parses an integer that pandas, NumPy, R or a spreadsheet wrote as a float.
 std::optional<int64_t> parse_integral_float(const Row& row, size_t column) {
   const std::string_view text = row.fields[column];
@@ -36,12 +35,16 @@ std::optional<int64_t> parse_integral_float(const Row& row, size_t column) {
   if (!value || *value != std::trunc(*value)) {
     return std::nullopt;
   }
-  // Spreadsheets show 12 or more digits as 1.23457E+11, and save what they show.
   const double digit_count = static_cast<double>(
       std::ranges::count_if(text.substr(0, exponent_position),
                             [](unsigned char character) { return std::isdigit(character) != 0; }));
   const double magnitude = std::abs(*value);
-  if (magnitude >= 0x1p53 || (magnitude >= 1e11 && magnitude >= std::pow(10, digit_count))) {
+  // Spreadsheets round 12 or more digits to 1.23457E+11, and printf's %g rounds 7 or more to 1.23457e+06.
+  // Java's 1.234567E7 is exact, and so is R's 1.2e+07, which R writes only if it is shorter than the integer.
+  const bool has_rounding_format = magnitude >= 1e11 || (text.find('.') < exponent_position &&
+                                                         text.find('+', 1) != std::string_view::npos &&
+                                                         magnitude < std::pow(10, text.size()));
+  if (magnitude >= 0x1p53 || (has_rounding_format && magnitude >= std::pow(10, digit_count))) {
     row.throw_field_error(column, "is an ID that has lost digits as a float; export IDs as integers or text");
   }
   return static_cast<int64_t>(*value);

@@ -101,8 +101,8 @@ std::vector<size_t> list_split_columns(const NodeTable& nodes) {
   return {columns.begin(), columns.end()};
 }
 
-// The columns without a role, other than a row index and empty columns.
-std::vector<size_t> list_unused_columns(const NodeTable& nodes) {
+// The columns without a role, other than a row index: those with values or, if `are_empty`, those without.
+std::vector<size_t> list_unused_columns(const NodeTable& nodes, bool are_empty = false) {
   std::vector<size_t> used_columns = list_split_columns(nodes);
   for (const std::span<const size_t> columns : std::initializer_list<std::span<const size_t>>{
            nodes.get_id_columns(), nodes.label_columns, nodes.feature_columns, nodes.ignored_columns}) {
@@ -110,7 +110,7 @@ std::vector<size_t> list_unused_columns(const NodeTable& nodes) {
   }
   std::vector<size_t> columns = list_other_columns(nodes.table, used_columns);
   std::erase_if(columns, [&](size_t column) {
-    return column == nodes.feature_index_column || nodes.table.is_empty_column(column);
+    return column == nodes.feature_index_column || nodes.table.is_empty_column(column) != are_empty;
   });
   return columns;
 }
@@ -187,6 +187,18 @@ const NodeTable* select_target_columns(NodeTables& tables, const TableOptions& o
   return label_table;
 }
 
+// In a table that is sorted by label, a row counter gives the labels away.
+void check_no_feature_counts_rows(const NodeTable& nodes) {
+  for (const size_t column : nodes.feature_columns) {
+    if (describe_values(nodes.table, column).is_row_number) {
+      nodes.table.refuse_table(
+          ": column {} counts the rows, so it may be a feature or a row index; leave it out with "
+          "--ignore-columns, or select the features with --feature-columns",
+          nodes.table.describe_column(column));
+    }
+  }
+}
+
 void select_feature_columns(NodeTable& nodes, const TableOptions& options, const NodeTable* label_table) {
   const Table& table = nodes.table;
   if (table.get_role() == "features" && options.feature_format != "dense") {
@@ -245,6 +257,7 @@ void report_roles(const NodeTable& nodes, std::vector<std::string>& notes) {
   describe_role(nodes.feature_index_column ? "value" : "features", nodes.feature_columns);
   describe_role("labels", nodes.label_columns);
   describe_role("split", list_split_columns(nodes));
+  describe_role("empty", list_unused_columns(nodes, /*are_empty=*/true));
   notes.push_back(text + ".");
   if (const std::vector<size_t> columns = list_unused_columns(nodes); !columns.empty()) {
     notes.push_back(fmt::format("warning: {}: unused columns: {}", table.get_path().native(),
@@ -298,6 +311,11 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
       needs_features = !nodes.has_features();
       context.findings.has_default_feature_columns =
           options.feature_columns.empty() && !needs_features && !nodes.feature_index_column;
+      // A table's only feature is used as given, and a model's feature count decides for its input.
+      if (context.findings.has_default_feature_columns && nodes.feature_columns.size() > 1 &&
+          context.min_sparse_feature_count == 0) {
+        check_no_feature_counts_rows(nodes);
+      }
     }
     nodes.label_columns.resize(&nodes == label_table ? nodes.label_columns.size() : 0);
     if (!options.split_column.empty()) {

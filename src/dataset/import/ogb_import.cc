@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "common/error.h"
@@ -11,6 +12,7 @@
 #include "dataset/import/node_roles.h"
 #include "dataset/import/npz_file.h"
 #include "dataset/import/split_import.h"
+#include "dataset/import/table_discovery.h"
 #include "dataset/import/unused_input.h"
 
 namespace halograph {
@@ -46,14 +48,13 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
   const std::filesystem::path node_count_path = get_table_path(raw_directory, "num-node-list");
   const uint64_t node_count = read_count(node_count_path);
   NodeSet nodes = make_node_set(node_count, node_count_path);
-  const auto import_matrix = [&](const std::filesystem::path& path, std::string_view output_name,
-                                 bool is_labels) {
-    MatrixWriter writer(output_name, /*allows_missing_values=*/is_labels, context);
+  const auto import_matrix = [&](const std::filesystem::path& path, std::string_view output_name) {
+    MatrixWriter writer(output_name, context);
     writer.append_table(path);
     writer.finish_file(node_count, node_count_path);
   };
   if (!context.ignores_labels) {
-    import_matrix(get_table_path(raw_directory, "node-label"), "labels.npy", /*is_labels=*/true);
+    import_matrix(get_table_path(raw_directory, "node-label"), "labels.npy");
   }
 
   const std::filesystem::path edges_path = get_table_path(raw_directory, "edge");
@@ -66,12 +67,12 @@ NodeSet import_text_arrays(const std::filesystem::path& raw_directory, ImportCon
 
   if (const std::filesystem::path path = get_table_path(raw_directory, "node-feat");
       std::filesystem::exists(path)) {
-    import_matrix(path, "features.npy", /*is_labels=*/false);
+    import_matrix(path, "features.npy");
   }
   write_default_features(node_count, /*is_requested=*/false, context);
   if (const std::filesystem::path path = get_table_path(raw_directory, "edge-feat");
       std::filesystem::exists(path)) {
-    MatrixWriter writer("edge_features.npy", /*allows_missing_values=*/false, context);
+    MatrixWriter writer("edge_features.npy", context);
     writer.append_table(path);
     writer.finish_file(edge_count, edge_count_path);
   }
@@ -96,7 +97,24 @@ NodeSet import_binary_arrays(const std::filesystem::path& raw_directory, ImportC
   check_row_count(data_path / "node_feat.npy",
                   NpyReader(context.output_directory / "features.npy").get_row_count(), node_count,
                   "num_nodes_list.npy");
+  if (data.has_member("edge_feat.npy")) {
+    data.extract_member("edge_feat.npy", "edge_features.npy", context);
+  }
+  const std::set<std::string> known_members = {"num_nodes_list.npy", "num_edges_list.npy", "edge_index.npy",
+                                               "node_feat.npy", "edge_feat.npy"};
+  std::ranges::copy_if(data.list_members(), std::back_inserter(context.findings.other_names),
+                       [&](const std::string& member) { return !known_members.contains(member); });
   return make_node_set(node_count, data_path);
+}
+
+void add_unused_files(const std::filesystem::path& raw_directory, ImportFindings& findings) {
+  const std::regex known_name(
+      R"((edge|num-(node|edge)-list|(node|edge)-feat|node-label)\.csv(\.gz)?|(data|node-label)\.npz)");
+  for (const std::filesystem::path& path : list_part_files(raw_directory)) {
+    if (is_data_file(path) && !std::regex_match(path.filename().native(), known_name)) {
+      findings.other_names.push_back(path.filename());
+    }
+  }
 }
 
 // Empty if the dataset has no split.
@@ -131,7 +149,16 @@ void import_ogb_directory(const std::filesystem::path& directory, const std::str
   const NodeSet nodes = std::filesystem::exists(directory / "raw" / "data.npz")
                             ? import_binary_arrays(directory / "raw", context)
                             : import_text_arrays(directory / "raw", context);
+  add_unused_files(directory / "raw", context.findings);
   if (!split_directory.empty() && !context.ignores_labels) {
+    if (const std::filesystem::path path = split_directory / "split_dict.pt";
+        std::filesystem::exists(path) && !std::filesystem::exists(get_table_path(split_directory, "train"))) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{} is a Python pickle; save its lists beside it as train.csv, valid.csv and test.csv, with "
+          "one node index per line",
+          path.native());
+    }
     // The IDs are the rows of labels.npy, so prepare_dataset names an unlabeled node as the user does.
     SplitImporter splits(nodes, /*is_labeled=*/{}, context);
     for (const auto& [name, split] :

@@ -37,7 +37,7 @@ Split parse_row_split(const Row& row, const std::map<size_t, Split>& split_colum
 }  // namespace
 
 std::optional<Split> parse_split(std::string_view text, Split mask_split) {
-  if (mask_split != Split::kNone && !text.empty()) {
+  if (mask_split != Split::kNone && !is_missing_value(text)) {
     const std::optional<double> value = parse_number_or_boolean(text);
     return value == 0 || value == 1 ? std::optional(value == 1 ? mask_split : Split::kNone) : std::nullopt;
   }
@@ -95,13 +95,26 @@ void SplitImporter::write_index_files() const {
         nodes.push_back(node);
       }
     }
+    const std::string index_name = fmt::format("{}_index.npy", get_split_name(split));
+    const std::string array_name =
+        context_.has_output(index_name) ? index_name : fmt::format("{}_mask.npy", get_split_name(split));
+    if (context_.has_output(array_name)) {
+      if (nodes.empty()) {
+        continue;
+      }
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} and the tables, read last from {}, both define the {} split; remove one, or pass "
+                  "--split-column none",
+                  (context_.output_directory / array_name).native(), last_path_.native(),
+                  get_split_name(split));
+    }
     if (nodes.empty() && split == Split::kTrain) {
       throw_error(
           ErrorCode::kInvalidArgument,
           "the splits, read last from {}, have no train node; pass --split-column none for a random split",
           last_path_.native());
     }
-    write_npy_file(context_.output_directory / fmt::format("{}_index.npy", get_split_name(split)), nodes);
+    write_npy_file(context_.output_directory / index_name, nodes);
   }
 }
 

@@ -115,16 +115,34 @@ void Table::require_unambiguous_header() const {
   }
 }
 
-bool Table::is_comment(std::string_view line, uint64_t line_number) const {
+bool Table::fits_columns(std::string_view line, bool is_preamble) const {
+  const size_t prefix_end = line.find_first_not_of("#%");
+  FieldSplitter splitter(layout_.delimiter);
+  if (prefix_end == std::string_view::npos || line[prefix_end] == ' ' ||
+      (line[prefix_end] == '\t' && (is_preamble || layout_.delimiter != '\t')) ||
+      !splitter.split_line(line) || splitter.get_fields().size() < layout_.column_count ||
+      count_used_fields(splitter.get_fields()) > layout_.column_count) {
+    return false;
+  }
+  if (layout_.is_number_column.empty()) {
+    return true;
+  }
+  // Among numeric IDs, "#7,8" is a disabled row and "#source,target" a header, but "#tag,8" may be data.
+  const std::vector<std::string_view>& fields = splitter.get_fields();
+  for (size_t column = 1; column < layout_.column_count; ++column) {
+    if (layout_.is_number_column[column] && !parse_number(fields[column])) {
+      return false;
+    }
+  }
+  return !is_preamble && layout_.column_count > 1 && !parse_number(fields[0].substr(prefix_end));
+}
+
+bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_preamble) const {
   if (!format_.has_comments || !has_comment_prefix(line)) {
     return false;
   }
-  // Among text IDs, "#tag,other" may be a row.
   line = trim_spaces(line);
-  FieldSplitter splitter(layout_.delimiter);
-  if (line.find_first_of(" \t#%", 1) != 1 && splitter.split_line(line) &&
-      splitter.get_fields().size() == layout_.column_count &&
-      (layout_.sample_rows.empty() || !parse_number(layout_.sample_rows[0][0]))) {
+  if (fits_columns(line, is_preamble)) {
     throw_line_error(line_number, fmt::format("{} may be a comment or data; put a space after '{}' in a "
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
@@ -141,7 +159,7 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
     const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
     const bool is_preamble = line_number < first_data_line;
     // Without a header, a line such as "#tag,other" may be data even above the first row.
-    if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number)) {
+    if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
       return;
     }
     if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {

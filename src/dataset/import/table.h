@@ -113,7 +113,9 @@ class Table {
                    const std::function<void(size_t slot)>& consume_slot) const;
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot,
                    const RowCallback& parse_row) const;
-  bool is_comment(std::string_view line, uint64_t line_number) const;
+  bool is_comment(std::string_view line, uint64_t line_number, bool is_preamble) const;
+  // Whether `line`, which starts like a comment, has the form of this table's rows.
+  bool fits_columns(std::string_view line, bool is_preamble) const;
 
   std::filesystem::path path_;
   TableFormat format_;

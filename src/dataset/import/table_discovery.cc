@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <regex>
+#include <set>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
@@ -55,6 +56,18 @@ bool has_part_files(const std::filesystem::path& directory) {
          std::regex_search(paths[0].filename().native(), std::regex(R"(^part[-_.]?\d|\.part$)"));
 }
 
+// Whether the names of the files in `directory` differ only in their numbers, as data_0.csv and data_1.csv
+// do.
+bool has_numbered_tables(const std::filesystem::path& directory) {
+  const std::regex number(R"(\d+)");
+  std::set<std::string> patterns;
+  for (const std::filesystem::path& path : list_part_files(directory)) {
+    patterns.insert(std::regex_replace(path.filename().native(), number, "0"));
+  }
+  return patterns.size() == 1 &&
+         std::regex_search(*patterns.begin(), std::regex(R"(0.*\.(csv|tsv|txt)(\.gz)?$)"));
+}
+
 void discover_table_files(const std::filesystem::path& directory, TableOptions& options,
                           std::vector<std::string>& other_names) {
   const TableOptions user_options = options;
@@ -63,9 +76,12 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
     if (is_selected_file(path, user_options)) {
       continue;
     }
-    const FileRole* role = path.has_extension() || has_part_files(path) ? find_file_role(name) : nullptr;
-    if (role == nullptr || !(user_options.*role->member).empty()) {
-      other_names.insert(other_names.end(), is_data_file(path) ? 1 : 0, path.filename());
+    const FileRole* role = find_file_role(name);
+    if (role == nullptr || !(user_options.*role->member).empty() ||
+        !(path.has_extension() || has_part_files(path) ||
+          // Numbered splits are alternatives, not parts.
+          (role->member != &TableOptions::splits_file && has_numbered_tables(path)))) {
+      other_names.insert(other_names.end(), role != nullptr || is_data_file(path) ? 1 : 0, path.filename());
     } else if ((options.*role->member).empty()) {
       options.*role->member = path;
     } else {

@@ -2,11 +2,13 @@
 
 #include "common/error.h"
 #include "dataset/import/array_files.h"
+#include "dataset/import/array_order.h"
 #include "dataset/import/columns.h"
 #include "dataset/import/edge_table.h"
 #include "dataset/import/feature_import.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/label_import.h"
+#include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
 #include "dataset/import/split_import.h"
 #include "dataset/import/table_discovery.h"
@@ -83,6 +85,37 @@ void import_node_values(const NodeTables& tables, const NodeSet& nodes, const Ta
   splits.write_index_files();
 }
 
+// `options` no longer has the paths of arrays.
+void report_unused_flags(const TableOptions& options, const NodeTables& tables, bool has_arrays,
+                         ImportContext& context) {
+  const auto report_flag = [&](std::string_view flag, bool is_given, bool is_applicable,
+                               std::string_view subject) {
+    if (is_given && !is_applicable && !context.ignores_labels) {
+      context.findings.notes.push_back(fmt::format("warning: {} has no effect without {}", flag, subject));
+    }
+  };
+  for (const auto& [flag, is_given] :
+       {std::pair("--source-column", !options.source_column.empty()),
+        std::pair("--destination-column", !options.destination_column.empty()),
+        std::pair("--weight-column", !options.weight_column.empty()),
+        std::pair("--edge-feature-columns", !options.edge_feature_columns.empty()),
+        std::pair("--skip-unknown-edges", options.skips_unknown_edges)}) {
+    report_flag(flag, is_given, !options.edges_file.empty(), "a table of edges");
+  }
+  const bool has_feature_table = !options.features_file.empty();
+  report_flag("--feature-format", !options.feature_format.empty(), has_feature_table, "a --features table");
+  report_flag("--feature-id-column", !options.feature_id_column.empty(), has_feature_table,
+              "a --features table");
+  report_flag("--id-column", !options.id_column.empty(), tables.tables.size() > (has_feature_table ? 1 : 0),
+              "a table of --nodes, --labels or --splits");
+  report_flag("--missing-label", !options.missing_label.empty(), tables.find_table(has_labels) != nullptr,
+              "a label column");
+  report_flag("--text-labels", options.has_text_labels, tables.find_table(has_labels) != nullptr,
+              "a label column");
+  report_flag("--array-rows", !options.array_rows.empty(), has_arrays || !context.assignment_file.empty(),
+              "an array");
+}
+
 }  // namespace
 
 void import_node_tables(const TableOptions& options, const NodeSet& nodes, ImportContext& context) {
@@ -99,13 +132,23 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
   const bool are_rows_ids = array_rows && (!edges || node_list == nullptr || options.array_rows == "id");
   const NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, context)
                                      : collect_nodes(edges.value(), tables, options, context);
+  align_array_rows(tables, nodes, options, /*has_matrix_edges=*/!edges, context);
   if (array_rows && !are_rows_ids) {
-    reorder_array_rows(*array_rows, *node_list, nodes, options.array_rows == "table", context);
+    check_row_count(array_rows->path, array_rows->node_count, nodes.dictionary.get_node_count(),
+                    nodes.source);
   }
+  report_unused_flags(options, tables, array_rows.has_value(), context);
   nodes.dictionary.write_ids(context.output_directory / "node_ids.txt");
 
   // The node tables come first, because their errors are found sooner than those of the longer edge list.
   import_node_values(tables, nodes, options, context);
+  if (context.has_output("train_index.npy") && !context.has_output("labels.npy")) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the input has a split, but no recognized labels{}; select them with --label-columns or --labels, "
+        "or leave the split out",
+        tables.tables.empty() ? "" : " in " + tables.tables[0].table.get_path().native());
+  }
   if (edges) {
     EdgeWriter writer(nodes.dictionary, nodes.source + "; add the node, or pass --skip-unknown-edges",
                       context);

@@ -101,6 +101,26 @@ char detect_delimiter(const std::filesystem::path& path, const Sample& sample, b
   return has_mixed_whitespace ? kWhitespaceDelimiter : best_delimiter;
 }
 
+// NetworkX ends an edge with {'weight': 0.5, 'lanes': 1}, and writes a tuple as (0, 1).
+void check_brackets_are_not_split(const std::filesystem::path& path, const Sample& sample, char delimiter) {
+  const auto get_depth = [](std::string_view text) {
+    return std::ranges::count_if(text, [](char byte) { return byte == '(' || byte == '[' || byte == '{'; }) -
+           std::ranges::count_if(text, [](char byte) { return byte == ')' || byte == ']' || byte == '}'; });
+  };
+  const auto is_split = [&](const std::string& line) {
+    return get_depth(split_fields(line, delimiter).at(0)) > 0 && get_depth(line) == 0;
+  };
+  if (2 * std::ranges::count_if(sample.lines, is_split) >= std::ssize(sample.lines)) {
+    const auto line = std::ranges::find_if(sample.lines, is_split);
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{}, line {}: the first {:?} of {} is inside brackets, so it may not be the delimiter; write "
+        "plain columns, as networkx.write_edgelist does with data=False or data=[\"weight\"], or pass "
+        "--delimiter",
+        path.native(), sample.line_numbers[line - sample.lines.begin()], delimiter, quote_text(*line));
+  }
+}
+
 // The used field count of the rows that have the most frequent field count.
 size_t count_columns(std::span<const Fields> rows) {
   std::map<size_t, std::pair<size_t, size_t>> groups;
@@ -156,6 +176,9 @@ bool has_names_above_numbers(std::span<const Fields> rows) {
 
 // The index of the header among `rows`, below any titles.
 std::optional<size_t> find_header(std::span<const Fields> rows, const TableFormat& format) {
+  if (format.has_header == false) {
+    return std::nullopt;
+  }
   const size_t column_count = count_columns(rows);
   std::optional<size_t> first_full_row;
   for (size_t index = 0; index < std::min(rows.size(), kMaxTitleLines); ++index) {
@@ -210,6 +233,20 @@ bool starts_with_column_numbers(std::span<const Fields> rows) {
   return true;
 }
 
+// Returns TableLayout::is_number_column.
+std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t column_count) {
+  std::vector<bool> is_number_column(rows.empty() ? 0 : column_count, true);
+  for (const Fields& row : rows) {
+    for (size_t column = 0; column < column_count; ++column) {
+      is_number_column[column] = is_number_column[column] && is_number(row[column]);
+      if (!is_number_column[0] || has_comment_prefix(row[column])) {
+        return {};
+      }
+    }
+  }
+  return is_number_column;
+}
+
 }  // namespace
 
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format) {
@@ -219,6 +256,9 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     return layout;
   }
   layout.delimiter = format.delimiter ? *format.delimiter : detect_delimiter(path, sample, format.is_list);
+  if (!format.delimiter) {
+    check_brackets_are_not_split(path, sample, layout.delimiter);
+  }
   std::vector<Fields>& rows = layout.sample_rows;
   for (const std::string& line : sample.lines) {
     rows.push_back(split_fields(line, layout.delimiter));
@@ -227,13 +267,15 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   const auto is_known_header = [&](const Fields& row) {
     return format.has_header != false && format.is_known_header && format.is_known_header(row);
   };
-  // R's write.table has no field for the row index in its header.
-  if (rows[0].size() + 1 == layout.column_count && sample.lines.back().starts_with('"') &&
+  // R's write.table has no field for the row index in its header, and pandas an empty one, which a leading
+  // space does not yield.
+  if (rows[0].size() + 1 == layout.column_count &&
+      (sample.lines.back().starts_with('"') || sample.lines[0].starts_with(' ')) &&
       is_known_header(rows[0])) {
     rows[0].emplace(rows[0].begin());
   }
 
-  std::optional<size_t> header = format.has_header == false ? std::nullopt : find_header(rows, format);
+  std::optional<size_t> header = find_header(rows, format);
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
   rows.erase(rows.begin(), rows.begin() + first_row);
   layout.first_data_line = sample.line_numbers[first_row];
@@ -263,12 +305,17 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     if (!starts_with_number(rows[0]) || is_known_header(rows[0])) {
       layout.column_names.assign(rows[0].begin(), rows[0].begin() + count_used_fields(rows[0]));
     }
+    // Concatenated files repeat their header.
+    const bool is_named = !layout.column_names.empty();
+    const Fields header_fields = rows[0];
     rows.erase(rows.begin());
+    std::erase_if(rows, [&](const Fields& row) { return is_named && row == header_fields; });
     layout.column_count = layout.column_names.empty() ? count_columns(rows) : layout.column_names.size();
   }
   for (Fields& row : rows) {
     row.resize(layout.column_count);
   }
+  layout.is_number_column = find_number_columns(rows, layout.column_count);
   return layout;
 }
 

@@ -36,6 +36,9 @@ struct TableLayout {
   uint64_t first_data_line = 1;
   // The first row is read as data, but nothing shows that it is not a header.
   bool is_header_ambiguous = false;
+  // For each column, whether all sampled values are numbers. Empty unless that holds for the first column and
+  // no sampled value starts like a comment.
+  std::vector<bool> is_number_column;
   // The first data rows, each with column_count fields.
   std::vector<std::vector<std::string>> sample_rows;
 };

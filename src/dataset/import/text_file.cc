@@ -10,7 +10,6 @@ namespace halograph {
 namespace {
 
 constexpr size_t kBlockBytes = size_t{512} << 10;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 }  // namespace
 

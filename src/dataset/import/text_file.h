@@ -15,6 +15,7 @@
 namespace halograph {
 
 constexpr size_t kMaxLineBytes = size_t{8} << 20;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 class TextFile {
  public:
@@ -48,10 +49,12 @@ size_t skip_quoted_field(std::string_view record, size_t position);
 uint64_t count_line_ends(std::string_view text);
 
 // Calls visit_record(record, line_count) for every record of `block`, which has no NUL byte. A record ends
-// with the first LF, CRLF or CR outside a quoted field, which is removed.
+// with the first LF, CRLF or CR outside a quoted field, which is removed. So is a byte order mark before it,
+// as concatenated files have.
 template <typename Visitor>
 void visit_records(const std::string& block, const Visitor& visit_record) {
   for (std::string_view text = block; !text.empty();) {
+    text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
     size_t end = 0;
     uint64_t line_count = 1;
     for (; text.substr(end += std::strcspn(text.begin() + end, "\r\n\"")).starts_with('"'); ++end) {

@@ -42,6 +42,20 @@ void report_unused_names(const std::filesystem::path& input, ImportFindings& fin
   }
 }
 
+void write_degree_features(std::span<const uint32_t> degrees, const std::filesystem::path& directory) {
+  std::filesystem::remove(directory / "features.npy");
+  NpyWriter<float> writer(directory / "features.npy");
+  std::vector<float> features;
+  for (uint64_t node = 0; node < degrees.size(); ++node) {
+    features.insert(features.end(), {1, static_cast<float>(std::log1p(degrees[node]))});
+    if (features.size() >= kElementsPerRead || node + 1 == degrees.size()) {
+      writer.append_values(features);
+      features.clear();
+    }
+  }
+  writer.finish_file({degrees.size(), 2});
+}
+
 void write_default_features(uint64_t node_count, bool is_requested, ImportContext& context) {
   if (context.has_output("features.npy")) {
     return;
@@ -66,17 +80,8 @@ void write_default_features(uint64_t node_count, bool is_requested, ImportContex
       degrees[node] += degrees[node] < UINT32_MAX ? 1 : 0;
     }
   }
-  NpyWriter<float> writer(context.output_directory / "features.npy");
-  std::vector<float> features;
-  for (uint64_t node = 0; node < node_count; ++node) {
-    features.insert(features.end(), {1, static_cast<float>(std::log1p(degrees[node]))});
-    if (features.size() >= kElementsPerRead || node + 1 == node_count) {
-      writer.append_values(features);
-      features.clear();
-    }
-  }
-  writer.finish_file({node_count, 2});
-  context.findings.feature_names = list_generated_feature_names();
+  write_degree_features(degrees, context.output_directory);
+  context.findings.has_generated_features = true;
   context.findings.notes.push_back(
       fmt::format("{} input has no node features, so each node gets two: 1 and log(1 + degree).",
                   is_requested || context.findings.other_names.empty() ? "The" : "warning: the"));

@@ -1,11 +1,13 @@
 #include "dataset/input/edge_input.h"
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cmath>
 
 #include "common/arithmetic.h"
 #include "common/random.h"
+#include "dataset/external/record_spool.h"
 
 namespace halograph {
 namespace {
@@ -36,14 +38,7 @@ EdgeInput::EdgeInput(const std::filesystem::path& directory, uint32_t node_count
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected (2, edge_count) or (edge_count, 2)",
                 endpoints_.get_path().native(), format_npy_shape(header.shape));
   }
-  // A float16 or float32 array may have rounded the IDs above 2^11 or 2^24.
-  const int exact_bits = header.type.byte_count == 2 ? 11 : 24;
-  if (header.type.kind == NpyKind::kBool ||
-      (header.type.kind == NpyKind::kFloat && header.type.byte_count < 8 && node_count > 1U << exact_bits)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{} has a dtype that cannot hold {} node IDs; use an integer dtype",
-                endpoints_.get_path().native(), node_count);
-  }
+  check_dtype_holds_node_ids(endpoints_, node_count);
   is_interleaved_ = has_two_rows == header.is_fortran_order;
 
   if (std::filesystem::exists(directory / "edge_weight.npy")) {
@@ -143,6 +138,53 @@ EdgeSummary summarize_edges(const EdgeInput& input, Workspace& workspace) {
   summary.is_symmetric = asymmetry == 0 && summary.in_degrees == summary.out_degrees;
   summary.has_negative_weights = has_negative_weights;
   return summary;
+}
+
+LargeVector<uint32_t> count_undirected_degrees(const EdgeInput& input, Workspace& workspace) {
+  EdgeSummary summary = summarize_edges(input, workspace);
+  LargeVector<uint32_t> degrees = std::move(summary.in_degrees);
+  std::ranges::transform(degrees, summary.out_degrees, degrees.begin(), std::plus());
+  if (summary.is_symmetric) {
+    return degrees;
+  }
+  // A record is a neighbor, shifted left by one bit. The low bit marks an outgoing edge.
+  RecordSpool spool(workspace,
+                    make_block_layout(degrees.size(), [&](uint32_t node) { return degrees[node]; }), 1);
+  input.scan_edges(workspace, [&](std::span<InputEdge> edges, int thread_index) {
+    for (const InputEdge& edge : edges) {
+      *spool.add_record(thread_index, edge.destination) = edge.source << 1;
+      *spool.add_record(thread_index, edge.source) = edge.destination << 1 | 1;
+    }
+  });
+  spool.write_blocks(workspace.create_scratch_file(),
+                     [&](const BlockRecords& records, LargeVector<uint32_t>& /*output*/) {
+                       for (uint32_t index = 0; index < records.get_node_count(); ++index) {
+                         const std::span words(records.words + records.offsets[index],
+                                               records.words + records.offsets[index + 1]);
+                         std::ranges::sort(words);
+                         // Both directions between two nodes get as many edges as the more frequent one has.
+                         uint64_t degree = 0;
+                         for (auto begin = words.begin(); begin != words.end();) {
+                           const auto [middle, end] = std::equal_range(begin, words.end(), *begin | 1);
+                           degree += 2 * std::max(middle - begin, end - middle);
+                           begin = end;
+                         }
+                         degrees[records.first_node + index] = std::min<uint64_t>(degree, UINT32_MAX);
+                       }
+                     });
+  return degrees;
+}
+
+void check_dtype_holds_node_ids(const NpyReader& ids, uint64_t node_count) {
+  // A float16 or float32 array may have rounded the IDs above 2^11 or 2^24.
+  const auto& type = ids.get_header().type;
+  const int exact_bits = type.byte_count == 2 ? 11 : 24;
+  if (type.kind == NpyKind::kBool ||
+      (type.kind == NpyKind::kFloat && type.byte_count < 8 && node_count > 1U << exact_bits)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} has a dtype that cannot hold {} node IDs; use an integer dtype", ids.get_path().native(),
+                node_count);
+  }
 }
 
 }  // namespace halograph

@@ -61,6 +61,13 @@ struct EdgeSummary {
 // One scan of the edges.
 EdgeSummary summarize_edges(const EdgeInput& input, Workspace& workspace);
 
+// Each node's in-degree plus out-degree once the missing reverse edges are added. Reports four units of
+// progress per edge.
+LargeVector<uint32_t> count_undirected_degrees(const EdgeInput& input, Workspace& workspace);
+
+// Throws kInvalidArgument if the dtype of `ids` may have rounded an integer below `node_count`.
+void check_dtype_holds_node_ids(const NpyReader& ids, uint64_t node_count);
+
 // A term of a sum, modulo 2^64, that is zero for a symmetric graph and almost never for any other.
 uint64_t compute_asymmetry(const InputEdge& edge);
 

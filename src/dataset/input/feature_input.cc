@@ -6,12 +6,11 @@
 #include <cmath>
 #include <limits>
 
-#include "dataset/input/column_scaling.h"
-
 namespace halograph {
 
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
-                           std::string missing_value_policy, const FeatureKind& kind)
+                           std::string missing_value_policy, const FeatureKind& kind,
+                           bool samples_all_columns)
     : reader_(directory / kind.file_name),
       names_(std::move(names)),
       missing_value_policy_(std::move(missing_value_policy)) {
@@ -23,14 +22,47 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
   }
   missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
   replacements_.resize(missing_value_policy_ == "refuse" ? 0 : get_column_count());
+  is_sampled_.assign(get_column_count(), kind.has_ordered_rows || samples_all_columns);
+  if (missing_value_policy_ != "refuse" && kind.has_ordered_rows && !samples_all_columns) {
+    // The sample may miss the few nodes that have a value.
+    constexpr uint64_t kMinSampledValueCount = 256;
+    const std::vector<ColumnMoments> moments = compute_moments();
+    for (size_t column = 0; column < moments.size(); ++column) {
+      is_sampled_[column] = moments[column].get_count() >= std::min(kMinSampledValueCount, get_row_count());
+    }
+  }
   if (missing_value_policy_ == "mean") {
-    std::vector<ColumnMoments> moments(get_column_count());
-    scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) {
-      for (size_t index = 0; index < values.size(); ++index) {
-        moments[index % moments.size()].add_value(values[index]);
+    std::ranges::transform(compute_moments(), replacements_.begin(), &ColumnMoments::get_mean);
+  }
+}
+
+std::vector<ColumnMoments> FeatureInput::compute_moments() const {
+  std::vector<ColumnMoments> moments(get_column_count());
+  scan_statistics_rows([&](std::span<const float> values) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      moments[index % moments.size()].add_value(values[index]);
+    }
+  });
+  return moments;
+}
+
+void FeatureInput::scan_statistics_rows(const VisitRows& visit_rows) const {
+  for (const bool is_sample : {true, false}) {
+    std::vector<uint32_t> other_columns;
+    for (uint32_t column = 0; column < get_column_count(); ++column) {
+      other_columns.insert(other_columns.end(), is_sampled_[column] == is_sample ? 0 : 1, column);
+    }
+    if (other_columns.size() == get_column_count()) {
+      continue;
+    }
+    scan_batches(is_sample, [&](uint64_t /*first_row*/, std::span<float> values) {
+      for (size_t offset = 0; offset < values.size(); offset += is_sampled_.size()) {
+        for (const uint32_t column : other_columns) {
+          values[offset + column] = std::numeric_limits<float>::quiet_NaN();
+        }
       }
+      visit_rows(values);
     });
-    std::ranges::transform(moments, replacements_.begin(), &ColumnMoments::get_mean);
   }
 }
 
@@ -58,11 +90,17 @@ std::vector<float> FeatureInput::read_rows(uint64_t first_row, uint64_t row_coun
 
 void FeatureInput::scan_sample(
     const std::function<void(uint64_t, std::span<const float>)>& visit_rows) const {
+  scan_batches(/*is_sample=*/true, visit_rows);
+}
+
+void FeatureInput::scan_batches(bool is_sample,
+                                const std::function<void(uint64_t, std::span<float>)>& visit_rows) const {
   constexpr uint64_t kValuesPerBatch = 1 << 18;
   constexpr uint64_t kMaxRowsPerBatch = 128;
   constexpr uint64_t kBatchCount = 512;
-  const uint64_t batch_size = std::clamp<uint64_t>(kValuesPerBatch / get_column_count(), 1, kMaxRowsPerBatch);
-  const uint64_t stride = std::max(batch_size, get_row_count() / kBatchCount);
+  const uint64_t batch_size = std::clamp<uint64_t>(kValuesPerBatch / get_column_count(), 1,
+                                                   is_sample ? kMaxRowsPerBatch : kValuesPerBatch);
+  const uint64_t stride = std::max(batch_size, is_sample ? get_row_count() / kBatchCount : 0);
   std::vector<float> values;
   for (uint64_t first_row = 0; first_row < get_row_count(); first_row += stride) {
     values.resize(std::min(batch_size, get_row_count() - first_row) * get_column_count());
@@ -74,9 +112,8 @@ void FeatureInput::scan_sample(
 }
 
 std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
-  return compute_column_scalings(get_column_count(), kFeatureLimits, [&](const VisitRows& visit_rows) {
-    scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { visit_rows(values); });
-  });
+  return compute_column_scalings(get_column_count(), kFeatureLimits,
+                                 [&](const VisitRows& visit_rows) { scan_statistics_rows(visit_rows); });
 }
 
 void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {

@@ -9,6 +9,7 @@
 
 #include "common/standardization.h"
 #include "dataset/format.h"
+#include "dataset/input/column_scaling.h"
 #include "dataset/npy.h"
 
 namespace halograph {
@@ -18,17 +19,20 @@ struct FeatureKind {
   uint64_t min_row_count;
   uint64_t max_row_count;
   uint32_t max_column_count;
+  // A sample of rows whose order is arbitrary would make the dataset depend on that order.
+  bool has_ordered_rows;
 };
 
-constexpr FeatureKind kNodeFeatures = {"features.npy", 1, kMaxNodeCount, kMaxFeatureCount};
-constexpr FeatureKind kEdgeFeatures = {"edge_features.npy", 0, kMaxEdgeCount, kMaxEdgeFeatureCount};
+constexpr FeatureKind kNodeFeatures = {"features.npy", 1, kMaxNodeCount, kMaxFeatureCount, true};
+constexpr FeatureKind kEdgeFeatures = {"edge_features.npy", 0, kMaxEdgeCount, kMaxEdgeFeatureCount, false};
 
 class FeatureInput {
  public:
   // Opens kind.file_name. `names` is empty or has one name per column. `missing_value_policy` says what
-  // replaces NaN: "mean", "zero" or "refuse".
+  // replaces NaN: "mean", "zero" or "refuse". `samples_all_columns` is PrepareOptions::uses_legacy_values.
   FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
-               std::string missing_value_policy, const FeatureKind& kind = kNodeFeatures);
+               std::string missing_value_policy, const FeatureKind& kind = kNodeFeatures,
+               bool samples_all_columns = false);
 
   uint64_t get_row_count() const { return reader_.get_row_count(); }
   uint32_t get_column_count() const { return reader_.get_column_count(); }
@@ -47,9 +51,16 @@ class FeatureInput {
   void report_missing_values(std::vector<std::string>& notes) const;
 
  private:
+  void scan_batches(bool is_sample, const std::function<void(uint64_t, std::span<float>)>& visit_rows) const;
+  // Visits the values that the statistics cover. All others are NaN.
+  void scan_statistics_rows(const VisitRows& visit_rows) const;
+  std::vector<ColumnMoments> compute_moments() const;
+
   NpyReader reader_;
   std::vector<std::string> names_;
   std::string missing_value_policy_;
+  // Whether a column's statistics cover only the sample, as opposed to all rows.
+  std::vector<bool> is_sampled_;
   // One per column; empty if a missing value is refused.
   std::vector<float> replacements_;
   mutable std::vector<std::atomic<uint32_t>> missing_counts_;

@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "common/random.h"
 #include "dataset/format.h"
+#include "dataset/input/edge_input.h"
 #include "dataset/input/text_lines.h"
 
 namespace halograph {
@@ -28,16 +29,6 @@ void scan_elements(const NpyReader& reader, const VisitValue& visit_value) {
       visit_value(index++, value);
     }
   }
-}
-
-// Calls visit_value(row, value) for each element of an integer vector.
-template <typename VisitValue>
-void scan_integers(const NpyReader& reader, const VisitValue& visit_value) {
-  if (reader.get_column_count() != 1) {
-    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected one column",
-                reader.get_path().native(), format_npy_shape(reader.get_header().shape));
-  }
-  scan_elements(reader, visit_value);
 }
 
 void check_row_count(const fs::path& path, uint64_t row_count, uint32_t node_count) {
@@ -94,6 +85,9 @@ void read_split_file(const std::array<fs::path, 4>& paths, Split split, const La
   const NpyReader reader(path);
   const bool is_mask =
       reader.get_header().type.kind == NpyKind::kBool || path.native().ends_with("_mask.npy");
+  if (!is_mask && reader.get_row_count() > 0) {
+    check_dtype_holds_node_ids(reader, splits.size());
+  }
   const auto add_node = [&](uint64_t row, int64_t value) {
     const uint64_t node = is_mask ? row : value;
     std::string cause;
@@ -125,6 +119,14 @@ void read_split_file(const std::array<fs::path, 4>& paths, Split split, const La
 
 }  // namespace
 
+void scan_integers(const NpyReader& reader, const std::function<void(uint64_t, int64_t)>& visit_value) {
+  if (reader.get_column_count() != 1) {
+    throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected one column",
+                reader.get_path().native(), format_npy_shape(reader.get_header().shape));
+  }
+  scan_elements(reader, visit_value);
+}
+
 LargeVector<Split> draw_splits(const fs::path& directory, const LabelInput& labels,
                                std::optional<uint64_t> seed) {
   constexpr std::array kSplits = {Split::kTrain, Split::kTrain, Split::kTrain, Split::kValidation,
@@ -151,6 +153,11 @@ LargeVector<Split> read_splits(const fs::path& directory, const LabelInput& labe
   const std::array<fs::path, 4> paths = {fs::path(), find_split_file(directory, {"train"}),
                                          find_split_file(directory, {"valid", "val", "validation"}),
                                          find_split_file(directory, {"test"})};
+  if (split_index && std::ranges::all_of(paths, [](const fs::path& path) {
+        return path.empty() || NpyReader(path).get_column_count() == 1;
+      })) {
+    notes.emplace_back("warning: --split-index has no effect, because no mask holds several splits");
+  }
   if (std::ranges::all_of(paths, &fs::path::empty)) {
     return {};
   }

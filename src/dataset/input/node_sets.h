@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,9 @@
 #include "dataset/input/label_input.h"
 
 namespace halograph {
+
+// Calls visit_value(row, value) for each element of an integer vector.
+void scan_integers(const NpyReader& reader, const std::function<void(uint64_t, int64_t)>& visit_value);
 
 // Reads the index lists or masks in `directory`. The result is empty without any. `split_index` selects from
 // masks of shape [N, S] or [S, N]. Appends what the user should know to `notes`.

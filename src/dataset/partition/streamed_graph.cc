@@ -9,9 +9,6 @@
 namespace halograph {
 namespace {
 
-// Nodes and edges. A node of higher degree is a chunk by itself.
-constexpr uint64_t kChunkSize = 1 << 15;
-
 // Calls visit_edge(node, edge) for every edge of `chunk`.
 template <typename VisitEdge>
 void scan_chunk(const GraphChunk& chunk, const VisitEdge& visit_edge) {
@@ -56,16 +53,7 @@ StreamedGraph::StreamedGraph(LargeVector<uint32_t> node_weights, bool has_edge_w
 
 template <typename GetMaxDegree>
 RecordSpool StreamedGraph::create_spool(const GetMaxDegree& get_max_degree, Workspace& workspace) {
-  BlockLayout layout;
-  uint64_t edge_count = 0;
-  for (uint32_t node = 0; node < get_node_count(); ++node) {
-    edge_count += get_max_degree(node);
-    if (node + 1 == get_node_count() ||
-        edge_count + get_max_degree(node + 1) + (node - layout.node_offsets.back()) > kChunkSize) {
-      layout.node_offsets.push_back(node + 1);
-      layout.max_record_counts.push_back(std::exchange(edge_count, 0));
-    }
-  }
+  BlockLayout layout = make_block_layout(get_node_count(), get_max_degree);
   chunk_nodes_ = layout.node_offsets;
   return {workspace, std::move(layout), has_edge_weights_ ? 2U : 1U};
 }
@@ -150,7 +138,7 @@ void StreamedGraph::encode_contracted_chunk(const BlockRecords& records, LargeVe
 }
 
 int StreamedGraph::get_chunk_concurrency(const Workspace& workspace) const {
-  const uint64_t max_degree = std::max<uint64_t>(std::ranges::max(degrees_), kChunkSize);
+  const uint64_t max_degree = std::max<uint64_t>(std::ranges::max(degrees_), kSpoolBlockSize);
   const uint64_t max_label_count = std::min<uint64_t>(max_degree, get_node_count());
   return workspace.get_concurrency(3 * sizeof(uint32_t) * max_degree +
                                    LabelCounter::kMaxBytesPerLabel * max_label_count);

@@ -23,6 +23,7 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .report_progress = options.report_progress,
           .min_sparse_feature_count = options.min_sparse_feature_count,
           .model_class_names = options.model_class_names,
+          .assignment_file = options.assignment_file,
           .is_direction_stated = options.is_undirected.has_value(),
           .ignores_labels = options.import_options.ignores_labels};
 }

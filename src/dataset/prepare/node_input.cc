@@ -57,7 +57,8 @@ void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> s
 
 NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
                      ImportFindings& findings)
-    : features(directory, findings.feature_names, findings.missing_feature_policy),
+    : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
+               options.uses_legacy_values),
       labels(options.import_options.ignores_labels
                  ? LabelInput(features.get_row_count(), options.task, options.output_count)
                  : LabelInput(directory, features.get_row_count(), options.task, options.output_count)) {

@@ -108,13 +108,21 @@ void ParentDataset::share_file(const std::string& name, const fs::path& path, Wo
   const fs::path source = fs::canonical(directory_ / name);
   std::error_code error;
   fs::create_hard_link(source, path, error);
+  constexpr fs::perms kWritePermissions =
+      fs::perms::owner_write | fs::perms::group_write | fs::perms::others_write;
+  if (!error && (fs::status(path).permissions() & kWritePermissions) != fs::perms::none) {
+    fs::permissions(path, kWritePermissions, fs::perm_options::remove, error);
+    if (error) {
+      fs::remove(path);
+    }
+  }
   if (!error) {
     return;
   }
   const File input(source, O_RDONLY);
   copy_blocks(input, File(path, O_WRONLY | O_CREAT | O_EXCL), workspace.get_progress());
-  notes.push_back(fmt::format("{} ({}) was copied, because a hard link to it failed: {}.", source.native(),
-                              format_byte_count(input.get_size()), error.message()));
+  notes.push_back(fmt::format("{} ({}) was copied, because a read-only hard link to it failed: {}.",
+                              source.native(), format_byte_count(input.get_size()), error.message()));
 }
 
 }  // namespace halograph

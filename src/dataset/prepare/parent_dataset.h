@@ -35,7 +35,8 @@ class ParentDataset {
   void export_labels(const std::filesystem::path& directory, Workspace& workspace) const;
 
   // Makes `path` a hard link to the file `name`, so that deleting either dataset leaves the other whole. The
-  // kernel refuses a link to another file system or another user's file. That file is copied, with a note.
+  // file becomes read-only, because a write would change both datasets. The kernel refuses a link to another
+  // file system or another user's file. That file is copied, with a note.
   void share_file(const std::string& name, const std::filesystem::path& path, Workspace& workspace,
                   std::vector<std::string>& notes) const;
 

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "dataset/byte_source.h"
+#include "dataset/import/unused_input.h"
 #include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
 #include "dataset/partition/stored_maps.h"
@@ -24,9 +25,11 @@ namespace fs = std::filesystem;
 // graph with METIS's copies of it or with the halo sample.
 constexpr uint64_t kBytesPerNode = 40;
 constexpr uint64_t kBytesPerShardGraphEdge = 100;
+// A feature column's statistics.
+constexpr uint64_t kBytesPerFeature = 56;
 
-uint64_t compute_reserved_bytes(const EdgeInput& edges) {
-  return kProgramBytes + kBytesPerNode * edges.get_node_count() +
+uint64_t compute_reserved_bytes(const EdgeInput& edges, uint64_t feature_count) {
+  return kProgramBytes + kBytesPerFeature * feature_count + kBytesPerNode * edges.get_node_count() +
          kBytesPerShardGraphEdge * std::min(2 * edges.get_edge_count(), kMaxShardGraphEdgeCount);
 }
 
@@ -73,13 +76,14 @@ void write_partition_files(const std::vector<ShardEntry>& shard_table, const Sha
 
 // Opens edge_features.npy, if `directory` has it, and describes it in `info`.
 std::optional<FeatureInput> open_edge_features(const fs::path& directory, const EdgeInput& edges,
-                                               ImportFindings& findings, DatasetInfo& info) {
+                                               bool uses_legacy_values, ImportFindings& findings,
+                                               DatasetInfo& info) {
   const fs::path path = directory / kEdgeFeatures.file_name;
   if (!fs::exists(path)) {
     return std::nullopt;
   }
   FeatureInput features(directory, findings.edge_feature_names, findings.missing_edge_feature_policy,
-                        kEdgeFeatures);
+                        kEdgeFeatures, uses_legacy_values);
   if (features.get_row_count() != edges.get_edge_count()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} edges",
                 path.native(), features.get_row_count(), edges.get_edge_count());
@@ -130,8 +134,11 @@ void write_shards(const PrepareOptions& options, const NodeInput& nodes, const E
   write_nodes(options, nodes, {directory, sharding.shard_offsets, sharding.global_ids, workspace},
               shard_table, manifest);
   progress.begin_phase("writing edges", 0.88, (adds_reverse_edges ? 3 : 2) * edges.get_edge_count());
-  WrittenEdges written = write_edge_blocks(directory, edges, edge_features, adds_reverse_edges, sharding,
-                                           shard_table, workspace);
+  const ReverseEdges reverse_edges = !adds_reverse_edges          ? ReverseEdges::kNone
+                                     : options.uses_legacy_values ? ReverseEdges::kMatchedByCount
+                                                                  : ReverseEdges::kMatchedByValue;
+  WrittenEdges written =
+      write_edge_blocks(directory, edges, edge_features, reverse_edges, sharding, shard_table, workspace);
 
   info.is_symmetric = written.is_symmetric;
   info.has_unequal_reverse_edges = options.is_undirected.value_or(false) && !written.is_symmetric;
@@ -176,21 +183,33 @@ ConvertedInput convert_input(const PrepareOptions& options, const fs::path& impo
   return {std::move(directory), finish_import(options, context)};
 }
 
-PrepareResult prepare_numpy_layout(const PrepareOptions& options, const ConvertedInput& input,
+PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput& input,
                                    StagingDirectory& staging) {
+  if (!input.findings.reordered_assignment_file.empty()) {
+    options.assignment_file = input.findings.reordered_assignment_file;
+  }
   const fs::path& input_directory = input.directory;
   const uint32_t node_count = count_nodes(input_directory);
   const EdgeInput edges(input_directory, node_count, options.allows_negative_weights);
-  Workspace workspace(staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
-                      compute_reserved_bytes(edges), options.report_progress);
+  Workspace workspace(
+      staging.get_scratch_path(), get_thread_count(options), options.memory_limit_bytes,
+      compute_reserved_bytes(edges, NpyReader(input_directory / kNodeFeatures.file_name).get_column_count()),
+      options.report_progress);
 
-  workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   ImportFindings findings = input.findings;
+  if (findings.has_generated_features) {
+    findings.feature_names = list_generated_feature_names(options.uses_legacy_values);
+    if (options.is_undirected.value_or(false) && !options.uses_legacy_values) {
+      workspace.get_progress().begin_phase("counting degrees", 0.005, 4 * edges.get_edge_count());
+      write_degree_features(count_undirected_degrees(edges, workspace), input_directory);
+    }
+  }
+  workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const NodeInput nodes(input_directory, options, findings);
   DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
   record_missing_features(options.import_options, manifest.info);
   const std::optional<FeatureInput> edge_features =
-      open_edge_features(input_directory, edges, findings, manifest.info);
+      open_edge_features(input_directory, edges, options.uses_legacy_values, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
   write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(), manifest,
                workspace);

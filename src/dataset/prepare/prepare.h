@@ -39,6 +39,9 @@ struct PrepareOptions {
   uint64_t seed = 0;
   // If false, every labeled node of an input without a split is a training node.
   bool draws_split = true;
+  // Computes what releases up to 0.2.0 did, for their models and checkpoints: generated degrees count the
+  // input's rows, all feature statistics cover a sample, and reverse edges are matched without their values.
+  bool uses_legacy_values = false;
   // Selects from masks that hold several splits.
   std::optional<uint32_t> split_index;
   // Only for a derived dataset: columns that follow the input's features, and whether to draw a new split.

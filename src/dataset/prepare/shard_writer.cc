@@ -37,22 +37,63 @@ struct RecordOrder {
   }
 };
 
+// Removes one of `reverses` for each of `edges`, which are fewer: if possible an equal one, else one of the
+// same weight, else the first. Both are sorted and have one source. Returns the others.
+template <typename Record>
+std::span<Record> remove_matched_reverses(std::span<Record> edges, std::span<Record> reverses,
+                                          bool has_weights) {
+  std::vector<bool> is_matched(edges.size());
+  const size_t value_count = reverses[0].size() - 1;
+  for (const size_t compared_count :
+       {value_count, std::min<size_t>(has_weights ? 1 : 0, value_count), size_t{0}}) {
+    const auto get_values = [&](const Record& record) {
+      return EdgeRecordView(record).subspan(1, compared_count);
+    };
+    size_t kept_count = 0;
+    size_t index = 0;
+    for (const Record reverse : reverses) {
+      while (index < edges.size() &&
+             (is_matched[index] || RecordOrder()(get_values(edges[index]), get_values(reverse)))) {
+        ++index;
+      }
+      if (index < edges.size() && std::ranges::equal(get_values(edges[index]), get_values(reverse))) {
+        is_matched[index] = true;
+      } else {
+        reverses[kept_count++] = reverse;
+      }
+    }
+    reverses = reverses.first(kept_count);
+  }
+  return reverses;
+}
+
 // Sorts one node's records and drops each reverse edge that an input edge matches. Returns the kept records.
 template <typename Record>
-std::span<Record> sort_node_edges(std::span<Record> records) {
+std::span<Record> sort_node_edges(std::span<Record> records, bool has_weights, ReverseEdges reverse_edges) {
   std::ranges::sort(records, RecordOrder());
+  std::span<Record> remaining_records = records;
+  const auto take_records = [&](uint32_t first_word) {
+    const auto end = std::ranges::find_if(remaining_records,
+                                          [&](const Record& record) { return record[0] != first_word; });
+    const std::span<Record> taken_records(remaining_records.begin(), end);
+    remaining_records = remaining_records.subspan(taken_records.size());
+    return taken_records;
+  };
   size_t kept_count = 0;
-  uint32_t source = UINT32_MAX;
-  size_t unmatched_count = 0;
-  for (const Record record : records) {
-    unmatched_count = std::exchange(source, record[0] >> 1) == record[0] >> 1 ? unmatched_count : 0;
-    if ((record[0] & kReverseFlag) == 0) {
-      ++unmatched_count;
-    } else if (unmatched_count > 0) {
-      --unmatched_count;
-      continue;
+  const auto keep_record = [&](const Record& record) { records[kept_count++] = record; };
+  while (!remaining_records.empty()) {
+    const uint32_t source_word = remaining_records[0][0] & ~kReverseFlag;
+    const std::span<Record> edges = take_records(source_word);
+    std::span<Record> reverses = take_records(source_word | kReverseFlag);
+    if (reverses.size() <= edges.size()) {
+      reverses = {};
+    } else if (reverse_edges == ReverseEdges::kMatchedByCount) {
+      reverses = reverses.subspan(edges.size());
+    } else if (!edges.empty()) {
+      reverses = remove_matched_reverses(edges, reverses, has_weights);
     }
-    records[kept_count++] = record;
+    std::ranges::for_each(edges, keep_record);
+    std::ranges::for_each(reverses, keep_record);
   }
   return records.first(kept_count);
 }
@@ -61,7 +102,7 @@ std::span<Record> sort_node_edges(std::span<Record> records) {
 // Returns the sum of compute_asymmetry.
 template <typename Record>
 uint64_t encode_records(const BlockRecords& records, Record* first_record, bool has_weights,
-                        LargeVector<uint32_t>& output) {
+                        ReverseEdges reverse_edges, LargeVector<uint32_t>& output) {
   const auto get_node_records = [&](uint32_t index) {
     return first_record + (records.offsets[index] - records.offsets[0]);
   };
@@ -69,7 +110,8 @@ uint64_t encode_records(const BlockRecords& records, Record* first_record, bool 
   output.resize(first_degree + records.get_node_count());
   uint64_t asymmetry = 0;
   for (uint32_t index = 0; index < records.get_node_count(); ++index) {
-    const auto edges = sort_node_edges<Record>({get_node_records(index), get_node_records(index + 1)});
+    const auto edges = sort_node_edges<Record>({get_node_records(index), get_node_records(index + 1)},
+                                               has_weights, reverse_edges);
     output[first_degree + index] = edges.size();
     for (const Record& edge : edges) {
       output.push_back(edge[0] >> 1);
@@ -94,18 +136,19 @@ uint64_t encode_records(const BlockRecords& records, Record* first_record, bool 
 }
 
 template <size_t WordCount>
-uint64_t encode_edges(const BlockRecords& records, LargeVector<uint32_t>& output) {
+uint64_t encode_edges(const BlockRecords& records, ReverseEdges reverse_edges,
+                      LargeVector<uint32_t>& output) {
   return encode_records(records, reinterpret_cast<EdgeRecord<WordCount>*>(records.words) + records.offsets[0],
-                        /*has_weights=*/WordCount > 1, output);
+                        /*has_weights=*/WordCount > 1, reverse_edges, output);
 }
 
 uint64_t encode_edges_with_features(const BlockRecords& records, size_t word_count, bool has_weights,
-                                    LargeVector<uint32_t>& output) {
+                                    ReverseEdges reverse_edges, LargeVector<uint32_t>& output) {
   std::vector<EdgeRecordView> views(records.offsets.back() - records.offsets[0]);
   for (size_t index = 0; index < views.size(); ++index) {
     views[index] = {records.words + (records.offsets[0] + index) * word_count, word_count};
   }
-  return encode_records(records, views.data(), has_weights, output);
+  return encode_records(records, views.data(), has_weights, reverse_edges, output);
 }
 
 void spool_edges(const EdgeInput& input, const FeatureInput* features, bool adds_reverse_edges,
@@ -145,22 +188,24 @@ void spool_edges(const EdgeInput& input, const FeatureInput* features, bool adds
 }  // namespace
 
 WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const EdgeInput& input,
-                               const FeatureInput* features, bool adds_reverse_edges,
+                               const FeatureInput* features, ReverseEdges reverse_edges,
                                const Sharding& sharding, std::span<ShardEntry> shard_table,
                                Workspace& workspace) {
   const size_t word_count =
       (input.has_weights() ? 2 : 1) + (features != nullptr ? features->get_column_count() : 0);
   RecordSpool spool(workspace, {sharding.shard_offsets, sharding.max_edge_counts}, word_count);
-  spool_edges(input, features, adds_reverse_edges, sharding, spool, workspace);
+  spool_edges(input, features, reverse_edges != ReverseEdges::kNone, sharding, spool, workspace);
 
   HaloSampler halo_sampler(sharding.shard_offsets, sharding.cut_edge_count);
   std::atomic<uint64_t> asymmetry = 0;
   const auto encode_shard = [&](const BlockRecords& records, LargeVector<uint32_t>& output) {
     const size_t block_begin = output.size();
     if (features != nullptr) {
-      asymmetry += encode_edges_with_features(records, word_count, input.has_weights(), output);
+      asymmetry +=
+          encode_edges_with_features(records, word_count, input.has_weights(), reverse_edges, output);
     } else {
-      asymmetry += input.has_weights() ? encode_edges<2>(records, output) : encode_edges<1>(records, output);
+      asymmetry += input.has_weights() ? encode_edges<2>(records, reverse_edges, output)
+                                       : encode_edges<1>(records, reverse_edges, output);
     }
     const auto block = std::span(output).subspan(block_begin);
     ShardEntry& entry = shard_table[records.block_index];

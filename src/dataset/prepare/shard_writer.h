@@ -19,10 +19,13 @@ struct WrittenEdges {
   bool is_symmetric = false;
 };
 
-// Writes edges.bin and fills the edge members of `shard_table`. `adds_reverse_edges` gives each direction of
-// a pair of nodes as many edges as the more frequent one has. `features` is null, or has one row per edge.
+// Added reverses give each direction of a pair of nodes as many edges as the more frequent one has. Among
+// parallel edges, their weights and features tell which ones lack a reverse.
+enum class ReverseEdges { kNone, kMatchedByValue, kMatchedByCount };
+
+// Writes edges.bin and fills the edge members of `shard_table`. `features` is null, or has one row per edge.
 WrittenEdges write_edge_blocks(const std::filesystem::path& directory, const EdgeInput& input,
-                               const FeatureInput* features, bool adds_reverse_edges,
+                               const FeatureInput* features, ReverseEdges reverse_edges,
                                const Sharding& sharding, std::span<ShardEntry> shard_table,
                                Workspace& workspace);
 
