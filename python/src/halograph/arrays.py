@@ -3,7 +3,8 @@
 import contextlib
 import math
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+import sys
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -22,6 +23,13 @@ from .errors import InputError
 from .options import StrPath
 
 Names: TypeAlias = Sequence[int] | Sequence[str] | NDArray[Any]
+
+SPLIT_PREFIXES = {
+    "train_index": ["train"],
+    "valid_index": ["valid", "val", "validation"],
+    "test_index": ["test"],
+}
+SPLIT_NAME_PATTERN = re.compile(r"(^|[^a-z])(train(?!ed)|split|mask)", re.IGNORECASE)
 
 
 def prepare_arrays(
@@ -135,7 +143,7 @@ def prepare_pyg_data(
     quiet: bool = False,
     **options: object,
 ) -> Dataset:
-    """Prepares x, edge_index, y, edge_weight, edge_attr and the three masks of a torch_geometric.data.Data.
+    """Prepares x, edge_index, y, edge_weight, edge_attr and the split of a torch_geometric.data.Data.
 
     `split_index` selects a column of masks that hold several splits.
     """
@@ -144,28 +152,50 @@ def prepare_pyg_data(
     for name in ("x", "edge_index"):
         if getattr(data, name, None) is None:
             raise InputError(f"data.{name} is missing; expected a Data object with x and edge_index")
-    validation_name = "valid_mask" if hasattr(data, "valid_mask") else "val_mask"
+    split_names = {
+        parameter: find_split_name(data, prefixes) for parameter, prefixes in SPLIT_PREFIXES.items()
+    }
+    used_names = {"x", "edge_index", "y", "edge_weight", "edge_attr", "num_nodes", *split_names.values()}
+    unused_names = sorted(set(data.keys()) - used_names) if hasattr(data, "keys") else []
+    if (
+        getattr(data, "y", None) is not None
+        and not any(split_names.values())
+        and options.get("split_column") != "none"
+    ):
+        for name in filter(SPLIT_NAME_PATTERN.search, unused_names):
+            raise InputError(
+                f"data has no recognized split, but data.{name} may be one; name it train_mask or train_idx "
+                '(likewise val and test), or pass split_column="none" to get a random split'
+            )
+    if unused_names and not quiet:
+        print(f"warning: unused attributes of data: {', '.join(unused_names)}", file=sys.stderr)
+    splits: dict[str, Any] = {
+        parameter: select_mask(data, name, split_index) if name.endswith("_mask") else getattr(data, name)
+        for parameter, name in split_names.items()
+        if name is not None
+    }
     return prepare_arrays(
         output_directory,
         edge_index=data.edge_index,
         features=data.x,
         labels=getattr(data, "y", None),
-        train_index=select_mask(data, "train_mask", split_index),
-        valid_index=select_mask(data, validation_name, split_index),
-        test_index=select_mask(data, "test_mask", split_index),
         edge_weight=getattr(data, "edge_weight", None),
         edge_features=getattr(data, "edge_attr", None),
         node_ids=node_ids,
         label_names=label_names,
         quiet=quiet,
+        **splits,
         **options,
     )
 
 
+def find_split_name(data: Any, prefixes: Sequence[str]) -> str | None:
+    names = (f"{prefix}_{form}" for form in ("mask", "idx", "index") for prefix in prefixes)
+    return next((name for name in names if getattr(data, name, None) is not None), None)
+
+
 def select_mask(data: Any, name: str, split_index: int | None) -> Any:
-    mask = getattr(data, name, None)
-    if mask is None:
-        return None
+    mask = getattr(data, name)
     if mask.ndim == 2:
         split_count = mask.shape[1]
         if (split_index is None and split_count > 1) or not 0 <= (split_index or 0) < split_count:
@@ -230,7 +260,8 @@ def write_names(path: Path, names: Any) -> None:
     hashes.sort()
     repeated_hashes = set(hashes[1:][hashes[1:] == hashes[:-1]].tolist())
     first_rows: dict[str, int] = {}
-    with path.open("w", encoding="utf-8") as file:
+    # `prepare` removes one byte order mark, which must not be a character of the first name.
+    with path.open("w", encoding="utf-8-sig") as file:
         for row, text in enumerate(convert_to_text(path.stem, names)):
             if hash(text) in repeated_hashes and first_rows.setdefault(text, row) != row:
                 raise InputError(f"{path.stem}: rows {first_rows[text]} and {row} are both {text!r}")
@@ -245,9 +276,12 @@ def encode_text_labels(labels: NDArray[Any], label_names: Names | None) -> tuple
         label_names = sorted({label for label in labels if isinstance(label, str) and label})
     class_indices = {name: index for index, name in enumerate(label_names)}
     classes = np.full(len(labels), -1, np.int32)
+    pandas_missing_value = getattr(sys.modules.get("pandas"), "NA", None)
     for row, label in enumerate(labels):
-        if label in class_indices:
+        if label is None or label is pandas_missing_value:
+            continue
+        if isinstance(label, Hashable) and label in class_indices:
             classes[row] = class_indices[label]
-        elif not (label is None or label == "" or (isinstance(label, float) and math.isnan(label))):
+        elif not ((isinstance(label, str) and not label) or (isinstance(label, float) and math.isnan(label))):
             raise InputError(f"labels: row {row} is {label!r}, expected None or the name of a class")
     return classes, label_names

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import json
+import os
 import shutil
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
@@ -81,20 +82,42 @@ def make_conversion_directory(
     check_option_names("prepare", option_names)
     output_path = Path(output_directory).resolve()
     directory = output_path.with_name(f".{output_path.name}.input")
+    try:
+        with lock_temporary_directory(directory, output_path):
+            try:
+                shutil.rmtree(directory / "files", ignore_errors=True)
+                (directory / "files").mkdir(mode=0o700)
+                yield directory / "files"
+            finally:
+                shutil.rmtree(directory / "files", ignore_errors=True)
+    except OSError as error:
+        raise InputError(
+            f"cannot convert the input in {directory}, whose disk may be full: {error}"
+        ) from error
+
+
+@contextlib.contextmanager
+def lock_temporary_directory(directory: Path, output_path: Path) -> Iterator[None]:
+    """Creates and locks `directory`. Afterwards, removes it if it is empty."""
     directory.mkdir(parents=True, exist_ok=True)
-    with (directory / "lock").open("w") as lock_file:
+    lock_path = directory / "lock"
+    with lock_path.open("w") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"another process is writing {output_path}") from None
+            # The previous holder may have unlinked the file after this process opened it.
+            is_locked = os.path.samestat(os.fstat(lock_file.fileno()), lock_path.stat())
+        except (BlockingIOError, FileNotFoundError):
+            is_locked = False
         except OSError:
-            pass  # Some cluster file systems are mounted without support for flock.
+            is_locked = True  # Some cluster file systems are mounted without support for flock.
+        if not is_locked:
+            raise InputError(f"another process is writing {output_path}")
         try:
-            shutil.rmtree(directory / "files", ignore_errors=True)
-            (directory / "files").mkdir(mode=0o700)
-            yield directory / "files"
+            yield
         finally:
-            shutil.rmtree(directory, ignore_errors=True)
+            with contextlib.suppress(OSError):
+                lock_path.unlink()
+                directory.rmdir()
 
 
 @contextlib.contextmanager

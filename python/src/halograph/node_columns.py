@@ -12,14 +12,18 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from .binary import run_command
 from .dataset import convert_command_errors, translate_input_errors
 from .errors import InputError, UsageError
-from .parquet_table import ParquetTable, is_text_type
-from .table_parts import TablePart, find_first_part
+from .parquet_table import ParquetTable, get_value_type, is_list_type, is_text_type, is_unnamed_index
+from .table_parts import TablePart, find_column_types, find_first_part
 
 SAMPLE_ROW_COUNT = 256
+SEARCH_ROW_COUNT = 1 << 14
+# The binary reads these as missing values, in any letter case.
+MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n")
 NUMBER_PATTERN = re.compile(r"[\s\[(]*[-+]?\.?\d.*|true|false|nan|inf", re.IGNORECASE)
 
 
@@ -28,22 +32,24 @@ class NodeColumns:
     id_name: str
     feature_names: list[str]
     label_names: list[str]
-    # By the header under which `prepare` recognizes each column.
-    split_names: dict[str, str]
+    # The header under which `prepare` recognizes each column of splits.
+    split_headers: dict[str, str]
 
     def list_text_names(self) -> list[str]:
         """Returns the columns that `write_text_table` needs."""
-        return [self.id_name, *self.label_names, *self.split_names.values()]
+        return [self.id_name, *self.label_names, *self.split_headers]
 
     def write_text_table(self, table: ParquetTable, path: Path) -> dict[str, object]:
         """Writes the IDs, labels and splits, and returns the flags with which `prepare` reads them."""
         labels = [flat for name in self.label_names for flat in table.get_flat_names(name)]
-        table.write_csv(path, ["id", *labels, *self.split_names], id_names=[self.id_name])
+        if len(labels) > 1 or not any(map(table.has_text, self.label_names)):
+            table.check_number_columns(self.label_names)
+        table.write_csv(path, ["id", *labels, *self.split_headers.values()], id_names=[self.id_name])
         return {
             "header": "edges,nodes",
-            "id_column": "id",
+            "id_column": 1,
             "label_columns": f"2-{1 + len(labels)}" if labels else "none",
-            "split_column": None if self.split_names else "none",
+            "split_column": None if self.split_headers else "none",
             "text_labels": any(map(table.has_text, self.label_names)),
         }
 
@@ -80,15 +86,48 @@ def format_sample_value(value: Any) -> str:
     return f"text {text}" if NUMBER_PATTERN.fullmatch(text) else text
 
 
-def write_sample(part: TablePart, headers: Mapping[str, str], path: Path) -> None:
-    batch = next(part.read_batches(SAMPLE_ROW_COUNT, list(headers)))
+def read_sample_values(column: Any) -> list[str]:
+    return [format_sample_value(value) for value in column[:SAMPLE_ROW_COUNT].to_pylist()]
+
+
+def has_only_missing_values(values: Sequence[str]) -> bool:
+    return all(value.lower() in MISSING_SPELLINGS for value in values)
+
+
+def find_first_values(parts: Sequence[TablePart], name: str) -> list[str]:
+    """Returns a column's first values that are not missing, in the format of the sample."""
+    for part in (part for part in parts if name in part.schema.names):
+        for batch in part.read_batches(SEARCH_ROW_COUNT, [name]):
+            column = batch[name].cast(get_value_type(batch[name].type))
+            if is_text_type(column.type):
+                texts = pc.ascii_lower(pc.ascii_trim_whitespace(column.cast(pa.string(), safe=False)))
+                column = column.cast(pa.binary()).filter(
+                    pc.invert(pc.is_in(texts, pa.array(MISSING_SPELLINGS)))
+                )
+            if values := read_sample_values(column.filter(pc.invert(column.is_null(nan_is_null=True)))):
+                return values
+    return []
+
+
+def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: Path) -> None:
+    """Writes the first rows. A column without a value in them gets its first values, as in a text table."""
+    part = find_first_part(parts)
+    column_types = find_column_types(parts)
+    batch = next(part.read_batches(SAMPLE_ROW_COUNT, [name for name in part.schema.names if name in headers]))
+    samples = {name: read_sample_values(batch[name]) for name in batch.schema.names}
     columns = []
-    for name in headers:
-        values = [format_sample_value(value) for value in batch[name].to_pylist()]
-        # The type tells what a column holds that is null in the whole sample.
-        if not any(values) and not pa.types.is_null(batch[name].type):
-            values[0] = "text" if is_text_type(batch[name].type) else "0.5"
-        columns.append([headers[name], *values])
+    for name, header in headers.items():
+        values = samples.get(name, [""] * len(batch))
+        column_type = column_types[name]
+        if has_only_missing_values(values) and not is_list_type(column_type):
+            values = (find_first_values(parts, name) + values)[: len(batch)]
+        # Without any value, the type tells what a column holds. A column of only NaN is empty.
+        if has_only_missing_values(values) and not pa.types.is_null(column_type):
+            if is_text_type(column_type):
+                values[0] = "text"
+            elif is_list_type(column_type) or not any(values):
+                values[0] = "0.5"
+        columns.append([header, *values])
     with path.open("w", encoding="utf-8", newline="") as file:
         csv.writer(file).writerows(zip(*columns, strict=True))
 
@@ -98,9 +137,10 @@ def select_columns(
 ) -> NodeColumns:
     """`selections` are the column flags of `halograph columns`. `split_column` may map splits to masks."""
     part = find_first_part(parts)
-    names = [name for name in part.schema.names if not re.fullmatch(r"__index_level_\d+__", name)]
+    names = [name for name in part.schema.names if not is_unnamed_index(name)]
     if len(set(names)) < len(names):
         raise InputError(f"{part.name} has several columns of the same name: {names}")
+    names = [name for name in find_column_types(parts) if not is_unnamed_index(name)]
     # A flag would read a name such as "7" as a position.
     headers = {name: join_lines(f"column {name}" if name.isdigit() else name) for name in names}
     flags: dict[str, object] = {"delimiter": "comma", "header": "nodes", "no_comments": True}
@@ -117,7 +157,7 @@ def select_columns(
                 names.index(item) + 1 if item in names else item for item in map(str, items)
             ] or "none"
     path = directory / "sample"
-    write_sample(part, headers, path)
+    write_sample(parts, headers, path)
     with (
         translate_input_errors(lambda message: message.replace(str(path), part.name)),
         convert_command_errors(),
@@ -134,5 +174,5 @@ def select_columns(
     if not get_names("id"):
         raise InputError(f"{part.name} has no ID column; pass id_column, or give a DataFrame's index a name")
     split_roles = ("split", "train_mask", "valid_mask", "test_mask")
-    split_names = {role: name for role in split_roles for name in get_names(role)}
-    return NodeColumns(get_names("id")[0], get_names("features"), get_names("labels"), split_names)
+    split_headers = {name: role for role in split_roles for name in get_names(role)}
+    return NodeColumns(get_names("id")[0], get_names("features"), get_names("labels"), split_headers)

@@ -2,6 +2,7 @@
 
 import functools
 import json
+import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Protocol, TypeAlias
@@ -65,14 +66,21 @@ def prepare_parquet(
         [edge_feature_columns] if isinstance(edge_feature_columns, str) else list(edge_feature_columns)
     )
     edge_table = ParquetTable(open_parts(edges, "edges"), [*edge_columns, *edge_features])
+    edge_table.check_number_columns(edge_table.column_names[2:])
+    if not quiet and (unused_names := edge_table.list_unused_names()):
+        print(
+            f"{edge_table.parts[0].name}: unused columns: {', '.join(map(repr, unused_names))}",
+            file=sys.stderr,
+        )
     header = ["source", "target", "weight"][: len(edge_columns)]
     header += [flat_name for name in edge_features for flat_name in edge_table.get_flat_names(name)]
     flags: dict[str, Any] = {
-        **options,
         "delimiter": "comma",
         "header": "edges",
         "no_comments": True,
         "text_ids": edge_table.has_text(source_column) or edge_table.has_text(destination_column),
+        "source_column": 1,
+        "destination_column": 2,
         "weight_column": 3 if weight_column else "none",
         "edge_feature_columns": f"{len(edge_columns) + 1}-{len(header)}" if edge_features else None,
         "missing_features": options.get("missing_features") or "mean",
@@ -85,11 +93,22 @@ def prepare_parquet(
             node_table = tables[directory / "nodes.csv"] = ParquetTable(parts, columns.list_text_names())
             flags |= columns.write_text_table(node_table, directory / "nodes.csv")
             flags |= columns.write_features(parts, directory, flags["missing_features"] != "refuse")
-            flags.setdefault("refuse_label_copies", feature_columns is None)
+            flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
+            if options.get("assignment") and not options.get("array_rows"):
+                flags["array_rows"] = "table"
             flags["text_ids"] |= node_table.has_text(columns.id_name)
         edge_table.write_csv(directory / "edges.csv", header, id_names=edge_columns[:2])
         with translate_input_errors(lambda message: translate_locations(message, tables)):
-            return prepare_files(directory, output_directory, quiet=quiet, **flags)
+            return prepare_files(directory, output_directory, quiet=quiet, **merge_options(flags, options))
+
+
+def merge_options(flags: Mapping[str, object], options: Mapping[str, object]) -> dict[str, object]:
+    """Adds the user's `options` to the `flags` that describe the converted files."""
+    merged_flags = {**options, **{name: value for name, value in flags.items() if value}}
+    for name, value in options.items():
+        if value and value != merged_flags[name]:
+            raise UsageError(f"{name}={value!r} does not apply to these tables")
+    return merged_flags
 
 
 def prepare_dgl_chunks(

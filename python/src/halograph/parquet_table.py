@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from .dataset import CHUNK_VALUE_COUNT, write_array_chunks
 from .errors import InputError
-from .table_parts import TablePart, find_first_part, translate_read_errors
+from .table_parts import TablePart, find_column_types, find_first_part, translate_read_errors
 
 MAX_BATCH_ROW_COUNT = 1 << 16
 WIDTH_SEARCH_ROW_COUNT = 256
@@ -34,6 +34,10 @@ def is_text_type(column_type: Any) -> bool:
     return re.fullmatch(r"(large_)?(string|binary)(_view)?", str(get_value_type(column_type))) is not None
 
 
+def is_unnamed_index(name: str) -> bool:
+    return re.fullmatch(r"__index_level_\d+__", name) is not None
+
+
 class ParquetTable:
     """Some columns of one or more parts. A list column of width K is flattened to K columns."""
 
@@ -41,19 +45,37 @@ class ParquetTable:
         """By default the table has every column but the index that pandas stores."""
         self.parts = parts
         self.row_counts = [part.row_count for part in parts]
-        self._schema = find_first_part(parts).schema
-        index_names = (self._schema.pandas_metadata or {}).get("index_columns", [])
-        self.column_names = column_names or [name for name in self._schema.names if name not in index_names]
-        for part in parts:
+        schema = find_first_part(parts).schema
+        self._column_types = find_column_types(parts)
+        index_names = (schema.pandas_metadata or {}).get("index_columns", [])
+        self.column_names = column_names or [name for name in schema.names if name not in index_names]
+        for part in (find_first_part(parts), *parts):
             self._check_schema(part)
         self._list_widths = {
             name: self._find_list_width(name)
             for name in self.column_names
-            if is_list_type(self._schema.field(name).type)
+            if is_list_type(self._column_types[name])
         }
 
     def has_text(self, name: str) -> bool:
-        return is_text_type(self._schema.field(name).type)
+        return is_text_type(self._column_types[name])
+
+    def check_number_columns(self, names: Sequence[str]) -> None:
+        """Refuses strings and lists of them, which Arrow or `prepare` would parse."""
+        for name in names:
+            column_type = self._column_types[name]
+            if is_text_type(column_type.value_type if is_list_type(column_type) else column_type):
+                raise InputError(
+                    f"column {name!r} of {self.parts[0].name} has type {column_type}, expected numbers or "
+                    "bools; strings are never read as numbers"
+                )
+
+    def list_unused_names(self) -> list[str]:
+        return [
+            name
+            for name in self._column_types
+            if name not in self.column_names and not is_unnamed_index(name)
+        ]
 
     def get_flat_names(self, name: str) -> list[str]:
         if name in self._list_widths:
@@ -95,6 +117,7 @@ class ParquetTable:
 
     def write_npy(self, path: Path, dtype: type[np.generic], allows_missing: bool = True) -> None:
         """Writes a matrix. A null becomes NaN, and is an error for an integer `dtype`."""
+        self.check_number_columns(self.column_names)
         is_integer = np.issubdtype(dtype, np.integer)
         flat_names = [flat_name for name in self.column_names for flat_name in self.get_flat_names(name)]
 
@@ -133,7 +156,7 @@ class ParquetTable:
             if schema.names.count(name) != 1:
                 raise InputError(f"{part.name} must have one column {name!r}; its columns are {schema.names}")
         for name in self.column_names:
-            actual, expected = schema.field(name).type, self._schema.field(name).type
+            actual, expected = schema.field(name).type, self._column_types[name]
             is_same_kind = all(test(actual) == test(expected) for test in (is_list_type, is_text_type))
             is_all_null = pa.types.is_null(actual) and not is_list_type(expected)
             if not is_same_kind and not is_all_null:
@@ -155,13 +178,28 @@ class ParquetTable:
         first_row = 0
         for part in self.parts:
             for batch in part.read_batches(batch_size, list(set(self.column_names))):
-                for name in id_names:
-                    self._refuse_rows(batch[name].is_null(), first_row, name, "is null")
+                ids = {name: self._convert_ids(name, batch[name], first_row) for name in id_names}
                 for name, length in self._list_widths.items():
                     is_invalid = pc.not_equal(pc.list_value_length(batch[name]), length)
                     self._refuse_rows(is_invalid, first_row, name, f"is not a list of length {length}")
-                yield first_row, [batch[name] for name in self.column_names]
+                yield first_row, [ids.get(name, batch[name]) for name in self.column_names]
                 first_row += len(batch)
+
+    def _convert_ids(self, name: str, column: Any, first_row: int) -> Any:
+        """Refuses nulls and floats that may have been rounded. Whole floats become integers."""
+        self._refuse_rows(column.is_null(), first_row, name, "is null")
+        if not pa.types.is_floating(column.type):
+            return column
+        values = column.to_numpy()
+        exact_bit_count = np.finfo(values.dtype).nmant + 1
+        self._refuse_rows(
+            pa.array(np.abs(values) >= 2**exact_bit_count),
+            first_row,
+            name,
+            f"is an ID of at least 2^{exact_bit_count}, which {values.dtype} may have rounded; export IDs as "
+            "integers or text",
+        )
+        return pa.array(values.astype(np.int64)) if (values == np.trunc(values)).all() else column
 
     def _refuse_rows(self, is_invalid: Any, first_row: int, name: str, cause: str) -> None:
         if (row := pc.index(is_invalid, True).as_py()) >= 0:

@@ -1,18 +1,25 @@
 """The pieces that a table is given in: Parquet files and DataFrames."""
 
 import contextlib
+import functools
 import os
+import re
+import urllib.parse
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from .errors import InputError
 
 READ_BUFFER_BYTES = 1 << 16
+NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
+# These formats keep the files of deleted and replaced rows, and list the current ones in a log.
+TABLE_LOG_FORMATS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
 
 
 @dataclass(frozen=True)
@@ -64,6 +71,14 @@ def list_parquet_files(path: Path) -> list[Path]:
     """A directory stands for all files below it, in name order, without markers such as _SUCCESS."""
     if not path.is_dir():
         return [path]
+    for log_name, format_name in TABLE_LOG_FORMATS.items():
+        if any((parent / log_name).is_dir() for parent in path.resolve().parents) or any(
+            path.rglob(log_name)
+        ):
+            raise InputError(
+                f"{path} has files of a {format_name} table, which may hold deleted rows; read it with "
+                "its own library, and pass the resulting Arrow table or the list of its current files"
+            )
     return [
         file
         for file in sorted(path.rglob("*"))
@@ -71,19 +86,111 @@ def list_parquet_files(path: Path) -> list[Path]:
     ]
 
 
+def add_column(part: TablePart, name: str, make_values: Callable[[int, int], Any]) -> TablePart:
+    """Adds a column whose rows are `make_values(first_row, row_count)`, unless `part` has it."""
+    if name in part.schema.names:
+        return part
+
+    def read_batches(row_count: int, column_names: list[str]) -> Iterator[Any]:
+        other_names = [other_name for other_name in column_names if other_name != name]
+        first_row = 0
+        for batch in part.read_batches(row_count, other_names or part.schema.names[:1]):
+            columns = [*batch.columns, make_values(first_row, len(batch))]
+            yield pa.record_batch(columns, names=[*batch.schema.names, name]).select(column_names)
+            first_row += len(batch)
+
+    schema = part.schema.append(pa.field(name, make_values(0, 0).type))
+    return TablePart(part.name, schema, part.row_count, read_batches)
+
+
+def add_range_index(part: TablePart) -> TablePart:
+    """pandas stores an index of evenly spaced integers in the file's metadata."""
+    indices = (part.schema.pandas_metadata or {}).get("index_columns", [])
+    if len(indices) != 1 or not isinstance(indices[0], dict) or indices[0].get("name") is None:
+        return part
+    values = range(indices[0]["start"], indices[0]["stop"], indices[0]["step"])
+    if len(values) != part.row_count:  # The metadata describes a table that was split or filtered later.
+        return part
+    return add_column(
+        part,
+        str(indices[0]["name"]),
+        lambda first_row, row_count: pa.array(
+            values.start + values.step * np.arange(first_row, first_row + row_count)
+        ),
+    )
+
+
+def convert_partition_values(texts: Sequence[str | None]) -> Any:
+    """Returns an array of integers, floats or bools if all `texts` spell one kind, else of strings."""
+    strings = pa.array(texts, pa.string())
+    for value_type, pattern in (
+        (pa.int64(), r"-?(0|[1-9]\d*)"),
+        (pa.float64(), r"-?(0|[1-9]\d{0,14})(\.\d+([eE][-+]?\d+)?)?|[nN]a[nN]"),
+        (pa.bool_(), r"[tT]rue|[fF]alse"),
+    ):
+        if all(text is None or re.fullmatch(pattern, text) for text in texts):
+            with contextlib.suppress(pa.ArrowInvalid):  # An integer exceeds 64 bits.
+                return strings.cast(value_type)
+    return strings
+
+
+def repeat_value(value: Any, _first_row: int, row_count: int) -> Any:
+    return pa.repeat(value, row_count)
+
+
+def open_parquet_files(paths: Sequence[Path], base_directory: str) -> list[TablePart]:
+    """A directory `key=value` below `base_directory` gives its files that column, as in Hive and Spark."""
+    parts = [add_range_index(open_parquet_file(path)) for path in paths]
+    partitions: dict[str, dict[int, str]] = {}
+    for index, path in enumerate(paths):
+        for name in Path(os.path.relpath(path, base_directory)).parent.parts:
+            key, separator, text = map(urllib.parse.unquote, name.partition("="))
+            if separator and text != NULL_PARTITION_VALUE:
+                partitions.setdefault(key, {})[index] = text
+    for key, texts in partitions.items():
+        values = convert_partition_values([texts.get(index) for index in range(len(parts))])
+        parts = [
+            add_column(part, key, functools.partial(repeat_value, value))
+            for part, value in zip(parts, values, strict=True)
+        ]
+    return parts
+
+
+def flatten_sources(source: Any, parameter: str) -> Iterator[tuple[str, Any]]:
+    if isinstance(source, Sequence) and not isinstance(source, str):
+        for index, item in enumerate(source):
+            yield from flatten_sources(item, f"{parameter}[{index}]")
+    else:
+        yield parameter, source
+
+
 def open_parts(source: Any, parameter: str) -> list[TablePart]:
     """`source` is a path, a DataFrame or a sequence of them. Messages name a DataFrame by `parameter`."""
-    if isinstance(source, str | os.PathLike):
-        parts = [open_parquet_file(path) for path in list_parquet_files(Path(source))]
-    elif isinstance(source, Sequence):
-        parts = [
-            part for index, item in enumerate(source) for part in open_parts(item, f"{parameter}[{index}]")
-        ]
-    else:
-        parts = [convert_data_frame(source, parameter)]
-    if not parts:
-        raise InputError(f"{source} has no Parquet files")
+    sources = dict(flatten_sources(source, parameter))
+    paths = {name: Path(item) for name, item in sources.items() if isinstance(item, str | os.PathLike)}
+    files = {name: list_parquet_files(path) for name, path in paths.items()}
+    if not sources or not all(files.values()):
+        empty_source = next((paths[name] for name in files if not files[name]), source)
+        raise InputError(f"{empty_source} has no Parquet files")
+    all_files = [file for source_files in files.values() for file in source_files]
+    base_directory = os.path.commonpath([os.path.abspath(path) for path in paths.values()] or ["/"])
+    file_parts = dict(zip(all_files, open_parquet_files(all_files, base_directory), strict=True))
+    parts = []
+    for name, item in sources.items():
+        parts += (
+            [file_parts[file] for file in files[name]] if name in files else [convert_data_frame(item, name)]
+        )
     return parts
+
+
+def find_column_types(parts: Sequence[TablePart]) -> dict[str, Any]:
+    """Returns each column's type in the first part that has rows and does not give it the type null."""
+    column_types: dict[str, Any] = {}
+    for part in parts:
+        for field in part.schema if part.row_count > 0 else []:
+            if pa.types.is_null(column_types.get(field.name, pa.null())):
+                column_types[field.name] = field.type
+    return column_types
 
 
 def find_first_part(parts: Sequence[TablePart]) -> TablePart:

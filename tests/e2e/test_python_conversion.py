@@ -1,0 +1,163 @@
+"""The Python package uses or reports every column, attribute and option of its input."""
+
+import resource
+
+import halograph
+import numpy as np
+import pytest
+from e2e_support import BINARY
+from e2e_support.dataset_reader import read_dataset
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COLUMNS, NODE_COUNT, NODE_IDS
+
+pa = pytest.importorskip("pyarrow")
+pq = pytest.importorskip("pyarrow.parquet")
+
+SPLITS = np.repeat([0, 1, 2, 3], [300, 50, 30, 20])
+SPLIT_NAMES = np.array([None, "train", "valid", "test"])
+EDGE_COLUMNS = {"source": EDGES[:, 0], "destination": EDGES[:, 1]}
+
+
+@pytest.fixture(autouse=True)
+def configure_environment(monkeypatch, tmp_path):
+    monkeypatch.setenv("HALOGRAPH_BINARY", str(BINARY.absolute()))
+    monkeypatch.chdir(tmp_path)
+
+
+def make_nodes(**columns):
+    return pa.table(NODE_COLUMNS | columns)
+
+
+def import_tables(nodes, edge_columns=None, **options):
+    edges = pa.table(EDGE_COLUMNS | (edge_columns or {}))
+    return read_dataset(halograph.prepare_parquet("dataset", edges=edges, nodes=nodes, **options).directory)
+
+
+def make_masks():
+    return {f"is_{SPLIT_NAMES[split]}": pa.array(split == SPLITS, mask=SPLITS == 0) for split in (1, 2, 3)}
+
+
+@pytest.mark.parametrize("columns", [{"split": SPLIT_NAMES[SPLITS]}, make_masks()])
+def test_partition_directories_are_columns(tmp_path, columns):
+    pq.write_to_dataset(make_nodes(**columns), "run=3/nodes", partition_cols=[*columns, "label"])
+    for source in ("run=3/nodes", list(tmp_path.rglob("*.parquet"))):
+        stored = import_tables(source)
+        np.testing.assert_array_equal(stored.splits, SPLITS)
+        np.testing.assert_array_equal(stored.labels, LABELS)
+        np.testing.assert_allclose(stored.features, FEATURES)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"split": np.where(SPLITS == 0, "none", SPLIT_NAMES[SPLITS])},
+        make_masks(),
+        {"first": SPLIT_NAMES[SPLITS * (SPLITS < 3)], "second": SPLIT_NAMES[SPLITS * (SPLITS == 3)]},
+    ],
+)
+def test_split_columns_may_start_without_values(columns):
+    stored = import_tables(make_nodes(**columns))
+    np.testing.assert_array_equal(stored.splits, SPLITS)
+    np.testing.assert_allclose(stored.features, FEATURES)
+
+
+def test_features_and_labels_may_start_with_missing_values():
+    readings = np.where(SPLITS == 0, np.nan, 2.5)
+    nodes = make_nodes(
+        reading=readings, vector=list(readings[:, None]), label=np.array(["NA", "null"])[LABELS % 2]
+    )
+    stored = import_tables(nodes)
+    np.testing.assert_array_equal(stored.features[:, 2:], np.full((NODE_COUNT, 2), 2.5))
+    np.testing.assert_array_equal(stored.labels, LABELS % 2)
+
+
+def test_column_of_only_later_parts_is_not_dropped():
+    nodes = make_nodes(split=SPLIT_NAMES[SPLITS])
+    first_part = nodes[:300].drop_columns("split")
+    with pytest.raises(halograph.InputError, match="must have one column 'split'"):
+        import_tables([first_part, nodes[300:]])
+    stored = import_tables([first_part.append_column("split", pa.nulls(300)), nodes[300:]])
+    np.testing.assert_array_equal(stored.splits, SPLITS)
+
+
+def test_delta_lake_directory_is_refused(tmp_path):
+    (tmp_path / "nodes/_delta_log").mkdir(parents=True)
+    pq.write_table(make_nodes(), "nodes/part-0.parquet")
+    with pytest.raises(halograph.InputError, match="Delta Lake"):
+        import_tables("nodes")
+
+
+@pytest.mark.parametrize("option", ["feature_columns", "weight_column", "edge_feature_columns"])
+def test_strings_are_not_read_as_numbers(option):
+    with pytest.raises(halograph.InputError, match="never read as numbers"):
+        import_tables(
+            make_nodes(code=["02139"] * NODE_COUNT), {"code": ["7"] * len(EDGES)}, **{option: "code"}
+        )
+
+
+def test_ids_that_float32_may_have_rounded_are_refused():
+    edges = {name: (ids + 20_000_000).astype(np.float32) for name, ids in EDGE_COLUMNS.items()}
+    with pytest.raises(halograph.InputError, match="float32 may have rounded"):
+        import_tables(None, edges)
+
+
+@pytest.mark.parametrize("text_ids", [False, True])
+def test_uint64_ids_keep_their_values(text_ids):
+    node_ids = NODE_IDS[::-1].astype(np.uint64)
+    node_ids[:10] += np.uint64(1 << 63)
+    edges = {name: node_ids[rows] for name, rows in EDGE_COLUMNS.items()}
+    stored = import_tables(make_nodes(id=node_ids), edges, text_ids=text_ids)
+    stored_ids = halograph.Dataset("dataset").read_node_ids()
+    rows = [stored_ids.index(str(node_id)) for node_id in node_ids]
+    np.testing.assert_allclose(stored.features[rows], FEATURES)
+    assert (rows == sorted(rows)) == text_ids
+
+
+def test_named_range_index_is_a_column():
+    pandas = pytest.importorskip("pandas")
+    frame = pandas.DataFrame(NODE_COLUMNS).drop(columns="id")
+    frame.set_axis(pandas.RangeIndex(NODE_COUNT - 1, -1, -1, name="id")).to_parquet("nodes.parquet")
+    np.testing.assert_allclose(import_tables("nodes.parquet").features, FEATURES[::-1])
+
+
+def test_edge_columns_of_any_name_are_used_or_reported(capfd):
+    columns = {"start": EDGES[:, 0], "weight": EDGES[:, 1]}
+    stored = import_tables(make_nodes(), columns, edge_feature_columns="start")
+    np.testing.assert_array_equal(stored.edge_features[:, 0], stored.edge_index[0])
+    assert "unused columns: 'weight'" in capfd.readouterr().err
+
+
+def test_pyg_index_splits_are_used_and_other_names_refused():
+    data_class = pytest.importorskip("torch_geometric.data").Data
+    arrays = {"x": FEATURES, "edge_index": EDGES.T, "y": LABELS}
+    splits = {
+        f"{name}_idx": NODE_IDS[split == SPLITS] for split, name in enumerate(["train", "val", "test"], 1)
+    }
+    dataset = halograph.prepare_pyg_data(data_class(**arrays, **splits), "dataset")
+    np.testing.assert_array_equal(read_dataset(dataset.directory).splits, SPLITS)
+    with pytest.raises(halograph.InputError, match="idx_train may be one"):
+        halograph.prepare_pyg_data(data_class(**arrays, idx_train=splits["train_idx"]), "dataset")
+
+
+def test_nullable_string_labels_may_be_missing():
+    labels = pytest.importorskip("pandas").Series(np.array([None, "busy", "calm"])[LABELS], dtype="string")
+    dataset = halograph.prepare_arrays("dataset", edge_index=EDGES, features=FEATURES, labels=labels)
+    np.testing.assert_array_equal(read_dataset(dataset.directory).labels, LABELS - 1)
+
+
+def test_first_node_id_keeps_a_leading_byte_order_mark():
+    node_ids = ["\ufeffa", "a", "b"]
+    dataset = halograph.prepare_arrays(
+        "dataset", edge_index=[[0], [1]], features=[1, 2, 3], node_ids=node_ids
+    )
+    assert dataset.read_node_ids() == node_ids
+
+
+def test_failed_write_of_the_conversion_is_an_input_error(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, limits[1]))
+    try:
+        with pytest.raises(halograph.InputError, match="disk may be full"):
+            halograph.prepare_arrays("dataset", edge_index=EDGES, features=np.ones(1 << 20))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert not list(tmp_path.iterdir())
