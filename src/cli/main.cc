@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cctype>
 #include <csignal>
 #include <span>
 
@@ -51,6 +52,27 @@ void check_subcommand(CLI::App& app, std::span<char*> arguments) {
   }
 }
 
+// CLI11 accepts an empty value for a required flag, and reads an integer with a leading zero as octal.
+void add_value_rules(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_required() && option->nonpositional()) {
+      option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+    }
+    if (const std::string type = option->get_type_name();
+        type.starts_with("INT") || type.starts_with("UINT")) {
+      option->transform([](std::string text) {
+        while (text.size() > 1 && text[0] == '0' && std::isdigit(static_cast<unsigned char>(text[1])) != 0) {
+          text.erase(0, 1);
+        }
+        return text;
+      });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    add_value_rules(*subcommand);
+  }
+}
+
 int report_error(const std::exception& error, int exit_status) {
   print_notice("error: {}", error.what());
   return exit_status;
@@ -62,6 +84,7 @@ int run_program(std::span<char*> arguments) {
   app.get_formatter()->column_width(38);
   app.require_subcommand(1);
   add_registered_commands(app);
+  add_value_rules(app);
   // Set last, so that the subcommands do not inherit it.
   app.footer(kHelpFooter);
   try {

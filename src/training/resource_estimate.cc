@@ -249,8 +249,13 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
                                   2 * estimate_result_bytes(spec, job);
   const double setup_log_bytes =
       std::min<double>(4 * job.boundary_slots * spec.feature_count, kMaxSetupLogBytes);
-  return kProcessBytes + 64 * job.weights + input_bytes + setup_log_bytes +
-         std::max({setup_bytes, training_bytes, final_pass_bytes});
+  // A job of no steps makes only the final pass. Its other layers store at most what they do in bf16
+  // training, but a projection of the input takes twice as much.
+  const double extra_pass_bytes = estimate_extra_layer_bytes(spec, job) * 2 / job.value_bytes +
+                                  (spec.config.input_projection ? 2 * rows * job.hidden : 0);
+  const double pass_bytes = spec.config.steps == 0 ? final_pass_bytes + extra_pass_bytes
+                                                   : std::max(training_bytes, final_pass_bytes);
+  return kProcessBytes + 64 * job.weights + input_bytes + setup_log_bytes + std::max(setup_bytes, pass_bytes);
 }
 
 // The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.

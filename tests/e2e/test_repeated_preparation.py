@@ -77,3 +77,22 @@ def test_predict_keeps_the_isolated_nodes_of_unusable_labels(tmp_path):
     assert "no metrics are reported" in result.stderr
     scores = RunDirectory(tmp_path / "predicted").read_array("scores")
     np.testing.assert_allclose(scores, run.read_array("scores"), atol=1e-4)
+
+
+def test_initial_weights_compute_the_requested_outputs_in_the_units_of_training(tmp_path):
+    graph = write_tables(tmp_path / "graph", label=5000.5 + 900 * FEATURES.sum(axis=1))
+    run = train_graph(graph, tmp_path / "run", 1, *JOB)
+    flags = (
+        "--steps",
+        0,
+        "--model-outputs",
+        "regression:1",
+        "--initial-weights",
+        run.path / "model.safetensors",
+    )
+
+    scored = train_graph(
+        write_tables(tmp_path / "unlabeled", label=None), tmp_path / "scored", 1, *JOB, *flags
+    )
+
+    np.testing.assert_allclose(scored.read_array(), run.read_array(), rtol=1e-5)

@@ -57,6 +57,47 @@ def test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset(
     np.testing.assert_array_equal(run.read_array("scores"), expected.read_array("scores"))
 
 
+def test_export_computes_scores_on_the_workers_that_remain(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=3)
+    job_id = cluster.submit_job(small_dataset, 3, *JOB)
+    expected = cluster.finish_job(job_id, tmp_path / "expected", "--scores")
+    cluster.kill_process("worker-2")
+    wait_until(lambda: "lost" in cluster.run_command("workers").stdout, "the loss of the worker")
+
+    cluster.run_command("export", job_id, "--scores", "--output", tmp_path / "run", timeout=60)
+
+    np.testing.assert_allclose(np.load(tmp_path / "run/scores.npy"), expected.read_array("scores"), atol=1e-4)
+
+
+def test_export_computes_results_whose_replicas_are_all_lost(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster()
+    job_id = cluster.submit_job(small_dataset, 2, *JOB, "--scores")
+    expected = cluster.finish_job(job_id, tmp_path / "expected")
+    cluster.stop_cluster()
+    for path in cluster.directory.glob("worker-*/jobs/*/results-1.*"):
+        path.unlink()
+    cluster.start_cluster()
+
+    run = cluster.export_job(job_id, tmp_path / "run", "--retry-timeout", 10)
+
+    np.testing.assert_allclose(run.read_array("scores"), expected.read_array("scores"), atol=1e-4)
+
+
+def test_a_forward_pass_reserves_no_memory_for_training(shared_cluster, small_dataset):
+    def get_reserved_bytes(job_id):
+        shared_cluster.run_command("wait", job_id)
+        return shared_cluster.get_json(f"/v1/jobs/{job_id}")["summary"]["estimated_worker_memory_bytes"]
+
+    flags = (*JOB, "--hidden", 256, "--model", "gin")
+    default_bytes = get_reserved_bytes(shared_cluster.submit_job(small_dataset, 2, *flags))
+    exact_bytes = get_reserved_bytes(shared_cluster.submit_job(small_dataset, 2, *flags, "--staleness", 0))
+    job_id = shared_cluster.submit_job(small_dataset, 2, *flags, "--staleness", 0, "--steps", 0)
+    assert get_reserved_bytes(job_id) < min(default_bytes, exact_bytes)
+
+    shared_cluster.run_command("resume", job_id, "--steps", 2)
+    assert get_reserved_bytes(job_id) == exact_bytes
+
+
 def test_compare_reports_an_undefined_metric_as_null(tmp_path):
     graph = make_community_graph()
     graph.labels = np.zeros((1000, 2), np.uint8)

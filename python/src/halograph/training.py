@@ -78,9 +78,14 @@ def predict_nodes(
     allow_mismatch: bool = False,
     overwrite: bool = False,
     quiet: bool = False,
+    **options: object,
 ) -> Results:
-    """Runs `halograph predict`: one exact forward pass of the model in `run_directory` over `dataset`."""
+    """Runs `halograph predict`: one exact forward pass of the model in `run_directory` over `dataset`.
+
+    `options` are the command's other flags, such as `directed` for input files.
+    """
     flags = {
+        **options,
         "output": output_directory,
         "workers": workers,
         "model": model,

@@ -52,14 +52,10 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
           .add_option("--initial-weights", initial_weights_path_,
                       "Start from a safetensors file with PyTorch Geometric's keys")
           ->type_name("FILE");
-  command
-      .add_flag("--new-output-layer", has_new_output_layer_,
-                "Replace the output layer of --initial-weights with a random one, for other labels")
-      ->needs(initial_weights);
-  command
-      .add_flag("--allow-mismatch", allows_mismatch_,
-                "Match the features and classes of --initial-weights by position, whatever their names")
-      ->needs(initial_weights);
+  command.add_flag("--new-output-layer", has_new_output_layer_,
+                   "Replace the output layer of --initial-weights with a random one, for other labels");
+  command.add_flag("--allow-mismatch", allows_mismatch_,
+                   "Match the features and classes of --initial-weights by position, whatever their names");
   command
       .add_option("--resume-from", resume_directory_,
                   "Continue from the output of export --checkpoint or from an --archive-directory; the "
@@ -76,6 +72,12 @@ void SubmissionFlags::add_to_command(CLI::App& command) {
 }
 
 Submission SubmissionFlags::read_submission(const std::string& model_checksum) const {
+  // Unlike CLI11's needs, this accepts the value off.
+  if (initial_weights_path_.empty() && (has_new_output_layer_ || allows_mismatch_)) {
+    throw CommandExit(kExitUsage,
+                      fmt::format("{} requires --initial-weights",
+                                  has_new_output_layer_ ? "--new-output-layer" : "--allow-mismatch"));
+  }
   Submission submission{.worker_count = worker_count_, .name = name_};
   nlohmann::json settings = nlohmann::json::object();
   if (!resume_directory_.empty()) {
@@ -143,7 +145,8 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
 }
 
 void SubmissionFlags::attach_initial_weights(Submission& submission) const {
-  const DatasetInfo graph = open_dataset(submission.dataset_location)->get_info();
+  const DatasetInfo graph =
+      view_dataset_info(submission.config, open_dataset(submission.dataset_location)->get_info());
   const ModelSpec spec = make_model_spec(submission.config, graph);
   validate_model_spec(spec);
   submission.initial_model_state = make_initial_model_state(
@@ -167,7 +170,9 @@ void SubmissionFlags::attach_initial_weights(Submission& submission) const {
   }
   training.task = graph.task;
   training.output_count = graph.output_count;
-  adapt_job_settings(training, graph, submission.config);
+  JobConfig adapted_config = submission.config;
+  adapt_job_settings(training, graph, adapted_config);
+  submission.config.standardize = adapted_config.standardize;
   if (submission.config.standardize == "off") {
     print_notice(
         "warning: the dataset has badly scaled columns, but --initial-weights were trained without a "

@@ -335,6 +335,9 @@ class TrainingRun {
 };
 
 void run_train_command(const TrainFlags& flags) {
+  if (flags.resumes && flags.export_options.overwrites) {
+    throw CommandExit(kExitUsage, "--resume excludes --overwrite");
+  }
   const std::filesystem::path& run_directory = flags.export_options.output_directory;
   restore_interrupted_results(run_directory);
   // A job adds its own checkpoints to the archive from which it began.
@@ -354,10 +357,8 @@ void add_train_command(CLI::App& app) {
   add_output_flags(*command, flags->export_options);
   command->add_flag("--export-best", flags->exports_best,
                     "Also write RUN_DIR/best, the results of the weights with the best validation metric");
-  command
-      ->add_flag("--resume", flags->resumes,
-                 "Continue the unfinished run in RUN_DIR, even with another --learning-rate")
-      ->excludes("--overwrite");
+  command->add_flag("--resume", flags->resumes,
+                    "Continue the unfinished run in RUN_DIR, even with another --learning-rate");
   flags->submission.add_to_command(*command);
   flags->input.add_to_command(*command);
 }

@@ -4,6 +4,7 @@
 #include "checkpoint/piece_writer.h"
 #include "cli/client/piece_transfer.h"
 #include "cli/cluster/cluster_directory.h"
+#include "cli/exit_status.h"
 #include "cli/export/best_model.h"
 #include "cli/export/inference.h"
 #include "cli/export/job_report.h"
@@ -11,6 +12,7 @@
 #include "cli/export/node_results.h"
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
+#include "cli/notice.h"
 #include "model/architecture.h"
 #include "model/export.h"
 #include "training/model_state.h"
@@ -63,6 +65,33 @@ std::string select_inference_dataset(const SavedJob& job, const ExportOptions& o
   return job.dataset_location;
 }
 
+// A new job waits for all of its workers, and the cluster may have lost some since `job` ran.
+int select_inference_worker_count(ApiClient& client, const SavedJob& job) {
+  const nlohmann::json workers = client.get_json("/v1/workers").at("workers");
+  const auto usable_count =
+      static_cast<int>(std::count_if(workers.begin(), workers.end(), [](const nlohmann::json& worker) {
+        const nlohmann::json& state = worker.at("state");
+        return state == "idle" || state == "busy";
+      }));
+  const auto partition_count = static_cast<int>(job.manifest.partition_map().partition_count());
+  return usable_count == 0 ? partition_count : std::min(usable_count, partition_count);
+}
+
+// Returns false if no worker can serve one of the pieces.
+bool try_download_node_results(ApiClient& client, const SavedJob& job,
+                               const std::filesystem::path& directory) {
+  try {
+    download_node_results(client, job, directory);
+    return true;
+  } catch (const CommandExit& error) {
+    if (error.get_exit_status() != kExitUnavailable) {
+      throw;
+    }
+    print_notice("warning: the saved predictions are computed again, because {}", error.what());
+    return false;
+  }
+}
+
 // ModelState::release cannot tell, because it is also empty for a later release's job of no steps.
 bool was_saved_by_first_release(const SavedJob& job) {
   return !nlohmann::json::parse(job.manifest.config_json()).contains("optimizer");
@@ -79,19 +108,18 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
   // With a linear head, release 0.1.0 saved another layer's output as the embeddings.
   const bool has_outdated_embeddings = job.manifest.is_final() && job.spec.config.output_embeddings &&
                                        has_linear_head(job.spec) && was_saved_by_first_release(job);
-  if (has_outdated_embeddings) {
-    selection.has_scores |= job.spec.config.output_scores;
-    selection.has_embeddings = true;
+  const bool has_saved_results = job.manifest.is_final() &&
+                                 weights == load_result_weights(job.spec, job.state) &&
+                                 (job.spec.config.output_scores || !selection.has_scores) &&
+                                 (job.spec.config.output_embeddings || !selection.has_embeddings);
+  if (has_saved_results) {
+    selection.has_scores = job.spec.config.output_scores;
+    selection.has_embeddings = job.spec.config.output_embeddings;
   }
-  if (job.manifest.is_final() && !has_outdated_embeddings &&
-      weights == load_result_weights(job.spec, job.state) &&
-      (job.spec.config.output_scores || !selection.has_scores) &&
-      (job.spec.config.output_embeddings || !selection.has_embeddings)) {
-    download_node_results(client, job, directory);
-  } else {
+  if (!has_saved_results || has_outdated_embeddings || !try_download_node_results(client, job, directory)) {
     const InferenceRequest request{select_inference_dataset(job, options),
                                    job.dataset.checksum,
-                                   static_cast<int>(job.manifest.partition_map().partition_count()),
+                                   select_inference_worker_count(client, job),
                                    fmt::format("export of job {}", job.job_id),
                                    job.spec,
                                    weights,

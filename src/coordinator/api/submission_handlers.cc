@@ -286,6 +286,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
   proto::JobRecord record;
   JobConfig config;
   JobConfig predicted_config;
+  bool had_no_steps = false;
   call.access_state([&](ClusterState& state) {
     if (call.is_request_applied()) {
       return;
@@ -297,6 +298,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     config = parse_job_config(settings);
     require_resumable(job, config);
     record = job.record;
+    had_no_steps = job.config.steps == 0;
     predicted_config = predict_resolved_config(state, config);
   });
   ApiResponse response = make_json_response({{"job_id", call.get_path_parameter(0)}});
@@ -308,8 +310,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
   resolve_allowed_location("dataset", record.dataset_location(), call.get_options().cluster.dataset_roots);
   read_dataset(call, record.dataset_location(), record.dataset_checksum(), [&](const Dataset& dataset) {
     validate_job_for_dataset(config, dataset.get_info());
-    // The job gets other workers, so a map that was balanced for slow ones is of no use.
-    if (layout.partition_map().partition_count() != partition_count ||
+    // The job gets other workers, so a map that was balanced for slow ones is of no use. A job of no steps
+    // has reserved no memory for training.
+    if (had_no_steps || layout.partition_map().partition_count() != partition_count ||
         std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; })) {
       layout = make_layout(dataset, predicted_config,
                            compute_partition_map(dataset, partition_count, can_split_hubs(config)));
