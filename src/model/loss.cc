@@ -143,6 +143,7 @@ class ValueLoss final : public Loss {
     const bool is_actual = target > 0;
     const bool is_predicted = score > 0;
     double* counts = &totals[MetricLayout::get_class_offset(output)];
+    counts[MetricLayout::kLabeled] += 1;
     counts[MetricLayout::kActual] += static_cast<int>(is_actual);
     counts[MetricLayout::kPredicted] += static_cast<int>(is_predicted);
     counts[MetricLayout::kTruePositive] += static_cast<int>(is_actual && is_predicted);

@@ -18,7 +18,8 @@ class MetricLayout {
  public:
   // The loss is kLossSum / kLossWeight. The errors are in the user's units.
   enum Total : uint8_t { kLabelCount, kLossSum, kLossWeight, kAbsoluteError, kSquaredError, kTotalCount };
-  enum ClassCount : uint8_t { kActual, kPredicted, kTruePositive, kCountsPerClass };
+  // Only a multilabel task counts kLabeled.
+  enum ClassCount : uint8_t { kActual, kPredicted, kTruePositive, kLabeled, kCountsPerClass };
   enum TargetSum : uint8_t { kValueCount, kValueSum, kSquareSum, kSumsPerTarget };
 
   explicit MetricLayout(const ModelSpec& spec);

@@ -111,15 +111,15 @@ std::vector<double> compute_constant_sums(const ModelSpec& spec, std::span<const
   }
   const auto get_counts = [&](uint32_t index) { return &sums[Layout::get_class_offset(index)]; };
   const bool is_multiclass = spec.task == Task::kMulticlass;
-  const double node_count = sums[Layout::kLabelCount] / (is_multiclass ? 1 : spec.output_count);
   const uint32_t largest_class =
       std::ranges::max(std::views::iota(0U, spec.output_count), {},
                        [&](uint32_t index) { return get_counts(index)[Layout::kActual]; });
   for (uint32_t index = 0; index < spec.output_count; ++index) {
     double* counts = get_counts(index);
+    const double node_count = is_multiclass ? sums[Layout::kLabelCount] : counts[Layout::kLabeled];
     const bool is_predicted =
         is_multiclass ? index == largest_class : 2 * counts[Layout::kActual] > node_count;
-    counts[Layout::kPredicted] = is_predicted ? std::max(node_count, counts[Layout::kActual]) : 0;
+    counts[Layout::kPredicted] = is_predicted ? node_count : 0;
     counts[Layout::kTruePositive] = is_predicted ? counts[Layout::kActual] : 0;
   }
   return sums;

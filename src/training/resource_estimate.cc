@@ -12,6 +12,7 @@
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/halo_inputs.h"
+#include "model/metric_sums.h"
 #include "model/optimizer.h"
 #include "model/whitening_layout.h"
 #include "training/exchange_settings.h"
@@ -255,7 +256,12 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
                                   (spec.config.input_projection ? 2 * rows * job.hidden : 0);
   const double pass_bytes = spec.config.steps == 0 ? final_pass_bytes + extra_pass_bytes
                                                    : std::max(training_bytes, final_pass_bytes);
-  return kProcessBytes + 64 * job.weights + input_bytes + setup_log_bytes + std::max(setup_bytes, pass_bytes);
+  const double target_bytes = spec.task == Task::kMulticlass ? 0 : 4 * job.owned_rows * spec.output_count;
+  // The sums of each thread's chunks, and the buffers of their reduction.
+  const auto metric_bytes = static_cast<double>(sizeof(double) * MetricLayout(spec).get_sum_count() *
+                                                (4 * spec.config.threads + 2));
+  return kProcessBytes + 64 * job.weights + input_bytes + target_bytes + metric_bytes + setup_log_bytes +
+         std::max(setup_bytes, pass_bytes);
 }
 
 // The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.

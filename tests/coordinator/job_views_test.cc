@@ -19,6 +19,14 @@ TEST_F(RunningJobTest, ACancelledJobHasTheLossOfItsReportedStep) {
   EXPECT_EQ(get_progress()["loss"], 0.5);
 }
 
+TEST_F(RunningJobTest, ALossOfZeroIsReported) {
+  EXPECT_TRUE(get_progress()["loss"].is_null());
+  edit_run("a").mutable_summary()->set_build_commit("build");
+  report_step("a", 1);
+  report_step("b", 1);
+  EXPECT_EQ(get_progress()["loss"], 0);
+}
+
 TEST_F(RunningJobTest, TheRemainingTimeFollowsTheRecentSteps) {
   proto::RunReport& run = edit_run("a");
   run.mutable_statistics()->set_step_seconds_median(1);

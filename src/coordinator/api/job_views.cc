@@ -194,7 +194,8 @@ json report_job_progress(ClusterState& state, Job& job) {
   const proto::JobRecord& record = job.record;
   const proto::StepSummary& summary = record.summary();
   const json metrics = format_number_map(summary.metrics());
-  const bool has_loss = summary.loss() != 0;
+  // A loss of 0 is valid once a step has left its build in the summary.
+  const bool has_loss = summary.loss() != 0 || (step > 0 && !summary.build_commit().empty());
   const bool is_fresh = has_loss ? summary.is_fresh() : job.config.staleness == 0;
   json progress = {{"job_id", record.job_id()},
                    {"name", record.name()},
