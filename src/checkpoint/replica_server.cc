@@ -1,4 +1,5 @@
 #include "checkpoint/replica_server.h"
+#include "common/text.h"
 
 namespace halograph {
 namespace {
@@ -63,7 +64,7 @@ proto::ReplicaResponse ReplicaServer::answer_request(const Bytes& message) {
   } catch (const Error& error) {
     const bool is_missing = request.has_read_byte_count() && error.get_code() == ErrorCode::kNotFound;
     response.set_status(is_missing ? proto::ReplicaResponse::NOT_FOUND : proto::ReplicaResponse::FAILED);
-    response.set_error(error.what());
+    response.set_error(abbreviate_text(error.what(), kMaxErrorBytes));
   } catch (const std::bad_alloc&) {
     response.set_status(proto::ReplicaResponse::FAILED);
     response.set_error("out of memory");

@@ -6,7 +6,9 @@
 #include <array>
 #include <cctype>
 #include <cerrno>
+#include <cstdlib>
 
+#include "common/host_resolver.h"
 #include "common/scope_exit.h"
 
 namespace halograph {
@@ -72,6 +74,12 @@ long convert_to_milliseconds(Duration duration) {
   return std::max<long>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
+// Those of libcurl-env(3). A proxy may resolve names that this machine cannot.
+bool has_proxy_variable() {
+  return std::ranges::any_of(std::array{"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"},
+                             [](const char* name) { return std::getenv(name) != nullptr; });
+}
+
 struct ResponseBody {
   Bytes bytes;
   size_t max_byte_count = 0;
@@ -111,7 +119,9 @@ class HttpClient::Session {
   explicit Session(const HttpClient& client) : client_(client) {}
 
   HttpResponse send_request(const HttpRequest& request) {
+    const Instant deadline = get_system_runtime().get_time() + request.timeout;
     Url url(request.url);
+    const CurlList host_addresses = resolve_host(url, request, deadline);
     CurlList connect_targets;
     if (!client_.options_.server_name.empty() && url.get_part(CURLUPART_SCHEME) == "https") {
       append_to_list(connect_targets, "::" + url.get_host_and_port());
@@ -124,15 +134,46 @@ class HttpClient::Session {
     easy_.reset(curl_easy_init());
     set_client_options();
     set_request_options(request);
+    set_option(CURLOPT_RESOLVE, host_addresses.get());
     set_option(CURLOPT_CONNECT_TO, connect_targets.get());
     set_option(CURLOPT_HTTPHEADER, headers.get());
-    return follow_redirects(request, url);
+    return follow_redirects(request, url, deadline);
   }
 
  private:
   template <typename Value>
   void set_option(CURLoption option, Value value) {
     check_invariant(curl_easy_setopt(easy_.get(), option, value) == CURLE_OK, "libcurl accepts the option");
+  }
+
+  // libcurl's own lookup would count toward connect_timeout, and its result would be lost with the request.
+  CurlList resolve_host(const Url& url, const HttpRequest& request, Instant deadline) const {
+    const std::string host = url.get_part(CURLUPART_HOST);
+    CurlList list;
+    if (host.starts_with('[') || is_numeric_host(host) || host == "localhost" ||
+        (client_.options_.use_environment_proxy && has_proxy_variable())) {
+      return list;
+    }
+    std::optional<std::vector<std::string>> addresses = poll_host_addresses(host);
+    for (; !addresses; addresses = poll_host_addresses(host)) {
+      if (client_.is_aborted_ || request.is_cancelled()) {
+        throw_error(ErrorCode::kAborted, "{} {}: the request was aborted", request.method, request.url);
+      }
+      if (get_system_runtime().get_time() >= deadline) {
+        throw_error(ErrorCode::kTimeout, "{} {}: the lookup of host {} timed out", request.method,
+                    request.url, host);
+      }
+      get_system_runtime().sleep_for(kLookupPollInterval);
+    }
+    if (addresses->empty()) {
+      throw_error(ErrorCode::kUnavailable, "{} {}: Could not resolve host: {}", request.method, request.url,
+                  host);
+    }
+    for (std::string& address : *addresses) {
+      address = address.find(':') == std::string::npos ? address : fmt::format("[{}]", address);
+    }
+    append_to_list(list, fmt::format("{}:{}", url.get_host_and_port(), fmt::join(*addresses, ",")));
+    return list;
   }
 
   void set_client_options() {
@@ -174,13 +215,11 @@ class HttpClient::Session {
     }
   }
 
-  HttpResponse follow_redirects(const HttpRequest& request, const Url& url) {
-    const Instant start_time = get_system_runtime().get_time();
+  HttpResponse follow_redirects(const HttpRequest& request, const Url& url, Instant deadline) {
     const bool may_redirect = request.method == "GET" || request.method == "HEAD";
     set_option(CURLOPT_URL, url.get_part(CURLUPART_URL).c_str());
     for (int redirect_count = 0;; ++redirect_count) {
-      const Duration elapsed_time = get_system_runtime().get_time() - start_time;
-      set_option(CURLOPT_TIMEOUT_MS, convert_to_milliseconds(request.timeout - elapsed_time));
+      set_option(CURLOPT_TIMEOUT_MS, convert_to_milliseconds(deadline - get_system_runtime().get_time()));
       HttpResponse response = receive_response(request);
       char* location = nullptr;
       curl_easy_getinfo(easy_.get(), CURLINFO_REDIRECT_URL, &location);

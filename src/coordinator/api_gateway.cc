@@ -43,8 +43,10 @@ size_t compute_connection_limit() {
 }
 
 ApiRequest make_api_request(HttpServerRequest& request) {
+  std::vector<std::string> segments;
+  std::ranges::transform(request.path_segments, std::back_inserter(segments), encode_url_component);
   return {.method = request.method,
-          .path = fmt::format("/{}", fmt::join(request.path_segments, "/")),
+          .path = fmt::format("/{}", fmt::join(segments, "/")),
           .query = request.query,
           .token = get_bearer_token(request),
           .idempotency_key = get_header(request, "idempotency-key"),

@@ -7,6 +7,7 @@
 #include "coordinator/leader/worker_registry.h"
 #include "coordinator/reachability_monitor.h"
 #include "coordinator/record_migration.h"
+#include "coordinator/worker_connections.h"
 
 namespace halograph {
 namespace {
@@ -29,16 +30,26 @@ class ControlHandler : public ConnectionHandler {
     return leader_;
   }
 
-  void set_leader(std::shared_ptr<Leader> leader) {
-    const std::lock_guard lock(mutex_);
-    leader_.swap(leader);
+  void set_leader(const std::shared_ptr<Leader>& leader) {
+    std::shared_ptr<Leader> previous_leader = leader;
+    {
+      const std::lock_guard lock(mutex_);
+      leader_.swap(previous_leader);
+    }
+    if (leader) {
+      // The leader answers a heartbeat without an inventory with a request for one.
+      for (const std::shared_ptr<Connection>& connection : connections_.list_connections()) {
+        leader->post_heartbeat(connection, {});
+      }
+    }
   }
 
   void handle_message(const std::shared_ptr<Connection>& connection, Bytes message) override {
-    proto::Heartbeat heartbeat;
-    if (!heartbeat.ParseFromString(message)) {
-      throw_error(ErrorCode::kCorruption, "a control message of {} bytes is not a heartbeat", message.size());
+    std::optional<proto::Heartbeat> complete_heartbeat = connections_.receive_message(connection, message);
+    if (!complete_heartbeat) {
+      return;
     }
+    proto::Heartbeat& heartbeat = *complete_heartbeat;
     if (heartbeat.is_leader_query()) {
       connection->send_message(contacts_.get_status().SerializeAsString());
       return;
@@ -51,6 +62,7 @@ class ControlHandler : public ConnectionHandler {
   }
 
   void handle_close(const std::shared_ptr<Connection>& connection, CloseReason /*reason*/) override {
+    connections_.remove_connection(*connection);
     if (const std::shared_ptr<Leader> leader = get_leader()) {
       leader->post_close(connection);
     }
@@ -58,6 +70,7 @@ class ControlHandler : public ConnectionHandler {
 
  private:
   ContactRecord contacts_;
+  WorkerConnections connections_;
   std::mutex mutex_;
   std::shared_ptr<Leader> leader_;
 };

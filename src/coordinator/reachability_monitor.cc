@@ -5,20 +5,29 @@
 #include <algorithm>
 #include <set>
 
+#include "common/checksum.h"
 #include "control.pb.h"
 #include "net/address.h"
 
 namespace halograph {
 namespace {
 
-// A leader that only one machine's workers reach can save nothing, however many they are.
-bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader) {
-  const auto is_other_machine = [&](const std::string& machine) { return machine != leader.machines(0); };
-  return follower.worker_count() > leader.worker_count() ||
-         (leader.machines_size() == 1 && std::ranges::any_of(follower.machines(), is_other_machine));
+// The workers of a slow leader search too, so they reach both coordinators.
+int64_t count_exclusive_workers(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader) {
+  const std::set<uint64_t> leader_hashes(leader.worker_hashes().begin(), leader.worker_hashes().end());
+  return int64_t{follower.worker_count()} -
+         std::ranges::count_if(follower.worker_hashes(),
+                               [&](uint64_t hash) { return leader_hashes.contains(hash); });
 }
 
 }  // namespace
+
+// A leader that only one machine's workers reach can save nothing, however many they are.
+bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader) {
+  const auto is_other_machine = [&](const std::string& machine) { return machine != leader.machines(0); };
+  return count_exclusive_workers(follower, leader) > leader.worker_count() ||
+         (leader.machines_size() == 1 && std::ranges::any_of(follower.machines(), is_other_machine));
+}
 
 void ContactRecord::record_heartbeat(const proto::WorkerInfo& worker) {
   const std::lock_guard lock(mutex_);
@@ -31,6 +40,9 @@ proto::FollowerStatus ContactRecord::get_status() {
   std::erase_if(heartbeat_times_, [&](const auto& entry) { return entry.second < start_time; });
   proto::FollowerStatus status;
   status.set_worker_count(heartbeat_times_.size());
+  for (const auto& [location, heartbeat_time] : heartbeat_times_) {
+    status.add_worker_hashes(compute_hash(location.second));
+  }
   if (!heartbeat_times_.empty()) {
     const std::set machines = {heartbeat_times_.begin()->first.first, heartbeat_times_.rbegin()->first.first};
     status.mutable_machines()->Assign(machines.begin(), machines.end());
@@ -64,6 +76,7 @@ Instant ReachabilityMonitor::check_reachability() {
   if (!leadership || !leadership->is_self) {
     disconnect_followers();
     follower_time_ = now;
+    highest_worker_count_ = 0;
     fault_time_ = kNoDeadline;
     if (leadership) {
       probe_leader(*leadership);
@@ -96,6 +109,11 @@ void ReachabilityMonitor::probe_leader(const Leadership& leadership) {
 
 std::string ReachabilityMonitor::diagnose_control_port() {
   const proto::FollowerStatus own_status = contacts_.get_status();
+  // Workers are still joining, so the port is reachable, and a follower is merely faster.
+  if (own_status.worker_count() > highest_worker_count_) {
+    highest_worker_count_ = own_status.worker_count();
+    fault_time_ = kNoDeadline;
+  }
   for (const auto& [name, follower] : followers_) {
     if (follower.status && is_more_reachable(*follower.status, own_status)) {
       return fmt::format("{} workers reach {}, and {} reach this coordinator; check its control port",
@@ -148,7 +166,10 @@ void ReachabilityMonitor::query_followers(const std::string& own_name) {
     }
     Follower& follower = followers_[coordinator.name];
     if (follower.connection && now - follower.activity_time > failure_timeout_ / 5) {
-      std::exchange(follower.connection, nullptr)->close_connection();
+      follower.status.reset();
+      if (!follower.connection->is_host_responsive(failure_timeout_ / 10)) {
+        std::exchange(follower.connection, nullptr)->close_connection();
+      }
     }
     if (!follower.connection) {
       const std::string address = format_address({coordinator.host, coordinator.control_port});

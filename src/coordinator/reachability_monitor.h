@@ -18,6 +18,9 @@
 
 namespace halograph {
 
+// Whether the follower would be a better leader, judging by the workers that reach each coordinator.
+bool is_more_reachable(const proto::FollowerStatus& follower, const proto::FollowerStatus& leader);
+
 // Which workers reach this coordinator, and whether it reaches the leader. Thread-safe; no method blocks.
 class ContactRecord {
  public:
@@ -69,7 +72,8 @@ class ReachabilityMonitor {
   const Duration failure_timeout_;
   const std::shared_ptr<ConnectionInbox> inbox_ = std::make_shared<ConnectionInbox>([] {});
   std::map<std::string, Follower> followers_;
-  Instant follower_time_;  // when this coordinator was last seen not to lead
+  Instant follower_time_;              // when this coordinator was last seen not to lead
+  uint32_t highest_worker_count_ = 0;  // of this term
   // Since when a follower would be a better leader.
   Instant fault_time_ = kNoDeadline;
   BackgroundLoop loop_;

@@ -2,9 +2,11 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <charconv>
 
 #include "common/error.h"
+#include "common/host_resolver.h"
 
 namespace halograph {
 
@@ -46,6 +48,35 @@ std::string find_local_address(const std::string& remote_host) {
   } catch (const boost::system::system_error& error) {
     throw_error(ErrorCode::kUnavailable, "no route to host '{}': {}", remote_host, error.code().message());
   }
+}
+
+bool is_local_address(const std::string& host) {
+  using boost::asio::ip::udp;
+  try {
+    boost::asio::io_context context;
+    const udp::socket socket(context, {boost::asio::ip::make_address(host), 0});
+    return true;
+  } catch (const boost::system::system_error& error) {
+    return error.code() != boost::system::errc::address_not_available;
+  }
+}
+
+std::string get_listen_host(const std::string& host) {
+  if (is_numeric_host(host)) {
+    return host;
+  }
+  if (is_loopback_host(host)) {
+    return "127.0.0.1";
+  }
+  // By default a socket at "::" accepts IPv4 too.
+  boost::asio::ip::v6_only ipv6_only(true);
+  try {
+    boost::asio::io_context context;
+    boost::asio::ip::udp::socket(context, {boost::asio::ip::udp::v6(), 0}).get_option(ipv6_only);
+  } catch (const boost::system::system_error&) {
+    return "0.0.0.0";
+  }
+  return ipv6_only ? "0.0.0.0" : "::";
 }
 
 }  // namespace halograph

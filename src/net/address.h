@@ -23,4 +23,11 @@ bool is_loopback_host(const std::string& host);
 // The IP address of the local interface through which `remote_host` is routed. Sends no packet.
 std::string find_local_address(const std::string& remote_host);
 
+// Whether an interface of this machine has the IP address `host`.
+bool is_local_address(const std::string& host);
+
+// The IP address at which a server must listen to be reached as `host`. For a name other than "localhost", it
+// is that of every interface, because a machine's own name often resolves to 127.0.1.1 on that machine.
+std::string get_listen_host(const std::string& host);
+
 }  // namespace halograph

@@ -73,9 +73,9 @@ void Mailbox::abort_waits() {
   condition_->notify_all();
 }
 
-bool Mailbox::is_consumer_waiting(Instant now) const {
+bool Mailbox::is_consumer_waiting(Instant time) const {
   const std::lock_guard lock(mutex_);
-  return now < wait_deadline_ && !is_aborted_ && matches_.empty();
+  return time < wait_deadline_ && !is_aborted_ && matches_.empty();
 }
 
 TrafficCounts TrafficCounter::get_counts() const {

@@ -28,8 +28,8 @@ class Mailbox {
 
   void abort_waits();
 
-  // Whether the consumer waits and has no reason to wake up.
-  bool is_consumer_waiting(Instant now) const;
+  // Whether the consumer waits and, unless a message arrives, has no reason to wake up until after `time`.
+  bool is_consumer_waiting(Instant time) const;
 
  private:
   mutable std::mutex mutex_;
@@ -54,9 +54,21 @@ class LaneMailboxes {
     training_mailbox_.abort_waits();
   }
 
+  void add_quorum_thread() { has_quorum_thread_ = true; }
+
+  // Mailbox::is_consumer_waiting for every thread. Without a quorum thread, as in a replay, the training
+  // thread consumes both mailboxes.
+  bool are_consumers_waiting(Instant time) const {
+    const bool has_training_waiter = training_mailbox_.is_consumer_waiting(time);
+    const bool has_quorum_waiter = quorum_mailbox_.is_consumer_waiting(time);
+    return has_quorum_thread_ ? has_training_waiter && has_quorum_waiter
+                              : has_training_waiter || has_quorum_waiter;
+  }
+
  private:
   Mailbox quorum_mailbox_;
   Mailbox training_mailbox_;
+  std::atomic<bool> has_quorum_thread_ = false;
 };
 
 // Thread-safe.

@@ -8,11 +8,19 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/runtime.h"
 
 namespace halograph {
 
-// What a connection is for. All services of a process share one listening port.
-enum class Service : uint8_t { kControl, kReplica, kMesh };
+// What a connection is for. All services of a process share one listening port. kProbe only tests whether a
+// process listens: the connection closes without a handshake, and its CloseReason is the result.
+enum class Service : uint8_t { kControl, kReplica, kMesh, kProbe };
+
+enum class ConnectionPhase : uint8_t {
+  kConnecting,      // The peer's host has not answered yet.
+  kAuthenticating,  // It has, so the handshake waits only for the two processes.
+  kOpen,
+};
 
 // A longer message closes the connection. Larger transfers are split by their sender.
 constexpr size_t kMaxMessageBytes = size_t{16} << 20;
@@ -31,6 +39,16 @@ class Connection {
 
   // Bytes written to the socket, with framing and TLS overhead.
   virtual uint64_t get_sent_byte_count() const = 0;
+  // Bytes read from the socket, including those of an incomplete message.
+  virtual uint64_t get_received_byte_count() const { return 0; }
+
+  // A closed connection keeps its last phase.
+  virtual ConnectionPhase get_phase() const { return ConnectionPhase::kOpen; }
+
+  // False if the connection is closed or in kConnecting, or if sent bytes are outstanding and the peer's host
+  // has acknowledged nothing for `timeout`. While it is true, a silent peer is busy or paused, and another
+  // connection would only add to its load.
+  virtual bool is_host_responsive(Duration /*timeout*/) const { return false; }
 };
 
 enum class CloseReason : uint8_t {
@@ -64,6 +82,10 @@ class Network {
   // Returns at once, without calling the handler. Messages may be sent before the handshake ends.
   virtual std::shared_ptr<Connection> open_connection(const std::string& address, Service service,
                                                       std::shared_ptr<ConnectionHandler> handler) = 0;
+
+  // An upper bound on the time for which input of an open connection has waited for this process. Each call
+  // starts a measurement for the next one, so the bound is no lower than the interval between calls.
+  virtual Duration measure_input_delay() { return {}; }
 };
 
 }  // namespace halograph

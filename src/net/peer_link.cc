@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <span>
 
 #include "common/backoff.h"
 #include "common/pages.h"
@@ -16,10 +17,10 @@ constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr size_t kAcknowledgmentBytes = kChunkBytes;
 constexpr size_t kChunkBookkeepingBytes = 4 << 10;
 
-constexpr Duration kProbeInterval = 1s;
 // TCP doubles its retransmission timeout, so after a cut a new connection is faster than the old one.
-constexpr Duration kReconnectSilence = 3s;
-constexpr Duration kConnectInterval = 1s;
+constexpr int kReconnectProbeIntervals = 3;
+// An attempt that the peer's host has accepted waits for a busy process, so it is repeated this much later.
+constexpr int kAcceptedAttemptProbeIntervals = 4;
 constexpr Duration kFirstRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr size_t kMaxConnections = 8;
@@ -58,10 +59,12 @@ void append_chunk(Bytes& message, Bytes chunk) {
 
 }  // namespace
 
-PeerLink::PeerLink(bool connects_first, Instant now)
+PeerLink::PeerLink(bool connects_first, Instant now, Duration probe_interval)
     : connects_first_(connects_first),
-      next_connect_time_(connects_first ? now : now + kConnectInterval),
+      probe_interval_(probe_interval),
+      next_connect_time_(connects_first ? now : now + probe_interval),
       silence_start_(now),
+      inactivity_start_(now),
       last_probe_time_(now),
       last_chunk_time_(now) {}
 
@@ -100,15 +103,24 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
 
   Delivery delivery{.round_trip_time =
                         apply_acknowledgment(trailer.received_chunk_count, trailer.hold_time, now)};
-  // A probe means that the peer waits, perhaps for chunks that are stuck in the current connection.
-  if (kind == FrameKind::kProbe && connection != current_connection_ &&
-      std::ranges::count(connections_, connection, &ConnectionState::connection) > 0) {
-    switch_connection(connection, now);
+  if (const auto state = std::ranges::find(connections_, connection, &ConnectionState::connection);
+      state != connections_.end()) {
+    state->frame_end_byte_count = state->observed_byte_count = connection->get_received_byte_count();
+    // A probe means that the peer waits, perhaps for chunks that are stuck in the current connection.
+    if (kind == FrameKind::kProbe && connection != current_connection_) {
+      switch_connection(connection, now);
+    }
   }
-  if (connection == current_connection_) {
-    silence_start_ = now;
+  if (is_chunk) {
+    inactivity_start_ = now;
+  } else if (connection == current_connection_) {
+    // No chunk is stuck, because it would have preceded this frame.
+    record_progress(now);
+    partial_frame_byte_count_ = 0;
   }
   if (is_chunk && chunks_ahead == 0) {
+    record_progress(now);
+    partial_frame_byte_count_ = 0;
     // Counted only once it is stored, so that a failed allocation leads to a resend instead of a gap.
     append_chunk(partial_message_, std::move(frame));
     ++received_chunk_count_;
@@ -126,11 +138,27 @@ PeerLink::Delivery PeerLink::receive_frame(const std::shared_ptr<Connection>& co
 
 void PeerLink::add_unanswered_connection(std::shared_ptr<Connection> connection, Instant now) {
   add_connection(std::move(connection));
-  next_connect_time_ = now + kConnectInterval;
+  next_connect_time_ = now + probe_interval_;
 }
 
 void PeerLink::add_answered_connection(const std::shared_ptr<Connection>& connection, Instant now) {
-  add_connection(connection).has_answered = true;
+  // This end makes an attempt only when all earlier connections have failed it. The copies that are still
+  // queued on those would take the bandwidth of the resent chunks.
+  if (const auto attempt = std::ranges::find(connections_, connection, &ConnectionState::connection);
+      attempt != connections_.end() && !attempt->has_answered) {
+    for (const ConnectionState& state : std::span(connections_.begin(), attempt)) {
+      closed_socket_byte_count_ += state.get_sent_byte_count();
+      state.connection->close_connection();
+    }
+    connections_.erase(connections_.begin(), attempt);
+  }
+  ConnectionState& state = add_connection(connection);
+  state.has_answered = true;
+  state.frame_end_byte_count = state.observed_byte_count = connection->get_received_byte_count();
+  if (opening_count_ == 0) {
+    opening_count_ = 1;
+    silence_start_ = now;
+  }
   switch_connection(connection, now);
 }
 
@@ -151,7 +179,7 @@ void PeerLink::remove_connection(const std::shared_ptr<Connection>& connection, 
   }
   if (connections_.empty()) {
     const Duration retry_delay = compute_backoff(kFirstRetryDelay, kMaxRetryDelay, failure_count_++);
-    next_connect_time_ = now + (connects_first_ ? retry_delay : kConnectInterval);
+    next_connect_time_ = now + (connects_first_ ? retry_delay : probe_interval_);
   }
 }
 
@@ -172,28 +200,57 @@ std::shared_ptr<Connection> PeerLink::release_connection() {
 }
 
 void PeerLink::set_awaited(bool is_awaited, Instant now) {
-  silence_start_ = now;
+  silence_start_ = inactivity_start_ = now;
   is_awaited_ = is_awaited;
 }
 
+void PeerLink::record_partial_frames(Instant now) {
+  for (ConnectionState& state : connections_) {
+    const uint64_t byte_count = state.connection->get_received_byte_count();
+    if (!state.has_answered || std::exchange(state.observed_byte_count, byte_count) == byte_count) {
+      continue;
+    }
+    inactivity_start_ = now;
+    if (byte_count - state.frame_end_byte_count > partial_frame_byte_count_) {
+      partial_frame_byte_count_ = byte_count - state.frame_end_byte_count;
+      partial_frame_time_ = now;
+      record_progress(now);
+    }
+    send_control_frame(*state.connection, FrameKind::kAcknowledgment, now);
+  }
+}
+
 void PeerLink::probe_if_silent(Instant now) {
-  if (current_connection_ && get_silence(now) >= kProbeInterval && now - last_probe_time_ >= kProbeInterval) {
+  if (current_connection_ && get_silence(now) >= probe_interval_ &&
+      now - last_probe_time_ >= probe_interval_) {
     last_probe_time_ = now;
     send_control_frame(*current_connection_, FrameKind::kProbe, now);
   }
 }
 
 Instant PeerLink::get_connect_time() const {
+  const bool has_accepted_attempt =
+      is_awaited_ && std::ranges::any_of(connections_, [&](const ConnectionState& state) {
+        return !state.has_answered && state.connection->is_host_responsive(probe_interval_);
+      });
+  const Instant attempt_time =
+      next_connect_time_ + (has_accepted_attempt ? kAcceptedAttemptProbeIntervals : 0) * probe_interval_;
   if (current_connection_) {
-    return is_awaited_ ? std::max(next_connect_time_, silence_start_ + kReconnectSilence) : kNoDeadline;
+    return is_awaited_ ? std::max(attempt_time, inactivity_start_ + get_reconnect_silence()) : kNoDeadline;
   }
   // Only the awaited link repeats an attempt that is still pending. If every link did, the handshakes of an
   // overloaded machine would multiply until none finished.
-  return is_awaited_ || (is_connecting() && connections_.empty()) ? next_connect_time_ : kNoDeadline;
+  return is_awaited_ || (is_connecting() && connections_.empty()) ? attempt_time : kNoDeadline;
 }
 
 bool PeerLink::is_connecting() const {
   return !current_connection_ && (is_connection_requested_ || !unacknowledged_chunks_.empty());
+}
+
+bool PeerLink::has_pending_handshake() const {
+  return !current_connection_ && std::ranges::any_of(connections_, [](const ConnectionState& state) {
+    return state.connection->get_phase() != ConnectionPhase::kOpen;
+  });
 }
 
 Duration PeerLink::get_silence(Instant now) const {
@@ -202,6 +259,7 @@ Duration PeerLink::get_silence(Instant now) const {
 
 void PeerLink::discount_pause(Duration pause, Instant now) {
   silence_start_ = std::min(silence_start_ + pause, now);
+  inactivity_start_ = std::min(inactivity_start_ + pause, now);
 }
 
 uint64_t PeerLink::get_socket_byte_count() const {
@@ -228,10 +286,17 @@ PeerLink::ConnectionState& PeerLink::add_connection(std::shared_ptr<Connection> 
   return connections_.emplace_back(ConnectionState{std::move(connection), initial_byte_count});
 }
 
+Duration PeerLink::get_reconnect_silence() const { return kReconnectProbeIntervals * probe_interval_; }
+
+void PeerLink::record_progress(Instant now) {
+  opening_count_ += get_silence(now) >= get_reconnect_silence() ? 1 : 0;
+  silence_start_ = inactivity_start_ = now;
+}
+
 void PeerLink::switch_connection(const std::shared_ptr<Connection>& connection, Instant now) {
   current_connection_ = connection;
   is_connection_requested_ = false;
-  silence_start_ = now;
+  inactivity_start_ = now;
   failure_count_ = 0;
   for (const SentChunk& chunk : unacknowledged_chunks_) {
     connection->send_message(chunk.frame);

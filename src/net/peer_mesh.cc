@@ -11,11 +11,10 @@
 namespace halograph {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kMaintenanceInterval = 250ms;
-// Maintenance that runs later than this means that the process itself was paused.
-constexpr Duration kMinPause = 1s;
+constexpr int kMinProbesPerTimeout = 4;
+constexpr int kMaintenanceRoundsPerProbe = 4;
+// With this many handshakes in progress, a mesh leaves the opening of a link to the end that connects first.
+constexpr size_t kBusyHandshakeCount = 8;
 constexpr size_t kRoundTripSampleCount = 32;
 
 using LinkId = std::pair<PartitionId, Lane>;
@@ -51,6 +50,7 @@ class LinkTable final : public ConnectionPool::User {
       : pool_(pool),
         runtime_(runtime),
         membership_(std::move(membership)),
+        probe_interval_(std::min(kDefaultProbeInterval, membership_.failure_timeout / kMinProbesPerTimeout)),
         mailboxes_(runtime),
         maintenance_condition_(runtime.make_condition_variable()),
         last_maintenance_time_(runtime.get_time()) {}
@@ -127,7 +127,6 @@ class LinkTable final : public ConnectionPool::User {
     }
     const Instant now = runtime_.get_time();
     get_link(id, now).stream.add_answered_connection(connection, now);
-    ++opened_connection_count_;
     return true;
   }
 
@@ -172,13 +171,13 @@ class LinkTable final : public ConnectionPool::User {
     while (!is_stopped_) {
       const Instant now = runtime_.get_time();
       const Duration pause = get_pause(now);
+      observe_links(now, pause);
       last_maintenance_time_ = now;
-      Instant deadline = now + kMaintenanceInterval;
+      Instant deadline = now + probe_interval_ / kMaintenanceRoundsPerProbe;
       for (auto& [id, link] : links_) {
-        link.stream.discount_pause(pause, now);
         link.stream.probe_if_silent(now);
         connect_if_due(id, link, now);
-        deadline = std::min(deadline, link.stream.get_connect_time());
+        deadline = std::min(deadline, get_connect_time(link));
       }
       maintenance_condition_->wait_for_notification(lock, deadline);
     }
@@ -208,7 +207,8 @@ class LinkTable final : public ConnectionPool::User {
         .wait_time = finished_wait_time_ + (wait_start_ ? runtime_.get_time() - *wait_start_ : Duration{}),
         .round_trip_time = std::max(samples[sample_count / 2], Duration{}),
         .boundary_byte_count = traffic_.get_counts()[static_cast<size_t>(TrafficClass::kBoundary)],
-        .opened_connection_count = opened_connection_count_};
+        .opened_connection_count = opened_connection_count_,
+        .blocked_time = blocked_time_};
   }
 
   // What the sockets carried beyond the messages (handshakes, acknowledgments, resends) counts as set-up.
@@ -233,9 +233,29 @@ class LinkTable final : public ConnectionPool::User {
     int waiter_count = 0;
   };
 
+  void observe_links(Instant now, Duration pause) {
+    opened_connection_count_ = pending_handshake_count_ = 0;
+    bool is_blocked = pause == Duration{} && mailboxes_.are_consumers_waiting(kNoDeadline - Duration{1});
+    for (auto& [id, link] : links_) {
+      link.stream.discount_pause(pause, now);
+      link.stream.record_partial_frames(now);
+      opened_connection_count_ += link.stream.get_opening_count();
+      pending_handshake_count_ += link.stream.has_pending_handshake() ? 1 : 0;
+      is_blocked &= link.stream.get_payload_time() < last_maintenance_time_;
+    }
+    blocked_time_ = is_blocked ? blocked_time_ + (now - last_maintenance_time_) : Duration{};
+  }
+
+  Instant get_connect_time(const Link& link) const {
+    return link.stream.is_attempt_optional() && pending_handshake_count_ >= kBusyHandshakeCount
+               ? kNoDeadline
+               : link.stream.get_connect_time();
+  }
+
+  // Maintenance that is late by a whole probe interval means that the process itself was paused.
   Duration get_pause(Instant now) const {
     const Duration delay = now - last_maintenance_time_;
-    return delay >= kMinPause ? delay : Duration{};
+    return delay >= probe_interval_ ? delay : Duration{};
   }
 
   bool is_peer(size_t partition) const {
@@ -250,7 +270,7 @@ class LinkTable final : public ConnectionPool::User {
       // The parity spreads the client side of the handshakes evenly over the partitions.
       const bool connects_first = (membership_.partition < peer) == ((membership_.partition + peer) % 2 == 0);
       const bool uses_tls = !is_loopback_address(membership_.addresses[peer]);
-      entry = links_.emplace(id, Link{PeerLink(connects_first, now), uses_tls}).first;
+      entry = links_.emplace(id, Link{PeerLink(connects_first, now, probe_interval_), uses_tls}).first;
     }
     return entry->second;
   }
@@ -262,7 +282,8 @@ class LinkTable final : public ConnectionPool::User {
   }
 
   void connect_if_due(LinkId id, Link& link, Instant now) {
-    if (link.stream.get_connect_time() <= now) {
+    if (get_connect_time(link) <= now) {
+      ++pending_handshake_count_;
       std::shared_ptr<Connection> connection = pool_.open_connection(membership_.addresses[id.first]);
       send_mesh_header(id, *connection);
       link.stream.add_unanswered_connection(std::move(connection), now);
@@ -272,6 +293,7 @@ class LinkTable final : public ConnectionPool::User {
   ConnectionPool& pool_;
   Runtime& runtime_;
   const MeshMembership membership_;
+  const Duration probe_interval_;
   mutable LaneMailboxes mailboxes_;
   TrafficCounter traffic_;
 
@@ -285,7 +307,10 @@ class LinkTable final : public ConnectionPool::User {
   Duration finished_wait_time_{};
   std::array<Duration, kRoundTripSampleCount> round_trip_times_{};
   size_t round_trip_count_ = 0;
+  // As of the last maintenance.
   uint64_t opened_connection_count_ = 0;
+  size_t pending_handshake_count_ = 0;  // with the attempts since then
+  Duration blocked_time_{};
 };
 
 class NetworkMesh final : public PeerMesh {
@@ -332,7 +357,7 @@ class NetworkMesh final : public PeerMesh {
 
   void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
     check_invariant(!quorum_thread_, "a transport has one quorum thread");
-    has_quorum_thread_ = true;
+    links_.get_mailboxes().add_quorum_thread();
     quorum_thread_ =
         runtime_.start_thread("quorum", [this, body = std::move(body)] { body(*this, runtime_); });
   }
@@ -346,10 +371,7 @@ class NetworkMesh final : public PeerMesh {
   }
 
   bool is_waiting_for_messages() const override {
-    const auto is_waiting = [&](Lane lane) {
-      return links_.get_mailboxes().get_mailbox(lane).is_consumer_waiting(runtime_.get_time());
-    };
-    return is_waiting(Lane::kRows) && (!has_quorum_thread_ || is_waiting(Lane::kQuorum));
+    return links_.get_mailboxes().are_consumers_waiting(runtime_.get_time());
   }
 
   MeshStatistics get_statistics() const override { return links_.get_statistics(); }
@@ -360,7 +382,6 @@ class NetworkMesh final : public PeerMesh {
   LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
   std::unique_ptr<Thread> quorum_thread_;
-  std::atomic<bool> has_quorum_thread_ = false;
 };
 
 }  // namespace

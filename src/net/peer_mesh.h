@@ -16,6 +16,8 @@ struct MeshMembership {
   Generation generation = 0;
   PartitionId partition = 0;
   std::vector<std::string> addresses;  // by partition
+  // The lowest timeout with which get_unreachable_peers is accurate.
+  Duration failure_timeout = std::chrono::seconds(10);
 };
 
 struct MeshStatistics {
@@ -27,8 +29,10 @@ struct MeshStatistics {
   Duration round_trip_time{};
   // The element of get_sent_byte_counts for TrafficClass::kBoundary.
   uint64_t boundary_byte_count = 0;
-  // Connections on which a peer has answered, new or taken from the pool.
+  // Counts the first answer on each link, and each time that a link made progress after a long silence.
   uint64_t opened_connection_count = 0;
+  // For how long every receiving thread has waited without a deadline, while no byte of a message arrived.
+  Duration blocked_time{};
 };
 
 // Connects to a peer when it is first used, reconnects, and resends by sequence number. It accepts only
@@ -36,8 +40,8 @@ struct MeshStatistics {
 // may still need a retransmission after this partition has finished.
 class PeerMesh : public Transport {
  public:
-  // The peers that this partition waits for and from which nothing has arrived for `timeout`, although they
-  // were probed. A peer that merely computes for a long time answers probes. If there are any, the peers
+  // The peers that this partition waits for and from which nothing new has arrived for `timeout`, although
+  // they were probed. A peer that merely computes for a long time answers probes. If there are any, the peers
   // to which it is still connecting are listed too, which shows the end at fault. Thread-safe.
   virtual std::vector<PartitionId> get_unreachable_peers(Duration timeout) const = 0;
 

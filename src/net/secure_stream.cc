@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
 #include "common/checksum.h"
@@ -103,8 +102,18 @@ asio::awaitable<Service> SecureStream::authenticate_as_server(StreamCredentials&
 
 asio::awaitable<size_t> SecureStream::read_bytes(std::span<char> buffer, size_t min_byte_count) {
   return tls_stream_ ? tls_stream_->read_bytes(buffer, min_byte_count)
-                     : asio::async_read(socket_, asio::buffer(buffer.data(), buffer.size()),
-                                        asio::transfer_at_least(min_byte_count), asio::use_awaitable);
+                     : read_plain_bytes(buffer, min_byte_count);
+}
+
+asio::awaitable<size_t> SecureStream::read_plain_bytes(std::span<char> buffer, size_t min_byte_count) {
+  size_t read_byte_count = 0;
+  while (read_byte_count < min_byte_count) {
+    const size_t count = co_await socket_.async_read_some(
+        asio::buffer(buffer.data(), buffer.size()) + read_byte_count, asio::use_awaitable);
+    read_byte_count += count;
+    plain_received_byte_count_ += count;
+  }
+  co_return read_byte_count;
 }
 
 asio::awaitable<void> SecureStream::write_bytes(ByteView bytes) {
@@ -117,6 +126,10 @@ asio::awaitable<void> SecureStream::write_bytes(ByteView bytes) {
 
 uint64_t SecureStream::get_sent_byte_count() const {
   return tls_stream_ ? tls_stream_->get_sent_byte_count() : plain_sent_byte_count_;
+}
+
+uint64_t SecureStream::get_received_byte_count() const {
+  return tls_stream_ ? tls_stream_->get_received_byte_count() : plain_received_byte_count_.load();
 }
 
 asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials,

@@ -49,10 +49,13 @@ class SecureStream {
   asio::awaitable<void> write_bytes(ByteView bytes);
 
   uint64_t get_sent_byte_count() const;
+  // Thread-safe after the authentication.
+  uint64_t get_received_byte_count() const;
 
  private:
   asio::awaitable<void> start_session(StreamCredentials& credentials,
                                       asio::ssl::stream_base::handshake_type role);
+  asio::awaitable<size_t> read_plain_bytes(std::span<char> buffer, size_t min_byte_count);
   asio::awaitable<Bytes> read_field(size_t byte_count);
   Bytes compute_proof(const StreamCredentials& credentials, ByteView role, ByteView transcript) const;
 
@@ -61,6 +64,7 @@ class SecureStream {
   // Without TLS the proofs cover the server's port, so that a process on another port cannot relay them.
   uint16_t bound_server_port_ = 0;
   uint64_t plain_sent_byte_count_ = 0;
+  std::atomic<uint64_t> plain_received_byte_count_ = 0;
 };
 
 }  // namespace halograph

@@ -1,5 +1,9 @@
 #include "net/tcp_connection.h"
 
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
 #include <array>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
@@ -36,6 +40,26 @@ void TcpConnection::close_connection() {
   });
 }
 
+uint64_t TcpConnection::get_received_byte_count() const {
+  return phase_ == ConnectionPhase::kOpen ? stream_.get_received_byte_count() : 0;
+}
+
+bool TcpConnection::is_host_responsive(Duration timeout) const {
+  const std::lock_guard lock(mutex_);
+  int outstanding_byte_count = 0;
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  return !is_closed_ && descriptor_ >= 0 && ::ioctl(descriptor_, SIOCOUTQ, &outstanding_byte_count) == 0 &&
+         ::getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
+         (outstanding_byte_count == 0 || std::chrono::milliseconds(info.tcpi_last_ack_recv) < timeout);
+}
+
+void TcpConnection::begin_authentication() {
+  const std::lock_guard lock(mutex_);
+  descriptor_ = stream_.get_socket().native_handle();
+  phase_ = ConnectionPhase::kAuthenticating;
+}
+
 bool TcpConnection::is_closed() const {
   const std::lock_guard lock(mutex_);
   return is_closed_;
@@ -46,7 +70,7 @@ asio::awaitable<void> TcpConnection::transfer_messages(ConnectionHandler& handle
   sent_byte_count_ = stream_.get_sent_byte_count();
   {
     const std::lock_guard lock(mutex_);
-    is_authenticated_ = true;
+    phase_ = ConnectionPhase::kOpen;
     start_writer_if_needed();
   }
   const std::shared_ptr<Connection> self = shared_from_this();
@@ -80,7 +104,7 @@ asio::awaitable<void> TcpConnection::transfer_messages(ConnectionHandler& handle
 }
 
 void TcpConnection::start_writer_if_needed() {
-  if (!is_authenticated_ || write_queue_.empty() || std::exchange(is_writing_, true)) {
+  if (phase_ != ConnectionPhase::kOpen || write_queue_.empty() || std::exchange(is_writing_, true)) {
     return;
   }
   // co_spawn may run the coroutine inline, which must not happen while mutex_ is held.

@@ -21,10 +21,16 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void send_message(std::shared_ptr<const Bytes> message) override;
   void close_connection() override;
   uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
+  uint64_t get_received_byte_count() const override;
+  ConnectionPhase get_phase() const override { return phase_; }
+  bool is_host_responsive(Duration timeout) const override;
 
   asio::io_context& get_context() const { return *context_; }
   SecureStream& get_stream() { return stream_; }
   bool is_closed() const;
+
+  // Call it once the socket is connected.
+  void begin_authentication();
 
   // After authentication: starts writing queued messages, and passes received ones to `handler`, with
   // `handler_mutex` held. Ends by throwing when the stream breaks or closes.
@@ -38,10 +44,11 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   std::shared_ptr<asio::io_context> context_;
   SecureStream stream_;
   std::atomic<uint64_t> sent_byte_count_ = 0;
+  std::atomic<ConnectionPhase> phase_ = ConnectionPhase::kConnecting;
 
   mutable std::mutex mutex_;
   std::deque<std::shared_ptr<const Bytes>> write_queue_;
-  bool is_authenticated_ = false;
+  int descriptor_ = -1;  // of the connected socket; valid until is_closed_
   bool is_writing_ = false;
   bool is_closed_ = false;
 };

@@ -15,6 +15,7 @@
 #include <map>
 #include <set>
 
+#include "common/host_resolver.h"
 #include "common/runtime.h"
 #include "net/address.h"
 
@@ -24,7 +25,10 @@ namespace {
 using asio::ip::tcp;
 using namespace std::chrono_literals;
 
+// A handshake ends after this long without progress.
 constexpr auto kHandshakeTimeout = 10s;
+// Above the steps of a handshake. It bounds the time of a stranger who sends single bytes.
+constexpr int kMaxHandshakeExtensionCount = 6;
 constexpr auto kAcceptRetryDelay = 100ms;
 // Beyond this count the oldest unauthenticated connection is closed, so idle ones cannot exclude real peers.
 constexpr size_t kMaxPendingHandshakes = 4096;
@@ -59,6 +63,40 @@ void configure_socket(int descriptor) {
   select_congestion_control(descriptor);
   shorten_retransmission_timeout(descriptor);
 }
+
+// Closes a connection whose handshake makes no progress, until it is destroyed. Used on the connection's
+// thread.
+class HandshakeTimer {
+ public:
+  explicit HandshakeTimer(TcpConnection& connection)
+      : connection_(connection), timer_(std::make_shared<asio::steady_timer>(connection.get_context())) {
+    start_timeout(kMaxHandshakeExtensionCount);
+  }
+
+ private:
+  std::pair<ConnectionPhase, uint64_t> get_progress() const {
+    const SecureStream& stream = connection_.get_stream();
+    return {connection_.get_phase(), stream.get_received_byte_count() + stream.get_sent_byte_count()};
+  }
+
+  void start_timeout(int extension_count) {
+    timer_->expires_after(kHandshakeTimeout);
+    timer_->async_wait(
+        [=, this, timer = std::weak_ptr(timer_), progress = get_progress()](boost::system::error_code) {
+          if (timer.expired()) {
+            return;
+          }
+          if (extension_count > 0 && get_progress() != progress) {
+            start_timeout(extension_count - 1);
+          } else {
+            connection_.close_connection();
+          }
+        });
+  }
+
+  TcpConnection& connection_;
+  std::shared_ptr<asio::steady_timer> timer_;
+};
 
 class TcpNetwork final : public Network {
  public:
@@ -120,6 +158,19 @@ class TcpNetwork final : public Network {
     return connection;
   }
 
+  Duration measure_input_delay() override {
+    const Instant now = get_system_runtime().get_time();
+    Duration delay{};
+    for (NetworkThread& thread : threads_) {
+      delay = std::max(delay, now - thread.processed_input_time.load());
+      // Between the two handlers, the event loop polls the sockets.
+      asio::post(*thread.context, [&thread, now] {
+        asio::post(*thread.context, [&thread, now] { thread.processed_input_time = now; });
+      });
+    }
+    return delay;
+  }
+
  private:
   struct Target {
     std::string address;
@@ -129,6 +180,7 @@ class TcpNetwork final : public Network {
   struct NetworkThread {
     std::shared_ptr<asio::io_context> context = std::make_shared<asio::io_context>(1);
     asio::executor_work_guard<asio::io_context::executor_type> work_guard{context->get_executor()};
+    std::atomic<Instant> processed_input_time = get_system_runtime().get_time();
     std::unique_ptr<Thread> thread;
   };
 
@@ -173,17 +225,18 @@ class TcpNetwork final : public Network {
     idle_condition_.notify_all();
   }
 
-  // Tries each address of the host. Numeric hosts skip the resolver, which would start a thread.
+  // Tries each address of the host.
   asio::awaitable<void> connect_socket(TcpConnection& connection, HostPort address) {
-    boost::system::error_code error;
-    std::vector<tcp::endpoint> endpoints(1, {asio::ip::make_address(address.host, error), address.port});
-    if (error) {
-      tcp::resolver resolver(connection.get_context());
-      const std::string port = std::to_string(address.port);
-      const auto results = co_await resolver.async_resolve(address.host, port, asio::use_awaitable);
-      endpoints.assign(results.begin(), results.end());
+    std::optional<std::vector<std::string>> hosts = poll_host_addresses(address.host);
+    // Most lookups end within the first interval.
+    for (Duration interval = kLookupPollInterval; !hosts; interval = std::min<Duration>(2 * interval, 50ms)) {
+      asio::steady_timer timer(connection.get_context(), interval);
+      co_await timer.async_wait(asio::use_awaitable);
+      hosts = connection.is_closed() ? std::vector<std::string>() : poll_host_addresses(address.host);
     }
-    for (const tcp::endpoint& endpoint : endpoints) {
+    boost::system::error_code error = asio::error::host_not_found;
+    for (const std::string& host : *hosts) {
+      const tcp::endpoint endpoint(asio::ip::make_address(host), address.port);
       if (connection.is_closed()) {
         throw boost::system::system_error(asio::error::operation_aborted);
       }
@@ -229,21 +282,21 @@ class TcpNetwork final : public Network {
   asio::awaitable<void> run_connection(std::shared_ptr<TcpConnection> connection,
                                        std::optional<Target> target,
                                        std::shared_ptr<ConnectionHandler> handler) {
-    asio::steady_timer handshake_timer(connection->get_context(), kHandshakeTimeout);
-    handshake_timer.async_wait([connection](boost::system::error_code error) {
-      if (!error) {
-        connection->close_connection();
-      }
-    });
+    std::optional<HandshakeTimer> handshake_timer(std::in_place, *connection);
     CloseReason reason = CloseReason::kBroken;
     try {
       if (target) {
         co_await connect_socket(*connection, parse_address(target->address));
+        if (target->service == Service::kProbe) {
+          throw boost::system::system_error(asio::error::eof);
+        }
+        connection->begin_authentication();
         co_await connection->get_stream().authenticate_as_client(credentials_, target->service);
       } else {
+        connection->begin_authentication();
         handler = co_await authenticate_peer(connection);
       }
-      handshake_timer.cancel();
+      handshake_timer.reset();
       if (handler) {
         co_await connection->transfer_messages(*handler, handler_mutex_);
       }

@@ -1,8 +1,11 @@
 #include "net/tls_stream.h"
 
 #include <openssl/err.h>
+#include <poll.h>
 
 #include <boost/asio/write.hpp>
+
+#include "net/handshake_queue.h"
 
 namespace halograph {
 namespace {
@@ -21,6 +24,11 @@ boost::system::error_code take_tls_error() {
                    : make_error_code(asio::error::eof);
 }
 
+bool has_peer_closed(asio::ip::tcp::socket& socket) {
+  pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
+
 }  // namespace
 
 TlsStream::TlsStream(asio::ip::tcp::socket& socket, asio::ssl::context& context)
@@ -36,7 +44,14 @@ TlsStream::TlsStream(asio::ip::tcp::socket& socket, asio::ssl::context& context)
 
 asio::awaitable<void> TlsStream::perform_handshake(asio::ssl::stream_base::handshake_type role) {
   SSL* session = session_.get();
+  auto& queue = asio::use_service<HandshakeQueue>(socket_.get_executor().context());
+  const Instant start_time = get_system_runtime().get_time();
   while (true) {
+    co_await queue.wait_for_admission(start_time);
+    // A connection that was abandoned in the queue costs no signature. A later close may follow an alert.
+    if (!socket_.is_open() || (get_sent_byte_count() == 0 && has_peer_closed(socket_))) {
+      throw boost::system::system_error(asio::error::eof);
+    }
     ERR_clear_error();
     const int status = SSL_get_error(
         session, role == asio::ssl::stream_base::server ? SSL_accept(session) : SSL_connect(session));
@@ -91,6 +106,7 @@ asio::awaitable<void> TlsStream::receive_records() {
   check_invariant(capacity > 0, "the buffer of received records has space");
   const size_t count = co_await socket_.async_read_some(asio::buffer(space, capacity), asio::use_awaitable);
   BIO_nwrite(socket_end_.get(), &space, static_cast<int>(count));
+  received_byte_count_ += count;
 }
 
 asio::awaitable<void> TlsStream::send_records() {

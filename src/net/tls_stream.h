@@ -4,6 +4,7 @@
 // Boost 1.81's awaitable.hpp uses std::exchange without including its header.
 #include <utility>
 
+#include <atomic>
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -31,6 +32,8 @@ class TlsStream {
 
   // With the records' overhead and the handshake.
   uint64_t get_sent_byte_count() const { return BIO_number_written(SSL_get_wbio(session_.get())); }
+  // Thread-safe.
+  uint64_t get_received_byte_count() const { return received_byte_count_; }
 
  private:
   asio::awaitable<void> receive_records();
@@ -40,6 +43,7 @@ class TlsStream {
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   // One end of a pair of buffers. session_ owns the other.
   std::unique_ptr<BIO, decltype(&BIO_free)> socket_end_;
+  std::atomic<uint64_t> received_byte_count_ = 0;
 };
 
 }  // namespace halograph

@@ -19,8 +19,9 @@ bool is_permanent_error(const std::exception& exception) {
           error->get_code() == ErrorCode::kConflict);
 }
 
-MeshMembership get_membership(const proto::Assignment& assignment) {
+MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
   MeshMembership membership{assignment.job_id(), assignment.generation(), assignment.partition()};
+  membership.failure_timeout = failure_timeout;
   for (const proto::Member& member : assignment.members()) {
     membership.addresses.push_back(member.address());
   }
@@ -106,7 +107,8 @@ void JobRunner::execute_run(RunState& run) {
   });
   try {
     accept_assignment(assignment);
-    mesh = environment_.make_peer_mesh(connection_pool_, environment_.runtime, get_membership(assignment));
+    mesh = environment_.make_peer_mesh(connection_pool_, environment_.runtime,
+                                       get_membership(assignment, options_.failure_timeout));
     run.set_mesh(mesh.get());
     train_partition(run, *mesh);
   } catch (const std::exception& error) {

@@ -12,6 +12,20 @@ using namespace std::chrono_literals;
 constexpr Duration kMinSearchInterval = 20ms;
 constexpr Duration kMaxSearchInterval = 500ms;
 
+void send_fragments(Connection& connection, ByteView message) {
+  if (message.size() <= kMaxMessageBytes) {
+    connection.send_message(Bytes(message));
+    return;
+  }
+  while (!message.empty()) {
+    proto::Heartbeat heartbeat;
+    heartbeat.set_fragment(Bytes(message.substr(0, kMaxMessageBytes / 2)));
+    message.remove_prefix(heartbeat.fragment().size());
+    heartbeat.set_is_last_fragment(message.empty());
+    connection.send_message(heartbeat.SerializeAsString());
+  }
+}
+
 }  // namespace
 
 LeaderLink::LeaderLink(Network& network, Runtime& runtime,
@@ -86,11 +100,21 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
 void LeaderLink::maintain_connections() {
   const Instant now = runtime_.get_time();
   const bool is_searching = !has_leader();
+  last_search_time_ = is_searching ? now : last_search_time_;
   for (Coordinator& coordinator : coordinators_) {
     const Duration idle_time = now - coordinator.last_activity_time;
-    // After a network cut, a new connection succeeds sooner than the retransmissions of an old one.
-    if (coordinator.connection &&
-        (is_searching ? idle_time > failure_timeout_ / 2 : &coordinator != leader_)) {
+    const auto should_disconnect = [&](const Connection& connection) {
+      if (is_searching) {
+        // After a network cut, a new connection succeeds sooner than the retransmissions of an old one.
+        return idle_time > failure_timeout_ / 2 && !connection.is_host_responsive(failure_timeout_ / 4);
+      }
+      // A slow leader causes one search after another, which then need no further handshakes.
+      const bool is_reusable = !coordinator.has_inventory &&
+                               connection.get_phase() == ConnectionPhase::kOpen &&
+                               now - last_search_time_ < failure_timeout_;
+      return &coordinator != leader_ && !is_reusable;
+    };
+    if (coordinator.connection && should_disconnect(*coordinator.connection)) {
       disconnect_coordinator(coordinator);
     }
     if (is_searching && !coordinator.connection && idle_time >= get_search_interval()) {
@@ -105,7 +129,7 @@ void LeaderLink::disconnect_coordinator(Coordinator& coordinator) {
   if (coordinator.connection) {
     std::exchange(coordinator.connection, nullptr)->close_connection();
   }
-  coordinator.has_requested_inventory = false;
+  coordinator.has_heartbeat = coordinator.has_inventory = coordinator.has_requested_inventory = false;
   if (leader_ == &coordinator) {
     spdlog::info("disconnected from the leader at {}", coordinator.address);
     leader_ = nullptr;
@@ -116,13 +140,22 @@ void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
                                 const std::function<void(proto::Heartbeat&)>& add_inventory) {
   needs_heartbeat_ = false;
   heartbeat.set_highest_leader_term(highest_term_);
-  const auto message = std::make_shared<const Bytes>(heartbeat.SerializeAsString());
+  const Bytes message = heartbeat.SerializeAsString();
   for (Coordinator& coordinator : coordinators_) {
+    if (!coordinator.connection) {
+      continue;
+    }
+    // Heartbeats would accumulate during a slow handshake. After the inventory, none may be left out, because
+    // each has the changes since the previous one.
+    const bool is_needed = !std::exchange(coordinator.has_heartbeat, true) || coordinator.has_inventory ||
+                           &coordinator == leader_ ||
+                           (!has_leader() && coordinator.connection->get_phase() == ConnectionPhase::kOpen);
     if (std::exchange(coordinator.has_requested_inventory, false)) {
       add_inventory(heartbeat);
-      coordinator.connection->send_message(heartbeat.SerializeAsString());
-    } else if (coordinator.connection) {
-      coordinator.connection->send_message(message);
+      coordinator.has_inventory = true;
+      send_fragments(*coordinator.connection, heartbeat.SerializeAsString());
+    } else if (is_needed) {
+      send_fragments(*coordinator.connection, message);
     }
   }
 }
@@ -131,9 +164,19 @@ bool LeaderLink::has_leader() const {
   return leader_ != nullptr && runtime_.get_time() - last_directive_time_ < failure_timeout_ / 4;
 }
 
+Instant LeaderLink::get_connect_time() const {
+  Instant connect_time = kNoDeadline;
+  for (const Coordinator& coordinator : coordinators_) {
+    if (!coordinator.connection && !has_leader()) {
+      connect_time = std::min(connect_time, coordinator.last_activity_time + get_search_interval());
+    }
+  }
+  return connect_time;
+}
+
 Duration LeaderLink::get_search_interval() const {
   return std::min(
-      std::clamp((runtime_.get_time() - last_directive_time_) / 20, kMinSearchInterval, kMaxSearchInterval),
+      std::clamp((runtime_.get_time() - last_directive_time_) / 5, kMinSearchInterval, kMaxSearchInterval),
       failure_timeout_ / 10);
 }
 

@@ -25,8 +25,8 @@ class LeaderLink {
   // Returns the leader's new directives in order, and opens and closes connections as needed.
   std::vector<proto::Directive> receive_directives();
 
-  // Sends `heartbeat` on every open connection. `add_inventory` is applied for a coordinator that has
-  // requested the inventory.
+  // Sends `heartbeat` to the leader or, without one, to every coordinator. `add_inventory` is applied for a
+  // coordinator that has requested the inventory.
   void send_heartbeat(proto::Heartbeat heartbeat,
                       const std::function<void(proto::Heartbeat&)>& add_inventory);
 
@@ -36,8 +36,8 @@ class LeaderLink {
   // Whether a connection has not had a heartbeat yet, or the leader has changed since the last one.
   bool needs_heartbeat() const { return needs_heartbeat_; }
 
-  // Without a leader: the time between attempts, which grows with the duration of the search.
-  Duration get_search_interval() const;
+  // When receive_directives must next open a connection, or kNoDeadline.
+  Instant get_connect_time() const;
 
   // Whether the host of every coordinator refused the latest connection.
   bool are_all_coordinators_down() const;
@@ -47,11 +47,15 @@ class LeaderLink {
     std::string address;
     std::shared_ptr<Connection> connection;
     Instant last_activity_time{};  // of opening, closing or receiving
+    bool has_heartbeat = false;    // on this connection
+    bool has_inventory = false;
     bool has_requested_inventory = false;
     bool has_refused = false;
   };
 
   std::optional<proto::Directive> handle_event(Coordinator& coordinator, const ConnectionEvent& event);
+  // Without a leader: the time between attempts, which grows with the duration of the search.
+  Duration get_search_interval() const;
   void maintain_connections();
   void disconnect_coordinator(Coordinator& coordinator);
 
@@ -63,6 +67,7 @@ class LeaderLink {
   std::vector<Coordinator> coordinators_;
   Coordinator* leader_ = nullptr;
   Instant last_directive_time_;
+  Instant last_search_time_{};
   uint64_t highest_term_ = 0;
   bool needs_heartbeat_ = false;
 };

@@ -118,6 +118,7 @@ proto::RunReport RunState::get_report(Duration unreachable_timeout) const {
     const MeshStatistics statistics = mesh_->get_statistics();
     report.set_round_trip_seconds(convert_to_seconds(statistics.round_trip_time));
     report.set_opened_connection_count(statistics.opened_connection_count);
+    report.set_blocked_seconds(convert_to_seconds(statistics.blocked_time));
     for (const PartitionId peer : mesh_->get_unreachable_peers(unreachable_timeout)) {
       report.add_unreachable_partitions(peer);
     }

@@ -6,6 +6,7 @@
 
 #include "checkpoint/replica_server.h"
 #include "checkpoint/store_maintainer.h"
+#include "common/text.h"
 #include "worker/job_runner.h"
 #include "worker/leader_link.h"
 #include "worker/machine_list_store.h"
@@ -120,7 +121,7 @@ class Worker::Implementation {
       is_shutdown_complete_ = true;
       shutdown_condition_->notify_all();
     }
-    return last_heartbeat_time_ + get_heartbeat_interval();
+    return std::min(last_heartbeat_time_ + get_heartbeat_interval(), link_.get_connect_time());
   }
 
   void apply_directive(proto::Directive directive) {
@@ -178,13 +179,12 @@ class Worker::Implementation {
   }
 
   Duration get_heartbeat_interval() const {
-    if (!link_.has_leader()) {
-      return link_.get_search_interval();
-    }
+    // A silent leader may be overloaded, and a new one asks for a heartbeat itself.
     const Duration interval =
-        run_ ? std::clamp(Duration{1s} * run_->get_assignment().members_size() / kHeartbeatsPerSecondPerJob,
-                          kMinHeartbeatInterval, kMaxHeartbeatInterval)
-             : kMaxHeartbeatInterval;
+        run_ && link_.has_leader()
+            ? std::clamp(Duration{1s} * run_->get_assignment().members_size() / kHeartbeatsPerSecondPerJob,
+                         kMinHeartbeatInterval, kMaxHeartbeatInterval)
+            : kMaxHeartbeatInterval;
     return std::min(interval, options_.failure_timeout / 10);
   }
 
@@ -232,9 +232,10 @@ class Worker::Implementation {
       const HistorySample history = run_->get_history();
       report.mutable_history()->insert(history.begin(), history.end());
     }
-    report.set_checkpoint_error(status.error);
+    report.set_error(abbreviate_text(report.error(), kMaxErrorBytes));
+    report.set_checkpoint_error(abbreviate_text(status.error, kMaxErrorBytes));
     report.set_failed_replica_target(status.failed_replica_target);
-    report.set_archive_error(status.archive_error);
+    report.set_archive_error(abbreviate_text(status.archive_error, kMaxErrorBytes));
     if (status.archived_step >= 0) {
       report.mutable_archived_checkpoint()->set_step(status.archived_step);
       report.mutable_archived_checkpoint()->set_generation(directive_.generation());

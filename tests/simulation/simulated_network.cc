@@ -86,6 +86,18 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
 
   uint64_t get_sent_byte_count() const override { return sent_byte_count_; }
 
+  ConnectionPhase get_phase() const override {
+    return is_established_ ? ConnectionPhase::kOpen
+           : is_connected_ ? ConnectionPhase::kAuthenticating
+                           : ConnectionPhase::kConnecting;
+  }
+
+  bool is_host_responsive(Duration timeout) const override {
+    const bool is_acknowledged = segments_.empty() && !is_acknowledgment_lost_;
+    return !is_closed_ && get_phase() != ConnectionPhase::kConnecting &&
+           (is_acknowledged || fabric_.scheduler_.get_time() - acknowledgment_time_ < timeout);
+  }
+
   // The latest segments may not have left the process.
   void abandon_socket() {
     is_closed_ = true;
@@ -128,6 +140,10 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
       transmit_after(delay);
       return;
     }
+    is_acknowledgment_lost_ = !fabric_.can_deliver(remote_host_, network_.address.host);
+    if (!is_acknowledgment_lost_) {
+      acknowledgment_time_ = fabric_.scheduler_.get_time();
+    }
     // A burst arrives together, so that latency does not limit throughput.
     for (bool is_first = true;
          !segments_.empty() && (is_first || fabric_.scheduler_.get_random().draw_chance(0.8));
@@ -153,6 +169,7 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
     }
     peer_ = std::make_shared<Endpoint>(*listener->second, network_.address.host, nullptr);
     peer_->peer_ = shared_from_this();
+    is_connected_ = !is_acknowledgment_lost_;
     peer_->network_.open_endpoints.push_back(peer_);
     peer_->post_input([peer = peer_.get(), service] { peer->accept_connection(service); });
   }
@@ -218,9 +235,12 @@ class Fabric::Endpoint final : public Connection, public std::enable_shared_from
   const std::string remote_host_;
   std::shared_ptr<ConnectionHandler> handler_;
   std::shared_ptr<Endpoint> peer_;
+  bool is_connected_ = false;
   bool is_established_ = false;
   bool is_closed_ = false;
   bool is_transmitting_ = false;
+  bool is_acknowledgment_lost_ = false;  // of the last delivered segment
+  Instant acknowledgment_time_{};
   uint64_t sent_byte_count_ = 0;
   std::vector<std::shared_ptr<const Bytes>> early_messages_;
   std::deque<Action> segments_;

@@ -1,7 +1,9 @@
 // The `worker` command.
 #include "worker/worker.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -10,7 +12,10 @@
 #include "cli/interruption.h"
 #include "common/cluster_config.h"
 #include "common/directory_lock.h"
+#include "common/files.h"
+#include "common/host_resolver.h"
 #include "common/parallel.h"
+#include "common/worker_name.h"
 #include "net/address.h"
 #include "net/tcp_network.h"
 #include "worker/directory_ownership.h"
@@ -29,23 +34,72 @@ struct WorkerArguments {
   double shutdown_timeout_seconds = convert_to_seconds(WorkerOptions{}.shutdown_timeout);
 };
 
-TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
-  TcpNetworkOptions options{cluster.credentials_directory, arguments.listen_address};
-  if (!options.listen_address.empty()) {
-    if (const std::string host = parse_address(options.listen_address).host;
-        host != "0.0.0.0" && host != "::") {
-      return options;
+// The host under which the first coordinator with a route reaches this machine.
+std::string find_advertised_host(const ClusterConfig& cluster) {
+  std::vector<std::string> errors;
+  for (const CoordinatorConfig& coordinator : cluster.coordinators) {
+    try {
+      const std::string routed_host = find_local_address(coordinator.host);
+      // Debian resolves a machine's own name to 127.0.1.1. Other machines then reach this one only by that
+      // name.
+      return is_loopback_host(routed_host) && !is_loopback_host(coordinator.host) ? coordinator.host
+                                                                                  : routed_host;
+    } catch (const Error& error) {
+      errors.emplace_back(error.what());
     }
   }
-  const std::string& coordinator_host = cluster.coordinators.front().host;
-  const std::string routed_host = find_local_address(coordinator_host);
-  // Debian resolves a machine's own name to 127.0.1.1. Other machines then reach this one only by that name.
-  const bool is_own_name = is_loopback_host(routed_host) && !is_loopback_host(coordinator_host);
-  options.advertised_host = is_own_name ? coordinator_host : routed_host;
-  if (options.listen_address.empty()) {
-    options.listen_address = format_address({is_own_name ? "0.0.0.0" : routed_host, 0});
+  throw_error(ErrorCode::kUnavailable, "{}", fmt::join(errors, "; "));
+}
+
+bool has_explicit_host(const WorkerArguments& arguments) {
+  if (arguments.listen_address.empty()) {
+    return false;
+  }
+  const std::string host = parse_address(arguments.listen_address).host;
+  return host != "0.0.0.0" && host != "::";
+}
+
+TcpNetworkOptions make_network_options(const WorkerArguments& arguments, const ClusterConfig& cluster) {
+  TcpNetworkOptions options{cluster.credentials_directory, arguments.listen_address};
+  if (!has_explicit_host(arguments)) {
+    options.advertised_host = find_advertised_host(cluster);
+    if (options.listen_address.empty()) {
+      options.listen_address = format_address({get_listen_host(options.advertised_host), 0});
+    }
+  } else if (const HostPort address = parse_address(arguments.listen_address);
+             !is_numeric_host(address.host) && is_loopback_host(find_local_address(address.host))) {
+    options.advertised_host = address.host;
+    options.listen_address = format_address({get_listen_host(address.host), address.port});
   }
   return options;
+}
+
+// An address that is absent while its link is down may return, so only another one counts as a change.
+bool has_address_changed(const std::string& advertised_host, const ClusterConfig& cluster) {
+  try {
+    return is_numeric_host(advertised_host) && !is_local_address(advertised_host) &&
+           find_advertised_host(cluster) != advertised_host;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// Replaces the program of this process with a new start of the same command line.
+[[noreturn]] void restart_process() {
+  Bytes command_line = read_file("/proc/self/cmdline");
+  std::vector<char*> arguments;
+  for (size_t offset = 0; offset < command_line.size(); offset = command_line.find('\0', offset) + 1) {
+    arguments.push_back(&command_line[offset]);
+  }
+  arguments.push_back(nullptr);
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (const int descriptor = std::stoi(entry.path().filename()); descriptor > STDERR_FILENO) {
+      ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+    }
+  }
+  ::execvp(arguments.front(), arguments.data());
+  spdlog::error("cannot execute {}: {}", arguments.front(), std::generic_category().message(errno));
+  std::_Exit(EXIT_FAILURE);
 }
 
 // Loopback connections are not encrypted, and a host may run a thousand such workers.
@@ -61,6 +115,8 @@ WorkerOptions make_worker_options(const WorkerArguments& arguments, const Cluste
   WorkerOptions options{describe_host(), std::filesystem::absolute(arguments.directory)};
   options.info.set_name(arguments.name.empty() ? get_host_name() : arguments.name);
   options.info.set_machine(arguments.machine.empty() ? get_host_name() : arguments.machine);
+  validate_worker_or_machine_name(options.info.name());
+  validate_worker_or_machine_name(options.info.machine());
   for (const CoordinatorConfig& coordinator : cluster.coordinators) {
     options.coordinator_addresses.push_back(format_address({coordinator.host, coordinator.control_port}));
   }
@@ -101,8 +157,15 @@ void run_worker(const WorkerArguments& arguments) {
                network->get_address());
   Worker worker(options, std::move(environment));
 
+  constexpr timespec kAddressCheckInterval{.tv_sec = 1};
   int signal_number = 0;
-  sigwait(&signals, &signal_number);
+  while ((signal_number = ::sigtimedwait(&signals, nullptr, &kAddressCheckInterval)) < 0) {
+    // The sockets and every running job have the old address.
+    if (!has_explicit_host(arguments) && has_address_changed(network_options.advertised_host, cluster)) {
+      spdlog::warn("this machine no longer has the address {}; restarting", network_options.advertised_host);
+      restart_process();
+    }
+  }
   spdlog::info("received signal {}; shutting down", signal_number);
   worker.request_shutdown();
   worker.wait_for_shutdown(kNoDeadline);
@@ -123,7 +186,7 @@ void add_worker_command(CLI::App& app) {
   command->add_option("--name", arguments->name, "Unique in the cluster (default: the host name)");
   command->add_option("--machine", arguments->machine, "The failure domain (default: the host name)");
   command->add_option("--listen", arguments->listen_address,
-                      "HOST:PORT (default: a free port of the interface that reaches the first coordinator)");
+                      "HOST:PORT (default: a free port of the interface that reaches the coordinators)");
   command->add_option("--transfer-port", arguments->transfer_port,
                       "The port at which clients download and upload checkpoints (default: a free port)");
   command

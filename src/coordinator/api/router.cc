@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/http_client.h"
 #include "coordinator/api/routes.h"
 #include "coordinator/api/tokens.h"
 
@@ -63,7 +64,7 @@ std::optional<std::vector<std::string>> match_path(const Route& route,
   std::vector<std::string> parameters;
   for (size_t index = 0; index < pattern.size(); ++index) {
     if (pattern[index].starts_with('{')) {
-      parameters.emplace_back(segments[index]);
+      parameters.push_back(decode_url_component(segments[index]));
     } else if (pattern[index] != segments[index]) {
       return std::nullopt;
     }

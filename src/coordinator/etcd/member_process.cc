@@ -1,6 +1,5 @@
 #include "coordinator/etcd/member_process.h"
 
-#include <arpa/inet.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -105,15 +104,6 @@ std::string get_etcd_client_url(const CoordinatorConfig& coordinator) {
 
 std::string get_etcd_peer_url(const CoordinatorConfig& coordinator) {
   return format_url(coordinator.host, coordinator.etcd_peer_port);
-}
-
-std::string get_listen_host(const std::string& host) {
-  in6_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1 || inet_pton(AF_INET6, host.c_str(), &address) == 1) {
-    return host;
-  }
-  // A machine's own name often resolves to 127.0.1.1 on that machine.
-  return is_loopback_host(host) ? "127.0.0.1" : "0.0.0.0";
 }
 
 HttpClientOptions make_member_client_options(const ClusterConfig& cluster) {

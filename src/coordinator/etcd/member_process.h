@@ -15,9 +15,6 @@ namespace halograph {
 std::string get_etcd_client_url(const CoordinatorConfig& coordinator);
 std::string get_etcd_peer_url(const CoordinatorConfig& coordinator);
 
-// The IP address on which a server must listen to be reached at `host`.
-std::string get_listen_host(const std::string& host);
-
 // For the ports of the supervised members and of their supervisors.
 HttpClientOptions make_member_client_options(const ClusterConfig& cluster);
 

@@ -10,7 +10,7 @@ namespace halograph {
 
 struct ApiRequest {
   std::string method;
-  std::string path;                          // percent-decoded
+  std::string path;                          // percent-encoded, since a segment may have a slash
   std::map<std::string, std::string> query;  // percent-decoded
   std::string token;                         // of "Authorization: Bearer"
   std::string idempotency_key;

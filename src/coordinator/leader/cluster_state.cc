@@ -154,18 +154,4 @@ void add_job_event(ClusterState& state, Job& job, const std::string& message) {
   state.pending.changed_job_ids.insert(job.record.job_id());
 }
 
-std::string abbreviate_text(std::string_view text, size_t max_byte_count) {
-  std::string result(text);
-  if (text.size() > max_byte_count) {
-    // The cut falls before a byte that starts a UTF-8 sequence.
-    size_t byte_count = max_byte_count;
-    while (byte_count > 0 && (text[byte_count] & 0xc0) == 0x80) {
-      --byte_count;
-    }
-    result = std::string(text.substr(0, byte_count)) + "...";
-  }
-  std::ranges::replace_if(result, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; }, ' ');
-  return result;
-}
-
 }  // namespace halograph

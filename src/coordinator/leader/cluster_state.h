@@ -13,6 +13,7 @@
 
 #include "common/cluster_config.h"
 #include "common/runtime.h"
+#include "common/text.h"
 #include "coordinator/interfaces/metadata_store.h"
 #include "coordinator/leader/job.h"
 #include "coordinator/policy/replica_index.h"
@@ -199,8 +200,5 @@ constexpr std::string_view kSavedStepEventPrefix = "saved step ";
 // Appends to the job's bounded event log and to the coordinator's log. A full log drops its oldest event
 // about a saved step, unless it has only a few of those.
 void add_job_event(ClusterState& state, Job& job, const std::string& message);
-
-// Shortens UTF-8 text to about `max_byte_count` bytes and replaces control characters with spaces.
-std::string abbreviate_text(std::string_view text, size_t max_byte_count);
 
 }  // namespace halograph

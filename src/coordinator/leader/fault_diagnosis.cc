@@ -52,6 +52,20 @@ std::optional<Fault> find_unreachable_member(const ClusterState& state, const Jo
   return Fault{.cause = describe_broken_link(job, links.front()), .partition = links.front().suspect};
 }
 
+// No timeout of a member or a link covers this: each member answers probes, and none has work.
+std::optional<Fault> find_deadlock(const ClusterState& state, const Job& job) {
+  constexpr int kDeadlockTimeouts = 3;
+  const double timeout_seconds = kDeadlockTimeouts * state.config.failure_timeout_seconds;
+  for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
+    const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
+    if (!has_recent_report(state, job, partition) || report->blocked_seconds() < timeout_seconds ||
+        !report->unreachable_partitions().empty()) {
+      return std::nullopt;
+    }
+  }
+  return Fault{fmt::format("all workers have waited for each other for {:g} s", timeout_seconds)};
+}
+
 std::string format_checkpoint_error(const Job& job, PartitionId partition) {
   return fmt::format("worker {} cannot store its checkpoint: {}", get_member_name(job, partition),
                      job.generation.partitions[partition].report->checkpoint_error());
@@ -110,6 +124,7 @@ std::optional<Fault> diagnose_fault(const ClusterState& state, const Job& job) {
   fault = fault ? fault : find_failed_run(job, /*is_permanent=*/false);
   fault = fault ? fault : find_lost_uncommitted_piece(state, job);
   fault = fault ? fault : find_excluded_member(state, job);
+  fault = fault ? fault : find_deadlock(state, job);
   return fault ? fault : find_unreachable_member(state, job);
 }
 

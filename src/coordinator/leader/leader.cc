@@ -147,7 +147,7 @@ void Leader::load_state() {
   next_check_time_ = state_.now;
   sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& worker) {
     return environment_.network.open_connection(
-        worker.address(), Service::kControl, std::make_shared<ProbeHandler>(weak_from_this(), worker.name()));
+        worker.address(), Service::kProbe, std::make_shared<ProbeHandler>(weak_from_this(), worker.name()));
   });
   spdlog::info("leading term {} with {} jobs and {} workers", state_.record.leader_term(), state_.jobs.size(),
                state_.workers.size());
@@ -177,7 +177,7 @@ void Leader::run_iteration() {
   const bool is_check_due = state_.now >= next_check_time_;
   if (is_check_due) {
     next_check_time_ = state_.now + std::min(kMaxCheckInterval, get_failure_timeout(state_) / 25);
-    sessions_->check_failures();
+    sessions_->check_failures(environment_.network.measure_input_delay());
     run_periodic_checks(state_);
   }
   reconcile_cluster(state_);

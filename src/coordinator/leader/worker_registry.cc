@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/error.h"
+#include "common/worker_name.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/run_reports.h"
@@ -11,7 +11,6 @@
 namespace halograph {
 namespace {
 
-constexpr size_t kMaxNameBytes = 253;
 constexpr int kLostWorkerExpiryTimeouts = 60;
 
 void mark_files_changed(ClusterState& state, const std::vector<std::string>& job_ids) {
@@ -69,13 +68,8 @@ void apply_storage_status(ClusterState& state, Worker& worker, const proto::Hear
 }  // namespace
 
 void validate_worker_info(const proto::WorkerInfo& info) {
-  for (const std::string* name : {&info.name(), &info.machine()}) {
-    if (name->empty() || *name != abbreviate_text(*name, kMaxNameBytes)) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "worker or machine name '{}' is invalid: expected 1 to {} bytes without control characters",
-                  abbreviate_text(*name, kMaxNameBytes), kMaxNameBytes);
-    }
-  }
+  validate_worker_or_machine_name(info.name());
+  validate_worker_or_machine_name(info.machine());
   parse_address(info.address());
 }
 

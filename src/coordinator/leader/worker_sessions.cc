@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/backoff.h"
 #include "common/checksum.h"
 #include "common/error.h"
 #include "coordinator/leader/directive_builder.h"
@@ -82,6 +83,7 @@ bool WorkerSessions::accept_connection(const std::shared_ptr<Connection>& connec
     session.replaced_incarnations.insert(worker->info.incarnation());
   }
   detach_connection(session);
+  failure_detector_.record_join(info.name(), state_.now);
   session.connection = connection;
   connection_workers_[connection.get()] = info.name();
   state_.pending.outdated_workers.insert(info.name());
@@ -93,6 +95,7 @@ void WorkerSessions::detach_connection(Session& session) {
   close_and_reset(session.connection);
   close_and_reset(session.probe);
   session.directive_hash = 0;
+  session.probe_count = 0;
 }
 
 void WorkerSessions::handle_close(const std::shared_ptr<Connection>& connection) {
@@ -103,7 +106,13 @@ void WorkerSessions::handle_close(const std::shared_ptr<Connection>& connection)
   const std::string name = entry->second;
   Session& session = sessions_.at(name);
   detach_connection(session);
-  session.probe = open_probe_(state_.workers.at(name).info);
+  probe_worker(state_.workers.at(name), session);
+}
+
+void WorkerSessions::probe_worker(const Worker& worker, Session& session) {
+  const Duration timeout = get_failure_timeout(state_);
+  session.probe = open_probe_(worker.info);
+  session.next_probe_time = state_.now + compute_backoff(timeout / 200, timeout / 5, session.probe_count++);
 }
 
 void WorkerSessions::handle_probe_close(const std::string& worker, const std::shared_ptr<Connection>& probe,
@@ -118,8 +127,8 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
   }
 }
 
-void WorkerSessions::check_failures() {
-  const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now);
+void WorkerSessions::check_failures(Duration input_delay) {
+  const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now, input_delay);
   if (verdict.is_leader_isolated && state_.config.coordinators.size() > 1) {
     throw_error(ErrorCode::kUnavailable, "no heartbeat has arrived for the failure timeout");
   }
@@ -134,8 +143,9 @@ void WorkerSessions::check_failures() {
     // Most workers reach a new leader by themselves within moments.
     const bool is_overdue = worker.status == WorkerStatus::kLive ||
                             state_.now - worker.status_time > get_failure_timeout(state_) / 20;
-    if (!session.connection && !session.probe && worker.status != WorkerStatus::kLost && is_overdue) {
-      session.probe = open_probe_(worker.info);
+    if (!session.connection && !session.probe && worker.status != WorkerStatus::kLost && is_overdue &&
+        state_.now - input_delay >= session.next_probe_time) {
+      probe_worker(worker, session);
     }
   }
 }
@@ -165,7 +175,8 @@ void WorkerSessions::send_periodic_directives() {
     }
     // A machine that has rebooted resets the connection as soon as it receives anything.
     const bool is_silent_member =
-        worker->partition && state_.now - session.heartbeat_time > kMemberSilenceDelay;
+        worker->partition &&
+        state_.now - std::max(session.heartbeat_time, session.directive_time) > kMemberSilenceDelay;
     if (is_silent_member || state_.now - session.directive_time >= get_failure_timeout(state_) / 12) {
       send_directive(*worker, session, /*needs_keep_alive=*/true);
     }

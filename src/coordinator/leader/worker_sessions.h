@@ -32,7 +32,8 @@ class WorkerSessions {
 
   // Marks silent workers as lost, and probes those without a connection. Throws kUnavailable instead if the
   // leader seems to be the one that is cut off and another coordinator could take over.
-  void check_failures();
+  // `input_delay` is that of the leader's Network.
+  void check_failures(Duration input_delay);
 
   // Sends the directives that are marked and have changed. Call it only when the state is committed.
   void send_changed_directives();
@@ -44,6 +45,8 @@ class WorkerSessions {
   struct Session {
     std::shared_ptr<Connection> connection;
     std::shared_ptr<Connection> probe;
+    int probe_count = 0;  // since the connection closed
+    Instant next_probe_time;
     uint64_t directive_hash = 0;
     Instant directive_time;
     Instant heartbeat_time;
@@ -53,6 +56,7 @@ class WorkerSessions {
 
   bool accept_connection(const std::shared_ptr<Connection>& connection, const proto::Heartbeat& heartbeat);
   void detach_connection(Session& session);
+  void probe_worker(const Worker& worker, Session& session);
   void evict_worker(const std::string& name, const std::string& cause);
   void send_directive(Worker& worker, Session& session, bool needs_keep_alive);
 

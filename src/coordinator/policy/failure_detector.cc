@@ -9,26 +9,44 @@ void FailureDetector::record_heartbeat(const std::string& worker, Instant now) {
     observation_start_ = now;
   }
   last_heartbeat_time_ = now;
-  heartbeat_times_[worker] = now;
+  workers_[worker] = {now};
 }
 
-FailureDetector::Verdict FailureDetector::check_timeouts(Instant now) {
+void FailureDetector::record_join(const std::string& worker, Instant now) {
+  const auto entry = workers_.find(worker);
+  if (entry == workers_.end()) {
+    return;
+  }
+  // A worker that has been heard since another fell silent says nothing about that one, so a worker that
+  // keeps reconnecting delays no verdict for long.
+  const Instant silence_start = get_silence_start(entry->second.heartbeat_time);
+  for (auto& [name, times] : workers_) {
+    if (silence_start <= get_silence_start(times.heartbeat_time) + failure_timeout_ / 10) {
+      times.join_deadline = now + failure_timeout_ / 2;
+    }
+  }
+}
+
+FailureDetector::Verdict FailureDetector::check_timeouts(Instant now, Duration input_delay) {
   if (now - last_check_time_ > failure_timeout_ / 4) {
     observation_start_ = now;
   }
   last_check_time_ = now;
   Verdict verdict;
-  for (const auto& [worker, heartbeat_time] : heartbeat_times_) {
-    if (now - std::max(heartbeat_time, observation_start_) >= failure_timeout_) {
+  for (const auto& [worker, times] : workers_) {
+    const Instant deadline =
+        std::max(get_silence_start(times.heartbeat_time) + failure_timeout_, times.join_deadline);
+    // A leader that reads nothing must resign, whatever the cause.
+    verdict.is_leader_isolated |= now >= deadline && is_every_worker_silent(now);
+    if (now - input_delay >= deadline) {
       verdict.silent_workers.push_back(worker);
     }
   }
-  verdict.is_leader_isolated = !verdict.silent_workers.empty() && is_every_worker_silent(now);
   return verdict;
 }
 
 bool FailureDetector::is_every_worker_silent(Instant now) const {
-  return heartbeat_times_.size() >= 2 && last_heartbeat_time_ <= now - failure_timeout_ / 2;
+  return workers_.size() >= 2 && last_heartbeat_time_ <= now - failure_timeout_ / 2;
 }
 
 }  // namespace halograph

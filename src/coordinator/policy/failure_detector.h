@@ -1,6 +1,7 @@
 // Decides which workers have been silent for the failure timeout.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -24,21 +25,34 @@ class FailureDetector {
       : failure_timeout_(failure_timeout), observation_start_(now), last_check_time_(now) {}
 
   // Starts the timeout of a worker that has not connected to this leader yet.
-  void add_worker(const std::string& worker, Instant now) { heartbeat_times_[worker] = now; }
-  void remove_worker(const std::string& worker) { heartbeat_times_.erase(worker); }
+  void add_worker(const std::string& worker, Instant now) { workers_[worker] = {now}; }
+  void remove_worker(const std::string& worker) { workers_.erase(worker); }
   void record_heartbeat(const std::string& worker, Instant now);
+  // Call it before record_heartbeat for the first heartbeat of a connection. Workers that lost their
+  // connections together queue for their handshakes, so each one that joins gives the others at least half a
+  // timeout more.
+  void record_join(const std::string& worker, Instant now);
 
   // Call it many times per timeout: a long interval between calls means that the leader was paused.
-  Verdict check_timeouts(Instant now);
+  // Heartbeats of the last `input_delay` may still wait in the leader's sockets.
+  Verdict check_timeouts(Instant now, Duration input_delay = {});
 
  private:
+  struct WorkerTimes {
+    Instant heartbeat_time;
+    Instant join_deadline = Instant::min();
+  };
+
+  Instant get_silence_start(Instant heartbeat_time) const {
+    return std::max(heartbeat_time, observation_start_);
+  }
   bool is_every_worker_silent(Instant now) const;
 
   Duration failure_timeout_;
   Instant observation_start_;
   Instant last_check_time_;
   Instant last_heartbeat_time_ = kNoDeadline;
-  std::map<std::string, Instant> heartbeat_times_;
+  std::map<std::string, WorkerTimes> workers_;
 };
 
 }  // namespace halograph

@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/worker_sessions.h"
+#include "coordinator/reachability_monitor.h"
+#include "tests/coordinator/leader_fixture.h"
+#include "tests/support/fake_network.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A new leader, which none of the workers has joined.
+class SlowLeaderTest : public LeaderTest {
+ protected:
+  SlowLeaderTest() {
+    start_workers({"a", "b", "c", "d", "e", "f"});
+    start_term();
+    sessions_ = std::make_unique<WorkerSessions>(state_, [this](const proto::WorkerInfo& worker) {
+      ++probe_counts_[worker.name()];
+      return open_probes_[worker.name()] = std::make_shared<FakeConnection>();
+    });
+  }
+
+  void join_worker(const std::string& name) {
+    connections_[name] = std::make_shared<FakeConnection>();
+    sessions_->handle_heartbeat(connections_[name], heartbeats_.at(name));
+  }
+
+  // The workers that have joined send heartbeats, and every process listens.
+  void run_checks(Duration duration, Duration input_delay = {}) {
+    for (const Instant end_time = state_.now + duration; state_.now < end_time;) {
+      state_.now += 100ms;
+      for (const auto& [name, connection] : connections_) {
+        sessions_->handle_heartbeat(connection, heartbeats_.at(name));
+      }
+      for (const auto& [name, probe] : std::exchange(open_probes_, {})) {
+        sessions_->handle_probe_close(name, probe, CloseReason::kBroken);
+      }
+      sessions_->check_failures(input_delay);
+    }
+  }
+
+  std::string list_lost_workers() const {
+    std::string names;
+    for (const auto& [name, worker] : state_.workers) {
+      names += worker.was_lost_in_term ? name : "";
+    }
+    return names;
+  }
+
+  std::map<std::string, std::shared_ptr<Connection>> connections_;
+  std::map<std::string, std::shared_ptr<Connection>> open_probes_;
+  std::map<std::string, int> probe_counts_;
+  std::unique_ptr<WorkerSessions> sessions_;
+};
+
+TEST_F(SlowLeaderTest, LosesNoWorkerWhileOthersAreStillJoining) {
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    join_worker(name);
+    run_checks(4s);
+  }
+  EXPECT_EQ(list_lost_workers(), "");
+  run_checks(1s);
+  EXPECT_EQ(list_lost_workers(), "f");
+}
+
+TEST_F(SlowLeaderTest, AWorkerThatKeepsReconnectingDelaysNoEviction) {
+  for (int second = 0; second < 10; ++second) {
+    join_worker("a");
+    run_checks(1s);
+  }
+  EXPECT_EQ(list_lost_workers(), "bcdef");
+}
+
+TEST_F(SlowLeaderTest, UnreadInputIsNoSilence) {
+  join_worker("a");
+  run_checks(17s, /*input_delay=*/8s);
+  EXPECT_EQ(list_lost_workers(), "");
+  run_checks(1s, /*input_delay=*/8s);
+  EXPECT_EQ(list_lost_workers(), "bcdef");
+}
+
+TEST_F(SlowLeaderTest, ProbesOfAListeningWorkerBackOff) {
+  run_checks(9s);
+  EXPECT_THAT(probe_counts_.at("a"), testing::AllOf(testing::Ge(5), testing::Le(10)));
+}
+
+proto::FollowerStatus make_status(int first_worker_index, int worker_count) {
+  ContactRecord contacts(get_system_runtime(), /*failure_timeout=*/1h);
+  for (int index = first_worker_index; index < first_worker_index + worker_count; ++index) {
+    proto::WorkerInfo worker;
+    worker.set_name(std::to_string(index));
+    worker.set_machine(worker.name());
+    contacts.record_heartbeat(worker);
+  }
+  return contacts.get_status();
+}
+
+TEST(ReachabilityTest, OnlyWorkersThatMissTheLeaderCountForAFollower) {
+  EXPECT_FALSE(is_more_reachable(make_status(0, 1000), /*leader=*/make_status(0, 999)));
+  EXPECT_TRUE(is_more_reachable(make_status(0, 1000), /*leader=*/make_status(0, 499)));
+  EXPECT_TRUE(is_more_reachable(make_status(2, 3), /*leader=*/make_status(0, 2)));
+}
+
+}  // namespace
+}  // namespace halograph

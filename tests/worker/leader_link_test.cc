@@ -1,0 +1,94 @@
+#include "worker/leader_link.h"
+
+#include "tests/support/fake_network.h"
+#include "tests/worker/worker_fixture.h"
+
+namespace halograph {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Time passes only in sleep_for.
+class ManualRuntime final : public Runtime {
+ public:
+  Instant get_time() override { return now_; }
+  void sleep_for(Duration duration) override { now_ += duration; }
+  std::unique_ptr<Thread> start_thread(const std::string& /*name*/, std::function<void()> /*body*/) override {
+    return nullptr;
+  }
+  std::unique_ptr<ConditionVariable> make_condition_variable() override { return nullptr; }
+  uint64_t generate_random_number() override { return 0; }
+
+ private:
+  Instant now_{1h};
+};
+
+class LeaderLinkTest : public testing::Test {
+ protected:
+  void run_seconds(int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      link_.receive_directives();
+      link_.send_heartbeat({}, [&](proto::Heartbeat& heartbeat) { heartbeat = inventory_; });
+      runtime_.sleep_for(1s);
+    }
+  }
+
+  ManualRuntime runtime_;
+  FakeNetwork network_;
+  proto::Heartbeat inventory_;
+  LeaderLink link_{network_, runtime_, {"coordinator:1"}, /*failure_timeout=*/10s, [] {}};
+};
+
+TEST_F(LeaderLinkTest, AddsNoLoadToACoordinatorThatIsSlowToAuthenticate) {
+  run_seconds(1);
+  FakeConnection& connection = *network_.connections.at(0);
+  connection.phase = ConnectionPhase::kAuthenticating;
+  run_seconds(60);
+  EXPECT_EQ(network_.connections.size(), 1);
+  EXPECT_EQ(connection.messages.size(), 1);
+}
+
+TEST_F(LeaderLinkTest, ReplacesASilentConnectionOnlyIfItsHostStopsAcknowledging) {
+  run_seconds(60);
+  ASSERT_EQ(network_.connections.size(), 1);
+  network_.connections[0]->is_responsive = false;
+  run_seconds(1);
+  EXPECT_TRUE(network_.connections[0]->is_closed);
+  EXPECT_EQ(network_.connections.size(), 2);
+}
+
+TEST_F(LeaderLinkTest, SendsAnInventoryAboveTheMessageLimitInFragments) {
+  inventory_.add_stored_jobs()->add_pieces()->set_name(std::string(kMaxMessageBytes, 'x'));
+  run_seconds(1);
+  const std::shared_ptr<FakeConnection> connection = network_.connections.at(0);
+  connection->messages.clear();
+  proto::Directive request;
+  request.set_request_inventory(true);
+  network_.last_handler->handle_message(connection, request.SerializeAsString());
+  run_seconds(1);
+  Bytes fragments;
+  for (const Bytes& message : connection->messages) {
+    ASSERT_LE(message.size(), kMaxMessageBytes);
+    proto::Heartbeat heartbeat;
+    ASSERT_TRUE(heartbeat.ParseFromString(message));
+    EXPECT_EQ(heartbeat.is_last_fragment(), &message == &connection->messages.back());
+    fragments += heartbeat.fragment();
+  }
+  EXPECT_TRUE(fragments == inventory_.SerializeAsString());
+}
+
+using ErrorReportTest = WorkerFixture;
+
+TEST_F(ErrorReportTest, AnErrorThatIsLongAndNotUtf8ReachesTheLeader) {
+  run_open_hook_ = [] { throw Error(ErrorCode::kCorruption, "last read: \xe1" + std::string(6000, 'x')); };
+  start_workers();
+  start_generation();
+  ASSERT_TRUE(wait_for_reports(
+      [](const proto::RunReport& report) { return report.phase() == proto::RunReport::FAILED; }));
+  const std::string error = get_heartbeat(0).run().error();
+  ASSERT_LT(error.size(), 5000);
+  EXPECT_THAT(error, testing::HasSubstr("last read: \ufffdx"));
+}
+
+}  // namespace
+}  // namespace halograph
