@@ -62,7 +62,7 @@ void PieceWriter::write_encoded_piece(const EncodedPiece& encoded) {
 
 void remove_temporary_files(FileSystem& file_system, const std::filesystem::path& directory) {
   for (const std::string& file_name : file_system.list_directory(directory)) {
-    if (file_name.ends_with(kTemporaryFileSuffix)) {
+    if (file_name.ends_with(kTemporaryFileSuffix) && file_name.find(".piece.") != std::string::npos) {
       file_system.remove_path(directory / file_name);
     }
   }

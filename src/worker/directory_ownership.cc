@@ -17,15 +17,23 @@ fs::path get_inactive_directory(const fs::path& directory, const std::string& cl
   return directory / "other-clusters" / encode_url_component(cluster_id);
 }
 
-void move_cluster_files(const fs::path& source, const fs::path& destination) {
-  for (const std::string_view name : {kJobsDirectoryName, kMachineListDirectoryName}) {
-    if (fs::exists(source / name)) {
-      create_durable_directory(get_system_file_system(), destination);
-      fs::rename(source / name, destination / name);
-      sync_directory(destination);
-      sync_directory(source);
-    }
+// The list of machines stays, since it names its cluster.
+void move_job_directories(const fs::path& source_root, const fs::path& destination_root) {
+  const fs::path source = source_root / kJobsDirectoryName;
+  const fs::path destination = destination_root / kJobsDirectoryName;
+  FileSystem& file_system = get_system_file_system();
+  std::vector<std::string> names =
+      fs::exists(source) ? file_system.list_directory(source) : std::vector<std::string>();
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with("job-"); });
+  if (names.empty()) {
+    return;
   }
+  create_durable_directory(file_system, destination);
+  for (const std::string& name : names) {
+    fs::rename(source / name, destination / name);
+  }
+  sync_directory(destination);
+  sync_directory(source);
 }
 
 }  // namespace
@@ -43,7 +51,7 @@ void assign_directory_to_cluster(const fs::path& directory, const std::string& c
     spdlog::warn(
         "moving the files of cluster_id={} to {}; delete them unless this worker will return to that cluster",
         owner_id, destination.native());
-    move_cluster_files(directory, destination);
+    move_job_directories(directory, destination);
     write_file_atomically(id_path, cluster_id);
   } else if (recorded_id.empty()) {
     try {
@@ -53,7 +61,7 @@ void assign_directory_to_cluster(const fs::path& directory, const std::string& c
       spdlog::warn("cannot record the cluster_id: {}", error.what());
     }
   }
-  move_cluster_files(get_inactive_directory(directory, cluster_id), directory);
+  move_job_directories(get_inactive_directory(directory, cluster_id), directory);
 }
 
 }  // namespace halograph

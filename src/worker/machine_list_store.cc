@@ -67,8 +67,11 @@ Instant MachineListStore::write_list() {
   lock.unlock();
   create_durable_directory(file_system_, directory_);
   PieceWriter(file_system_, directory_, encoded.piece).write_encoded_piece(encoded);
-  for (const std::string& name : file_system_.list_directory(directory_)) {
-    if (name != get_piece_file_name(encoded.piece)) {
+  // The directory may also hold a user's files.
+  remove_temporary_files(file_system_, directory_);
+  for (const proto::Piece& piece : list_piece_files(file_system_, directory_)) {
+    if (const std::string name = get_piece_file_name(piece);
+        piece.name() == kPieceName && name != get_piece_file_name(encoded.piece)) {
       file_system_.remove_path(directory_ / name);
     }
   }

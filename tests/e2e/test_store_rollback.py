@@ -170,3 +170,20 @@ def test_worker_directory_of_another_cluster_is_set_aside(
     cluster.kill_process("worker-0")
     cluster.restart_process("worker-1")
     wait_until(lambda: set(directory.glob("jobs/*/results-*.piece")) == pieces, "the files to return")
+
+
+@pytest.mark.parametrize("previous_cluster_id", ["", "another-cluster"])
+def test_worker_leaves_files_that_it_did_not_write(cluster, previous_cluster_id):
+    cluster.kill_process("worker-1")
+    directory = get_directory(cluster, "worker-1")
+    (directory / "cluster_id").write_text(previous_cluster_id)
+    paths = [directory / name for name in ("cluster/token", "cluster/machines.txt", "jobs/thesis/draft.tmp")]
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    cluster.restart_process("worker-1")
+    # The worker removes a list's predecessor before it writes the next one.
+    for name in ("first-user", "second-user"):
+        cluster.run_command("user", "add", name)
+        wait_for_machine_lists(cluster, name)
+    assert [path for path in paths if not path.exists()] == []
