@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "coordinator/etcd/member_directory.h"
+#include "coordinator/etcd/member_startup.h"
 #include "net/credentials.h"
 #include "net/http_server.h"
 #include "tests/coordinator/etcd_test_cluster.h"
+#include "tests/support/error_matchers.h"
 
 namespace halograph {
 namespace {
@@ -183,6 +185,26 @@ TEST(EtcdIntegrityTest, LearnerMarksItsPromotionInTheStore) {
     --revision;
   }
   EXPECT_GT(revision, 0);
+}
+
+TEST(EtcdIntegrityTest, ReplacedCoordinatorThatStartsAgainLeavesTheMembersUnchanged) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  const std::vector<EtcdMember> members = cluster.make_client(0).list_members();
+  for (const bool has_old_address : {false, true}) {
+    ClusterConfig config = cluster.get_config();
+    if (has_old_address) {
+      config.coordinators[2].etcd_peer_port += 100;
+      config.coordinators[2].etcd_supervisor_port += 100;
+    }
+    const TemporaryDirectory directory;
+    SupervisedMember replaced(config, config.coordinators[2], directory.get_path(), 30s);
+    ASSERT_THAT(
+        [&] { start_member_safely(replaced); },
+        throws_error(ErrorCode::kConflict, has_old_address ? "no coordinator's address" : "another process"));
+    EXPECT_EQ(cluster.make_client(0).list_members(), members);
+  }
 }
 
 }  // namespace

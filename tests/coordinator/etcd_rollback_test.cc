@@ -356,6 +356,16 @@ TEST(EtcdRestartRulesTest, InvitesALaggingMemberRatherThanOneThatFailedToStart) 
   EXPECT_TRUE(is_better_partner(make_waiting_status({2, 10}), advanced));
 }
 
+TEST(EtcdRestartRulesTest, PartnerThatWaitsAgainCanGiveTheSourceNoQuorum) {
+  SupervisorStatuses statuses = {
+      {"a", {.invited_wait_ids = {1}}}, {"b", {.wait_id = 1}}, {"c", {.wait_id = 2}}};
+  EXPECT_TRUE(has_active_peer(statuses, "a"));
+  statuses["b"].wait_id = 0;
+  EXPECT_TRUE(has_active_peer(statuses, "a"));
+  statuses["b"].wait_id = 3;
+  EXPECT_FALSE(has_active_peer(statuses, "a"));
+}
+
 TEST(EtcdRestartRulesTest, OutvotesACopyFromAnEarlierCluster) {
   EXPECT_EQ(select_restart_source({{"a", make_waiting_status({9, 900}, {}, /*cluster_id=*/2)},
                                    {"b", make_waiting_status({2, 10})},

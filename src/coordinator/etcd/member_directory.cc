@@ -17,6 +17,9 @@ namespace fs = std::filesystem;
 using Record = proto::EtcdLogRecord;
 
 constexpr const char* kMemberFileName = "members.json";
+constexpr uint64_t kMinFreeBytes = uint64_t{16} << 20;
+// etcd preallocates its current log file and the next one.
+constexpr uint64_t kPreallocatedLogBytes = 128'000'000;
 
 uint32_t extend_crc32c(uint32_t checksum, ByteView bytes) {
   static const auto table = [] {
@@ -133,7 +136,33 @@ MemberIds MemberDirectory::read_member_ids() const {
 void MemberDirectory::write_member_ids(const MemberIds& member_ids) const {
   // etcd does not sync the directory entries that lead to its log.
   sync_directory(get_data_path());
-  write_file_atomically(current_path_ / kMemberFileName, nlohmann::json(member_ids).dump());
+  const fs::path path = current_path_ / kMemberFileName;
+  std::string text = nlohmann::json(member_ids).dump();
+  try {
+    write_file_atomically(path, text);
+  } catch (const Error&) {
+    if (!fs::exists(path)) {
+      throw;
+    }
+    // A learner's promotion waits for this record, and etcd still works on a full disk. An overwrite needs no
+    // space, and a torn one reads as no record.
+    const File file(path, O_WRONLY);
+    text.resize(std::max<size_t>(text.size(), file.get_size()), ' ');
+    file.write_at(0, text);
+    file.sync_to_disk();
+  }
+}
+
+bool MemberDirectory::is_disk_full() const {
+  std::error_code error;
+  return fs::space(current_path_, error).available < kMinFreeBytes;
+}
+
+bool MemberDirectory::has_space_for_new_member() const {
+  // The log of an earlier member is discarded first.
+  const uint64_t log_bytes = fs::exists(get_data_path() / "member" / "wal") ? 0 : kPreallocatedLogBytes;
+  std::error_code error;
+  return fs::space(current_path_, error).available >= 2 * kMinFreeBytes + log_bytes;
 }
 
 void MemberDirectory::discard_contents() const {

@@ -47,6 +47,10 @@ class MemberDirectory {
   MemberIds read_member_ids() const;
   void write_member_ids(const MemberIds& member_ids) const;
 
+  // Whether etcd is about to fail for lack of space, and whether a new member would be well clear of that.
+  bool is_disk_full() const;
+  bool has_space_for_new_member() const;
+
   // Empties the directory in one atomic step.
   void discard_contents() const;
 

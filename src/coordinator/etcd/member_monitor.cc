@@ -73,8 +73,9 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
         status.invited_wait_ids.clear();
       }
     });
-    record_members(member, members);
+    // A member that fails at the rest is still needed for the quorum.
     has_quorum = true;
+    record_members(member, members);
     maintenance.run_checks(members);
   } catch (const Error& error) {
     spdlog::debug("etcd check failed: {}", error.what());
@@ -89,12 +90,28 @@ bool is_database_damaged(SupervisedMember& member) {
          (member.is_sole_member() || std::ranges::count(member.verify_other_databases(), true) > 0);
 }
 
+bool have_other_members_a_quorum(SupervisedMember& member) {
+  try {
+    // A learner refuses this request.
+    for (const std::string& url : member.get_other_client_urls()) {
+      member.make_client({url}).list_members();
+    }
+    return !member.is_sole_member();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
-  // A slow machine gets longer after each attempt that reached no quorum.
-  if (time_without_quorum < extend_duration(kQuorumTimeoutWithWaitingPeer, member.stop_count)) {
+  if (time_without_quorum < kQuorumTimeoutWithWaitingPeer) {
     return false;
   }
   const SupervisorStatuses statuses = member.fetch_statuses();
+  // Slow machines get longer after each attempt that reached no quorum.
+  if (has_active_peer(statuses, member.self.name) &&
+      time_without_quorum < extend_duration(kQuorumTimeoutWithWaitingPeer, member.stop_count)) {
+    return false;
+  }
   const MemberIds& member_ids = statuses.at(member.self.name).member_ids;
   // A running member is trusted and a stopped one is not, so it stops only if the comparison can finish.
   const bool can_compare_logs =
@@ -123,6 +140,12 @@ void monitor_member(SupervisedMember& member) {
       member.is_learner = member.is_removed = false;
       member.failed_start_count = member.stop_count = 0;
       quorum_loss_time = kNoDeadline;
+      // Otherwise another member's restart would make the quorum depend on this one.
+      if (member.directory.is_disk_full() && have_other_members_a_quorum(member)) {
+        spdlog::error("stopping the etcd member, because the disk of {} is full",
+                      member.directory.get_data_path().native());
+        return;
+      }
       if (const Instant start_time = runtime.get_time(); start_time >= verification_time) {
         member.has_damaged_database = is_database_damaged(member);
         if (member.has_damaged_database) {

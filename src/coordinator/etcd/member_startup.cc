@@ -124,7 +124,21 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
   }
 }
 
+// A coordinator whose machine was replaced must not remove or duplicate the member of its successor.
+void require_current_coordinator(SupervisedMember& member, const std::vector<EtcdMember>& members) {
+  for (const EtcdMember& other : members) {
+    find_coordinator(member.cluster, other);  // Throws if the cluster file is outdated.
+  }
+  const std::optional<SupervisorStatus> status =
+      fetch_supervisor_status(member.http_client, member.self, member.get_request_timeout());
+  if (status && status->wait_id != member.get_status().wait_id) {
+    throw_error(ErrorCode::kConflict, "another process is {} at host={}; stop this one", member.self.name,
+                member.self.host);
+  }
+}
+
 void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& old_members) {
+  require_current_coordinator(member, old_members);
   end_wait(member);
   if (const EtcdMember* old_member = member.find_own_member(old_members)) {
     member.make_peer_client().remove_member(old_member->id);
@@ -153,13 +167,17 @@ std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member) {
   return {};
 }
 
-void start_as_source(SupervisedMember& member, const SupervisorStatuses& statuses) {
+void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   end_wait(member);
   ++member.cluster_restart_count;
   start_process(member, member.cluster.coordinators);
   const SupervisorStatus* partner = nullptr;
   for (const EtcdMember& other : wait_for_log_replay(member)) {
     const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
+    // Such a partner would discard its directory, perhaps only because these members are outdated.
+    if (entry != statuses.end() && entry->second.log.member_id != other.id) {
+      entry->second.log = {};
+    }
     if (!other.is_learner && entry != statuses.end() && entry->first != member.self.name &&
         (partner == nullptr || is_better_partner(entry->second, *partner))) {
       partner = &entry->second;
@@ -201,12 +219,13 @@ bool accept_invitation(SupervisedMember& member, const CoordinatorConfig& source
 }
 
 SupervisorStatus begin_wait(SupervisedMember& member) {
-  SupervisorStatus status{.wait_id = generate_nonzero_id(),
-                          .log = member.directory.read_log(),
-                          .is_learner = member.is_learner,
-                          .is_removed = member.is_removed,
-                          .member_ids = member.directory.read_member_ids(),
-                          .has_failed_start = member.failed_start_count > 0};
+  SupervisorStatus status{
+      .wait_id = generate_nonzero_id(),
+      .log = member.directory.read_log(),
+      .is_learner = member.is_learner,
+      .is_removed = member.is_removed,
+      .member_ids = member.directory.read_member_ids(),
+      .has_failed_start = member.failed_start_count > 0 || member.directory.is_disk_full()};
   status.is_damaged = member.has_damaged_database ||
                       member.failed_start_count >= kFailedStartsOfDamagedDirectory ||
                       is_log_unreadable(member, status.log);
@@ -233,6 +252,11 @@ bool start_member_safely(SupervisedMember& member) {
     if (select_restart_source(statuses) == member.self.name) {
       status.log.has_data() ? start_as_source(member, statuses) : create_cluster(member, statuses);
       return true;
+    }
+    if (!member.directory.has_space_for_new_member()) {
+      member.set_wait_reason(fmt::format("the etcd member of {} waits for free space in {}", member.self.name,
+                                         member.directory.get_data_path().native()));
+      continue;
     }
     if (const auto members = list_members_without_self(member, statuses)) {
       join_as_learner(member, *members);

@@ -47,7 +47,7 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
     const SupervisorStatus& status = entry.second;
     return std::tuple(has_usable_log(status) && !status.is_learner,
                       count_usable_logs(waiting, status.log.cluster_id), get_useful_position(status),
-                      !status.member_ids.empty());
+                      !status.member_ids.empty(), !status.has_failed_start);
   });
   if (waiting.size() == kCoordinatorCount || has_both_of_two_members(waiting, source)) {
     return name;
@@ -61,6 +61,14 @@ bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& rig
                       status.log.position);
   };
   return get_rank(left) > get_rank(right);
+}
+
+bool has_active_peer(const SupervisorStatuses& statuses, const std::string& own_name) {
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const uint64_t wait_id = entry.second.wait_id;
+    return entry.first != own_name &&
+           (wait_id == 0 || statuses.at(own_name).invited_wait_ids.contains(wait_id));
+  });
 }
 
 }  // namespace halograph

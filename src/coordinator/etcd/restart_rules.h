@@ -33,7 +33,7 @@ struct SupervisorStatus {
   bool is_removed = false;
   // As recorded in the directory. A learner is promoted only after every voter has recorded it.
   MemberIds member_ids;
-  // etcd has ended during a start since it last had a quorum.
+  // etcd has ended during a start since it last had a quorum, or its disk is full.
   bool has_failed_start = false;
 };
 
@@ -47,5 +47,9 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
 
 // Whether the source should invite `left` rather than `right`. Either is safe.
 bool is_better_partner(const SupervisorStatus& left, const SupervisorStatus& right);
+
+// Whether another member than that of `own_name` runs or is invited to start, and so may yet give it a
+// quorum.
+bool has_active_peer(const SupervisorStatuses& statuses, const std::string& own_name);
 
 }  // namespace halograph
