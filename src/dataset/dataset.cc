@@ -55,7 +55,8 @@ class ShardedDataset final : public Dataset {
   ShardedDataset(std::string location, const DatasetOptions& options)
       : location_(std::move(location)),
         source_(open_byte_source(location_, options)),
-        read_block_count_(options.read_block_count) {
+        read_block_count_(options.read_block_count),
+        is_cancelled_(options.is_cancelled) {
     manifest_ = parse_dataset_manifest(read_manifest_text(), location_);
     DatasetInfo& info = manifest_.info;
     if (!options.expected_checksum.empty() && options.expected_checksum != info.checksum) {
@@ -141,9 +142,9 @@ class ShardedDataset final : public Dataset {
     }
     const uint64_t offset = block_index * kAuxiliaryBlockBytes;
     Bytes bytes(std::min(kAuxiliaryBlockBytes, file.byte_count - offset), '\0');
-    source_->read_range({name, offset, bytes,
-                         compute_checksum(view_bytes(std::span(file.block_hashes).subspan(block_index, 1))),
-                         [&] { verify_block(name, offset, bytes, file.block_hashes[block_index]); }});
+    read_range({name, offset, bytes,
+                compute_checksum(view_bytes(std::span(file.block_hashes).subspan(block_index, 1))),
+                [&] { verify_block(name, offset, bytes, file.block_hashes[block_index]); }});
     return bytes;
   }
 
@@ -193,6 +194,13 @@ class ShardedDataset final : public Dataset {
     read_blocks(node_file_, data.shards, pool, [&](size_t index, ByteReader& block) {
       return decode_nodes(block, table_[data.shards[index]].node_count, positions[index].first_node, data);
     });
+  }
+
+  void read_range(const RangeRequest& request) const {
+    if (is_cancelled_ != nullptr && *is_cancelled_) {
+      throw_error(ErrorCode::kAborted, "the read of dataset {} was cancelled", location_);
+    }
+    source_->read_range(request);
   }
 
   void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {
@@ -251,12 +259,11 @@ class ShardedDataset final : public Dataset {
         return ByteView(&buffer[file.offsets[shard] - offset], file.offsets[shard + 1] - file.offsets[shard]);
       };
       const auto hashes = std::span(file.hashes).subspan(first_shard, end_shard - first_shard);
-      source_->read_range({file.name, offset, buffer, compute_checksum(view_bytes(hashes)), [&] {
-                             for (ShardId shard = first_shard; shard < end_shard; ++shard) {
-                               verify_block(file.name, file.offsets[shard], get_block(shard),
-                                            file.hashes[shard]);
-                             }
-                           }});
+      read_range({file.name, offset, buffer, compute_checksum(view_bytes(hashes)), [&] {
+                    for (ShardId shard = first_shard; shard < end_shard; ++shard) {
+                      verify_block(file.name, file.offsets[shard], get_block(shard), file.hashes[shard]);
+                    }
+                  }});
       for (size_t index = bounds[run]; index < bounds[run + 1]; ++index) {
         ByteReader block(get_block(shards[index]), file.name);
         if (!decode_block(index, block)) {
@@ -317,6 +324,7 @@ class ShardedDataset final : public Dataset {
   std::string location_;
   std::unique_ptr<ByteSource> source_;
   std::atomic<uint64_t>* read_block_count_;
+  const std::atomic<bool>* is_cancelled_;
   DatasetManifest manifest_;
   std::vector<ShardEntry> table_;
   BlockFile edge_file_{kEdgesFileName};

@@ -114,6 +114,8 @@ struct DatasetOptions {
   std::atomic<uint64_t>* read_block_count = nullptr;
   // If not empty, reading a local file that is below none of these throws kPermissionDenied.
   std::vector<std::string> roots;
+  // If not null, it must outlive the dataset. Once it is true, a read throws kAborted at its next block.
+  const std::atomic<bool>* is_cancelled = nullptr;
 };
 
 // `location` is a directory or an http:// or https:// URL.
