@@ -1,11 +1,18 @@
 #include "dataset/feature_names.h"
 
 #include <cctype>
+#include <map>
 
 #include "common/checksum.h"
 #include "common/random.h"
 
 namespace halograph {
+
+bool FeatureNameHashes::differs_from(const FeatureNameHashes& other) const {
+  // Releases up to 0.2.0 recorded no exact names.
+  return has_names() && other.has_names() &&
+         (ordered != other.ordered || (exact != 0 && other.exact != 0 && exact != other.exact));
+}
 
 bool FeatureNameHashes::are_generated() const {
   return has_input_row_degrees() ||
@@ -18,8 +25,16 @@ bool FeatureNameHashes::has_input_row_degrees() const {
 
 FeatureNameHashes hash_feature_names(std::span<const std::string> names, size_t first_column,
                                      FeatureNameHashes hashes) {
+  std::map<std::string, int> name_counts;
+  for (const std::string& name : names) {
+    ++name_counts[normalize_name(name)];
+  }
   for (size_t column = 0; column < names.size(); ++column) {
-    const uint64_t hash = compute_hash(normalize_name(names[column]));
+    const std::string name = normalize_name(names[column]);
+    const uint64_t hash = compute_hash(name);
+    if (name_counts.at(name) > 1) {
+      hashes.exact += static_cast<uint32_t>(hash_keys(compute_hash(names[column]), first_column + column));
+    }
     hashes.unordered += static_cast<uint32_t>(hash);
     hashes.ordered += static_cast<uint32_t>(hash_keys(hash, first_column + column));
   }

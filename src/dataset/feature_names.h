@@ -9,13 +9,20 @@
 
 namespace halograph {
 
-// Both are 0 if the input had no names.
+// All are 0 if the input had no names.
 struct FeatureNameHashes {
   // Does not depend on the order of the names.
   uint32_t unordered = 0;
   uint32_t ordered = 0;
+  // Like `ordered`, of the exact names that normalize_name does not tell apart, such as "t+1" and "t-1". It
+  // is 0 if there are none.
+  uint32_t exact = 0;
+  // The last columns, which the hashes do not cover because the first of them has no name.
+  uint32_t unnamed_count = 0;
 
   bool has_names() const { return unordered != 0 || ordered != 0; }
+  // False unless both have names.
+  bool differs_from(const FeatureNameHashes& other) const;
   // Whether the names are those of list_generated_feature_names.
   bool are_generated() const;
   // Whether the features were generated as with PrepareOptions::uses_legacy_values.

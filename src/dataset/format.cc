@@ -6,7 +6,21 @@
 
 namespace halograph {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureNameHashes, unordered, ordered)
+void to_json(nlohmann::json& object, const FeatureNameHashes& hashes) {
+  object = {{"unordered", hashes.unordered}, {"ordered", hashes.ordered}};
+  if (hashes.exact != 0) {
+    object["exact"] = hashes.exact;
+  }
+  if (hashes.unnamed_count != 0) {
+    object["unnamed_count"] = hashes.unnamed_count;
+  }
+}
+
+void from_json(const nlohmann::json& object, FeatureNameHashes& hashes) {
+  hashes = {object.at("unordered"), object.at("ordered"), object.value("exact", 0U),
+            object.value("unnamed_count", 0U)};
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FeatureFile, skipped_word_count, feature_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuxiliaryFile, byte_count, block_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetInfo, node_count, edge_count, feature_count, output_count,

@@ -110,7 +110,8 @@ std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, Prep
 // In a graph without a split, every labeled node is stored as a training node.
 nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, const DatasetInfo& graph) {
   nlohmann::json metrics = nlohmann::json::object();
-  if (!graph.label_names.empty() && graph.label_names != training.label_names) {
+  if ((!graph.label_names.empty() && graph.label_names != training.label_names) ||
+      has_ambiguous_class_numbers(training, graph)) {
     print_notice("warning: no metrics are reported, because the graph's label names are not the model's");
   } else if (graph.split_seed && graph.split_seed != training.split_seed) {
     print_notice(

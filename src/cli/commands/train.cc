@@ -16,6 +16,7 @@
 #include "cli/json_files.h"
 #include "cli/notice.h"
 #include "cli/training_state.h"
+#include "common/build_info.h"
 #include "common/checksum.h"
 #include "training/trainer.h"
 
@@ -30,6 +31,8 @@ constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
 constexpr const char* kChangedRateKey = "has_changed_learning_rate";
 // The checksum of the summary.json that the run may replace, because it began with --overwrite.
 constexpr const char* kReplacedSummaryKey = "replaced_summary_checksum";
+// Absent up to release 0.2.0.
+constexpr const char* kReleaseKey = "release";
 
 struct TrainFlags {
   GraphInput input;
@@ -95,7 +98,9 @@ class TrainingRun {
     }
     // The settings are compared first by themselves, because preparing the input may take minutes.
     bool continues = !settings_.empty() && can_continue_run(describe_settings(submission));
-    const nlohmann::json settings = attach_dataset(submission);
+    const nlohmann::json settings = attach_dataset(
+        submission,
+        make_dataset(submission, continues && (state_.has_unfinished_job() || (is_finished && !overwrites))));
     continues = continues && can_continue_run(settings);
 
     if (continues && is_finished && !overwrites) {
@@ -139,14 +144,42 @@ class TrainingRun {
            (!checksum.is_null() && checksum == compute_summary_checksum());
   }
 
-  // Prepares the input if it is no dataset, completes `submission`, and returns all of its settings.
-  nlohmann::json attach_dataset(Submission& submission) const {
-    PrepareOptions options = flags_.input.get_prepare_options();
-    if (!flags_.input.is_prepared()) {
-      options = flags_.submission.adapt_prepare_options(submission, std::move(options));
+  // Prepares the input if it is no dataset, and returns the dataset's location. Work that release 0.2.0 or an
+  // earlier one began needs the values that it computed from the input.
+  std::string make_dataset(const Submission& submission, bool may_continue_run) const {
+    const std::filesystem::path directory = state_.get_new_dataset_directory();
+    if (flags_.input.is_prepared()) {
+      return flags_.input.make_dataset(directory);
     }
-    flags_.submission.attach_dataset(submission,
-                                     flags_.input.make_dataset(state_.get_new_dataset_directory(), options));
+    std::string expected_checksum;
+    if (submission.checkpoint) {
+      expected_checksum = submission.checkpoint->manifest.dataset_checksum();
+    } else if (submission.replay) {
+      expected_checksum = submission.replay->dataset_checksum;
+    } else if (may_continue_run && !settings_.contains(kReleaseKey)) {
+      expected_checksum = settings_.at(kDatasetChecksumKey);
+    }
+    const PrepareOptions options =
+        flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
+    std::string location = flags_.input.make_dataset(directory, options);
+    const auto has_expected_checksum = [&] {
+      return open_dataset(location)->get_info().checksum == expected_checksum;
+    };
+    if (expected_checksum.empty() || has_expected_checksum()) {
+      return location;
+    }
+    PrepareOptions legacy_options = options;
+    legacy_options.uses_legacy_values = true;
+    flags_.input.make_dataset(directory, legacy_options);
+    // With another checksum, the command is refused unless it begins a new run.
+    return has_expected_checksum() || !flags_.export_options.overwrites
+               ? location
+               : flags_.input.make_dataset(directory, options);
+  }
+
+  // Completes `submission`, and returns all of its settings.
+  nlohmann::json attach_dataset(Submission& submission, const std::string& dataset_location) const {
+    flags_.submission.attach_dataset(submission, dataset_location);
     const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
     submission.config = make_model_spec(submission.config, dataset).config;
     nlohmann::json settings = describe_settings(submission);
@@ -201,6 +234,7 @@ class TrainingRun {
       flags_.submission.read_submission();
     }
     settings_ = settings;
+    settings_[kReleaseKey] = get_version();
     if (flags_.export_options.overwrites) {
       settings_[kReplacedSummaryKey] = compute_summary_checksum();
     }

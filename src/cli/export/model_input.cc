@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/files.h"
 #include "dataset/format.h"
+#include "dataset/import/fields.h"
 #include "model/architecture.h"
 #include "model/export.h"
 
@@ -53,6 +54,7 @@ bool has_reverse_edges(const DatasetInfo& dataset) {
 
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options) {
   options.min_sparse_feature_count = training.feature_count;
+  options.unnamed_feature_count = training.feature_name_hashes.unnamed_count;
   options.model_class_names = training.label_names;
   options.uses_legacy_values = training.feature_name_hashes.has_input_row_degrees();
   // Any other split would call some of the model's training nodes test nodes.
@@ -88,8 +90,15 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
           "inputs listed each edge in both directions",
           training_names.has_input_row_degrees() ? "model" : "dataset");
     }
-  } else if (training_names.has_names() && graph_names.has_names() &&
-             graph_names.ordered != training_names.ordered) {
+  } else if (graph_names.differs_from(training_names) &&
+             graph_names.unnamed_count != training_names.unnamed_count) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the feature names cannot be compared, because the last {} of the model and the last {} of the "
+        "dataset are unknown; pass the input files instead of a dataset, or --allow-mismatch to match them "
+        "by position",
+        training_names.unnamed_count, graph_names.unnamed_count);
+  } else if (graph_names.differs_from(training_names)) {
     throw_error(ErrorCode::kInvalidArgument, "{}",
                 graph_names.unordered == training_names.unordered
                     ? "the graph has the model's feature columns in another order; list them in the order of "
@@ -100,10 +109,8 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) 
 }
 
 void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph) {
-  const FeatureNameHashes& training_names = training.edge_feature_name_hashes;
-  const FeatureNameHashes& graph_names = graph.edge_feature_name_hashes;
-  if (uses_edge_features(spec) && training_names.has_names() && graph_names.has_names() &&
-      graph_names.ordered != training_names.ordered) {
+  if (uses_edge_features(spec) &&
+      graph.edge_feature_name_hashes.differs_from(training.edge_feature_name_hashes)) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "the graph's edge features have other names or another order than the model's; repeat "
@@ -111,7 +118,27 @@ void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training
   }
 }
 
+bool has_ambiguous_class_numbers(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (graph.task != Task::kMulticlass || graph.train_count + graph.validation_count + graph.test_count == 0 ||
+      !graph.label_names.empty()) {
+    return false;
+  }
+  for (size_t index = 0; index < training.label_names.size(); ++index) {
+    const std::optional<double> number = parse_number(training.label_names[index]);
+    if (number && *number != static_cast<double>(index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void check_label_names(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (has_ambiguous_class_numbers(training, graph)) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the model's class names are numbers, but the graph's labels are class indices; prepare it with "
+        "--text-labels, or pass --allow-mismatch to match them by position");
+  }
   const auto [training_name, graph_name] = std::ranges::mismatch(training.label_names, graph.label_names);
   if (training_name != training.label_names.end() && graph_name != graph.label_names.end()) {
     throw_error(ErrorCode::kInvalidArgument,

@@ -31,7 +31,10 @@ void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph);
 // The same for the edge features, if the layers of `spec` use them.
 void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training, const DatasetInfo& graph);
 
-// Throws kInvalidArgument if both name their outputs, and differently.
+// Whether the class indices of `graph` may be meant as the numbers that name the classes of `training`.
+bool has_ambiguous_class_numbers(const DatasetInfo& training, const DatasetInfo& graph);
+
+// Throws kInvalidArgument in that case, or if both name their outputs, and differently.
 void check_label_names(const DatasetInfo& training, const DatasetInfo& graph);
 
 }  // namespace halograph

@@ -141,9 +141,14 @@ void write_label_names(const Table& table, std::span<const std::string> names, c
 
 }  // namespace
 
-std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
+std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, TableOptions options,
                                 ImportContext& context) {
   const std::vector<size_t>& columns = table.label_columns;
+  // For a model whose class names are numbers, a number is a name and not a class index.
+  options.has_text_labels |=
+      columns.size() == 1 && std::ranges::any_of(context.model_class_names, [](const std::string& name) {
+        return parse_number(name).has_value();
+      });
   const std::map<std::string, std::string> label_classes =
       columns.size() == 1 ? find_class_names(table.table, columns[0], options, context)
                           : std::map<std::string, std::string>();

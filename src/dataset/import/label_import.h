@@ -10,7 +10,7 @@ namespace halograph {
 // Writes labels.npy, with NaN for unlabeled nodes. Text labels are numbered in byte order, unless all are in
 // context.model_class_names. Writes label_names.txt for text labels and for several named columns. Returns
 // whether each node has at least one label.
-std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, const TableOptions& options,
+std::vector<bool> import_labels(const NodeTable& table, const NodeSet& nodes, TableOptions options,
                                 ImportContext& context);
 
 }  // namespace halograph

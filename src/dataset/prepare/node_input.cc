@@ -99,11 +99,15 @@ void append_feature_columns(const FeatureInput& features, DatasetInfo& info,
                             std::vector<std::string>& notes) {
   const uint32_t first_column = info.feature_count;
   info.feature_count += features.get_column_count();
-  const bool has_names =
-      !features.get_names().empty() && (first_column == 0 || info.feature_name_hashes.has_names());
-  info.feature_name_hashes =
-      has_names ? hash_feature_names(features.get_names(), first_column, info.feature_name_hashes)
-                : FeatureNameHashes();
+  FeatureNameHashes& hashes = info.feature_name_hashes;
+  if (!features.get_names().empty() &&
+      (first_column == 0 || (hashes.has_names() && hashes.unnamed_count == 0))) {
+    hashes = hash_feature_names(features.get_names(), first_column, hashes);
+  } else if (hashes.has_names() && !hashes.are_generated()) {
+    hashes.unnamed_count += features.get_column_count();
+  } else {
+    hashes = {};
+  }
   const std::vector<ColumnScaling> scalings = features.compute_scalings();
   for (const ColumnScaling& scaling : scalings) {
     info.standardization.features.push_back(

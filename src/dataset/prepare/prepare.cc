@@ -170,6 +170,13 @@ void add_edge_notes(const PrepareOptions& options, uint64_t input_edge_count, Pr
   }
 }
 
+void omit_last_feature_names(std::span<const std::string> names, uint32_t unnamed_count, DatasetInfo& info) {
+  if (unnamed_count > 0 && unnamed_count < names.size() && !info.feature_name_hashes.are_generated()) {
+    info.feature_name_hashes = hash_feature_names(names.first(names.size() - unnamed_count));
+    info.feature_name_hashes.unnamed_count = unnamed_count;
+  }
+}
+
 struct ConvertedInput {
   // Has the NumPy layout: the input itself, or the directory of the import.
   fs::path directory;
@@ -207,6 +214,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   workspace.get_progress().begin_phase("reading labels", 0.01, 1);
   const NodeInput nodes(input_directory, options, findings);
   DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
+  omit_last_feature_names(nodes.features.get_names(), options.unnamed_feature_count, manifest.info);
   record_missing_features(options.import_options, manifest.info);
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, options.uses_legacy_values, findings, manifest.info);

@@ -26,6 +26,8 @@ struct PrepareOptions {
   uint32_t output_count = 0;
   // Sparse features get at least this many columns, although the highest indices may not occur.
   uint32_t min_sparse_feature_count = 0;
+  // The names of this many last features are not recorded, as a model has none for them.
+  uint32_t unnamed_feature_count = 0;
   // If every text label of a table is one of these, it gets the class index that it has in a trained model.
   std::vector<std::string> model_class_names;
   // The user's own partition: a .npy file, or a text file with one integer per line, in input order.
