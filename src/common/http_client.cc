@@ -83,6 +83,7 @@ bool has_proxy_variable() {
 struct ResponseBody {
   Bytes bytes;
   size_t max_byte_count = 0;
+  CURL* transfer = nullptr;
 };
 
 size_t append_to_body(char* data, size_t /*item_size*/, size_t byte_count, void* context) {
@@ -90,7 +91,10 @@ size_t append_to_body(char* data, size_t /*item_size*/, size_t byte_count, void*
   // A lower count than byte_count ends the transfer with CURLE_WRITE_ERROR.
   const size_t accepted_count = std::min(byte_count, body.max_byte_count - body.bytes.size());
   body.bytes.append(data, accepted_count);
-  return accepted_count;
+  // libcurl reports the target of a redirect only after its whole body.
+  long status = 0;
+  curl_easy_getinfo(body.transfer, CURLINFO_RESPONSE_CODE, &status);
+  return status / 100 == 3 ? byte_count : accepted_count;
 }
 
 ErrorCode get_error_code(CURLcode result) {
@@ -201,6 +205,8 @@ class HttpClient::Session {
   }
 
   void set_request_options(const HttpRequest& request) {
+    set_option(CURLOPT_LOW_SPEED_LIMIT, request.idle_timeout.count() > 0 ? 1L : 0L);
+    set_option(CURLOPT_LOW_SPEED_TIME, long{request.idle_timeout.count()});
     if (request.method == "HEAD") {
       set_option(CURLOPT_NOBODY, 1L);
     } else if (request.method != "GET") {
@@ -232,7 +238,7 @@ class HttpClient::Session {
   }
 
   HttpResponse receive_response(const HttpRequest& request) {
-    ResponseBody body{.max_byte_count = request.max_response_bytes};
+    ResponseBody body{.max_byte_count = request.max_response_bytes, .transfer = easy_.get()};
     set_option(CURLOPT_WRITEFUNCTION, append_to_body);
     set_option(CURLOPT_WRITEDATA, &body);
     const CURLcode result = run_transfer(request);

@@ -47,6 +47,8 @@ struct HttpRequest {
   std::optional<HttpByteRange> range;
   // For the whole request, with connecting and redirects.
   Duration timeout = std::chrono::seconds(30);
+  // If not 0, a transfer also times out once it has stayed below a byte per second for this long.
+  std::chrono::seconds idle_timeout{0};
   // The longer body of a status other than 2xx is truncated instead of refused.
   size_t max_response_bytes = size_t{64} << 20;
   // Polled during the transfer. Once it returns true, the request throws kAborted.

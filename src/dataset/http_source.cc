@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 constexpr uint64_t kPartBytes = uint64_t{2} << 20;
 constexpr int kMinConnectionCount = 4;
 constexpr int kMaxConnectionCount = 8;
-constexpr Duration kRequestTimeout = 60s;
+// HttpSourceOptions::idle_timeout ends a request without progress much sooner.
+constexpr Duration kRequestTimeout = 24h;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
@@ -70,6 +71,7 @@ class HttpSource final : public ByteSource {
  public:
   HttpSource(const std::string& base_url, const HttpSourceOptions& options)
       : base_url_(base_url.ends_with('/') ? base_url : base_url + '/'),
+        idle_timeout_(options.idle_timeout),
         retry_timeout_(options.retry_timeout),
         client_(make_client_options()) {
     if (!options.cache_directory.empty()) {
@@ -108,6 +110,7 @@ class HttpSource final : public ByteSource {
     return {.url = base_url_ + encode_url_component(file_name),
             .headers = {{"Accept-Encoding", "identity"}},
             .timeout = kRequestTimeout,
+            .idle_timeout = idle_timeout_,
             .max_response_bytes = byte_count};
   }
 
@@ -176,6 +179,7 @@ class HttpSource final : public ByteSource {
   }
 
   const std::string base_url_;
+  const std::chrono::seconds idle_timeout_;
   const Duration retry_timeout_;
   mutable HttpClient client_;
   mutable ConnectionLimit connection_limit_;

@@ -16,6 +16,8 @@ struct HttpSourceOptions {
   // Empty disables the cache.
   std::filesystem::path cache_directory;
   uint64_t max_cache_bytes = uint64_t{32} << 30;
+  // A request fails once it has received nothing for this long.
+  std::chrono::seconds idle_timeout = std::chrono::seconds(60);
   // A request is retried for this long after its first failure.
   Duration retry_timeout = std::chrono::seconds(20);
 };

@@ -43,6 +43,7 @@ void StorageMonitor::record_failure(const Error& error, uint64_t byte_count) {
     loop_.wake_loop();
   }
   failure_->byte_count = std::max(failure_->byte_count, byte_count);
+  failure_->is_disk_full |= error.get_code() == ErrorCode::kResourceExhausted;
   failure_->has_lasted_timeout |=
       error.get_code() == ErrorCode::kTimeout || now - failure_->start_time >= failure_timeout_;
   lock.unlock();
@@ -63,6 +64,7 @@ Instant StorageMonitor::probe_storage() {
     return kNoDeadline;
   }
   const uint64_t byte_count = failure_ ? std::clamp<uint64_t>(failure_->byte_count, 1, kMaxProbeBytes) : 1;
+  const bool is_disk_full = failure_ && failure_->is_disk_full;
   lock.unlock();
   const std::filesystem::path path = directory_ / kProbeFileName;
   const auto try_operation = [&](const std::function<void()>& operation) {
@@ -76,6 +78,9 @@ Instant StorageMonitor::probe_storage() {
       return false;
     }
   };
+  if (is_disk_full) {
+    try_operation([&] { file_system_.remove_path(directory_ / kDatasetCacheName); });
+  }
   const bool is_written = try_operation([&] { write_probe_file(path, byte_count); });
   if (!try_operation([&] { file_system_.remove_path(path); }) || !is_written) {
     return runtime_.get_time() + failure_timeout_ / 10;

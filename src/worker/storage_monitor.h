@@ -7,6 +7,9 @@
 
 namespace halograph {
 
+// The subdirectory for downloaded ranges. StorageMonitor removes it when the disk is full.
+constexpr std::string_view kDatasetCacheName = "dataset-cache";
+
 // Thread-safe. After a failed or blocked operation, the monitor reports an error until it can write, sync and
 // read a probe file as large as the one that failed. A failed read only starts a probe. The references
 // must outlive it.
@@ -31,6 +34,7 @@ class StorageMonitor {
     Instant start_time;
     uint64_t byte_count = 0;
     bool has_lasted_timeout = false;
+    bool is_disk_full = false;
   };
 
   void record_failure(const Error& error, uint64_t byte_count);

@@ -25,7 +25,6 @@ constexpr int kHeartbeatsPerSecondPerJob = 2500;
 constexpr Duration kArchiveExitDelay = 1s;
 // Of the time of a job without a checkpoint_interval.
 constexpr double kMaxCheckpointTimeShare = 0.02;
-constexpr std::string_view kDatasetCacheName = "dataset-cache";
 constexpr std::string_view kMachineListName = "cluster";
 
 WorkerOptions complete_options(WorkerOptions options, const WorkerEnvironment& environment) {

@@ -34,6 +34,8 @@ http {{
     ssl_certificate certificate.pem; ssl_certificate_key key.pem;
     root .;
     location /slow/ {{ alias files/; limit_rate 1m; }}
+    location /slower/ {{ alias files/; limit_rate 256k; }}
+    location /moved/ {{ return 302 /files/data.bin; }}
     location /no-ranges/ {{ alias files/; max_ranges 0; }}
     location /forbidden/ {{ return 403; }}
     location /overloaded/ {{ error_page 503 /files/data.bin; return 503; }}
@@ -217,6 +219,20 @@ TEST_F(HttpSourceTest, ServesADatasetAndRefusesItOnceItHasChanged) {
   EXPECT_THAT([&] { read_edges(*dataset); }, throws_error(ErrorCode::kCorruption, "has changed"));
   EXPECT_THAT([&] { open_dataset(get_url("graph"), {.expected_checksum = dataset->get_info().checksum}); },
               throws_error(ErrorCode::kConflict, "has changed"));
+}
+
+TEST_F(HttpSourceTest, FollowsARedirectWhoseBodyIsLongerThanTheRange) {
+  EXPECT_NO_THROW(read_range(get_url("moved"), 1, 8));
+}
+
+TEST_F(HttpSourceTest, OnlyARequestWithoutProgressTimesOut) {
+  options_.idle_timeout = 4s;
+  options_.retry_timeout = 0s;
+  EXPECT_NO_THROW(read_range(get_url("slower"), 0, 2 << 20));
+  options_.idle_timeout = 1s;
+  ::kill(pid_, SIGSTOP);
+  ::waitpid(pid_, nullptr, WUNTRACED);
+  expect_error(get_url("files"), 8, ErrorCode::kUnavailable, "too slow");
 }
 
 }  // namespace

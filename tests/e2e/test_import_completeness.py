@@ -1,6 +1,7 @@
 """Every file, column, row and flag of an input is used or reported, and values reach the right nodes."""
 
 import json
+import os
 import subprocess
 import sys
 
@@ -260,6 +261,15 @@ def test_files_shared_with_a_derived_dataset_are_read_only(graph, tmp_path):
     run_halograph("prepare", "dataset", "--redraw-split", "--output=derived")
     shared_paths = [path for path in (tmp_path / "dataset").iterdir() if path.stat().st_nlink > 1]
     assert {path.stat().st_mode & 0o222 for path in shared_paths} == {0}
+
+
+@pytest.mark.xfail(os.geteuid() == 0, strict=True, reason="root writes through a read-only hard link")
+def test_copy_over_a_dataset_leaves_a_derived_one_unchanged(graph, tmp_path):
+    run_prepare(graph)
+    run_halograph("prepare", "dataset", "--redraw-split", "--output=derived")
+    contents = (tmp_path / "derived/edges.bin").read_bytes()
+    subprocess.run(["cp", graph / "edges.csv", "dataset/edges.bin"], check=False)
+    assert (tmp_path / "derived/edges.bin").read_bytes() == contents
 
 
 @pytest.mark.parametrize("has_wide_features", [False, True])

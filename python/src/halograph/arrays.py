@@ -169,7 +169,7 @@ def prepare_pyg_data(
             )
     if unused_names and not quiet:
         print(f"warning: unused attributes of data: {', '.join(unused_names)}", file=sys.stderr)
-    splits: dict[str, Any] = {
+    splits = {
         parameter: select_mask(data, name, split_index) if name.endswith("_mask") else getattr(data, name)
         for parameter, name in split_names.items()
         if name is not None
@@ -179,12 +179,14 @@ def prepare_pyg_data(
         edge_index=data.edge_index,
         features=data.x,
         labels=getattr(data, "y", None),
+        train_index=splits.get("train_index"),
+        valid_index=splits.get("valid_index"),
+        test_index=splits.get("test_index"),
         edge_weight=getattr(data, "edge_weight", None),
         edge_features=getattr(data, "edge_attr", None),
         node_ids=node_ids,
         label_names=label_names,
         quiet=quiet,
-        **splits,
         **options,
     )
 
