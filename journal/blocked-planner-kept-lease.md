@@ -6,4 +6,4 @@ The outside check of 0.2.0 (services) blocked a dataset during a drain and then 
 
 **Fix.** Planners belong to the process. A job has at most two, and its latest plan replaces one that has not started.
 
-**Test.** `test_blocked_planner_does_not_delay_the_next_term` fails with 0.2.0, and `PlannerPoolTest` without the limit. The first version of the former passed with 0.2.0, because it opened the FIFO and so released the planner.
+**Test.** `test_blocked_planner_does_not_delay_the_next_term` fails with 0.2.0, and `PlannerPoolTest` without the limit. A first version of the former used a FIFO, and passed with 0.2.0 because it released the planner by opening it.

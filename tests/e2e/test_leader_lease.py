@@ -8,7 +8,9 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from e2e_support import EndlessJob, find_processes_using, is_process_running, send_request, wait_until
+from e2e_support.blocked_mount import block_directory
 from e2e_support.store_faults import get_directory, kill_processes
 
 
@@ -63,26 +65,28 @@ def test_leader_whose_log_blocks_is_replaced(start_cluster, small_dataset):
                 os.close(descriptor)
 
 
+@pytest.mark.private_namespaces
 def test_blocked_planner_does_not_delay_the_next_term(start_cluster, small_dataset, tmp_path):
     cluster = start_cluster(machines=3)
     dataset = shutil.copytree(small_dataset, tmp_path / "dataset")
     EndlessJob(cluster, dataset, 3, "--checkpoint-interval", 200).advance_steps(1)
     term = cluster.get_json("/v1/health")["leader_term"]
-    (dataset / "dataset.json").unlink()
-    os.mkfifo(dataset / "dataset.json")
-    cluster.send_request("POST", "/v1/machines/machine-2/drain")
 
     def has_planner_thread():
         threads = Path(f"/proc/{cluster.processes['coordinator-0']['pid']}/task")
         with contextlib.suppress(OSError):
             return any("planner" in path.read_text() for path in threads.glob("*/comm"))
 
-    wait_until(has_planner_thread, "the planner")
-    (etcd_pid,) = find_processes_using(get_directory(cluster, "coordinator-0") / "etcd")
-    os.kill(etcd_pid, signal.SIGSTOP)
-    try:
-        wait_until(lambda: " ends: " in cluster.get_log_path("coordinator-0").read_text(), "a failed commit")
-    finally:
-        os.kill(etcd_pid, signal.SIGCONT)
-    assert cluster.get_json("/v1/health")["leader_term"] > term
-    wait_until(has_planner_thread, "the planner, which is still blocked")
+    with block_directory(dataset):
+        cluster.send_request("POST", "/v1/machines/machine-2/drain")
+        wait_until(has_planner_thread, "the planner")
+        (etcd_pid,) = find_processes_using(get_directory(cluster, "coordinator-0") / "etcd")
+        os.kill(etcd_pid, signal.SIGSTOP)
+        try:
+            wait_until(
+                lambda: " ends: " in cluster.get_log_path("coordinator-0").read_text(), "a failed commit"
+            )
+        finally:
+            os.kill(etcd_pid, signal.SIGCONT)
+        assert cluster.get_json("/v1/health")["leader_term"] > term
+        wait_until(has_planner_thread, "the planner, which is still blocked")

@@ -5,22 +5,11 @@ import os
 import shutil
 import signal
 import time
-from pathlib import Path
 
-from e2e_support import EndlessJob, find_processes_using, is_process_running, send_request, wait_until
+from e2e_support import EndlessJob, is_process_running, send_request, wait_until
+from e2e_support.store_faults import get_directory, kill_coordinator
 
 FAILURE_TIMEOUT = ("--failure-timeout", 3)
-
-
-def get_directory(cluster, name):
-    return Path(cluster.processes[name]["directory"])
-
-
-def kill_coordinator(cluster, name):
-    cluster.kill_process(name)
-    # Its etcd member follows it.
-    etcd_directory = get_directory(cluster, name) / "etcd"
-    wait_until(lambda: not find_processes_using(etcd_directory), "etcd to end")
 
 
 def has_two_stored_replicas(cluster, job_id):

@@ -60,13 +60,20 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
 }
 
 LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
-                              const JobConfig& config, std::span<const PartitionTarget> targets) {
+                              const JobConfig& config, std::span<const PartitionTarget> targets,
+                              const std::vector<std::string>& dataset_roots) {
+  std::unique_ptr<Dataset> dataset;
   try {
-    const std::unique_ptr<Dataset> dataset =
-        environment.open_dataset(record.dataset_location(), {.expected_checksum = record.dataset_checksum()});
+    dataset = environment.open_dataset(
+        record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
     const PartitionMap previous = decode_partition_map(record.layout().partition_map());
     return {make_layout(*dataset, config,
                         choose_partition_map(*dataset, previous, targets, can_split_hubs(config)), targets)};
+  } catch (const Error& error) {
+    const bool is_read_error = error.get_code() == ErrorCode::kIo ||
+                               error.get_code() == ErrorCode::kCorruption ||
+                               error.get_code() == ErrorCode::kNotFound;
+    return {.error = error.what(), .is_dataset_unreadable = !dataset || is_read_error};
   } catch (const std::exception& error) {
     return {.error = error.what()};
   }

@@ -18,11 +18,13 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
 struct LayoutResult {
   proto::Layout layout;
   std::string error;
+  bool is_dataset_unreadable = false;
 };
 
 // Rebalances the layout of `record` for `targets`. Never throws.
 LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
-                              const JobConfig& config, std::span<const PartitionTarget> targets);
+                              const JobConfig& config, std::span<const PartitionTarget> targets,
+                              const std::vector<std::string>& dataset_roots);
 
 PartitionMap decode_partition_map(const proto::PartitionMap& message);
 

@@ -15,6 +15,7 @@ namespace halograph {
 namespace {
 
 constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kHandoverDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -238,23 +239,35 @@ void Leader::start_layout_plans() {
     }
     const Job& job = entry->second;
     const Move& move = *job.generation.move;
-    planners_.submit_plan(job_id, [weak_leader = weak_from_this(), &environment = environment_,
-                                   record = job.record, config = job.config, move] {
-      const LayoutResult result = plan_move_layout(environment, record, config, move.targets);
-      const std::shared_ptr<Leader> leader = weak_leader.lock();
-      if (!leader) {
-        return;
-      }
-      leader->post_event([&state = leader->state_, job_id = record.job_id(),
-                          sequence_number = move.sequence_number, result] {
-        const auto job = state.jobs.find(job_id);
-        if (job != state.jobs.end() && job->second.generation.move &&
-            job->second.generation.move->sequence_number == sequence_number) {
-          apply_move_layout(state, job->second, result.layout, result.error);
-        }
-      });
-    });
+    planners_.submit_plan(
+        job_id, [weak_leader = weak_from_this(), &environment = environment_, record = job.record,
+                 config = job.config, move, roots = state_.config.dataset_roots] {
+          const LayoutResult result = plan_move_layout(environment, record, config, move.targets, roots);
+          const std::shared_ptr<Leader> leader = weak_leader.lock();
+          if (!leader) {
+            return;
+          }
+          leader->post_event([self = leader.get(), job_id = record.job_id(),
+                              sequence_number = move.sequence_number, result] {
+            const auto job = self->state_.jobs.find(job_id);
+            if (job != self->state_.jobs.end() && job->second.generation.move &&
+                job->second.generation.move->sequence_number == sequence_number) {
+              self->apply_layout_result(job->second, result);
+            }
+          });
+        });
   }
+}
+
+void Leader::apply_layout_result(Job& job, const LayoutResult& result) {
+  // Each coordinator gives way once, so the leadership settles if none can read the dataset.
+  if (result.is_dataset_unreadable && state_.config.coordinators.size() > 1 &&
+      planners_.record_read_failure(job.record.job_id(), job.record.generation())) {
+    environment_.store.suspend_campaigns(kHandoverDuration);
+    throw_error(ErrorCode::kUnavailable, "another coordinator may be able to read the dataset of job {}: {}",
+                job.record.job_id(), result.error);
+  }
+  apply_move_layout(state_, job, result.layout, result.error);
 }
 
 }  // namespace halograph

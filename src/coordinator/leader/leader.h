@@ -15,6 +15,8 @@
 
 namespace halograph {
 
+struct LayoutResult;
+
 // Thread-safe. Other threads reach the state by queueing calls for the control thread, which runs a batch of
 // them, reconciles, commits all changes at once and only then lets the results out.
 class Leader : public std::enable_shared_from_this<Leader> {
@@ -64,6 +66,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   std::vector<std::shared_ptr<Call>> run_ready_calls();
   void commit_changes();
   void start_layout_plans();
+  void apply_layout_result(Job& job, const LayoutResult& result);
 
   const CoordinatorEnvironment& environment_;
   ControlWatchdog& watchdog_;

@@ -6,8 +6,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
+#include <utility>
 
+#include "common/ids.h"
 #include "common/runtime.h"
 
 namespace halograph {
@@ -24,6 +27,11 @@ class PlannerPool {
   // Does not block. `plan` replaces the job's plan that has not started yet, and must not throw.
   void submit_plan(const std::string& job_id, std::function<void()> plan);
 
+  // Returns whether this is the first failure to read the job's dataset for that generation.
+  bool record_read_failure(const std::string& job_id, Generation generation) {
+    return std::exchange(failed_generations_[job_id], generation) != generation;
+  }
+
  private:
   struct Planner {
     std::string job_id;
@@ -35,6 +43,7 @@ class PlannerPool {
   std::function<void()> take_next_plan(Planner& planner);
 
   Runtime& runtime_;
+  std::map<std::string, std::optional<Generation>> failed_generations_;
   std::mutex mutex_;
   std::map<std::string, std::function<void()>> pending_plans_;
   std::list<Planner> planners_;

@@ -1,0 +1,9 @@
+# The leader's faulty copy of a dataset stalled a recovery
+
+An independent test of operations removed the leader's copy and killed a worker. The job stayed stalled although every other machine had the dataset, and submissions were refused.
+
+**Cause.** Only the leader reads a dataset for planning, and its error counted as the job's.
+
+**Fix.** A leader that cannot read the dataset for a move resigns. Each coordinator does so once per generation of the job, so a dataset that nobody can read costs at most three failovers. Submissions are still refused: resigning there would let every mistyped path cause a failover.
+
+**Test.** `test_job_shrinks_although_the_leader_has_lost_its_copy_of_the_dataset` failed without it. `test_submission_is_accepted_although_the_leader_has_lost_its_copy_of_the_dataset` is expected to fail.

@@ -1,0 +1,96 @@
+"""One of three coordinators has a full disk, or a faulty copy of a dataset."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+
+import pytest
+from e2e_support import EndlessJob, wait_until
+from e2e_support.store_faults import get_directory, kill_coordinator, kill_processes, restart_processes
+
+pytestmark = pytest.mark.private_namespaces
+
+
+def wait_for_log_message(cluster, name, message):
+    wait_until(lambda: message in cluster.get_log_path(name).read_text(), f"'{message}' from {name}", 60)
+
+
+def wait_for_members(cluster, names):
+    def has_recorded_members(name):
+        with contextlib.suppress(FileNotFoundError):
+            return (
+                list(json.loads((get_directory(cluster, name) / "etcd/current/members.json").read_text()))
+                == names
+            )
+
+    wait_until(lambda: all(map(has_recorded_members, names)), f"the members {names}", 60)
+
+
+def test_member_with_a_full_disk_leaves_the_quorum_until_it_has_space(start_cluster):
+    cluster = start_cluster(machines=3, coordinators=3)
+    directory = get_directory(cluster, "coordinator-0")
+    kill_coordinator(cluster, "coordinator-0")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", directory], check=True)
+    try:
+        cluster.restart_process("coordinator-0")
+        wait_for_log_message(cluster, "coordinator-0", "has caught up and votes")
+        wait_for_members(cluster, cluster.get_process_names("coordinator"))
+        with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(1 << 20))
+        wait_for_members(cluster, ["coordinator-1", "coordinator-2"])
+        kill_coordinator(cluster, "coordinator-1")
+        cluster.restart_process("coordinator-1")
+        cluster.run_command("user", "add", "ada")
+        (directory / "filler").unlink()
+        wait_for_members(cluster, cluster.get_process_names("coordinator"))
+    finally:
+        kill_coordinator(cluster, "coordinator-0")
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Each coordinator has its own mounts."""
+    cluster = start_cluster("--failure-timeout", 3, machines=3, coordinators=3)
+    coordinators = cluster.get_process_names("coordinator")
+    kill_processes(cluster, coordinators)
+    for name in coordinators:
+        cluster.processes[name]["command"][:0] = ["unshare", "--mount"]
+    restart_processes(cluster, coordinators)
+    return cluster
+
+
+def hide_directory_from_leader(cluster, directory):
+    pid = cluster.processes[cluster.get_json("/v1/health")["leader"]]["pid"]
+    subprocess.run(
+        ["nsenter", f"--mount=/proc/{pid}/ns/mnt", "mount", "-t", "tmpfs", "tmpfs", directory], check=True
+    )
+
+
+def test_job_shrinks_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):
+    job = EndlessJob(cluster, small_dataset, 3)
+    job.save_checkpoint()
+    hide_directory_from_leader(cluster, small_dataset)
+    cluster.kill_process("worker-2")
+    job.wait_for_fields(state="running", workers=2)
+
+
+def test_leadership_settles_if_no_coordinator_can_read_the_dataset(cluster, small_dataset, tmp_path):
+    dataset = shutil.copytree(small_dataset, tmp_path / "dataset")
+    job = EndlessJob(cluster, dataset, 3)
+    job.save_checkpoint()
+    (dataset / "dataset.json").unlink()
+    cluster.kill_process("worker-2")
+    cluster.wait_for_progress(job.job_id, lambda progress: "dataset.json" in progress["reason"])
+    for name in cluster.get_process_names("coordinator"):
+        assert cluster.get_log_path(name).read_text().count("another coordinator may") <= 1
+
+
+@pytest.mark.xfail(
+    reason="only the leader reads the dataset of a submission; passes if it is replaced meanwhile"
+)
+def test_submission_is_accepted_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):
+    hide_directory_from_leader(cluster, small_dataset)
+    cluster.submit_job(small_dataset, 2)
