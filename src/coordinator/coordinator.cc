@@ -101,7 +101,7 @@ class ElectedCoordinator : public Coordinator {
   ApiResponse handle_request(const ApiRequest& request) override {
     // The control thread of an ended term may be blocked, and would never answer.
     const std::optional<Leadership> leadership = environment_.store.get_leadership();
-    return route_request(options_, environment_,
+    return route_request(options_, environment_, dataset_tasks_,
                          leadership && leadership->is_self ? control_handler_->get_leader() : nullptr,
                          request);
   }
@@ -169,6 +169,7 @@ class ElectedCoordinator : public Coordinator {
       environment_.runtime, convert_to_duration(options_.cluster.failure_timeout_seconds));
   ReachabilityMonitor reachability_monitor_{options_.cluster, environment_, control_handler_->get_contacts()};
   PlannerPool planners_{environment_.runtime};
+  DatasetTasks dataset_tasks_{environment_.runtime};
   ControlWatchdog watchdog_{environment_.runtime, environment_.store};
   std::mutex mutex_;
   std::unique_ptr<ConditionVariable> stop_condition_;

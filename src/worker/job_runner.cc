@@ -12,11 +12,14 @@
 namespace halograph {
 namespace {
 
-bool is_permanent_error(const std::exception& exception) {
+bool has_error_code(const std::exception& exception, ErrorCode code) {
   const auto* error = dynamic_cast<const Error*>(&exception);
-  return error != nullptr &&
-         (error->get_code() == ErrorCode::kNumerical || error->get_code() == ErrorCode::kInvalidArgument ||
-          error->get_code() == ErrorCode::kConflict);
+  return error != nullptr && error->get_code() == code;
+}
+
+bool is_permanent_error(const std::exception& error) {
+  return has_error_code(error, ErrorCode::kNumerical) || has_error_code(error, ErrorCode::kInvalidArgument) ||
+         has_error_code(error, ErrorCode::kConflict);
 }
 
 MeshMembership get_membership(const proto::Assignment& assignment, Duration failure_timeout) {
@@ -204,8 +207,10 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   LoadedGraph graph{assignment.dataset_checksum(), config, get_partition_map(assignment),
                     assignment.partition(),
                     std::make_unique<ThreadPool>(static_cast<int>(std::max<int64_t>(config.threads, 1)))};
-  LoadedShards shards = run.wait_for_input(
-      [&] { return shard_loader_.load_shards(assignment, graph.pool->get_thread_count()); });
+  LoadedShards shards = run.wait_for_input([&] {
+    return shard_loader_.load_shards(assignment, graph.pool->get_thread_count(),
+                                     [&] { run.throw_if_aborted(); });
+  });
   const Instant setup_start_time = record_phase(run, "load", start_time);
   run.throw_if_aborted();
 
@@ -233,6 +238,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     manifest.set_job_id(assignment.job_id());
     manifest.set_generation(assignment.generation());
     *manifest.mutable_partition_map() = assignment.partition_map();
+    manifest.set_replay_maps_json(assignment.replay_maps_json());
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
     destination.archive_file_system = archive_file_systems_.get_file_system(
@@ -244,8 +250,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
 }
 
 void JobRunner::report_failure(RunState& run, const std::exception& error) {
-  if (const auto* known = dynamic_cast<const Error*>(&error);
-      known && known->get_code() == ErrorCode::kAborted) {
+  if (has_error_code(error, ErrorCode::kAborted)) {
     return;
   }
   graph_.reset();
@@ -259,6 +264,8 @@ void JobRunner::report_failure(RunState& run, const std::exception& error) {
     report.set_phase(proto::RunReport::FAILED);
     report.set_error(message);
     report.set_is_error_permanent(is_permanent_error(error));
+    report.set_is_input_unavailable(has_error_code(error, ErrorCode::kUnavailable));
+    report.set_is_cache_undelivered(dynamic_cast<const UndeliveredCacheError*>(&error) != nullptr);
     report.set_is_dataset_damaged(dynamic_cast<const DamagedDatasetError*>(&error) != nullptr);
   });
   notify_change_();

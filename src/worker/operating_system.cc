@@ -58,6 +58,7 @@ proto::WorkerInfo describe_host() {
   info.set_memory_bytes(static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE));
   info.set_is_bf16_faster(is_bf16_faster());
   info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
+  info.set_version(std::string(get_version()));
   info.set_build_commit(std::string(get_build_commit()));
   info.set_host_id(read_host_id());
   const CgroupLimits& limits = get_cgroup_limits();

@@ -8,6 +8,8 @@
 namespace halograph {
 namespace {
 
+constexpr Duration kAbortPollInterval = std::chrono::milliseconds(100);
+
 bool has_same_shards(const proto::Assignment& left, const proto::Assignment& right) {
   return left.dataset_checksum() == right.dataset_checksum() &&
          get_partition_shards(get_partition_map(left), left.partition()) ==
@@ -33,38 +35,72 @@ ShardLoader::ShardLoader(const WorkerEnvironment& environment, std::filesystem::
       cache_directory_(std::move(cache_directory)),
       read_timeout_(read_timeout),
       notify_change_(std::move(notify_change)),
-      prefetch_condition_(environment.runtime.make_condition_variable()),
-      executor_(environment.runtime),
-      loop_(environment.runtime, "prefetch") {}
+      finish_condition_(environment.runtime.make_condition_variable()) {}
 
-LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int thread_count) {
-  if (is_http_url(assignment.dataset_location())) {
-    return take_or_read_shards(assignment, thread_count);  // Each request has its own timeout.
+ShardLoader::~ShardLoader() {
+  for (const ReadThread& entry : threads_) {
+    entry.read->is_cancelled = true;
   }
-  executor_.throw_if_overdue();
-  const auto shards = std::make_shared<LoadedShards>();
-  executor_.run_operation(
-      "read dataset " + assignment.dataset_location(), read_timeout_,
-      [=, this] { *shards = take_or_read_shards(assignment, thread_count); }, &read_block_count_);
-  return std::move(*shards);
 }
 
-LoadedShards ShardLoader::take_or_read_shards(const proto::Assignment& assignment, int thread_count) {
-  {
-    std::unique_lock lock(mutex_);
-    const std::shared_ptr<Prefetch> prefetch = std::exchange(prefetch_, nullptr);
-    if (prefetch && has_same_shards(prefetch->assignment, assignment)) {
-      // A second read would share the link or the disk with the first.
-      prefetch_condition_->wait_until(lock, kNoDeadline, [&] { return !prefetch->is_reading; });
-      if (prefetch->shards) {
-        return std::move(*prefetch->shards);
-      }
-    }
+LoadedShards ShardLoader::load_shards(const proto::Assignment& assignment, int thread_count,
+                                      const std::function<void()>& throw_if_aborted) {
+  std::shared_ptr<Read> read = take_prefetch();
+  const ScopeExit end_read([&] { cancel_read(read); });
+  if (read && !has_same_shards(read->assignment, assignment)) {
+    cancel_read(read);
   }
-  return read_shards(assignment, thread_count);
+  // A second read would share the link or the disk with the first, or block a further thread.
+  for (const std::shared_ptr<Read>& earlier : list_unfinished_reads(assignment.dataset_location())) {
+    wait_for_read(*earlier, throw_if_aborted);
+  }
+  if (const std::lock_guard lock(mutex_); read && read->shards) {
+    return std::move(*read->shards);
+  }
+  cancel_read(std::exchange(read, start_read(assignment, thread_count)));
+  wait_for_read(*read, throw_if_aborted);
+  const std::lock_guard lock(mutex_);
+  if (!read->shards) {
+    std::rethrow_exception(read->exception);
+  }
+  return std::move(*read->shards);
 }
 
-LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, int thread_count) {
+std::shared_ptr<ShardLoader::Read> ShardLoader::start_read(const proto::Assignment& assignment,
+                                                           int thread_count) {
+  auto read = std::make_shared<Read>(assignment);
+  std::unique_ptr<Thread> thread = environment_.runtime.start_thread(
+      "dataset", [this, read, thread_count] { run_read(*read, thread_count); });
+  std::vector<ReadThread> finished_threads;  // joined after the lock is released
+  const std::lock_guard lock(mutex_);
+  for (ReadThread& entry : std::exchange(threads_, {})) {
+    (entry.read->is_finished ? finished_threads : threads_).push_back(std::move(entry));
+  }
+  threads_.push_back({read, std::move(thread)});
+  return read;
+}
+
+void ShardLoader::run_read(Read& read, int thread_count) {
+  std::optional<LoadedShards> shards;
+  std::exception_ptr exception;
+  try {
+    shards = read_shards(read, thread_count);
+  } catch (...) {
+    exception = std::current_exception();
+  }
+  std::unique_lock lock(mutex_);
+  if (!read.is_cancelled) {
+    read.shards = std::move(shards);
+  }
+  read.exception = std::move(exception);
+  read.is_finished = true;
+  lock.unlock();
+  finish_condition_->notify_all();
+  notify_change_();
+}
+
+LoadedShards ShardLoader::read_shards(Read& read, int thread_count) const {
+  const proto::Assignment& assignment = read.assignment;
   ThreadPool pool(thread_count);
   const PartitionMap map = get_partition_map(assignment);
   try {
@@ -72,8 +108,9 @@ LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, int t
         assignment.dataset_location(),
         {.cache_directory = cache_directory_,
          .expected_checksum = assignment.dataset_checksum(),
-         .read_block_count = &read_block_count_,
-         .roots = {assignment.dataset_roots().begin(), assignment.dataset_roots().end()}});
+         .read_block_count = &read.block_count,
+         .roots = {assignment.dataset_roots().begin(), assignment.dataset_roots().end()},
+         .is_cancelled = &read.is_cancelled});
     const DatasetInfo& info = dataset->get_info();
     if (map.shard_partitions.size() + 1 != info.shard_offsets.size()) {
       throw_error(ErrorCode::kConflict, "dataset {} has {} shards, but the job's partition map has {}",
@@ -84,52 +121,77 @@ LoadedShards ShardLoader::read_shards(const proto::Assignment& assignment, int t
     if (error.get_code() == ErrorCode::kCorruption || error.get_code() == ErrorCode::kConflict) {
       throw DamagedDatasetError(error.what());
     }
-    throw;
+    // The leader has read this dataset, so the cause may be this machine's copy, proxy or certificates.
+    throw Error(ErrorCode::kUnavailable, error.what());
   }
+}
+
+void ShardLoader::wait_for_read(Read& read, const std::function<void()>& throw_if_aborted) {
+  const std::string& location = read.assignment.dataset_location();
+  uint64_t seen_block_count = read.block_count;
+  // It is counted in intervals, so a pause of this process uses up only one of them.
+  Duration blocked_time{};
+  while (true) {
+    throw_if_aborted();
+    std::unique_lock lock(mutex_);
+    if (finish_condition_->wait_until(lock, environment_.runtime.get_time() + kAbortPollInterval,
+                                      [&] { return read.is_finished; })) {
+      return;
+    }
+    const uint64_t block_count = read.block_count;
+    blocked_time = std::exchange(seen_block_count, block_count) == block_count
+                       ? blocked_time + kAbortPollInterval
+                       : Duration{};
+    // Each HTTP request has its own timeout.
+    read.is_overdue |= blocked_time >= read_timeout_ && !is_http_url(location);
+    if (read.is_overdue) {
+      throw_error(ErrorCode::kUnavailable, "read dataset {}: blocked for more than {:.3g} s", location,
+                  convert_to_seconds(read_timeout_));
+    }
+  }
+}
+
+void ShardLoader::cancel_read(const std::shared_ptr<Read>& read) {
+  if (read) {
+    const std::lock_guard lock(mutex_);
+    read->is_cancelled = true;
+    read->shards.reset();
+  }
+}
+
+std::vector<std::shared_ptr<ShardLoader::Read>> ShardLoader::list_unfinished_reads(
+    const std::string& location) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Read>> reads;
+  for (const ReadThread& entry : threads_) {
+    if (!entry.read->is_finished && entry.read->assignment.dataset_location() == location) {
+      reads.push_back(entry.read);
+    }
+  }
+  return reads;
+}
+
+std::shared_ptr<ShardLoader::Read> ShardLoader::take_prefetch() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(prefetch_, nullptr);
 }
 
 void ShardLoader::prefetch_shards(const proto::Assignment& upcoming) {
-  std::unique_lock lock(mutex_);
-  if (prefetch_ && prefetch_->assignment.job_id() == upcoming.job_id() &&
-      prefetch_->assignment.generation() == upcoming.generation() &&
-      has_same_shards(prefetch_->assignment, upcoming)) {
+  if (const std::lock_guard lock(mutex_); prefetch_ && prefetch_->assignment.job_id() == upcoming.job_id() &&
+                                          prefetch_->assignment.generation() == upcoming.generation() &&
+                                          has_same_shards(prefetch_->assignment, upcoming)) {
     return;
   }
-  prefetch_ = std::make_shared<Prefetch>(Prefetch{upcoming});
-  // Most workers never prefetch, and a host may run a thousand, so the thread starts on demand.
-  const bool is_first_prefetch = !std::exchange(is_loop_started_, true);
-  lock.unlock();
-  if (is_first_prefetch) {
-    loop_.start_loop([this] { return run_prefetch(); });
+  discard_prefetch();
+  // A prefetch only saves time, so it does not add to the threads that a blocked dataset holds.
+  if (list_unfinished_reads(upcoming.dataset_location()).size() <= 1) {
+    std::shared_ptr<Read> read = start_read(upcoming, /*thread_count=*/1);
+    const std::lock_guard lock(mutex_);
+    prefetch_ = std::move(read);
   }
-  loop_.wake_loop();
 }
 
-void ShardLoader::discard_prefetch() {
-  const std::lock_guard lock(mutex_);
-  prefetch_.reset();
-}
-
-Instant ShardLoader::run_prefetch() {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<Prefetch> prefetch = prefetch_;
-  if (!prefetch || std::exchange(prefetch->is_attempted, true)) {
-    return kNoDeadline;
-  }
-  prefetch->is_reading = true;
-  lock.unlock();
-  std::optional<LoadedShards> shards;
-  const ScopeExit publish_shards([&] {
-    lock.lock();
-    prefetch->shards = std::move(shards);
-    prefetch->is_reading = false;
-    lock.unlock();
-    prefetch_condition_->notify_all();
-    notify_change_();
-  });
-  shards = read_shards(prefetch->assignment, /*thread_count=*/1);
-  return kNoDeadline;
-}
+void ShardLoader::discard_prefetch() { cancel_read(take_prefetch()); }
 
 void ShardLoader::fill_heartbeat(proto::Heartbeat& heartbeat) const {
   const std::lock_guard lock(mutex_);

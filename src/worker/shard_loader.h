@@ -1,10 +1,11 @@
 // Reads a partition's shards, and reads those of an upcoming layout ahead of time.
 #pragma once
 
+#include <atomic>
+#include <exception>
+#include <mutex>
 #include <optional>
 
-#include "common/background_loop.h"
-#include "common/deadline_executor.h"
 #include "common/error.h"
 #include "worker/worker_environment.h"
 
@@ -30,10 +31,14 @@ class ShardLoader {
   // `notify_change` is called when a prefetch has finished.
   ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
               Duration read_timeout, std::function<void()> notify_change);
+  // Cancels the reads and waits for them.
+  ~ShardLoader();
 
-  // Waits for a prefetch of the same shards, if there is one. Throws DamagedDatasetError, and kTimeout if no
-  // block could be read from a directory for `read_timeout`.
-  LoadedShards load_shards(const proto::Assignment& assignment, int thread_count);
+  // Waits for a prefetch of the same shards, if there is one. Throws DamagedDatasetError, whatever
+  // `throw_if_aborted` throws, and kUnavailable for any other error of the dataset, as when no block could be
+  // read from a directory for `read_timeout`.
+  LoadedShards load_shards(const proto::Assignment& assignment, int thread_count,
+                           const std::function<void()>& throw_if_aborted);
 
   // Starts to read the shards of `upcoming`, unless that has been done. Never blocks.
   void prefetch_shards(const proto::Assignment& upcoming);
@@ -43,28 +48,41 @@ class ShardLoader {
   void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 
  private:
-  struct Prefetch {
-    proto::Assignment assignment;
-    bool is_attempted = false;
-    bool is_reading = false;
+  // Each read has a thread of its own, so a blocked one delays only later reads of its dataset.
+  struct Read {
+    const proto::Assignment assignment;
+    std::atomic<uint64_t> block_count = 0;
+    std::atomic<bool> is_cancelled = false;
+    // The loader's mutex guards these.
+    bool is_overdue = false;
+    bool is_finished = false;
     std::optional<LoadedShards> shards;
+    std::exception_ptr exception;
   };
 
-  LoadedShards take_or_read_shards(const proto::Assignment& assignment, int thread_count);
-  LoadedShards read_shards(const proto::Assignment& assignment, int thread_count);
-  Instant run_prefetch();
+  struct ReadThread {
+    std::shared_ptr<Read> read;
+    std::unique_ptr<Thread> thread;
+  };
+
+  std::shared_ptr<Read> start_read(const proto::Assignment& assignment, int thread_count);
+  void run_read(Read& read, int thread_count);
+  LoadedShards read_shards(Read& read, int thread_count) const;
+  void wait_for_read(Read& read, const std::function<void()>& throw_if_aborted);
+  // Ignores null.
+  void cancel_read(const std::shared_ptr<Read>& read);
+  std::vector<std::shared_ptr<Read>> list_unfinished_reads(const std::string& location) const;
+  // Returns null if there is none.
+  std::shared_ptr<Read> take_prefetch();
 
   const WorkerEnvironment& environment_;
   std::filesystem::path cache_directory_;
   Duration read_timeout_;
   std::function<void()> notify_change_;
-  std::atomic<uint64_t> read_block_count_ = 0;
   mutable std::mutex mutex_;
-  std::unique_ptr<ConditionVariable> prefetch_condition_;
-  std::shared_ptr<Prefetch> prefetch_;
-  bool is_loop_started_ = false;
-  DeadlineExecutor executor_;
-  BackgroundLoop loop_;
+  std::unique_ptr<ConditionVariable> finish_condition_;
+  std::shared_ptr<Read> prefetch_;
+  std::vector<ReadThread> threads_;
 };
 
 }  // namespace halograph

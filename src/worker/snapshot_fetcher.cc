@@ -100,9 +100,13 @@ Bytes SnapshotFetcher::fetch_payload(const proto::Piece& piece) {
     }
     runtime_.sleep_for(kRetryDelay);
   }
-  throw_error(ErrorCode::kUnavailable,
-              "restore piece {} of step {}: no worker delivered it; the last error was: {}", piece.name(),
-              piece.step(), last_error);
+  const std::string message =
+      fmt::format("restore piece {} of step {}: no worker delivered it; the last error was: {}", piece.name(),
+                  piece.step(), last_error);
+  if (is_cache_piece(piece)) {
+    throw UndeliveredCacheError(message);
+  }
+  throw Error(ErrorCode::kUnavailable, message);
 }
 
 // Listed replicas come first. The rotation spreads the readers of the model over its holders.

@@ -10,6 +10,12 @@
 
 namespace halograph {
 
+// No holder delivered the partition's cache. Its code is kUnavailable.
+class UndeliveredCacheError : public Error {
+ public:
+  explicit UndeliveredCacheError(const std::string& message) : Error(ErrorCode::kUnavailable, message) {}
+};
+
 // Works on its own thread, so that it overlaps with loading the graph. Every byte that it returns matches the
 // checksums of the assignment's manifest. The arguments must outlive it.
 class SnapshotFetcher {

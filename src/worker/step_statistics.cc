@@ -39,7 +39,15 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   const bool is_first_step = !totals_.phase_seconds().contains("steps");
   recent_late_steps_[step_count_++ % recent_late_steps_.size()] = measurement.is_late;
   add_phase_time("snapshot", measurement.snapshot_time);
-  if (measurement.kind == StepMeasurement::Kind::kEvaluation) {
+  const bool is_evaluation = measurement.kind == StepMeasurement::Kind::kEvaluation;
+  // Evaluated steps are no sample of plain ones, but a job may evaluate every step.
+  if (!is_evaluation || (plain_step_count_ == 0 && !is_first_step)) {
+    recent_steps_.push_back(measurement);
+    if (recent_steps_.size() > kRecentStepCount) {
+      recent_steps_.pop_front();
+    }
+  }
+  if (is_evaluation) {
     // The update inside such a step is assumed to take the median time.
     const Duration update_time =
         std::min(measurement.step_time, convert_to_duration(get_step_seconds_quantile(0.5)));
@@ -52,10 +60,6 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   ++step_time_histogram_[static_cast<int>(
       std::lround(std::log(convert_to_seconds(total_time)) / kBucketWidth))];
   ++plain_step_count_;
-  recent_steps_.push_back(measurement);
-  if (recent_steps_.size() > kRecentStepCount) {
-    recent_steps_.pop_front();
-  }
   if (is_first_step && measurement.is_fresh) {
     totals_.set_first_fresh_step_seconds(convert_to_seconds(measurement.step_time));
   }

@@ -87,6 +87,9 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
     if (worker_count_ == 0) {
       submission.worker_count = static_cast<int>(manifest.partition_map().partition_count());
     }
+    for (const nlohmann::json& map : list_remaining_replay_maps(manifest)) {
+      submission.worker_count = std::max<int>(submission.worker_count, map.at("partition_count"));
+    }
   }
   if (!replay_directory_.empty()) {
     restore_interrupted_results(replay_directory_);

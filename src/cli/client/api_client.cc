@@ -8,6 +8,7 @@
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/terminal_text.h"
+#include "common/api_condition.h"
 #include "common/backoff.h"
 #include "common/checksum.h"
 #include "common/files.h"
@@ -86,6 +87,12 @@ std::string get_error_message(const HttpResponse& response) {
   return fmt::format("the server answered with HTTP status {}", response.status);
 }
 
+std::string get_condition(const HttpResponse& response) {
+  const auto body = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  return body.contains("condition") && body["condition"].is_string() ? body["condition"].get<std::string>()
+                                                                     : "";
+}
+
 }  // namespace
 
 // The outcome of one attempt at each coordinator.
@@ -123,7 +130,8 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
       HttpResponse response = http_client_.send_request(attempt);
       has_reached_cluster_ = true;
       // A proxy answers 502 or 504 for a coordinator that is down.
-      if (response.status >= 502 && response.status <= 504) {
+      if (response.status >= 502 && response.status <= 504 &&
+          get_condition(response) != kInProgressCondition) {
         round.failures.push_back(
             fmt::format("{}: {}", cluster_.coordinator_urls[index], get_error_message(response)));
       } else {
@@ -150,7 +158,7 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
 Bytes ApiClient::send_request(HttpRequest request, Instant deadline) {
   request.headers["Authorization"] = "Bearer " + token_;
   Runtime& runtime = get_system_runtime();
-  const Instant start_time = runtime.get_time();
+  Instant start_time = runtime.get_time();
   const std::string request_id = encode_hex(generate_random_bytes(16));
   uint64_t attempt_count = 0;
   const auto make_attempt = [&] {
@@ -171,7 +179,11 @@ Bytes ApiClient::send_request(HttpRequest request, Instant deadline) {
       return std::move(round.response->body);
     }
     if (round.response) {
-      throw Error(get_error_code(round.response->status), get_error_message(*round.response));
+      if (const std::string condition = get_condition(*round.response); condition != kInProgressCondition) {
+        throw ApiConditionError(get_error_code(round.response->status), condition,
+                                get_error_message(*round.response));
+      }
+      start_time = runtime.get_time();
     }
     const Duration elapsed = runtime.get_time() - start_time;
     const bool is_stopped = !has_reached_cluster_ && round.refusal_count == cluster_.coordinator_urls.size();

@@ -35,7 +35,9 @@ Bytes PieceDownload::download_range(HttpByteRange range) {
     }
   }
   return client_.send_request(
-      {.url = fmt::format("{}&offset={}&length={}", get_piece_url(""), range.offset, range.byte_count)});
+      {.url =
+           fmt::format("{}&offset={}&length={}&holder={}", get_piece_url(""), range.offset, range.byte_count,
+                       client_.get_worker_client().get_damaged_download_count(piece_.checksum()))});
 }
 
 Bytes PieceDownload::read_bytes(uint64_t byte_count) {
@@ -68,7 +70,9 @@ void PieceDownload::download_chunk() {
   }
   checksum_.add_bytes(chunk_);
   if (byte_count == get_remaining_size() && checksum_.get_checksum() != piece_.checksum()) {
-    if (!worker_urls_.empty()) {
+    if (worker_urls_.empty()) {
+      client_.get_worker_client().record_damaged_download(piece_.checksum());
+    } else {
       client_.get_worker_client().exclude_worker(worker_urls_.front());
     }
     throw_error(ErrorCode::kCorruption, "piece {} of job {} arrived with checksum {}, expected {}",

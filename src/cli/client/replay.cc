@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cli/json_files.h"
+#include "dataset/partition/partition_map_json.h"
 #include "training/quorum/replay_record.h"
 
 namespace halograph {
@@ -29,15 +30,16 @@ Bytes encode_participation(const json& entries, Step step) {
   return record;
 }
 
-// `line` describes update `step`.
-void add_history_line(const json& line, Step step, QuorumShape& shape, Replay& replay) {
+// `line` describes update `step`. `shape` and `map` are those of the previous line, and are updated.
+void add_history_line(const json& line, Step step, QuorumShape& shape, PartitionMap& map, Replay& replay) {
   if (line.at("step") != step + 1) {
     throw_error(ErrorCode::kInvalidArgument, "it has step={}; export the job without --recent-history",
                 line.at("step").dump());
   }
   if (line.contains("partition_map")) {
-    replay.partition_maps.emplace_back(line.at("partition_map"))["first_step"] = step;
-    shape.partition_count = line.at("partition_map").at("partition_count");
+    const PartitionMap previous = std::exchange(map, parse_partition_map(line.at("partition_map"), map));
+    replay.partition_maps.emplace_back(format_partition_map(map, previous))["first_step"] = step;
+    shape.partition_count = map.partition_count;
   }
   replay.worker_count = std::max<int>(replay.worker_count, shape.partition_count);
   const Bytes record = encode_participation(line.value("participation", json::array()), step);
@@ -79,9 +81,10 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     replay.dataset_checksum = summary.at("dataset_checksum");
     replay.worker_count = summary.at("workers");
     QuorumShape shape = {summary.at("workers"), get_phase_count(parse_job_config(replay.settings))};
+    PartitionMap map{};
     std::ifstream history(run_directory / "history.jsonl");
     for (std::string line; std::getline(history >> std::ws, line); ++step) {
-      add_history_line(json::parse(line), step, shape, replay);
+      add_history_line(json::parse(line), step, shape, map, replay);
     }
     if (step != summary.at("steps")) {
       throw_error(ErrorCode::kInvalidArgument, "summary.json has steps={}", summary.at("steps").dump());
@@ -93,6 +96,12 @@ Replay read_replay(const std::filesystem::path& run_directory) {
   // The record alone decides where work moves.
   replay.settings.update({{"rebalance", false}, {"archive_directory", ""}});
   return replay;
+}
+
+json list_remaining_replay_maps(const proto::Manifest& manifest) {
+  return manifest.is_final() || manifest.replay_maps_json().empty()
+             ? json::array()
+             : json::parse(manifest.replay_maps_json());
 }
 
 }  // namespace halograph

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "checkpoint.pb.h"
 #include "common/bytes.h"
 #include "training.pb.h"
 
@@ -23,5 +24,8 @@ struct Replay {
 
 // Reads summary.json and history.jsonl. Throws kInvalidArgument unless they describe every step.
 Replay read_replay(const std::filesystem::path& run_directory);
+
+// The partition_maps that continue from a checkpoint of an unfinished replay. Empty for any other checkpoint.
+nlohmann::json list_remaining_replay_maps(const proto::Manifest& manifest);
 
 }  // namespace halograph

@@ -6,6 +6,7 @@
 #include "checkpoint/piece_reader.h"
 #include "cli/client/piece_transfer.h"
 #include "cli/notice.h"
+#include "common/api_condition.h"
 #include "common/checksum.h"
 #include "training/model_state.h"
 
@@ -67,8 +68,9 @@ void upload_piece(ApiClient& client, const std::string& upload_id, const std::fi
 }
 
 std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpoint) {
-  std::string upload_id =
-      create_upload(client, "/v1/uploads?kind=checkpoint", checkpoint.manifest.SerializeAsString());
+  proto::Manifest manifest = checkpoint.manifest;
+  manifest.clear_replay_maps_json();
+  std::string upload_id = create_upload(client, "/v1/uploads?kind=checkpoint", manifest.SerializeAsString());
   const std::vector<proto::Piece> pieces = get_restorable_pieces(checkpoint.manifest);
   transfer_pieces(pieces, "uploading", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
     upload_piece(client, upload_id, checkpoint.directory, piece, report_bytes);
@@ -89,9 +91,7 @@ void require_effective_extension(const StoredCheckpoint& checkpoint, const JobCo
   }
 }
 
-}  // namespace
-
-std::string submit_job(ApiClient& client, const Submission& submission) {
+std::string upload_and_submit(ApiClient& client, const Submission& submission) {
   nlohmann::json body = {{"dataset", submission.dataset_location},
                          {"workers", submission.worker_count},
                          {"name", submission.name},
@@ -104,6 +104,8 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
   }
   if (submission.replay) {
     body["partition_maps"] = submission.replay->partition_maps;
+  } else if (submission.checkpoint && !list_remaining_replay_maps(submission.checkpoint->manifest).empty()) {
+    body["partition_maps"] = list_remaining_replay_maps(submission.checkpoint->manifest);
   }
   const HttpHeaders headers = {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}};
   const nlohmann::json reply = client.send_json("POST", "/v1/jobs", body, headers);
@@ -111,6 +113,22 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
     print_notice("{}", note);
   }
   return reply.at("job_id");
+}
+
+}  // namespace
+
+std::string submit_job(ApiClient& client, const Submission& submission) {
+  constexpr int kMaxUploadCount = 5;
+  for (int upload_count = 1;; ++upload_count) {
+    try {
+      return upload_and_submit(client, submission);
+    } catch (const ApiConditionError& error) {
+      if (error.get_condition() != kUploadLostCondition || upload_count == kMaxUploadCount) {
+        throw;
+      }
+      print_notice("a worker was lost during the upload, which starts again");
+    }
+  }
 }
 
 void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum) {

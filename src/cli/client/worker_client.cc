@@ -45,6 +45,16 @@ void WorkerClient::exclude_worker(const std::string& url) {
   is_usable_by_origin_[get_origin(url)] = false;
 }
 
+void WorkerClient::record_damaged_download(const std::string& piece_checksum) {
+  const std::lock_guard lock(mutex_);
+  ++damaged_download_counts_[piece_checksum];
+}
+
+int WorkerClient::get_damaged_download_count(const std::string& piece_checksum) {
+  const std::lock_guard lock(mutex_);
+  return damaged_download_counts_[piece_checksum];
+}
+
 // The first request is a short one, so that a paused worker or a firewall costs little. It throws if it
 // fails.
 bool WorkerClient::is_worker_usable(const std::string& origin) {

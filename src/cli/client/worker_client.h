@@ -23,12 +23,17 @@ class WorkerClient {
   // Makes every later request to the worker of `url` fail at once.
   void exclude_worker(const std::string& url);
 
+  // Counts the relayed downloads of a piece that failed its checksum, so that the next asks another holder.
+  void record_damaged_download(const std::string& piece_checksum);
+  int get_damaged_download_count(const std::string& piece_checksum);
+
  private:
   bool is_worker_usable(const std::string& origin);
 
   HttpClient http_client_;
   std::mutex mutex_;
   std::map<std::string, bool> is_usable_by_origin_;
+  std::map<std::string, int> damaged_download_counts_;
 };
 
 }  // namespace halograph

@@ -28,10 +28,12 @@ void throw_if_guard_is_active(const ClusterState& state) {
 
 }  // namespace
 
-ApiCall::ApiCall(const CoordinatorOptions& options, const CoordinatorEnvironment& environment, Leader& leader,
-                 const ApiRequest& request, Access access, std::vector<std::string> path_parameters)
+ApiCall::ApiCall(const CoordinatorOptions& options, const CoordinatorEnvironment& environment,
+                 DatasetTasks& dataset_tasks, Leader& leader, const ApiRequest& request, Access access,
+                 std::vector<std::string> path_parameters)
     : options_(options),
       environment_(environment),
+      dataset_tasks_(dataset_tasks),
       leader_(leader),
       request_(request),
       access_(access),
@@ -55,6 +57,16 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
     register_attempt(state);
     function(state);
   });
+}
+
+std::any ApiCall::run_dataset_task(std::string subject,
+                                   std::function<std::any(DatasetTasks::Controls&)> compute_result) {
+  constexpr Duration kAttemptDuration = std::chrono::seconds(2);
+  return dataset_tasks_.run_task(
+      {.key = request_key_,
+       .subject = std::move(subject),
+       .deadline = request_key_.empty() ? kNoDeadline : environment_.runtime.get_time() + kAttemptDuration,
+       .compute_result = std::move(compute_result)});
 }
 
 void ApiCall::register_attempt(ClusterState& state) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "coordinator/api/dataset_tasks.h"
 #include "coordinator/interfaces/api_message.h"
 #include "coordinator/leader/leader.h"
 
@@ -24,8 +25,9 @@ class AuthenticationError : public Error {
 // access_state.
 class ApiCall {
  public:
-  ApiCall(const CoordinatorOptions& options, const CoordinatorEnvironment& environment, Leader& leader,
-          const ApiRequest& request, Access access, std::vector<std::string> path_parameters);
+  ApiCall(const CoordinatorOptions& options, const CoordinatorEnvironment& environment,
+          DatasetTasks& dataset_tasks, Leader& leader, const ApiRequest& request, Access access,
+          std::vector<std::string> path_parameters);
 
   const CoordinatorOptions& get_options() const { return options_; }
   const CoordinatorEnvironment& get_environment() const { return environment_; }
@@ -42,6 +44,11 @@ class ApiCall {
 
   // Like access_state, but also during the rollback guard.
   void access_unverified_state(const Leader::StateFunction& function);
+
+  // As DatasetTasks::run_task, after access_state. A client that numbers its attempts is soon asked for
+  // another, so that it does not mistake a slow dataset for a dead coordinator.
+  std::any run_dataset_task(std::string subject,
+                            std::function<std::any(DatasetTasks::Controls&)> compute_result);
 
   // For a change that must not be repeated, within access_state: whether an earlier attempt of this request
   // has made it, and the record that this one has.
@@ -72,6 +79,7 @@ class ApiCall {
 
   const CoordinatorOptions& options_;
   const CoordinatorEnvironment& environment_;
+  DatasetTasks& dataset_tasks_;
   Leader& leader_;
   const ApiRequest& request_;
   Access access_;

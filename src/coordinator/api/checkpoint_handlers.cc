@@ -8,6 +8,7 @@
 #include "coordinator/api/job_views.h"
 #include "coordinator/api/piece_reader.h"
 #include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/job_replay.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -24,6 +25,7 @@ proto::Manifest read_saved_manifest(ApiCall& call) {
       throw_error(ErrorCode::kNotFound, "job {} has no saved checkpoint yet", job.record.job_id());
     }
     manifest = *get_saved_manifest(job);
+    manifest.set_replay_maps_json(format_replay_maps(job));
   });
   manifest.clear_job_record();
   return manifest;
@@ -170,7 +172,12 @@ ApiResponse handle_get_piece(ApiCall& call) {
   const int64_t offset = call.get_query_number<int64_t>("offset", 0, INT64_MAX).value_or(0);
   const int64_t byte_count =
       call.get_query_number<int64_t>("length", 0, kMaxPieceChunkBytes).value_or(kMaxPieceChunkBytes);
-  const PieceSources sources = locate_requested_piece(call);
+  const int64_t holder_index = call.get_query_number<int64_t>("holder", 0, INT64_MAX).value_or(0);
+  PieceSources sources = locate_requested_piece(call);
+  if (!sources.holders.empty()) {
+    std::ranges::rotate(sources.holders,
+                        sources.holders.begin() + holder_index % std::ssize(sources.holders));
+  }
   if (std::cmp_greater(offset, sources.piece.byte_count())) {
     throw_error(ErrorCode::kInvalidArgument, "offset is {}, but piece {} has {} bytes", offset,
                 sources.piece.name(), sources.piece.byte_count());

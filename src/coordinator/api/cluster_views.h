@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "coordinator/leader/cluster_state.h"
+#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 
@@ -18,7 +19,7 @@ inline std::string_view get_worker_state_name(const ClusterState& state, const W
   if (!is_worker_in_service(state, worker)) {
     return worker.is_shutting_down ? "shutting_down" : "draining";
   }
-  if (is_worker_faulty(worker)) {
+  if (is_worker_faulty(worker) || (worker.job_id.empty() && !has_leader_build(worker))) {
     return "excluded";
   }
   return worker.job_id.empty() ? "idle" : "busy";

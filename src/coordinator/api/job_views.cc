@@ -64,11 +64,14 @@ json estimate_remaining_seconds(const Job& job, Step step) {
   const proto::RunReport& report = *job.generation.partitions.front().report;
   const proto::RunStatistics& statistics = report.statistics();
   auto seconds = statistics.phase_seconds();
+  // Without a plain step, the recent steps include their evaluations.
   const double added_share =
-      (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"];
-  return make_nullable(statistics.step_seconds_median() > 0,
-                       (report.busy_seconds() + report.wait_seconds()) * (1 + added_share) *
-                           static_cast<double>(job.config.steps - step));
+      statistics.step_seconds_median() > 0
+          ? (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"]
+          : 0;
+  return make_nullable(!report.recent_steps().empty(), (report.busy_seconds() + report.wait_seconds()) *
+                                                           (1 + added_share) *
+                                                           static_cast<double>(job.config.steps - step));
 }
 
 json format_model_selection(const Job& job) {

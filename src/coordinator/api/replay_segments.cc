@@ -1,47 +1,62 @@
 #include "coordinator/api/replay_segments.h"
 
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "common/error.h"
 #include "coordinator/leader/layout_planner.h"
+#include "dataset/partition/partition_map_json.h"
 
 namespace halograph {
 namespace {
 
-PartitionMap parse_partition_map(const nlohmann::json& item, const DatasetInfo& dataset) {
-  PartitionMap map = {item.at("partition_count"), item.at("shard_partitions")};
-  const std::set partitions(map.shard_partitions.begin(), map.shard_partitions.end());
-  if (map.shard_partitions.size() + 1 != dataset.shard_offsets.size() ||
-      partitions.size() != map.partition_count ||
-      partitions.lower_bound(map.partition_count) != partitions.end()) {
+// The job's record and each of its manifests hold the segments.
+constexpr size_t kMaxTotalSegmentBytes = size_t{1280} << 10;
+
+// The first segment contains `start_step`, or ends at it.
+void validate_first_step(Step step, std::span<const proto::ReplaySegment> earlier_segments, Step start_step) {
+  if (earlier_segments.empty() ? step < 0 || step > start_step
+                               : step < start_step || step <= earlier_segments.back().first_step()) {
     throw_error(ErrorCode::kInvalidArgument,
-                "an element of partition_maps does not divide the dataset's {} shards among "
-                "partition_count={} partitions",
-                dataset.shard_offsets.size() - 1, map.partition_count);
+                "partition_maps has first_step={}, expected ascending steps from {}", step, start_step);
   }
-  return map;
 }
 
 }  // namespace
 
 std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps,
-                                                       const Dataset& dataset, const JobConfig& config) {
+                                                       const Dataset& dataset, const JobConfig& config,
+                                                       Step start_step) {
   if (!partition_maps.empty() && config.rebalance) {
     throw_error(ErrorCode::kInvalidArgument,
                 "a job with partition_maps, such as a replay, needs rebalance off");
   }
+  const size_t shard_count = dataset.get_info().shard_offsets.size() - 1;
   std::vector<proto::ReplaySegment> segments;
+  PartitionMap map{};
+  size_t byte_count = 0;
   try {
     for (const nlohmann::json& item : partition_maps) {
       const Step step = item.at("first_step");
-      if (segments.empty() ? step != 0 : step <= segments.back().first_step()) {
+      validate_first_step(step, segments, start_step);
+      const PartitionMap previous = std::exchange(map, parse_partition_map(item, map));
+      if (map.shard_partitions.size() != shard_count) {
         throw_error(ErrorCode::kInvalidArgument,
-                    "partition_maps has first_step={}, expected ascending steps from 0", step);
+                    "an element of partition_maps has {} shards, expected the dataset's {}",
+                    map.shard_partitions.size(), shard_count);
       }
       proto::ReplaySegment& segment = segments.emplace_back();
       segment.set_first_step(step);
-      *segment.mutable_layout() = make_layout(dataset, config, parse_partition_map(item, dataset.get_info()));
+      *segment.mutable_layout() = make_layout(dataset, config, map);
+      if (segments.size() > 1) {
+        segment.mutable_layout()->mutable_partition_map()->clear_shard_partitions();
+        segment.set_partition_map_json(format_partition_map(map, previous).dump());
+        byte_count += segment.ByteSizeLong();
+      }
+      if (byte_count > kMaxTotalSegmentBytes) {
+        throw_error(ErrorCode::kInvalidArgument,
+                    "partition_maps has {} elements, but only {} fit in the {} bytes that a job may store",
+                    partition_maps.size(), segments.size() - 1, kMaxTotalSegmentBytes);
+      }
     }
   } catch (const nlohmann::json::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "partition_maps is malformed: {}", error.what());

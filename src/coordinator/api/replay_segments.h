@@ -10,8 +10,10 @@
 
 namespace halograph {
 
-// `config` is resolved. The first segment, if there is one, starts at step 0. Throws kInvalidArgument.
+// `config` is resolved. The first segment, if there is one, has its whole map and is in force at the job's
+// `start_step`. Throws kInvalidArgument.
 std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& partition_maps,
-                                                       const Dataset& dataset, const JobConfig& config);
+                                                       const Dataset& dataset, const JobConfig& config,
+                                                       Step start_step);
 
 }  // namespace halograph

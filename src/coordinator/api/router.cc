@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/api_condition.h"
 #include "common/http_client.h"
 #include "coordinator/api/routes.h"
 #include "coordinator/api/tokens.h"
@@ -46,6 +47,10 @@ ApiResponse catch_errors(const Function& make_response) {
     return make_response();
   } catch (const AuthenticationError& error) {
     return make_refusal(401, error.what());
+  } catch (const ApiConditionError& error) {
+    return make_json_response(
+        {{"error", abbreviate_text(error.what(), kMaxErrorBytes)}, {"condition", error.get_condition()}},
+        get_status(error.get_code()));
   } catch (const Error& error) {
     return make_refusal(get_status(error.get_code()), error.what());
   } catch (const std::exception& error) {
@@ -73,8 +78,8 @@ std::optional<std::vector<std::string>> match_path(const Route& route,
 }
 
 ApiResponse run_route(const CoordinatorOptions& options, const CoordinatorEnvironment& environment,
-                      Leader* leader, const ApiRequest& request, const Route& route,
-                      std::vector<std::string> parameters) {
+                      DatasetTasks& dataset_tasks, Leader* leader, const ApiRequest& request,
+                      const Route& route, std::vector<std::string> parameters) {
   if (route.access != Access::kPublic && !is_issued_token(options, request.token)) {
     throw AuthenticationError(request.token.empty()
                                   ? "the request has no token; send the header Authorization: Bearer TOKEN"
@@ -83,7 +88,7 @@ ApiResponse run_route(const CoordinatorOptions& options, const CoordinatorEnviro
   if (leader == nullptr) {
     throw_error(ErrorCode::kUnavailable, "this coordinator is not the leader; retry the request");
   }
-  ApiCall call(options, environment, *leader, request, route.access, std::move(parameters));
+  ApiCall call(options, environment, dataset_tasks, *leader, request, route.access, std::move(parameters));
   ApiResponse response = catch_errors([&] {
     // A revoked token gets 401 before its body is judged.
     if (!request.body.empty()) {
@@ -100,7 +105,8 @@ ApiResponse run_route(const CoordinatorOptions& options, const CoordinatorEnviro
 }  // namespace
 
 ApiResponse route_request(const CoordinatorOptions& options, const CoordinatorEnvironment& environment,
-                          const std::shared_ptr<Leader>& leader, const ApiRequest& request) {
+                          DatasetTasks& dataset_tasks, const std::shared_ptr<Leader>& leader,
+                          const ApiRequest& request) {
   return catch_errors([&] {
     if (request.method == "GET" && request.path == "/openapi.json") {
       return make_json_response(make_openapi_description());
@@ -110,7 +116,8 @@ ApiResponse route_request(const CoordinatorOptions& options, const CoordinatorEn
     for (const Route& route : get_routes()) {
       std::optional<std::vector<std::string>> parameters = match_path(route, segments);
       if (parameters && route.method == request.method) {
-        return run_route(options, environment, leader.get(), request, route, std::move(*parameters));
+        return run_route(options, environment, dataset_tasks, leader.get(), request, route,
+                         std::move(*parameters));
       }
       if (parameters) {
         allowed_methods.push_back(route.method);

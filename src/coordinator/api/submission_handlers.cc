@@ -1,8 +1,9 @@
-// Submitting and resuming jobs. The dataset is read on the request's thread, between two visits to the state.
+// Submitting and resuming jobs. The dataset is read by a task, between two visits to the state.
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "checkpoint/piece_file.h"
+#include "common/api_condition.h"
 #include "common/checksum.h"
 #include "common/cluster_config.h"
 #include "coordinator/api/handlers.h"
@@ -11,6 +12,7 @@
 #include "coordinator/api/replay_segments.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "model/architecture.h"
@@ -48,6 +50,7 @@ struct Submission {
   std::string dataset_info_json;
   SelectionMetric selection_metric;
   proto::Layout layout;
+  Step first_segment_step = 0;
   std::vector<proto::ReplaySegment> later_segments;
   std::vector<std::string> notes;
 };
@@ -95,12 +98,12 @@ std::string find_repeated_submission(const ClusterState& state, const ApiCall& c
 
 // A dataset that cannot be read is the request's fault, whatever the cause, so clients must not retry.
 template <typename Function>
-void read_dataset(const ApiCall& call, const std::string& location, const std::string& expected_checksum,
-                  const Function& use_dataset) {
+void read_dataset(const CoordinatorEnvironment& environment, const std::string& location,
+                  DatasetOptions options, DatasetTasks::Controls& controls, const Function& use_dataset) {
+  options.read_block_count = &controls.read_block_count;
+  options.is_cancelled = &controls.is_cancelled;
   try {
-    use_dataset(*call.get_environment().open_dataset(
-        location,
-        {.expected_checksum = expected_checksum, .roots = call.get_options().cluster.dataset_roots}));
+    use_dataset(*environment.open_dataset(location, options));
   } catch (const Error& error) {
     const ErrorCode code = error.get_code();
     throw Error(
@@ -150,10 +153,11 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
     throw_error(ErrorCode::kInvalidArgument, "the dataset's label names have more than {} bytes; number them",
                 kMaxDatasetInfoBytes);
   }
-  if (const auto segments =
-          plan_replay_segments(submission.partition_maps, dataset, submission.predicted_config);
+  if (const auto segments = plan_replay_segments(submission.partition_maps, dataset,
+                                                 submission.predicted_config, manifest.step());
       !segments.empty()) {
     submission.layout = segments.front().layout();
+    submission.first_segment_step = segments.front().first_step();
     submission.later_segments.assign(segments.begin() + 1, segments.end());
     return;
   }
@@ -165,6 +169,26 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
                   keeps_map ? decode_partition_map(manifest.partition_map())
                             : compute_partition_map(dataset, submission.worker_count,
                                                     can_split_hubs(submission.predicted_config)));
+}
+
+Submission examine_locations(ApiCall& call, const Submission& request) {
+  const std::string& archive_directory = request.config.archive_directory;
+  return std::any_cast<Submission>(call.run_dataset_task(
+      "dataset " + request.dataset_location +
+          (archive_directory.empty() ? "" : " and archive_directory " + archive_directory),
+      [submission = request, &environment = call.get_environment(),
+       roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
+        submission.dataset_location = resolve_allowed_location("dataset", submission.dataset_location, roots);
+        if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
+          directory = resolve_allowed_location("archive_directory", directory, roots);
+          require_writable_archive_directory(directory);
+        }
+        read_dataset(
+            environment, submission.dataset_location,
+            {.expected_checksum = submission.upload.upload_manifest().dataset_checksum(), .roots = roots},
+            controls, [&](const Dataset& dataset) { plan_submission(dataset, submission); });
+        return std::any(std::move(submission));
+      }));
 }
 
 bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upload) {
@@ -179,8 +203,10 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   require_memory_for_layout(state, submission.layout);
   const std::string& owner = call.get_caller().name();
   if (!is_upload_replicated(state, submission.upload)) {
-    throw_error(ErrorCode::kConflict, "not every piece of upload {} is on two live machines; upload it again",
-                submission.upload_id);
+    throw ApiConditionError(
+        ErrorCode::kConflict, kUploadLostCondition,
+        fmt::format("not every piece of upload {} is on two live machines; upload it again",
+                    submission.upload_id));
   }
   Job& job = submission.upload_id.empty() ? create_job(state, owner, call.get_environment().runtime)
                                           : get_upload(state, submission.upload_id, owner);
@@ -196,6 +222,8 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);
   record.set_requested_worker_count(submission.worker_count);
   *record.mutable_layout() = submission.layout;
+  record.set_is_replay(!submission.partition_maps.empty());
+  record.set_cache_rebuild_step(submission.first_segment_step);
   record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());
   set_job_config(job, submission.config);
   enqueue_job(state, job, request_time);
@@ -230,6 +258,54 @@ void require_resumable(const Job& job, const JobConfig& config) {
   require_steps_from(get_committed_step(job), config);
 }
 
+struct Resumption {
+  proto::JobRecord record;
+  JobConfig config;
+  JobConfig predicted_config;
+  uint32_t worker_count = 0;
+  bool had_no_steps = false;
+};
+
+void require_unchanged_replay(const Job& job, const Resumption& resumption) {
+  const uint32_t partition_count = job.record.layout().partition_map().partition_count();
+  if (resumption.config.learning_rate != job.config.learning_rate ||
+      (resumption.worker_count != partition_count &&
+       resumption.worker_count != job.record.requested_worker_count())) {
+    throw_error(
+        ErrorCode::kConflict,
+        "job {} is a replay, whose record determines its workers and learning rate; resume it without them",
+        job.record.job_id());
+  }
+}
+
+// Returns the job's record with the layout on which it continues.
+proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
+  return std::any_cast<proto::JobRecord>(call.run_dataset_task(
+      "dataset " + request.record.dataset_location(),
+      [request, &environment = call.get_environment(),
+       roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) {
+        proto::JobRecord record = request.record;
+        proto::Layout& layout = *record.mutable_layout();
+        // The job gets other workers, so a map that was balanced for slow ones is of no use. A job of no
+        // steps has reserved no memory for training.
+        const bool needs_layout =
+            request.had_no_steps || layout.partition_map().partition_count() != request.worker_count ||
+            std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; });
+        const auto plan_layout = [&](const Dataset& dataset) {
+          validate_job_for_dataset(request.config, dataset.get_info());
+          if (needs_layout && !is_replay(record)) {
+            layout = make_layout(
+                dataset, request.predicted_config,
+                compute_partition_map(dataset, request.worker_count, can_split_hubs(request.config)));
+          }
+        };
+        resolve_allowed_location("dataset", record.dataset_location(), roots);
+        read_dataset(environment, record.dataset_location(),
+                     {.expected_checksum = record.dataset_checksum(), .roots = roots}, controls, plan_layout);
+        return std::any(std::move(record));
+      }));
+}
+
 }  // namespace
 
 ApiResponse handle_submit_job(ApiCall& call) {
@@ -252,14 +328,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
   if (!job_id.empty()) {
     return make_json_response({{"job_id", job_id}});
   }
-  const std::vector<std::string>& roots = call.get_options().cluster.dataset_roots;
-  submission.dataset_location = resolve_allowed_location("dataset", submission.dataset_location, roots);
-  if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
-    directory = resolve_allowed_location("archive_directory", directory, roots);
-    require_writable_archive_directory(directory);
-  }
-  read_dataset(call, submission.dataset_location, submission.upload.upload_manifest().dataset_checksum(),
-               [&](const Dataset& dataset) { plan_submission(dataset, submission); });
+  submission = examine_locations(call, submission);
   // The inventories that show an upload's last piece may still be on their way.
   call.access_state(
       [&](ClusterState& state) {
@@ -283,10 +352,8 @@ ApiResponse handle_resume_job(ApiCall& call) {
     throw_error(ErrorCode::kInvalidArgument, "learning_rate has type {}, expected a finite number",
                 body.at("learning_rate").type_name());
   }
-  proto::JobRecord record;
+  Resumption resumption;
   JobConfig config;
-  JobConfig predicted_config;
-  bool had_no_steps = false;
   call.access_state([&](ClusterState& state) {
     if (call.is_request_applied()) {
       return;
@@ -297,27 +364,22 @@ ApiResponse handle_resume_job(ApiCall& call) {
     settings["learning_rate"] = body.value("learning_rate", job.config.learning_rate);
     config = parse_job_config(settings);
     require_resumable(job, config);
-    record = job.record;
-    had_no_steps = job.config.steps == 0;
-    predicted_config = predict_resolved_config(state, config);
+    resumption = {
+        .record = job.record,
+        .config = config,
+        .predicted_config = predict_resolved_config(state, config),
+        .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
+        .had_no_steps = job.config.steps == 0};
+    if (is_replay(job.record)) {
+      require_unchanged_replay(job, resumption);
+    }
   });
   ApiResponse response = make_json_response({{"job_id", call.get_path_parameter(0)}});
   if (call.is_request_applied()) {
     return response;
   }
-  const auto partition_count = static_cast<uint32_t>(worker_count.value_or(record.requested_worker_count()));
-  proto::Layout layout = record.layout();
-  resolve_allowed_location("dataset", record.dataset_location(), call.get_options().cluster.dataset_roots);
-  read_dataset(call, record.dataset_location(), record.dataset_checksum(), [&](const Dataset& dataset) {
-    validate_job_for_dataset(config, dataset.get_info());
-    // The job gets other workers, so a map that was balanced for slow ones is of no use. A job of no steps
-    // has reserved no memory for training.
-    if (had_no_steps || layout.partition_map().partition_count() != partition_count ||
-        std::ranges::any_of(layout.relative_speeds(), [](float speed) { return speed != 1; })) {
-      layout = make_layout(dataset, predicted_config,
-                           compute_partition_map(dataset, partition_count, can_split_hubs(config)));
-    }
-  });
+  const proto::JobRecord record = plan_resumption(call, resumption);
+  const proto::Layout& layout = record.layout();
   call.access_state([&](ClusterState& state) {
     if (call.is_request_applied()) {
       return;
@@ -329,14 +391,15 @@ ApiResponse handle_resume_job(ApiCall& call) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
     }
     set_job_config(job, config);
-    job.record.set_requested_worker_count(partition_count);
+    job.record.set_requested_worker_count(resumption.worker_count);
     job.record.set_accepts_fewer_workers(!worker_count && job.record.generation() > 0);
     *job.record.mutable_layout() = layout;
     enqueue_job(state, job, request_time);
-    add_job_event(state, job,
-                  fmt::format("resumed by {} for {} steps on {} workers, with learning rate {} from step {}",
-                              call.get_caller().name(), config.steps, partition_count, config.learning_rate,
-                              get_committed_step(job)));
+    add_job_event(
+        state, job,
+        fmt::format("resumed by {} for {} steps on {} workers, with learning rate {} from step {}",
+                    call.get_caller().name(), config.steps, layout.partition_map().partition_count(),
+                    config.learning_rate, get_committed_step(job)));
     revise_manifest(state, job);
     call.mark_request_applied(state);
   });

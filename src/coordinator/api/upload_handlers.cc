@@ -7,6 +7,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/replica_client.h"
 #include "checkpoint/transfer_server.h"
+#include "common/api_condition.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/checkpoint_commit.h"
@@ -129,8 +130,9 @@ UploadTargets find_upload_targets(ApiCall& call, const std::string& upload_id,
     for (const proto::Replica& replica : piece->replicas()) {
       const Worker* worker = find_worker(state, replica.worker());
       if (worker == nullptr || worker->status == WorkerStatus::kLost) {
-        throw_error(ErrorCode::kConflict, "worker {} was lost during upload {}; start the upload again",
-                    replica.worker(), upload_id);
+        throw ApiConditionError(ErrorCode::kConflict, kUploadLostCondition,
+                                fmt::format("worker {} was lost during upload {}; start the upload again",
+                                            replica.worker(), upload_id));
       }
       targets.workers.push_back(worker->info);
     }

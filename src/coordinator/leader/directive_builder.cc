@@ -99,6 +99,7 @@ void add_run(const ClusterState& state, const Job& job, const Worker& worker, pr
   for (const proto::JobMember& member : job.record.members()) {
     *assignment.add_members() = member.member();
   }
+  assignment.set_replay_maps_json(job.generation.replay_maps_json);
   if (job.manifest) {
     add_restore_manifest(state, job, assignment);
   }

@@ -104,7 +104,7 @@ void exclude_overdue_members(ClusterState& state, const Job& job) {
     exclude_worker(state, state.workers.at(get_member_name(job, partition)), cause);
   };
   // Until then a suspect only changes places with a spare, since its link may be slow or its peer at fault.
-  if (job.generation.outage && state.now >= job.generation.outage->grace_deadline) {
+  if (job.generation.outage && job.generation.outage->grace_period.has_expired(state)) {
     for (const BrokenLink& link : find_broken_links(state, job)) {
       exclude_member(link.suspect, describe_broken_link(job, link));
     }

@@ -10,6 +10,7 @@
 #include "common/ids.h"
 #include "common/job_config.h"
 #include "common/runtime.h"
+#include "coordinator/leader/grace_period.h"
 #include "coordinator/policy/commit_tracker.h"
 #include "coordinator/policy/straggler_detector.h"
 #include "dataset/partition/partition_map.h"
@@ -59,9 +60,7 @@ struct Move {
 // A fault that keeps the job's generation from continuing.
 struct Outage {
   std::string cause;
-  // The end of the grace period. It restarts when more workers are live than before in this outage.
-  Instant grace_deadline;
-  size_t highest_live_worker_count = 0;
+  GracePeriod grace_period;
   // Why the job cannot continue on the workers that remain, once that was tried.
   std::string shrink_error;
 };
@@ -75,6 +74,9 @@ struct FailureSeries {
   std::set<std::string> failed_workers;
   std::set<std::string> failed_machines;
   std::set<std::string> damaged_dataset_machines;
+  uint32_t run_error_count = 0;  // failed runs that had their input
+  // By partition: the generations in which no holder delivered its cache.
+  std::map<PartitionId, std::set<Generation>> undelivered_caches;
   // The job stays in the queue until then, stalled with `reason`.
   Instant backoff_deadline = Instant::min();
   std::string reason;
@@ -105,6 +107,7 @@ struct GenerationStatus {
   // The ClusterState::membership_version for which the replica targets were chosen.
   uint64_t replica_plan_version = 0;
   Instant cancellation_deadline = kNoDeadline;
+  std::string replay_maps_json;  // for the archive's manifests
   std::optional<Outage> outage;
   std::optional<Move> move;
   StragglerDetector straggler_detector;
@@ -135,7 +138,8 @@ struct Job {
 
   // Of record.queue_time; for an upload, of its latest request.
   Instant queue_time;
-  uint32_t overtake_count = 0;
+  // While the job is queued and the cluster lacks its workers or replicas.
+  std::optional<GracePeriod> queue_grace_period;
   std::string queue_reason;
   size_t queue_position = 0;  // from 1
   std::string stall_reason;

@@ -50,13 +50,16 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
     failures = {.highest_step = step};
   }
   const bool is_crash = fault.kind == Fault::Kind::kCrash;
-  if (Worker* worker = find_worker(state, get_member_name(job, fault.partition))) {
+  const proto::RunReport report =
+      is_crash ? proto::RunReport() : *job.generation.partitions[fault.partition].report;
+  // A worker waits for its cache only after it has reached all its peers, so the holders are the suspects.
+  if (Worker* worker = find_worker(state, get_member_name(job, fault.partition));
+      worker != nullptr && !report.is_cache_undelivered()) {
     record_worker_fault(
         state, *worker,
         is_crash ? fmt::format("worker {} was lost repeatedly", worker->info.name()) : fault.cause);
     // An idle worker does not read the dataset, so its time without a fault shows nothing.
-    if (!is_crash && worker->faults.is_excluded &&
-        job.generation.partitions[fault.partition].report->is_dataset_damaged()) {
+    if (worker->faults.is_excluded && report.is_dataset_damaged()) {
       extend_exclusion(state, *worker);
     }
   }
@@ -64,7 +67,9 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
   if (!is_job_unfinished(job)) {
     return;
   }
-  if (++failures.failure_count >= kMaxFailedRunCount && !is_crash) {
+  ++failures.failure_count;
+  if (!is_crash && !report.is_input_unavailable() && ++failures.run_error_count >= kMaxFailedRunCount &&
+      is_common_cause(state, failures.failed_machines)) {
     finish_job(state, job, proto::JobRecord::FAILED, fault.cause);
   } else if (failures.failure_count >= kBackoffFailureCount) {
     begin_backoff(state, job, fault);
@@ -81,6 +86,9 @@ void attribute_failed_runs(ClusterState& state, Job& job) {
     const proto::Member& member = job.record.members(static_cast<int>(status.report->partition())).member();
     failures.failed_workers.insert(member.worker());
     failures.failed_machines.insert(member.machine());
+    if (status.report->is_cache_undelivered()) {
+      failures.undelivered_caches[status.report->partition()].insert(job.record.generation());
+    }
     if (status.report->is_dataset_damaged()) {
       failures.damaged_dataset_machines.insert(member.machine());
       dataset_error = fmt::format("worker {}: {}", member.worker(), status.report->error());

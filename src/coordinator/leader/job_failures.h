@@ -6,7 +6,8 @@
 namespace halograph {
 
 // Counts the crash or failed run that begins an outage. A job that has had several without progress returns
-// to the queue for a backoff, and fails after about an hour of failed runs.
+// to the queue for a backoff, and fails after about an hour of errors that are common to the
+// machines. An unavailable dataset or checkpoint only stalls it.
 void record_job_failure(ClusterState& state, Job& job, const Fault& fault);
 
 // Notes which members report a failed run. Once runs have failed on three machines, or on all, the cause is

@@ -6,6 +6,7 @@
 #include "common/backoff.h"
 #include "common/error.h"
 #include "coordinator/leader/checkpoint_commit.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -29,6 +30,21 @@ std::vector<std::string> list_absent_holders(const ClusterState& state, const Jo
     }
   }
   return names;
+}
+
+bool has_recently_lost_holder(const ClusterState& state, const proto::Piece& piece) {
+  return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
+    const Worker* worker = find_worker(state, replica.worker());
+    return worker != nullptr && worker->status != WorkerStatus::kLive &&
+           !has_lasted(state, worker->status_time, get_grace_period(state));
+  });
+}
+
+// Each attempt lasts two failure timeouts, and the second is on another machine if there is one.
+bool has_undeliverable_cache(const Job& job) {
+  constexpr size_t kMaxAttemptCount = 2;
+  return std::ranges::any_of(job.failures.undelivered_caches,
+                             [](const auto& item) { return item.second.size() >= kMaxAttemptCount; });
 }
 
 // Freezes the automatic settings. Workers that are lost count too, so a crash does not change the threads.
@@ -128,7 +144,8 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
       .restores_caches =
           is_same_partition_map(layout.partition_map(), job.manifest->partition_map()) &&
           (job.manifest->step() == 0 || job.manifest->step() != job.record.cache_rebuild_step())};
-  bool is_cache_lost = false;
+  const bool needs_caches = is_replay(job.record);
+  bool is_cache_lost = !needs_caches && has_undeliverable_cache(job);
   for (const proto::Piece& piece : job.manifest->pieces()) {
     const bool is_model = piece.name() == kModelPieceName;
     if ((!is_model && !(plan.restores_caches && is_cache_piece(piece))) ||
@@ -144,10 +161,15 @@ RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto:
                                                    piece.step())
                                      : error};
     }
-    is_cache_lost |= absent_holders.empty() || !may_wait;
+    is_cache_lost |=
+        absent_holders.empty() || !(may_wait || needs_caches || has_recently_lost_holder(state, piece));
     plan.error = error;
   }
   return is_cache_lost ? RestorePlan{} : plan;
+}
+
+std::string find_restore_error(const ClusterState& state, const Job& job) {
+  return plan_restore(state, job, proto::Layout(), /*may_wait=*/false).error;
 }
 
 void start_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
@@ -170,6 +192,7 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   job.record.set_requested_checkpoint_step(0);
   job.stall_reason.clear();
   job.drain_error.clear();
+  job.queue_grace_period.reset();
   add_job_event(state, job,
                 fmt::format("generation {} starts at step {} on {} workers: {}", job.record.generation(),
                             get_committed_step(job), workers.size(), cause));
@@ -220,8 +243,7 @@ void abort_generation(ClusterState& state, Job& job) {
 void requeue_job(ClusterState& state, Job& job) {
   end_generation(state, job);
   job.record.set_state(proto::JobRecord::QUEUED);
-  job.overtake_count = kMaxOvertakeCount;
-  job.restart_time = state.now;
+  job.record.set_overtake_count(kMaxOvertakeCount);
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
 }
@@ -236,8 +258,8 @@ void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.record.set_submission_sequence_number(take_sequence_number(state));
   job.record.set_queue_time(state.wall_time - convert_to_seconds(state.now - request_time));
   job.queue_time = request_time;
-  job.restart_time = state.now;
-  job.overtake_count = 0;
+  job.queue_grace_period.reset();
+  job.record.clear_overtake_count();
   job.failures = {};
   job.generation = {};
   state.pending.is_schedule_outdated = true;
@@ -261,6 +283,8 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
     // The saved model piece has the whole history, so the leader need not keep it in memory.
     job.history.clear();
     job.history_step = -1;
+    job.record.clear_is_replay();
+    job.record.clear_replay_segments();
   }
   add_job_event(state, job,
                 final_state == proto::JobRecord::SUCCEEDED

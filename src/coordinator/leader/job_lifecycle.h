@@ -15,9 +15,13 @@ struct RestorePlan {
   bool restores_caches = false;
 };
 
-// With `may_wait`, a cache whose holders may still return is an error; otherwise caches are rebuilt.
+// A cache whose holders may still return is an error with `may_wait`, for the grace period after their loss,
+// and in a replay. Otherwise the caches are rebuilt, as they are if live holders have failed to deliver one.
 RestorePlan plan_restore(const ClusterState& state, const Job& job, const proto::Layout& layout,
                          bool may_wait);
+
+// Why no generation can start, whatever its layout, or empty.
+std::string find_restore_error(const ClusterState& state, const Job& job);
 
 // Raises the generation and gives partition p of `layout` to workers[p], which is live and either idle or
 // the job's own. The same transaction fixes the manifest to restore, because receipts of the previous

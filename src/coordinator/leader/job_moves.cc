@@ -53,7 +53,8 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
   cancel_move(state, job);
   job.next_move_time = state.now + get_grace_period(state);
   if (job.record.state() == proto::JobRecord::QUEUED && error.empty() &&
-      capacity.get_worker_count() < job.record.layout().partition_map().partition_count() &&
+      capacity.count_fitting_workers(job.record.layout().worker_memory_bytes()) <
+          job.record.layout().partition_map().partition_count() &&
       capacity.count_fitting_workers(layout.worker_memory_bytes()) >=
           layout.partition_map().partition_count()) {
     *job.record.mutable_layout() = layout;
@@ -83,7 +84,7 @@ bool are_move_workers_available(const ClusterState& state, const Job& job) {
   return std::ranges::all_of(job.generation.move->workers, [&](const std::string& name) {
     const Worker* worker = find_worker(state, name);
     return worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
-           !worker->faults.is_excluded &&
+           !worker->faults.is_excluded && is_worker_compatible(*worker, job) &&
            (worker->partition || !is_machine_draining(state, worker->info.machine()));
   });
 }

@@ -2,9 +2,42 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/layout_planner.h"
+#include "dataset/partition/partition_map_json.h"
 
 namespace halograph {
+namespace {
+
+nlohmann::json format_whole_map(const proto::Layout& layout) {
+  return format_partition_map(decode_partition_map(layout.partition_map()), {});
+}
+
+nlohmann::json format_segment_map(const proto::ReplaySegment& segment) {
+  return segment.partition_map_json().empty() ? format_whole_map(segment.layout())
+                                              : nlohmann::json::parse(segment.partition_map_json());
+}
+
+}  // namespace
+
+// The records of release 0.2.0 lack is_replay.
+bool is_replay(const proto::JobRecord& record) {
+  return record.is_replay() || !record.replay_segments().empty();
+}
+
+std::string format_replay_maps(const Job& job) {
+  if (!is_replay(job.record)) {
+    return "";
+  }
+  nlohmann::json maps;
+  maps.emplace_back(format_whole_map(job.record.layout()))["first_step"] = job.record.cache_rebuild_step();
+  for (const proto::ReplaySegment& segment : job.record.replay_segments()) {
+    maps.emplace_back(format_segment_map(segment))["first_step"] = segment.first_step();
+  }
+  return maps.dump();
+}
 
 Step get_replay_stop_step(const Job& job) {
   return job.record.replay_segments().empty() ? 0 : job.record.replay_segments(0).first_step();
@@ -17,7 +50,12 @@ bool advance_replay(ClusterState& state, Job& job) {
   }
   requeue_job(state, job);
   job.record.set_cache_rebuild_step(segments[0].first_step());
-  *job.record.mutable_layout() = segments[0].layout();
+  proto::Layout& layout = *job.record.mutable_layout();
+  const PartitionMap map =
+      parse_partition_map(format_segment_map(segments[0]), decode_partition_map(layout.partition_map()));
+  layout = segments[0].layout();
+  layout.mutable_partition_map()->mutable_shard_partitions()->Assign(map.shard_partitions.begin(),
+                                                                     map.shard_partitions.end());
   // The next start is no recovery.
   job.record.set_first_generation(job.record.generation() + 1);
   segments.erase(segments.begin());

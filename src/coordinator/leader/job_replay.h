@@ -8,6 +8,12 @@
 
 namespace halograph {
 
+// Whether only the record may change the job's arithmetic, so that the job waits where another would adapt.
+bool is_replay(const proto::JobRecord& record);
+
+// The value of Manifest.replay_maps_json, which is empty unless the job is a replay.
+std::string format_replay_maps(const Job& job);
+
 // The value of Assignment.stop_step.
 Step get_replay_stop_step(const Job& job);
 

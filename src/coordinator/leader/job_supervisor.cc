@@ -20,7 +20,7 @@ namespace {
 
 void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   cancel_move(state, job);
-  job.generation.outage = Outage{.cause = fault.cause, .grace_deadline = state.now + get_grace_period(state)};
+  job.generation.outage = Outage{.cause = fault.cause, .grace_period = GracePeriod(state)};
   const bool is_failed_run = fault.kind == Fault::Kind::kFailedRun;
   // The delay lets other members report the same error.
   job.restart_time = state.now + (is_failed_run ? get_failure_timeout(state) / 100 : Duration{});
@@ -28,16 +28,6 @@ void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   add_job_event(state, job, fault.cause);
   if (is_failed_run || fault.kind == Fault::Kind::kCrash) {
     record_job_failure(state, job, fault);
-  }
-}
-
-// Machines that lost power together return one by one, so each new arrival restarts the grace period.
-void extend_grace_period(const ClusterState& state, Outage& outage) {
-  const size_t live_count = std::ranges::count_if(
-      state.workers, [](const auto& item) { return item.second.status == WorkerStatus::kLive; });
-  if (live_count > outage.highest_live_worker_count) {
-    outage.highest_live_worker_count = live_count;
-    outage.grace_deadline = state.now + get_grace_period(state);
   }
 }
 
@@ -62,18 +52,22 @@ void abort_unobservable_generation(ClusterState& state, Job& job) {
   abort_generation(state, job);
 }
 
-// Gives `partition` to a spare, or exchanges it with a member's, on a machine whose dataset may be intact.
+// Gives the partition of a failed run to a spare on a machine that has not failed. Without one, it exchanges
+// the partition with a member's if that tests the same shards or cache from another machine.
 void retry_on_another_machine(const ClusterState& state, const Job& job, PartitionId partition,
                               std::vector<std::string>& workers) {
+  const proto::RunReport& report = *job.generation.partitions[partition].report;
+  const std::set<std::string>& tried_machines =
+      report.is_dataset_damaged() ? job.failures.damaged_dataset_machines : job.failures.failed_machines;
   const auto is_untried = [&](const std::string& name) {
-    return !name.empty() &&
-           !job.failures.damaged_dataset_machines.contains(state.workers.at(name).info.machine());
+    return !name.empty() && !tried_machines.contains(state.workers.at(name).info.machine());
   };
   std::vector<std::string> replaced = workers;
   replaced[partition].clear();
   if (fill_vacancies(state, job, replaced) && is_untried(replaced[partition])) {
     workers = std::move(replaced);
-  } else if (const auto member = std::ranges::find_if(workers, is_untried); member != workers.end()) {
+  } else if (const auto member = std::ranges::find_if(workers, is_untried);
+             member != workers.end() && (report.is_dataset_damaged() || report.is_cache_undelivered())) {
     std::swap(*member, workers[partition]);
   }
 }
@@ -85,27 +79,43 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
   for (PartitionId partition = 0; partition < workers.size(); ++partition) {
     const Worker* worker = find_worker(state, get_member_name(job, partition));
     if (worker != nullptr && worker->status == WorkerStatus::kLive && !worker->is_shutting_down &&
-        worker->job_id == job.record.job_id() && !worker->faults.is_excluded) {
+        worker->job_id == job.record.job_id() && !worker->faults.is_excluded &&
+        is_worker_compatible(*worker, job)) {
       workers[partition] = worker->info.name();
     }
   }
   for (const BrokenLink& link : find_broken_links(state, job)) {
     workers[link.suspect].clear();
   }
-  if (fault.kind == Fault::Kind::kFailedRun && !workers[fault.partition].empty() &&
-      job.generation.partitions[fault.partition].report->is_dataset_damaged()) {
+  if (fault.kind == Fault::Kind::kFailedRun && !workers[fault.partition].empty()) {
     retry_on_another_machine(state, job, fault.partition, workers);
   }
   fill_vacancies(state, job, workers);
   return workers;
 }
 
+// For a job that can only wait. Two stalled jobs must not each hold workers that would let the other run.
+bool release_workers_if_needed(ClusterState& state, Job& job) {
+  const auto is_another_outage = [&](const std::string& job_id) {
+    return job_id != job.record.job_id() && state.jobs.at(job_id).generation.outage;
+  };
+  if (!job.generation.outage->grace_period.has_expired(state) ||
+      !(is_any_job_waiting_for_workers(state) ||
+        std::ranges::any_of(state.unfinished_job_ids, is_another_outage))) {
+    return false;
+  }
+  add_job_event(state, job, "the job returns to the queue so that other jobs can use its workers");
+  requeue_job(state, job);
+  return true;
+}
+
 void restart_generation(ClusterState& state, Job& job, const std::vector<std::string>& workers,
                         proto::Layout layout, const std::string& cause) {
   const Outage& outage = *job.generation.outage;
-  const RestorePlan plan = plan_restore(state, job, layout, state.now < outage.grace_deadline);
+  const RestorePlan plan = plan_restore(state, job, layout, !outage.grace_period.has_expired(state));
   if (!plan.error.empty()) {
     set_stall_reason(state, job, cause + "; " + plan.error);
+    release_workers_if_needed(state, job);
     return;
   }
   proto::JobTotals& totals = *job.record.mutable_totals();
@@ -117,12 +127,13 @@ void restart_generation(ClusterState& state, Job& job, const std::vector<std::st
   start_generation(state, job, workers, std::move(layout), plan.restores_caches, cause);
 }
 
-// Two stalled jobs must not each hold workers that would let the other run.
-bool should_release_workers(const ClusterState& state, const Job& job) {
-  return is_any_job_waiting_for_workers(state) ||
-         std::ranges::any_of(state.unfinished_job_ids, [&](const std::string& job_id) {
-           return job_id != job.record.job_id() && state.jobs.at(job_id).generation.outage;
-         });
+std::string describe_other_build(const ClusterState& state) {
+  for (const auto& [name, worker] : state.workers) {
+    if (is_worker_in_service(state, worker) && !has_leader_build(worker)) {
+      return "; " + get_exclusion_reason(worker);
+    }
+  }
+  return "";
 }
 
 void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
@@ -134,23 +145,21 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
       worker != nullptr && worker->faults.is_excluded ? worker->faults.cause : fault.cause;
   std::string reason = fmt::format("{}; {} of {} partitions have no worker and no spare is idle", cause,
                                    vacancy_count, workers.size());
-  if (!outage.shrink_error.empty()) {
-    reason += "; " + outage.shrink_error;
+  const std::string restore_error = find_restore_error(state, job);
+  if (const std::string& error = restore_error.empty() ? outage.shrink_error : restore_error;
+      !error.empty()) {
+    reason += "; " + error;
   }
-  set_stall_reason(state, job, reason);
-  const bool may_shrink =
-      job.config.rebalance && vacancy_count < workers.size() && has_two_live_machines(state);
+  set_stall_reason(state, job, reason + describe_other_build(state));
+  const bool may_shrink = job.config.rebalance && vacancy_count < workers.size() && restore_error.empty();
   const bool needs_all_workers = !may_shrink || !outage.shrink_error.empty();
   if (needs_all_workers) {
     readmit_workers(state, job, vacancy_count);
   }
-  if (state.now < outage.grace_deadline) {
+  if (needs_all_workers && release_workers_if_needed(state, job)) {
     return;
   }
-  if (needs_all_workers && should_release_workers(state, job)) {
-    add_job_event(state, job, "the job returns to the queue so that other jobs can use its workers");
-    requeue_job(state, job);
-  } else if (may_shrink && state.now >= job.next_move_time) {
+  if (may_shrink && outage.grace_period.has_expired(state) && state.now >= job.next_move_time) {
     Move move = make_shrinking_move(job, workers);
     move.cause = fmt::format("{}; continuing on {} workers", cause, move.workers.size());
     move.is_recovery = true;
@@ -159,7 +168,7 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 }
 
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
-  extend_grace_period(state, *job.generation.outage);
+  job.generation.outage->grace_period.record_arrivals(state);
   abort_unobservable_generation(state, job);
   if (state.now < job.restart_time || has_unconfirmed_member(state, job)) {
     set_stall_reason(state, job, "");
@@ -221,6 +230,9 @@ void supervise_job(ClusterState& state, Job& job) {
   }
   if (job.record.is_generation_running()) {
     update_replica_targets(state, job);
+    if (!job.config.archive_directory.empty() && job.generation.replay_maps_json.empty()) {
+      job.generation.replay_maps_json = format_replay_maps(job);
+    }
   }
 }
 

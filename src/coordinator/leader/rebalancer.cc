@@ -90,6 +90,12 @@ void begin_optional_move(ClusterState& state, Job& job, Move move) {
   begin_move(state, job, std::move(move));
 }
 
+// Its generation continues, but no other can start on its members.
+bool has_member_of_another_build(const ClusterState& state, const Job& job) {
+  return !std::ranges::all_of(
+      list_members(job), [&](const std::string& name) { return has_leader_build(state.workers.at(name)); });
+}
+
 // Returns whether the job has a member on a draining machine.
 bool consider_drain(ClusterState& state, Job& job) {
   std::vector<std::string> workers = list_members(job);
@@ -98,6 +104,8 @@ bool consider_drain(ClusterState& state, Job& job) {
     if (const std::string& candidate = state.workers.at(name).info.machine();
         is_machine_draining(state, candidate)) {
       machine = candidate;
+      name.clear();
+    } else if (!has_leader_build(state.workers.at(name))) {
       name.clear();
     }
   }
@@ -240,7 +248,8 @@ void consider_rebalance(ClusterState& state, Job& job) {
   const bool has_every_member_reported = std::ranges::all_of(
       job.generation.partitions, [](const PartitionStatus& status) { return status.report.has_value(); });
   if (job.generation.move || !has_every_member_reported || !job.stall_reason.empty() ||
-      consider_drain(state, job) || !job.config.rebalance || state.now < job.next_move_time) {
+      consider_drain(state, job) || !job.config.rebalance || state.now < job.next_move_time ||
+      has_member_of_another_build(state, job)) {
     return;
   }
   const SpeedEstimate estimate = job.generation.straggler_detector.estimate_speeds();

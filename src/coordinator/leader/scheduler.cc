@@ -6,6 +6,7 @@
 
 #include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/policy/fair_queue.h"
@@ -22,12 +23,12 @@ bool has_job_run(const Job& job) { return job.record.generation() >= job.record.
 
 RestorePlan plan_queued_restore(const ClusterState& state, const Job& job) {
   return plan_restore(state, job, job.record.layout(),
-                      state.now < job.restart_time + get_grace_period(state));
+                      !job.queue_grace_period || !job.queue_grace_period->has_expired(state));
 }
 
 std::string describe_first_exclusion(const ClusterState& state) {
   for (const auto& [name, worker] : state.workers) {
-    if (is_worker_in_service(state, worker) && is_worker_faulty(worker)) {
+    if (is_worker_in_service(state, worker) && !get_exclusion_reason(worker).empty()) {
       return "; " + get_exclusion_reason(worker);
     }
   }
@@ -52,26 +53,47 @@ std::string find_start_error(const ClusterState& state, const Job& job, const Cl
   return plan_queued_restore(state, job).error;
 }
 
+void update_queue_grace_period(const ClusterState& state, Job& job, size_t fitting_count) {
+  if (fitting_count >= get_planned_partition_count(job) &&
+      plan_restore(state, job, job.record.layout(), /*may_wait=*/true).error.empty()) {
+    job.queue_grace_period.reset();
+  } else if (job.queue_grace_period) {
+    job.queue_grace_period->record_arrivals(state);
+  } else {
+    job.queue_grace_period.emplace(state);
+  }
+}
+
+template <typename Predicate>
+size_t count_usable_workers(const ClusterState& state, Predicate is_counted) {
+  return std::ranges::count_if(state.workers, [&](const auto& item) {
+    return is_worker_usable(state, item.second) && has_leader_build(item.second) && is_counted(item.second);
+  });
+}
+
 // A job that has run continues on fewer workers, as it would have if it had never returned to the queue. Any
 // other job takes excluded workers.
-void handle_worker_shortage(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
-  const size_t worker_count = capacity.get_worker_count();
-  const bool may_shrink = job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
-  const size_t fitting_count = capacity.count_fitting_workers(job.record.layout().worker_memory_bytes());
-  // A job that may shrink has tried that in vain if it still waits for its next move.
-  if (fitting_count < get_planned_partition_count(job) && state.now >= job.failures.backoff_deadline &&
-      (!may_shrink || worker_count == 0 || state.now < job.next_move_time)) {
-    readmit_workers(state, job, get_planned_partition_count(job) - fitting_count);
-  }
-  if (!may_shrink || job.generation.move || worker_count == 0 ||
-      worker_count >= get_planned_partition_count(job) || state.now < job.next_move_time) {
+void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count) {
+  if (fitting_count >= get_planned_partition_count(job) || !job.queue_grace_period) {
     return;
   }
-  Instant last_change_time = job.restart_time;
-  for (const auto& [name, worker] : state.workers) {
-    last_change_time = std::max(last_change_time, worker.status_time);
+  const bool may_shrink = job.config.rebalance && (has_job_run(job) || job.record.accepts_fewer_workers());
+  // A job that may shrink has tried that in vain if it still waits for its next move.
+  if (!may_shrink || fitting_count == 0 || state.now < job.next_move_time) {
+    if (state.now >= job.failures.backoff_deadline) {
+      readmit_workers(state, job, get_planned_partition_count(job) - fitting_count);
+    }
+    return;
   }
-  if (state.now >= last_change_time + get_grace_period(state)) {
+  if (job.generation.move || !job.queue_grace_period->has_expired(state) ||
+      !find_restore_error(state, job).empty()) {
+    return;
+  }
+  // The job would soon lack a worker that keeps restarting.
+  const size_t worker_count = std::min(fitting_count, count_usable_workers(state, [&](const Worker& worker) {
+                                         return !has_recent_fault(state, worker);
+                                       }));
+  if (worker_count > 0) {
     Move move{.cause = fmt::format("the cluster has only {} usable workers", worker_count)};
     for (int64_t partition = 0; std::cmp_less(partition, worker_count); ++partition) {
       move.targets.push_back({partition});
@@ -80,10 +102,11 @@ void handle_worker_shortage(ClusterState& state, Job& job, const ClusterCapacity
   }
 }
 
-size_t count_idle_workers(const ClusterState& state) {
-  return std::ranges::count_if(state.workers, [&](const auto& item) {
-    return item.second.job_id.empty() && is_worker_usable(state, item.second);
-  });
+void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
+  const size_t fitting_count = capacity.count_fitting_workers(job.record.layout().worker_memory_bytes());
+  update_queue_grace_period(state, job, fitting_count);
+  set_stall_reason(state, job, find_start_error(state, job, capacity));
+  handle_worker_shortage(state, job, fitting_count);
 }
 
 bool try_start_job(ClusterState& state, Job& job) {
@@ -111,17 +134,20 @@ void schedule_queued_jobs(ClusterState& state) {
     if (job.record.state() != proto::JobRecord::QUEUED || has_final_manifest(job)) {
       continue;
     }
-    set_stall_reason(state, job, find_start_error(state, job, capacity));
-    handle_worker_shortage(state, job, capacity);
+    if (is_replay(job.record)) {
+      examine_queued_job(state, job, ClusterCapacity(state, job));
+    } else {
+      examine_queued_job(state, job, capacity);
+    }
     if (job.stall_reason.empty()) {
       entries.push_back(
-          {job_id, job.record.owner(), job.record.submission_sequence_number(), job.overtake_count});
+          {job_id, job.record.owner(), job.record.submission_sequence_number(), job.record.overtake_count()});
     }
   }
   if (entries.empty()) {
     return;
   }
-  size_t idle_count = count_idle_workers(state);
+  size_t idle_count = count_usable_workers(state, [](const Worker& worker) { return worker.job_id.empty(); });
   const std::vector<QueueEntry> waiting =
       start_queued_jobs(std::move(entries), state.last_start_numbers, [&](const std::string& job_id) {
         Job& job = state.jobs.at(job_id);
@@ -131,7 +157,10 @@ void schedule_queued_jobs(ClusterState& state) {
       });
   for (size_t index = 0; index < waiting.size(); ++index) {
     Job& job = state.jobs.at(waiting[index].job_id);
-    job.overtake_count = waiting[index].overtake_count;
+    if (job.record.overtake_count() != waiting[index].overtake_count) {
+      job.record.set_overtake_count(waiting[index].overtake_count);
+      state.pending.changed_job_ids.insert(job.record.job_id());
+    }
     job.queue_position = index + 1;
     job.queue_reason = fmt::format("waiting for {} workers at position {} of the queue; {} are idle",
                                    get_planned_partition_count(job), job.queue_position, idle_count);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/backoff.h"
+#include "common/build_info.h"
 
 namespace halograph {
 namespace {
@@ -80,8 +81,9 @@ bool has_recent_fault(const ClusterState& state, const Worker& worker) {
 void readmit_workers(ClusterState& state, const Job& job, size_t worker_count) {
   std::vector<Worker*> candidates;
   for (auto& [name, worker] : state.workers) {
-    if (worker.faults.is_excluded && worker.storage_error.empty() && is_worker_in_service(state, worker) &&
-        !has_recent_fault(state, worker) && (worker.job_id.empty() || worker.job_id == job.record.job_id())) {
+    if (worker.faults.is_excluded && worker.storage_error.empty() && has_leader_build(worker) &&
+        is_worker_in_service(state, worker) && !has_recent_fault(state, worker) &&
+        (worker.job_id.empty() || worker.job_id == job.record.job_id())) {
       candidates.push_back(&worker);
     }
   }
@@ -111,7 +113,18 @@ void update_exclusions(ClusterState& state) {
   }
 }
 
+bool has_leader_build(const Worker& worker) {
+  const proto::WorkerInfo& info = worker.info;
+  // A worker names no build if it is a part of the leader's process, as in the simulation.
+  return info.build_commit().empty() ||
+         (info.build_commit() == get_build_commit() && info.version() == get_version());
+}
+
 std::string get_exclusion_reason(const Worker& worker) {
+  if (!has_leader_build(worker)) {
+    return fmt::format("worker {} runs build {:.12}, expected the leader's build {:.12} of version {}",
+                       worker.info.name(), worker.info.build_commit(), get_build_commit(), get_version());
+  }
   if (!worker.storage_error.empty()) {
     return describe_storage_error(worker);
   }

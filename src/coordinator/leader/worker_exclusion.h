@@ -37,6 +37,10 @@ void readmit_workers(ClusterState& state, const Job& job, size_t worker_count);
 // over. Call it periodically.
 void update_exclusions(ClusterState& state);
 
+// Only such a worker gets a partition: the members of a generation must write equal model pieces, and
+// understand the leader's settings. Any other still stores replicas, and continues its running generation.
+bool has_leader_build(const Worker& worker);
+
 // Why the live worker gets no partition although its machine is in service, or empty.
 std::string get_exclusion_reason(const Worker& worker);
 

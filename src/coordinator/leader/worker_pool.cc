@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "common/random.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/policy/placement.h"
 
@@ -75,13 +76,21 @@ PlacementCandidate make_candidate(const ClusterState& state, const Worker& worke
 
 }  // namespace
 
+bool is_worker_compatible(const Worker& worker, const Job& job) {
+  const auto& members = job.record.members();
+  return has_leader_build(worker) && (!is_replay(job.record) || members.empty() ||
+                                      std::ranges::find(members, worker.info.instruction_set(),
+                                                        &proto::JobMember::instruction_set) != members.end());
+}
+
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
                                              const std::vector<std::string>& kept_workers,
                                              const std::set<uint64_t>& partition_hashes) {
   std::vector<PlacementCandidate> candidates;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.job_id.empty() && is_worker_usable(state, worker)) {
+    if (worker.job_id.empty() && is_worker_usable(state, worker) && is_worker_compatible(worker, job)) {
       candidates.push_back(make_candidate(state, worker));
+      candidates.back().fault_count += job.failures.failed_machines.count(worker.info.machine());
       candidates.back().has_cached_shards = std::ranges::any_of(
           worker.cached_partition_hashes, [&](uint64_t hash) { return partition_hashes.contains(hash); });
     }
@@ -162,11 +171,11 @@ uint64_t get_memory_limit(const proto::WorkerInfo& info) {
   return info.memory_limit_bytes() > 0 ? info.memory_limit_bytes() : info.memory_bytes();
 }
 
-ClusterCapacity::ClusterCapacity(const ClusterState& state) {
+ClusterCapacity::ClusterCapacity(const ClusterState& state, const Job& job) {
   const std::map<std::string, uint64_t> pool_bytes = compute_pool_memory(state);
   for (const auto& [name, worker] : state.workers) {
     if (worker.status != WorkerStatus::kLost && !worker.is_shutting_down && !is_worker_faulty(worker) &&
-        !is_machine_draining(state, worker.info.machine())) {
+        !is_machine_draining(state, worker.info.machine()) && is_worker_compatible(worker, job)) {
       const std::string pool_name = get_memory_pool(worker.info);
       MemoryPool& pool = pools_[pool_name];
       pool.memory_bytes = pool_bytes.at(pool_name);

@@ -9,6 +9,9 @@
 
 namespace halograph {
 
+// Whether the worker has the leader's build and, for a replay that has run, one of its instruction sets.
+bool is_worker_compatible(const Worker& worker, const Job& job);
+
 // Up to `worker_count` idle workers for `job`, beside `kept_workers`, whose hosts have the memory. Of equally
 // reliable ones, those are preferred that have one of `partition_hashes` cached.
 std::vector<std::string> select_idle_workers(const ClusterState& state, const Job& job, size_t worker_count,
@@ -29,10 +32,11 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
 // The memory of the worker's cgroup, or of its host.
 uint64_t get_memory_limit(const proto::WorkerInfo& info);
 
-// What the cluster would offer without any job. It counts the workers that are not lost or leaving.
+// What the cluster would offer without any job. It counts the workers that are not lost or leaving, and are
+// compatible with `job`.
 class ClusterCapacity {
  public:
-  explicit ClusterCapacity(const ClusterState& state);
+  explicit ClusterCapacity(const ClusterState& state, const Job& job = {});
 
   size_t get_worker_count() const { return worker_count_; }
   uint64_t get_largest_memory_limit() const;

@@ -1,0 +1,28 @@
+// The errors of the HTTP API from which a client recovers by itself. A reply names one in its key
+// `condition`.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/error.h"
+
+namespace halograph {
+
+// The leader advances with the request, and a further attempt waits for the same work.
+constexpr std::string_view kInProgressCondition = "in_progress";
+// A worker that received a part of the upload is gone. A new upload goes to other workers.
+constexpr std::string_view kUploadLostCondition = "upload_lost";
+
+class ApiConditionError : public Error {
+ public:
+  ApiConditionError(ErrorCode code, std::string_view condition, const std::string& message)
+      : Error(code, message), condition_(condition) {}
+
+  const std::string& get_condition() const { return condition_; }
+
+ private:
+  std::string condition_;
+};
+
+}  // namespace halograph

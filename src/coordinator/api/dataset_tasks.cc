@@ -1,0 +1,98 @@
+#include "coordinator/api/dataset_tasks.h"
+
+#include <algorithm>
+
+#include "common/api_condition.h"
+
+namespace halograph {
+
+DatasetTasks::DatasetTasks(Runtime& runtime, Duration inactivity_timeout)
+    : runtime_(runtime),
+      inactivity_timeout_(inactivity_timeout),
+      finish_condition_(runtime.make_condition_variable()) {}
+
+DatasetTasks::~DatasetTasks() {
+  for (const std::shared_ptr<Task>& task : tasks_) {
+    task->controls.is_cancelled = true;
+  }
+}
+
+std::any DatasetTasks::run_task(Request request) {
+  const Instant deadline = request.deadline;
+  const std::shared_ptr<Task> task = find_or_start_task(std::move(request));
+  std::unique_lock lock(mutex_);
+  while (!finish_condition_->wait_until(lock,
+                                        std::min(deadline, runtime_.get_time() + inactivity_timeout_ / 8),
+                                        [&] { return task->is_finished; })) {
+    throw_if_blocked(*task);
+    if (runtime_.get_time() >= deadline) {
+      throw ApiConditionError(ErrorCode::kUnavailable, kInProgressCondition,
+                              "the leader is still reading " + task->subject);
+    }
+  }
+  std::erase(tasks_, task);
+  if (task->exception) {
+    std::rethrow_exception(task->exception);
+  }
+  return task->result;
+}
+
+std::shared_ptr<DatasetTasks::Task> DatasetTasks::find_or_start_task(Request request) {
+  std::vector<std::shared_ptr<Task>> abandoned_tasks;  // joined after the mutex is released
+  std::unique_lock lock(mutex_);
+  const Instant now = runtime_.get_time();
+  for (std::shared_ptr<Task>& task : std::exchange(tasks_, {})) {
+    const bool is_abandoned = task->is_finished && now - task->progress_time >= inactivity_timeout_;
+    (is_abandoned ? abandoned_tasks : tasks_).push_back(std::move(task));
+  }
+  for (const std::shared_ptr<Task>& task : tasks_) {
+    if (task->subject == request.subject) {
+      throw_if_blocked(*task);
+      if (!request.key.empty() && task->key == request.key) {
+        return task;
+      }
+    }
+  }
+  std::shared_ptr<Task> task = tasks_.emplace_back(std::make_shared<Task>());
+  task->key = request.key;
+  task->subject = request.subject;
+  task->progress_time = now;
+  lock.unlock();
+  try {
+    task->thread = runtime_.start_thread(
+        "dataset", [this, &started = *task, compute_result = std::move(request.compute_result)] {
+          execute_task(started, compute_result);
+        });
+  } catch (...) {
+    lock.lock();
+    std::erase(tasks_, task);
+    throw;
+  }
+  return task;
+}
+
+void DatasetTasks::execute_task(Task& task, const std::function<std::any(Controls&)>& compute_result) {
+  try {
+    task.result = compute_result(task.controls);
+  } catch (...) {
+    task.exception = std::current_exception();
+  }
+  const std::lock_guard lock(mutex_);
+  task.is_finished = true;
+  task.progress_time = runtime_.get_time();
+  finish_condition_->notify_all();
+}
+
+void DatasetTasks::throw_if_blocked(Task& task) const {
+  const uint64_t block_count = task.controls.read_block_count;
+  if (std::exchange(task.seen_block_count, block_count) != block_count) {
+    task.progress_time = runtime_.get_time();
+  }
+  if (!task.is_finished && runtime_.get_time() - task.progress_time >= inactivity_timeout_) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the leader's access to {} has made no progress for {:g} s; check the file system or server",
+                task.subject, convert_to_seconds(inactivity_timeout_));
+  }
+}
+
+}  // namespace halograph

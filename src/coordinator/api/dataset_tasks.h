@@ -1,0 +1,70 @@
+// The work of API requests on datasets and archive directories, which may be slow or block without a bound.
+#pragma once
+
+#include <any>
+#include <atomic>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "common/runtime.h"
+
+namespace halograph {
+
+// Thread-safe. Each task has a thread, so it outlasts an attempt of its request. The destructor cancels the
+// tasks and waits for them.
+class DatasetTasks {
+ public:
+  // As in DatasetOptions.
+  struct Controls {
+    std::atomic<uint64_t> read_block_count = 0;
+    std::atomic<bool> is_cancelled = false;
+  };
+
+  struct Request {
+    // Equal for the attempts of one request. An empty key equals no other.
+    std::string key;
+    // Names the locations that the task accesses.
+    std::string subject;
+    Instant deadline = kNoDeadline;
+    // It must own all that it uses.
+    std::function<std::any(Controls&)> compute_result;
+  };
+
+  explicit DatasetTasks(Runtime& runtime, Duration inactivity_timeout = std::chrono::seconds(60));
+  ~DatasetTasks();
+
+  // Starts the task unless an earlier attempt has, and returns its result or rethrows its exception. Throws
+  // kInProgressCondition at the deadline, and kInvalidArgument while a task of the same subject has read no
+  // block for inactivity_timeout.
+  std::any run_task(Request request);
+
+ private:
+  struct Task {
+    std::string key;
+    std::string subject;
+    Controls controls;
+    uint64_t seen_block_count = 0;
+    Instant progress_time;
+    bool is_finished = false;
+    std::any result;
+    std::exception_ptr exception;
+    std::unique_ptr<Thread> thread;
+  };
+
+  std::shared_ptr<Task> find_or_start_task(Request request);
+  void execute_task(Task& task, const std::function<std::any(Controls&)>& compute_result);
+  // The caller holds the mutex.
+  void throw_if_blocked(Task& task) const;
+
+  Runtime& runtime_;
+  const Duration inactivity_timeout_;
+  std::mutex mutex_;
+  std::unique_ptr<ConditionVariable> finish_condition_;
+  std::vector<std::shared_ptr<Task>> tasks_;
+};
+
+}  // namespace halograph

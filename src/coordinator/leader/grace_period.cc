@@ -1,0 +1,24 @@
+#include "coordinator/leader/grace_period.h"
+
+#include <algorithm>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+GracePeriod::GracePeriod(const ClusterState& state) : start_time_(state.now), restart_time_(state.now) {}
+
+void GracePeriod::record_arrivals(const ClusterState& state) {
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.status == WorkerStatus::kLive && worker.status_time >= start_time_ &&
+        arrived_workers_.insert(name).second) {
+      restart_time_ = std::max(restart_time_, worker.status_time);
+    }
+  }
+}
+
+bool GracePeriod::has_expired(const ClusterState& state) const {
+  return has_lasted(state, restart_time_, get_grace_period(state));
+}
+
+}  // namespace halograph

@@ -1,0 +1,52 @@
+#include "coordinator/api/dataset_tasks.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "common/api_condition.h"
+
+namespace halograph {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class DatasetTasksTest : public testing::Test {
+ protected:
+  DatasetTasks::Request make_blocking_request(const std::string& key, Instant deadline = kNoDeadline) {
+    return {key, "dataset /blocked", deadline, [this, future = future_](DatasetTasks::Controls&) {
+              future.wait();
+              return std::any(++completed_count_);
+            }};
+  }
+
+  std::promise<void> release_;
+  std::shared_future<void> future_ = release_.get_future();
+  std::atomic<int> completed_count_ = 0;
+};
+
+TEST_F(DatasetTasksTest, AttemptsOfOneRequestShareATask) {
+  DatasetTasks tasks(get_system_runtime());
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_THROW(tasks.run_task(make_blocking_request("key", get_system_runtime().get_time())),
+                 ApiConditionError);
+  }
+  release_.set_value();
+  EXPECT_EQ(std::any_cast<int>(tasks.run_task({.key = "key", .subject = "dataset /blocked"})), 1);
+}
+
+TEST_F(DatasetTasksTest, BlockedLocationIsNamedAndHoldsOneThread) {
+  {
+    DatasetTasks tasks(get_system_runtime(), std::chrono::milliseconds(20));
+    for (const char* key : {"first", "second"}) {
+      EXPECT_THAT([&] { tasks.run_task(make_blocking_request(key)); },
+                  ThrowsMessage<Error>(HasSubstr("dataset /blocked has made no progress")));
+    }
+    release_.set_value();
+  }
+  EXPECT_EQ(completed_count_, 1);
+}
+
+}  // namespace
+}  // namespace halograph

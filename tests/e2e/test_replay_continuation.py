@@ -1,0 +1,68 @@
+"""Replays that are interrupted, or whose partition maps are unusual."""
+
+import numpy as np
+import pytest
+from e2e_support import EndlessJob, make_community_graph, prepare_graph, train_graph
+
+MODEL = ("--hidden", 8, "--threads", 1, "--checkpoint-interval", 20)
+
+
+def submit_job(cluster, dataset, *flags):
+    return cluster.run_command("submit", dataset, *flags).stdout.strip()
+
+
+def run_with_worker_counts(cluster, dataset, directory, segments):
+    """Each segment is a worker count and its last step."""
+    (worker_count, step_count), *later_segments = segments
+    job_id = cluster.submit_job(dataset, worker_count, *MODEL, "--steps", step_count)
+    for worker_count, step_count in later_segments:
+        cluster.run_command("wait", job_id)
+        cluster.run_command("resume", job_id, "--workers", worker_count, "--steps", step_count)
+    return cluster.finish_job(job_id, directory)
+
+
+def test_resumed_replay_keeps_its_recorded_workers(shared_cluster, small_dataset, tmp_path):
+    cluster = shared_cluster
+    original = run_with_worker_counts(cluster, small_dataset, tmp_path / "original", [(2, 40), (3, 60)])
+    blocking_job = EndlessJob(cluster, small_dataset, 4)
+    replay_id = submit_job(cluster, small_dataset, "--replay", original.path)
+    for job_id in (replay_id, blocking_job.job_id):
+        cluster.run_command("cancel", job_id, "--no-save")
+
+    assert "is a replay" in cluster.run_command("resume", replay_id, "--workers", 4, exit_status=1).stderr
+    cluster.run_command("resume", replay_id)
+
+    assert cluster.finish_job(replay_id, tmp_path / "replay").read_digest() == original.read_digest()
+
+
+@pytest.mark.parametrize("source", ["export", "archive"])
+def test_checkpoint_of_a_replay_continues_through_later_maps(start_cluster, small_dataset, tmp_path, source):
+    cluster = start_cluster(machines=3)
+    segments = [(2, 40), (3, 60), (2, 80)]
+    original = run_with_worker_counts(cluster, small_dataset, tmp_path / "original", segments)
+    cluster.run_command("drain", "machine-2")
+    replay_id = submit_job(
+        cluster, small_dataset, "--replay", original.path, "--archive-directory", tmp_path / "archive"
+    )
+    cluster.wait_for_saved_step(replay_id, 40)
+    cluster.run_command("cancel", replay_id)
+    cluster.export_job(replay_id, tmp_path / "export", "--checkpoint")
+    cluster.run_command("drain", "machine-2", "--undo")
+
+    job_id = submit_job(cluster, small_dataset, "--resume-from", tmp_path / source)
+
+    assert cluster.finish_job(job_id, tmp_path / "replay").read_digest() == original.read_digest()
+
+
+def test_job_with_an_empty_partition_is_replayed(tmp_path):
+    graph = make_community_graph(node_count=3000)
+    nodes = np.arange(3000)
+    destinations = ((nodes + 1) % 3000, (nodes - 1) % 3000, np.zeros_like(nodes))
+    graph.edge_index = np.stack([np.tile(nodes, 3), np.concatenate(destinations)])
+    dataset = prepare_graph(graph, tmp_path)
+    original = train_graph(dataset, tmp_path / "original", 16, *MODEL, "--steps", 5)
+    assert len(set(original.read_history()[0]["partition_map"]["shard_partitions"])) < 16
+
+    replay = train_graph(dataset, tmp_path / "replay", 16, "--replay", original.path)
+
+    assert replay.read_digest() == original.read_digest()
