@@ -1,6 +1,7 @@
 #include "checkpoint/archive_writer.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/piece_reader.h"
@@ -13,6 +14,12 @@ constexpr std::string_view kObsoletePrefix = ".obsolete-";
 
 std::string get_partial_name(std::string_view entry_name) {
   return fmt::format("{}{}", kPartialPrefix, entry_name);
+}
+
+Step parse_entry_step(std::string_view entry_name) {
+  Step step = 0;
+  std::from_chars(entry_name.begin() + entry_name.find('-') + 1, entry_name.end(), step);
+  return step;
 }
 
 }  // namespace
@@ -115,10 +122,10 @@ std::optional<proto::Manifest> ArchiveWriter::make_manifest(Step step, bool is_f
   return manifest.pieces_size() - history_count == expected_count ? std::optional(manifest) : std::nullopt;
 }
 
-void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
+bool ArchiveWriter::publish_if_complete(Step step, bool is_final, Step saved_step) {
   const std::optional<proto::Manifest> manifest = make_manifest(step, is_final);
   if (!manifest) {
-    return;
+    return false;
   }
   const std::string name = get_archive_entry_name(step, job_manifest_.generation());
   try {
@@ -130,10 +137,11 @@ void ArchiveWriter::publish_if_complete(Step step, bool is_final) {
       throw;
     }
     remove_temporary_files(file_system_, directory_ / name);
-    return;
+    return false;
   }
   file_system_.sync_directory(directory_);
-  delete_old_entries(step);
+  delete_old_entries(step, saved_step);
+  return true;
 }
 
 void ArchiveWriter::delete_abandoned_entries(Step step, size_t spared_count) {
@@ -152,8 +160,15 @@ void ArchiveWriter::delete_abandoned_entries(Step step, size_t spared_count) {
   }
 }
 
-void ArchiveWriter::delete_old_entries(Step published_step) {
-  const std::vector<std::string> names = list_archive_entries(file_system_, directory_);
+void ArchiveWriter::delete_old_entries(Step published_step, Step saved_step) {
+  std::vector<std::string> names;
+  for (const std::string& name : list_archive_entries(file_system_, directory_)) {
+    if (parse_entry_step(name) <= saved_step) {
+      names.push_back(name);
+    } else if (is_older_archive_entry(name, get_archive_entry_name(0, job_manifest_.generation()))) {
+      delete_entry(name);
+    }
+  }
   for (size_t index = 0; index + keep_count_ < names.size(); ++index) {
     delete_entry(names[index]);
   }

@@ -25,8 +25,12 @@ class ArchiveWriter {
                  const std::function<void(PieceWriter&)>& write_contents);
 
   // Call it after this partition's last piece of `step`. If all partitions have written theirs, publishes the
-  // checkpoint and deletes all but the latest keep_count.
-  void publish_if_complete(Step step, bool is_final);
+  // checkpoint, calls delete_old_entries and returns true.
+  bool publish_if_complete(Step step, bool is_final, Step saved_step = INT64_MAX);
+
+  // Of the checkpoints up to `saved_step`, deletes all but the latest keep_count, so that one that is never
+  // saved replaces none of them. Also deletes the unsaved ones of earlier generations.
+  void delete_old_entries(Step published_step, Step saved_step);
 
   bool is_published(Step step) const;
 
@@ -43,7 +47,6 @@ class ArchiveWriter {
                    const std::function<void(PieceWriter&)>& write_contents);
   // Deletes the incomplete checkpoints that precede `step`, except the latest `spared_count`.
   void delete_abandoned_entries(Step step, size_t spared_count);
-  void delete_old_entries(Step published_step);
   void delete_entry(const std::string& name);
   void remove_directory(const std::filesystem::path& directory);
 

@@ -19,7 +19,8 @@ constexpr Duration kConfirmationInterval = 2s;
 // To write and send a piece and to receive a replica of its size. See journal/checkpoint-replication.md.
 constexpr double kCoreSecondsPerByte = 6e-9;
 // The retry of a large piece can take longer than the leader tolerates an error. So an interrupted transfer
-// stops being an error once its retry has sent this much. A retry from the start counts only a few times.
+// stops being an error once its retry continues it. A retry from offset 0 must send this much, and
+// counts only a few times.
 constexpr uint64_t kMinRetryProgressBytes = uint64_t{8} << 20;
 constexpr int kMaxClearedErrorCount = 3;
 constexpr uint64_t kArchiveCopyBytes = uint64_t{4} << 20;
@@ -64,6 +65,7 @@ struct CheckpointWriter::PendingCheckpoint {
   // and only its archive is missing, its own.
   std::vector<proto::Piece> saved_pieces;
   bool is_saved = false;
+  Step previous_saved_step = -1;  // when this checkpoint began
 
   // Guarded by mutex_.
   PieceList pieces;
@@ -135,8 +137,8 @@ CheckpointWriter::~CheckpointWriter() {
 }
 
 void CheckpointWriter::start_generation(CheckpointDestination destination) {
+  end_generation();
   const std::lock_guard lock(mutex_);
-  checkpoint_.reset();
   session_ = std::make_shared<Session>(Session{
       std::move(destination), std::make_unique<ReplicaClient>(network_, runtime_, response_timeout_)});
 }
@@ -144,6 +146,9 @@ void CheckpointWriter::start_generation(CheckpointDestination destination) {
 void CheckpointWriter::end_generation() {
   const std::lock_guard lock(mutex_);
   checkpoint_.reset();
+  if (session_) {
+    Bytes().swap(session_->spare_buffer);  // A Publication may keep the session.
+  }
   session_.reset();
 }
 
@@ -156,6 +161,7 @@ void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
   }
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
   checkpoint_->start_time = runtime_.get_time();
+  checkpoint_->previous_saved_step = saved_step_;
   session_->status.begun_step = step;
 }
 
@@ -195,8 +201,9 @@ void CheckpointWriter::limit_archive_wait(Instant deadline) {
 
 bool CheckpointWriter::is_archiving() const {
   const std::lock_guard lock(mutex_);
-  return archived_checkpoint_ != nullptr || (checkpoint_ && session_->destination.archive &&
-                                             checkpoint_->is_encoded && !checkpoint_->is_archive_attempted);
+  return archived_checkpoint_ != nullptr || saved_publication_ ||
+         (checkpoint_ && session_->destination.archive && checkpoint_->is_encoded &&
+          !checkpoint_->is_archive_attempted);
 }
 
 void CheckpointWriter::set_replica_target(const proto::Member& target) {
@@ -209,6 +216,7 @@ void CheckpointWriter::set_replica_target(const proto::Member& target) {
 
 void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step) {
   const std::lock_guard lock(mutex_);
+  saved_step_ = saved_step;
   // A final checkpoint may repeat the step of a saved one, so it stays until the generation ends.
   if (!checkpoint_ || session_->destination.job_id != job_id || checkpoint_->is_final ||
       checkpoint_->is_saved || checkpoint_->step > saved_step) {
@@ -238,6 +246,34 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   loop_.wake_loop();
 }
 
+void CheckpointWriter::prune_archive(const std::string& job_id, Step saved_step) {
+  const std::lock_guard lock(mutex_);
+  if (unsaved_publication_ && unsaved_publication_->session->destination.job_id == job_id &&
+      unsaved_publication_->step == saved_step) {
+    saved_publication_ = std::exchange(unsaved_publication_, std::nullopt);
+    archive_loop_.wake_loop();
+  }
+}
+
+// After a failure, the next publication deletes them.
+void CheckpointWriter::delete_replaced_archives() {
+  std::unique_lock lock(mutex_);
+  const std::optional<Publication> publication = saved_publication_;
+  lock.unlock();
+  if (!publication) {
+    return;
+  }
+  CheckpointDestination& destination = publication->session->destination;
+  try {
+    destination.archive->delete_old_entries(publication->step, publication->step);
+  } catch (const Error& error) {
+    archive_log_.log_warning(
+        fmt::format("job {}: delete old archives: {}", destination.job_id, error.what()));
+  }
+  lock.lock();
+  saved_publication_.reset();
+}
+
 Bytes CheckpointWriter::take_spare_buffer() {
   const std::lock_guard lock(mutex_);
   return std::exchange(session_->spare_buffer, {});
@@ -247,7 +283,7 @@ void CheckpointWriter::release_saved_checkpoint() {
   std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
   const std::lock_guard lock(mutex_);
   checkpoint = std::exchange(saved_checkpoint_, nullptr);
-  if (!checkpoint || checkpoint.get() == archived_checkpoint_) {
+  if (!checkpoint || checkpoint.get() == archived_checkpoint_ || checkpoint->session != session_) {
     return;
   }
   for (const auto& pending : checkpoint->pieces) {
@@ -337,6 +373,7 @@ Instant CheckpointWriter::get_archive_wait_deadline(const PendingCheckpoint& che
 }
 
 Instant CheckpointWriter::archive_checkpoint() {
+  delete_replaced_archives();
   std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
   std::unique_lock lock(mutex_);
   checkpoint = checkpoint_;
@@ -413,7 +450,7 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
       if (!is_complete) {
         return true;
       }
-      archive.publish_if_complete(checkpoint.step, checkpoint.is_final);
+      publish_archive(checkpoint);
     }
     const bool is_published = archive.sync_published_checkpoint(checkpoint.step);
     publish_status(checkpoint, [&](CheckpointStatus& status) {
@@ -427,6 +464,18 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
     archive_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, message));
     publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = message; });
     return false;
+  }
+}
+
+void CheckpointWriter::publish_archive(const PendingCheckpoint& checkpoint) {
+  // A final checkpoint holds the job's result, and the workers may be gone as soon as it is saved.
+  const bool replaces_saved_step = checkpoint.is_final || checkpoint.is_saved;
+  const Step saved_step = replaces_saved_step ? checkpoint.step : checkpoint.previous_saved_step;
+  if (checkpoint.session->destination.archive->publish_if_complete(checkpoint.step, checkpoint.is_final,
+                                                                   saved_step) &&
+      !replaces_saved_step) {
+    const std::lock_guard lock(mutex_);
+    unsaved_publication_ = Publication{checkpoint.session, checkpoint.step};
   }
 }
 
@@ -471,13 +520,16 @@ void CheckpointWriter::replicate_piece(PendingCheckpoint& checkpoint, PendingPie
     if (!is_same_member(target, replica_target_)) {
       throw_error(ErrorCode::kAborted, "the replica target was replaced");
     }
-    return checkpoint.is_urgent ? TransferPriority::kUrgent : TransferPriority::kBackground;
+    const bool is_shutting_down = archive_wait_deadline_ != kNoDeadline;
+    return checkpoint.is_urgent || is_shutting_down ? TransferPriority::kUrgent
+                                                    : TransferPriority::kBackground;
   };
   uint64_t& acknowledged_byte_count = pending.acknowledged_byte_counts[target.worker()];
   uint64_t start_offset = 0;
   const auto report_progress = [&](uint64_t offset) {
     acknowledged_byte_count = offset;
-    if (offset >= kMinRetryProgressBytes && std::exchange(checkpoint.was_transfer_interrupted, false) &&
+    if ((start_offset > 0 || offset >= kMinRetryProgressBytes) &&
+        std::exchange(checkpoint.was_transfer_interrupted, false) &&
         (start_offset > 0 || checkpoint.cleared_error_count++ < kMaxClearedErrorCount)) {
       publish_status(checkpoint, [](CheckpointStatus& status) {
         status.error.clear();

@@ -70,7 +70,8 @@ class CheckpointWriter {
   // Transfers the rest of the current checkpoint at the link's full speed.
   void expedite_checkpoint();
 
-  // No receipt waits for the archive beyond `deadline`, so that a worker that must exit still saves its step.
+  // For the shutdown of any member: no receipt waits for the archive beyond `deadline`, and every checkpoint
+  // is expedited. kNoDeadline undoes both.
   void limit_archive_wait(Instant deadline);
   // Whether an attempt to write the archive is under way, or the first one is due.
   bool is_archiving() const;
@@ -79,6 +80,8 @@ class CheckpointWriter {
   void set_replica_target(const proto::Member& target);
   // Frees a checkpoint that is no longer pending.
   void set_saved_step(const std::string& job_id, Step saved_step);
+  // Lets the archive drop what a step that this worker published replaces, also after the generation's end.
+  void prune_archive(const std::string& job_id, Step saved_step);
 
   // The memory of the generation's last saved cache piece, for the next snapshot, or an empty buffer.
   Bytes take_spare_buffer();
@@ -92,6 +95,12 @@ class CheckpointWriter {
   struct PendingCheckpoint;
   using PieceList = std::vector<std::shared_ptr<PendingPiece>>;
 
+  // A checkpoint that this worker has published in the archive.
+  struct Publication {
+    std::shared_ptr<Session> session;
+    Step step = 0;
+  };
+
   struct StoreFailure {
     ErrorCode code;
     std::string message;
@@ -100,6 +109,7 @@ class CheckpointWriter {
 
   Instant write_checkpoint();
   Instant archive_checkpoint();
+  void delete_replaced_archives();
   // Until when the receipt of `checkpoint` waits for the archive. Requires mutex_.
   Instant get_archive_wait_deadline(const PendingCheckpoint& checkpoint) const;
   void release_saved_checkpoint();
@@ -108,6 +118,7 @@ class CheckpointWriter {
                                            const proto::Member& target);
   // Returns false if it failed.
   bool archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
+  void publish_archive(const PendingCheckpoint& checkpoint);
   void archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
   // Throws kAborted if `checkpoint` has been abandoned. Requires mutex_.
@@ -130,6 +141,9 @@ class CheckpointWriter {
   // Until the writer's thread, which may still be using it, releases it.
   std::shared_ptr<PendingCheckpoint> saved_checkpoint_;
   proto::Member replica_target_;
+  Step saved_step_ = -1;  // of the latest set_saved_step
+  std::optional<Publication> unsaved_publication_;
+  std::optional<Publication> saved_publication_;
   const PendingCheckpoint* archived_checkpoint_ = nullptr;  // the one that the archive's thread is reading
   Instant archive_wait_deadline_ = kNoDeadline;
 

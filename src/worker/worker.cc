@@ -149,6 +149,9 @@ class Worker::Implementation {
       checkpoint_writer_.set_saved_step(directive_.job_id(), directive_.saved_step());
       checkpoint_writer_.set_replica_target(directive_.replica_target());
     }
+    for (const proto::Retention& retention : directive_.retentions()) {
+      checkpoint_writer_.prune_archive(retention.job_id(), retention.saved_step());
+    }
     maintainer_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {
       shard_loader_.prefetch_shards(directive_.upcoming_assignment());

@@ -30,6 +30,22 @@ TEST_F(LargeTransferTest, ReplicationContinuesAfterResets) {
   EXPECT_TRUE(server->get_file() == file_);
 }
 
+TEST_F(LargeTransferTest, ShutdownEndsTheRateLimitOfThePendingAndTheNextCheckpoint) {
+  CheckpointWriter writer(*local_.network, runtime_, local_.store, kResponseTimeout, [] {});
+  writer.start_generation({kJobId, 1, local_.member});
+  writer.set_replica_target(remote_.member);
+  for (const Step step : {10, 11}) {
+    writer.begin_checkpoint(step, /*is_final=*/false);
+    writer.limit_transfer_rate(/*bytes_per_second=*/100);
+    writer.add_pieces({{"cache-0", cache_.payload}}, /*is_last=*/true);
+    if (step == 10) {
+      writer.limit_archive_wait(runtime_.get_time());
+    }
+    ASSERT_TRUE(wait_until(
+        [&] { return writer.get_status(kJobId, 1).receipt.value_or(proto::Receipt()).step() == step; }));
+  }
+}
+
 TEST_F(LargeTransferTest, RepairContinuesAfterResets) {
   remote_.network->set_service_handler(Service::kReplica, std::make_shared<ResettingServer>(file_));
   proto::Directive directive;

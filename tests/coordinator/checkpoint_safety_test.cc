@@ -46,6 +46,21 @@ TEST_F(RetainedCheckpointTest, LeasedStepIsCopiedOffADrainingMachine) {
   EXPECT_THAT(list_replicated_steps({"b", "c", "d"}), ElementsAre(10, 20));
 }
 
+TEST_F(RunningJobTest, HistoryPieceThatCannotBeCopiedDelaysACommitOnlyForATimeout) {
+  save_checkpoint(10);
+  start_workers({"c"});
+  const proto::Piece history = encode_piece(get_history_piece_name(1), 10, 1, "records").piece;
+  store_piece("c", *get_job().manifest->add_pieces() = history);
+  store_piece("b", take_checkpoint("a", 20));
+  proto::Receipt& receipt = *edit_run("b").mutable_receipt() = edit_run("a").receipt();
+  *receipt.add_pieces() = history;
+  store_piece("b", receipt.pieces(0));
+  advance_seconds(5);
+  EXPECT_EQ(get_committed_step(get_job()), 10);
+  advance_seconds(6);
+  EXPECT_EQ(get_committed_step(get_job()), 20);
+}
+
 TEST_F(RunningJobTest, MoveIsAbandonedWhenItsSpareIsDrained) {
   start_workers({"spare"});
   begin_move(state_, get_job(), {.workers = {"a", "spare"}, .layout = get_job().record.layout()});

@@ -230,7 +230,7 @@ bool FaultInjector::destroy_machine(Node& worker) {
     cluster_.stop_node(*node, /*loses_power=*/true);
     replace_files(*node, {});
   }
-  workload_.handle_permanent_loss(static_cast<int>(workers.size()));
+  workload_.handle_permanent_loss(worker.machine, static_cast<int>(workers.size()));
   has_destroyed_machine_ = true;
   return true;
 }

@@ -146,10 +146,13 @@ void SimulatedCluster::run_coordinator(Process& process, Network& network) {
   // A rollback of the store takes the coordinators' directories with it, and HTTP is not simulated.
   const auto get_machine_list = [] { return proto::MachineList(); };
   const auto is_api_reachable = [](const CoordinatorConfig&, Duration) { return true; };
+  CoordinatorOptions options{config_, encode_hex(compute_sha256(kAdministratorToken))};
+  if (scenario_.seed >= kFirstSharedDiskSeed) {
+    options.store_machine = find_node(process.get_name())->machine;
+  }
   const std::unique_ptr<Coordinator> coordinator =
-      start_coordinator({config_, encode_hex(compute_sha256(kAdministratorToken))},
-                        {process, network, *store, make_dataset_opener(scenario_), get_wall_time,
-                         get_machine_list, is_api_reachable});
+      start_coordinator(std::move(options), {process, network, *store, make_dataset_opener(scenario_),
+                                             get_wall_time, get_machine_list, is_api_reachable});
   hooks_.run_client(process, *coordinator);
 }
 

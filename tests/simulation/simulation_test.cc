@@ -13,6 +13,7 @@ constexpr uint64_t kDefaultSeedCount = 300;
 constexpr uint64_t kStragglerSeedCount = 40;
 constexpr uint64_t kQuorumSeedCount = 80;
 constexpr uint64_t kLinkSeedCount = 10;
+constexpr uint64_t kStorageSeedCount = 100;
 
 // Branches of the recovery code that the seeds must reach, besides every kind of fault.
 const std::vector<std::string> kRequiredEvents = {
@@ -126,6 +127,21 @@ TEST(SimulationTest, MissingLinksExcludeOnlyTheirCommonEnd) {
       {"link took over 10 s to open", "state recovering"});
 }
 
+void expect_retained_checkpoints(uint64_t first_seed, const std::vector<std::string>& events) {
+  expect_events(expect_no_violation(draw_scenarios(first_seed, first_seed + kStorageSeedCount - 1)), events);
+}
+
+TEST(SimulationTest, RetainedCheckpointsSurviveReadErrorsAndDrains) {
+  expect_retained_checkpoints(kFirstStorageSeed,
+                              {"fault: read errors", "fault: one corrupt read", "fault: unreadable files",
+                               "fault: drain of a stopped machine", "replica moved off a drained machine"});
+}
+
+TEST(SimulationTest, RetainedCheckpointsSurviveARollbackWithALostDisk) {
+  expect_retained_checkpoints(kFirstSharedDiskSeed,
+                              {"fault: store rollback with a lost disk", "saved step survived a rollback"});
+}
+
 // One job on three of four machines.
 std::vector<Scenario> draw_scenarios_with_spare(uint64_t seed_count) {
   std::vector<Scenario> scenarios = draw_scenarios(1, seed_count);
@@ -201,6 +217,10 @@ TEST(SimulationCheckerTest, CatchesADoubledSettlement) {
 
 TEST(SimulationCheckerTest, CatchesAFallingSavedStep) {
   expect_detection(Defect::kLostManifests, "progress");
+}
+
+TEST(SimulationCheckerTest, CatchesTheDeletionOfARetainedCheckpoint) {
+  expect_detection(Defect::kShortRetention, "retention", kFirstStorageSeed);
 }
 
 TEST(SimulationCheckerTest, CatchesAStuckJob) { expect_detection(Defect::kStuckRecovery, "completion"); }

@@ -57,6 +57,12 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
       }
     }
     send_drain_requests(coordinator);
+    // A sole coordinator that shares its disk with workers waits for every machine, and tells the operator
+    // so.
+    if (scenario_.seed >= kFirstSharedDiskSeed && !destroyed_machine_.empty() &&
+        last_refusal_.find(fmt::format("waits for machines [{}]", destroyed_machine_)) != std::string::npos) {
+      send_request(coordinator, {"DELETE", "/v1/machines/" + destroyed_machine_});
+    }
     if (scenario_.fault_count == 0) {
       check_exclusions(coordinator);
     }

@@ -26,7 +26,10 @@ class Workload {
   }
   void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
 
-  void handle_permanent_loss(int worker_count) { remaining_worker_count_ -= worker_count; }
+  void handle_permanent_loss(const std::string& machine, int worker_count) {
+    destroyed_machine_ = machine;
+    remaining_worker_count_ -= worker_count;
+  }
   void handle_store_rollback();
   // Whether a leader has reported every job since the latest rollback.
   bool has_recovered_from_rollback() const;
@@ -78,6 +81,7 @@ class Workload {
   DurabilityChecker& durability_checker_;
   RetentionChecker& retention_checker_;
   int remaining_worker_count_;
+  std::string destroyed_machine_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
   bool is_deleting_ = false;

@@ -110,8 +110,11 @@ void advance_checkpoints(ClusterState& state, Job& job) {
     finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
   }
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
-  if (checkpoint != nullptr &&
-      is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint, job.manifest)) {
+  // The only holder of a history piece may be live, but unable to reach any other worker.
+  const bool awaits_history =
+      !has_lasted(state, job.generation.receipts_complete_time, get_failure_timeout(state));
+  if (checkpoint != nullptr && is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint,
+                                                        job.manifest, awaits_history)) {
     commit_checkpoint(state, job, *checkpoint);
   }
 }

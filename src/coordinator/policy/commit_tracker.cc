@@ -58,11 +58,11 @@ bool is_saved_history_piece(const proto::Piece& piece, const std::optional<proto
 
 bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_id,
                               const proto::Receipt& checkpoint,
-                              const std::optional<proto::Manifest>& previous_manifest) {
+                              const std::optional<proto::Manifest>& previous_manifest, bool awaits_history) {
   return std::ranges::all_of(checkpoint.pieces(), [&](const proto::Piece& piece) {
     const Holders& holders = index.get_piece_holders(job_id, piece);
     return spans_two_machines(holders) ||
-           (holders.empty() && is_saved_history_piece(piece, previous_manifest));
+           ((holders.empty() || !awaits_history) && is_saved_history_piece(piece, previous_manifest));
   });
 }
 

@@ -38,9 +38,10 @@ class CommitTracker {
 bool is_saved_history_piece(const proto::Piece& piece, const std::optional<proto::Manifest>& manifest);
 
 // Whether every piece of `checkpoint` is in the inventories of live workers on two machines, or is a saved
-// history piece that none of them could copy.
+// history piece that none of them could copy. Without `awaits_history`, no saved history piece is required.
 bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_id,
                               const proto::Receipt& checkpoint,
-                              const std::optional<proto::Manifest>& previous_manifest = std::nullopt);
+                              const std::optional<proto::Manifest>& previous_manifest = std::nullopt,
+                              bool awaits_history = true);
 
 }  // namespace halograph
