@@ -6,6 +6,8 @@
 #include "worker/worker_environment.h"
 
 namespace halograph {
+// The leader has a Worker too, whose destructor must have another symbol.
+inline namespace worker_process {
 
 // Thread-safe. The constructor reads the directory and starts the worker's threads. The destructor aborts the
 // run without saving anything and joins them.
@@ -25,4 +27,5 @@ class Worker {
   std::unique_ptr<Implementation> implementation_;
 };
 
+}  // namespace worker_process
 }  // namespace halograph

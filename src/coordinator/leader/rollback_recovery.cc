@@ -398,8 +398,11 @@ bool forget_awaited_workers(ClusterState& state, const std::string& machine) {
 }
 
 void retain_possibly_saved_checkpoints(const Job& job, proto::Retention& retention) {
+  const auto& saved = job.record.saved_checkpoints();
   for (const proto::CheckpointId& checkpoint : job.record.possibly_saved_checkpoints()) {
-    if (checkpoint.step() >= retention.saved_step()) {
+    // The manifest of an earlier generation would not replace one of the same step.
+    if (saved.empty() || std::pair(checkpoint.step(), checkpoint.generation()) >=
+                             std::pair(saved.rbegin()->step(), saved.rbegin()->generation())) {
       *retention.add_retained() = checkpoint;
     }
   }
