@@ -99,25 +99,11 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
 
 void LeaderLink::maintain_connections() {
   const Instant now = runtime_.get_time();
-  const bool is_searching = !has_leader();
-  last_search_time_ = is_searching ? now : last_search_time_;
   for (Coordinator& coordinator : coordinators_) {
-    const Duration idle_time = now - coordinator.last_activity_time;
-    const auto should_disconnect = [&](const Connection& connection) {
-      if (is_searching) {
-        // After a network cut, a new connection succeeds sooner than the retransmissions of an old one.
-        return idle_time > failure_timeout_ / 2 && !connection.is_host_responsive(failure_timeout_ / 4);
-      }
-      // A slow leader causes one search after another, which then need no further handshakes.
-      const bool is_reusable = !coordinator.has_inventory &&
-                               connection.get_phase() == ConnectionPhase::kOpen &&
-                               now - last_search_time_ < failure_timeout_;
-      return &coordinator != leader_ && !is_reusable;
-    };
-    if (coordinator.connection && should_disconnect(*coordinator.connection)) {
+    if (coordinator.connection && should_disconnect(coordinator, now)) {
       disconnect_coordinator(coordinator);
     }
-    if (is_searching && !coordinator.connection && idle_time >= get_search_interval()) {
+    if (now >= get_connect_time(coordinator)) {
       coordinator.connection = network_.open_connection(coordinator.address, Service::kControl, inbox_);
       coordinator.last_activity_time = now;
       needs_heartbeat_ = true;
@@ -125,11 +111,23 @@ void LeaderLink::maintain_connections() {
   }
 }
 
+bool LeaderLink::should_disconnect(const Coordinator& coordinator, Instant now) const {
+  if (has_leader()) {
+    // A former leader would need every heartbeat. A new one has this long to send its first directive.
+    return &coordinator != leader_ && coordinator.inventory_time &&
+           last_directive_time_ - *coordinator.inventory_time > failure_timeout_ / 4;
+  }
+  // After a network cut, a new connection succeeds sooner than the retransmissions of an old one.
+  return now - std::max(coordinator.last_activity_time, last_directive_time_) > failure_timeout_ / 2 &&
+         !coordinator.connection->is_host_responsive(failure_timeout_ / 4);
+}
+
 void LeaderLink::disconnect_coordinator(Coordinator& coordinator) {
   if (coordinator.connection) {
     std::exchange(coordinator.connection, nullptr)->close_connection();
   }
-  coordinator.has_heartbeat = coordinator.has_inventory = coordinator.has_requested_inventory = false;
+  coordinator.has_heartbeat = coordinator.has_requested_inventory = false;
+  coordinator.inventory_time.reset();
   if (leader_ == &coordinator) {
     spdlog::info("disconnected from the leader at {}", coordinator.address);
     leader_ = nullptr;
@@ -147,12 +145,12 @@ void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
     }
     // Heartbeats would accumulate during a slow handshake. After the inventory, none may be left out, because
     // each has the changes since the previous one.
-    const bool is_needed = !std::exchange(coordinator.has_heartbeat, true) || coordinator.has_inventory ||
+    const bool is_needed = !std::exchange(coordinator.has_heartbeat, true) || coordinator.inventory_time ||
                            &coordinator == leader_ ||
                            (!has_leader() && coordinator.connection->get_phase() == ConnectionPhase::kOpen);
     if (std::exchange(coordinator.has_requested_inventory, false)) {
       add_inventory(heartbeat);
-      coordinator.has_inventory = true;
+      coordinator.inventory_time = runtime_.get_time();
       send_fragments(*coordinator.connection, heartbeat.SerializeAsString());
     } else if (is_needed) {
       send_fragments(*coordinator.connection, message);
@@ -167,21 +165,31 @@ bool LeaderLink::has_leader() const {
 Instant LeaderLink::get_connect_time() const {
   Instant connect_time = kNoDeadline;
   for (const Coordinator& coordinator : coordinators_) {
-    if (!coordinator.connection && !has_leader()) {
-      connect_time = std::min(connect_time, coordinator.last_activity_time + get_search_interval());
-    }
+    connect_time = std::min(connect_time, get_connect_time(coordinator));
   }
   return connect_time;
 }
 
+Instant LeaderLink::get_connect_time(const Coordinator& coordinator) const {
+  if (coordinator.connection) {
+    return kNoDeadline;
+  }
+  return coordinator.last_activity_time + (has_leader() ? failure_timeout_ : get_search_interval());
+}
+
 Duration LeaderLink::get_search_interval() const {
-  return std::min(
-      std::clamp((runtime_.get_time() - last_directive_time_) / 5, kMinSearchInterval, kMaxSearchInterval),
-      failure_timeout_ / 10);
+  // In a failover, the next leader is one of those that are connected already.
+  const bool is_failover =
+      highest_term_ > 0 && std::ranges::any_of(coordinators_, &Coordinator::is_connected);
+  const Duration interval =
+      is_failover ? kMaxSearchInterval : (runtime_.get_time() - last_directive_time_) / 20;
+  return std::min(std::clamp(interval, kMinSearchInterval, kMaxSearchInterval), failure_timeout_ / 10);
 }
 
 bool LeaderLink::are_all_coordinators_down() const {
-  return std::ranges::all_of(coordinators_, &Coordinator::has_refused);
+  return std::ranges::all_of(coordinators_, [](const Coordinator& coordinator) {
+    return coordinator.has_refused && !coordinator.is_connected();
+  });
 }
 
 }  // namespace halograph

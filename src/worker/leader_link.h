@@ -13,8 +13,8 @@
 
 namespace halograph {
 
-// While it has a leader, it keeps one connection. Otherwise it connects to every coordinator and adopts the
-// one that sends a directive with the highest term. Not thread-safe; no method blocks.
+// It stays connected to every coordinator, so that a failover needs no handshake, and follows the one that
+// sends a directive with the highest term. Not thread-safe; no method blocks.
 class LeaderLink {
  public:
   // `notify_event` is called on the network's thread when receive_directives has work.
@@ -46,16 +46,20 @@ class LeaderLink {
   struct Coordinator {
     std::string address;
     std::shared_ptr<Connection> connection;
-    Instant last_activity_time{};  // of opening, closing or receiving
-    bool has_heartbeat = false;    // on this connection
-    bool has_inventory = false;
+    Instant last_activity_time{};           // of opening, closing or receiving
+    bool has_heartbeat = false;             // on this connection
+    std::optional<Instant> inventory_time;  // when this connection carried the inventory
     bool has_requested_inventory = false;
     bool has_refused = false;
+
+    bool is_connected() const { return connection && connection->get_phase() == ConnectionPhase::kOpen; }
   };
 
   std::optional<proto::Directive> handle_event(Coordinator& coordinator, const ConnectionEvent& event);
   // Without a leader: the time between attempts, which grows with the duration of the search.
   Duration get_search_interval() const;
+  Instant get_connect_time(const Coordinator& coordinator) const;
+  bool should_disconnect(const Coordinator& coordinator, Instant now) const;
   void maintain_connections();
   void disconnect_coordinator(Coordinator& coordinator);
 
@@ -67,7 +71,6 @@ class LeaderLink {
   std::vector<Coordinator> coordinators_;
   Coordinator* leader_ = nullptr;
   Instant last_directive_time_;
-  Instant last_search_time_{};
   uint64_t highest_term_ = 0;
   bool needs_heartbeat_ = false;
 };

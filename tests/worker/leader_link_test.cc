@@ -77,6 +77,26 @@ TEST_F(LeaderLinkTest, SendsAnInventoryAboveTheMessageLimitInFragments) {
   EXPECT_TRUE(fragments == inventory_.SerializeAsString());
 }
 
+TEST_F(LeaderLinkTest, AFailoverUsesAConnectionThatWasIdleUntilThen) {
+  LeaderLink link(network_, runtime_, {"leader:1", "follower:1"}, /*failure_timeout=*/10s, [] {});
+  const auto receive_directive = [&](size_t coordinator_index, uint64_t term) {
+    proto::Directive directive;
+    directive.set_leader_term(term);
+    network_.last_handler->handle_message(network_.connections.at(coordinator_index),
+                                          directive.SerializeAsString());
+    EXPECT_EQ(link.receive_directives().size(), 1);
+    link.send_heartbeat({}, [](proto::Heartbeat& /*heartbeat*/) {});
+    runtime_.sleep_for(1s);
+  };
+  link.receive_directives();
+  for (int second = 0; second < 60; ++second) {
+    receive_directive(0, /*term=*/1);
+  }
+  receive_directive(1, /*term=*/2);
+  EXPECT_EQ(network_.connections.size(), 2);
+  EXPECT_EQ(network_.connections[1]->messages.size(), 2);
+}
+
 using ErrorReportTest = WorkerFixture;
 
 TEST_F(ErrorReportTest, AnErrorThatIsLongAndNotUtf8ReachesTheLeader) {
