@@ -168,7 +168,9 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       {"wire_bits", &Config::wire_bits,
-       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 4, or unquantized when staleness is 0", 0, 32},
+       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 4, 8 with dropout above 0.3, or unquantized when "
+       "staleness is 0",
+       0, 32},
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
@@ -257,7 +259,9 @@ JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int co
   }
   if (config.wire_bits == 0) {
     const int64_t unquantized_bits = config.precision == "fp32" ? 32 : 16;
-    config.wire_bits = config.staleness > 0 ? 4 : unquantized_bits;
+    // Strong dropout changes a row so much per step that a 4-bit difference costs accuracy.
+    const int64_t quantized_bits = config.dropout > 0.3 ? 8 : 4;
+    config.wire_bits = config.staleness > 0 ? quantized_bits : unquantized_bits;
   }
   if (config.threads == 0) {
     config.threads = std::max(cores_per_worker, 1);

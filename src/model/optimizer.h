@@ -38,12 +38,12 @@ struct OptimizerTraits {
   bool overshoots_initially = false;
   // The guard raises the learning rate linearly over this many first updates.
   Step ramp_step_count = 1;
+  // It does so only if the mean L1 norm of a node's features is at least this.
+  double min_ramped_feature_norm = 0;
   // Whether the first updates normally lower the loss by a large part, so that this is no sign of harm.
   bool has_fast_start = false;
-  // The fresh first steps on a graph with a high cut, for a rule that converges before harm can be measured.
-  Step high_cut_warm_up_step_count = 0;
-  // Whether the loss fluctuates from step to step without any harm, even without dropout.
-  bool has_noisy_loss = false;
+  // Whether the rule converges before the harm of stale rows can be measured, even with few cut edges.
+  bool needs_fresh_start = false;
   // Off for a rule whose steps alternate in sign, which the compensation would amplify; see weight_update.h.
   bool needs_delay_compensation = true;
 };

@@ -138,8 +138,7 @@ class WhitenedOptimizer final : public Optimizer {
             .min_averaged_step_share = kAveragedStepShare,
             .overshoots_initially = spec_.task == Task::kRegression,
             .has_fast_start = true,
-            .high_cut_warm_up_step_count = 64,
-            .has_noisy_loss = true,
+            .needs_fresh_start = true,
             .needs_delay_compensation = false};
   }
 

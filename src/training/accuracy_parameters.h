@@ -15,7 +15,8 @@ struct AccuracyParameters {
   double min_loss_scale_per_bit = 0.23;
   // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period.
   double max_loss_rise = 0.03;
-  // For Gaussian noise, this multiple of the average increase per step is 3.4 standard deviations.
+  // A rise within this multiple of the average increase per step is not damped. That covers a sustained
+  // oscillation, and Gaussian noise up to 3.4 standard deviations.
   double noise_margin = 6;
   // The relative error that the loss of a late partition is assumed to have.
   double late_loss_error = 0.1;
@@ -51,7 +52,9 @@ struct AccuracyParameters {
   // removed.
   double dropout_bias_share = 0.9;
 
-  double min_learning_rate_factor = 0.05;
+  // The loss sharpens until even the damped rate is unstable, so a lower floor can stall a job
+  // (journal/sustained-damping.md).
+  double min_learning_rate_factor = 0.25;
   // The factor falls at once and recovers over this many steps. A factor without memory lets the loss sharpen
   // further, and the next spike is worse.
   double damping_recovery_step_count = 24;
@@ -83,7 +86,11 @@ struct AccuracyParameters {
   // OptimizerTraits::time_scale steps.
   double max_dropout_without_warm_up = 0.3;
   double max_warm_up_step_count = 128;
-  double high_cut_halo_rows_per_node = 1;
+  // With a larger share of cut edges, stale gradients delay the start of training, and no signal shows that.
+  // Such a job is fresh for long_warm_up_time_scales times OptimizerTraits::time_scale, and for at least
+  // max_warm_up_step_count steps (journal/high-cut-warm-up.md).
+  double max_cut_share_without_warm_up = 0.25;
+  double long_warm_up_time_scales = 4;
 };
 
 }  // namespace halograph

@@ -23,7 +23,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       dropout_(spec.config.dropout),
       parameters_(parameters),
       exchange_(exchange),
-      is_enabled_(spec.config.guard && spec.config.staleness > 0),
+      is_enabled_(is_guard_enabled(spec.config)),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       signals_(spec, traits, parameters) {}
@@ -36,8 +36,11 @@ Step AccuracyPolicy::get_warm_up_step_count(bool is_pretrained) const {
     step_count = std::max<Step>(
         step_count, std::lround(std::clamp(traits_.time_scale, 1.0, parameters_.max_warm_up_step_count)));
   }
-  if (is_enabled_ && exchange_.halo_rows_per_node > parameters_.high_cut_halo_rows_per_node) {
-    step_count = std::max(step_count, traits_.high_cut_warm_up_step_count);
+  if (is_enabled_ &&
+      (traits_.needs_fresh_start || exchange_.cut_edge_share > parameters_.max_cut_share_without_warm_up)) {
+    step_count = std::lround(std::clamp(parameters_.long_warm_up_time_scales * traits_.time_scale,
+                                        parameters_.max_warm_up_step_count,
+                                        static_cast<double>(parameters_.max_backoff)));
   }
   return round_up_to_window(step_count, phase_count_);
 }
@@ -93,9 +96,10 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   if (observation.late_share > 0) {
     state_.set_last_late_step(step_);
   }
-  decision.learning_rate_factor =
-      std::min(update_learning_rate_factor(),
-               static_cast<double>(step_) / static_cast<double>(traits_.ramp_step_count));
+  const Step ramp_step_count =
+      exchange_.mean_feature_norm >= traits_.min_ramped_feature_norm ? traits_.ramp_step_count : 1;
+  decision.learning_rate_factor = std::min(update_learning_rate_factor(),
+                                           static_cast<double>(step_) / static_cast<double>(ramp_step_count));
   if (step_ > parameters_.initial_step_count) {
     const double trend_share = compute_trend_share();
     decision.averaging_rate =
@@ -132,8 +136,9 @@ double AccuracyPolicy::update_learning_rate_factor() {
                                                              : 1;
   const double factor =
       std::min(1 - state_.rate_reduction() + 1 / parameters_.damping_recovery_step_count, max_factor);
-  state_.set_rate_reduction(1 - factor);
-  return factor;
+  // Rounding ends a recovery whose increments sum to just below 1.
+  state_.set_rate_reduction(static_cast<float>(factor) < 1 ? 1 - factor : 0);
+  return 1 - state_.rate_reduction();
 }
 
 // Near 1 while the loss falls steadily, and near 0 while it is constant or fluctuates.

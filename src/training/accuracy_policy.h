@@ -9,6 +9,7 @@
 // depends on config.steps, so in lockstep an extended job equals one that was longer from the start.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <string>
 
@@ -35,9 +36,12 @@ struct UpdateDecision {
 struct ExchangeTraits {
   // If false, the level is always kFresh.
   bool has_stale_rows = true;
-  // Of the whole graph. It matters only with OptimizerTraits::high_cut_warm_up_step_count.
-  double halo_rows_per_node = 0;
+  // Of the whole graph.
+  double cut_edge_share = 0;
+  double mean_feature_norm = HUGE_VAL;  // the L1 norm of a node's features
 };
+
+inline bool is_guard_enabled(const JobConfig& config) { return config.guard && config.staleness > 0; }
 
 class AccuracyPolicy {
  public:

@@ -30,7 +30,6 @@ StepSignals::StepSignals(const ModelSpec& spec, const OptimizerTraits& traits,
     : parameters_(parameters),
       window_step_count_(get_phase_count(has_stale_schedule(spec.config) ? spec.config : JobConfig{})),
       dropout_(spec.config.dropout),
-      has_noisy_loss_(dropout_ > 0 || traits.has_noisy_loss),
       has_fast_start_(traits.has_fast_start),
       min_loss_scale_(get_min_loss_scale(spec, parameters)),
       point_count_(static_cast<int>(spec.config.layers - 1)) {
@@ -76,8 +75,7 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
       observation.late_share > 0 ? std::abs(observation.loss_settlement) / get_loss_scale() : 0;
   loss_rise_ = 0;
   if (!is_initial) {
-    const bool is_noisy = has_noisy_loss_ || observation.late_share > 0;
-    const double noise = is_noisy ? parameters_.noise_margin * state_.average_step_increase() : 0;
+    const double noise = parameters_.noise_margin * state_.average_step_increase();
     loss_rise_ = (loss - state_.baseline_loss() - noise) / get_loss_scale() - late_margin_;
     const double increase = std::max(loss - state_.previous_loss(), 0.0);
     state_.set_average_step_increase(

@@ -36,7 +36,7 @@ class StepSignals {
 
   // The remaining methods describe the latest add_step, and their results are relative to the loss scale.
 
-  // How far the loss is above its baseline, beyond what noise explains.
+  // How far the loss is above its baseline, beyond its recent fluctuation.
   double get_loss_rise() const { return loss_rise_; }
 
   // The largest curvature of any exchange point, less the parts that dropout and the decrease of the loss
@@ -64,7 +64,6 @@ class StepSignals {
   AccuracyParameters parameters_;
   double window_step_count_;
   double dropout_;
-  bool has_noisy_loss_;
   bool has_fast_start_;
   double min_loss_scale_;
   int point_count_;

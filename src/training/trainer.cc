@@ -10,6 +10,7 @@
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
 #include "training/exchange_settings.h"
+#include "training/graph_traits.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
@@ -42,16 +43,11 @@ bool uses_stale_rows(const JobConfig& config, const Transport& transport) {
 
 // A collective call.
 AccuracyPolicy make_accuracy_policy(const ModelSpec& spec, const OptimizerTraits& traits,
-                                    const HaloLayout& layout, Transport& transport) {
-  std::array<double, 1> halo_row_count = {0};
-  if (traits.high_cut_warm_up_step_count > 0) {
-    halo_row_count[0] = layout.halo_groups.get_slot_count();
-    all_reduce(transport, halo_row_count, TrafficClass::kSetup);
-  }
-  return {
-      spec,
-      traits,
-      {uses_stale_rows(spec.config, transport), halo_row_count[0] / static_cast<double>(spec.node_count)}};
+                                    const LocalGraph& graph, Transport& transport) {
+  ExchangeTraits exchange =
+      is_guard_enabled(spec.config) ? measure_graph_traits(graph, transport) : ExchangeTraits{};
+  exchange.has_stale_rows = uses_stale_rows(spec.config, transport);
+  return {spec, traits, exchange};
 }
 
 class PartitionTrainer final : public Trainer {
@@ -349,7 +345,7 @@ std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const Datas
   std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
   Partition partition =
       build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool);
-  AccuracyPolicy policy = make_accuracy_policy(spec, optimizer->get_traits(), partition.layout, transport);
+  AccuracyPolicy policy = make_accuracy_policy(spec, optimizer->get_traits(), partition.graph, transport);
   return std::make_unique<PartitionTrainer>(options, spec, std::move(optimizer), std::move(policy),
                                             std::move(partition), transport, pool);
 }

@@ -44,6 +44,24 @@ def test_job_that_staleness_does_not_harm_stays_stale(runner):
     assert result.get_fresh_share() < 0.01
 
 
+@pytest.mark.xfail(
+    reason="stale rows delay the first steep rise of the accuracy; the gap depends on the instruction set",
+    strict=False,
+)
+def test_short_job_with_a_low_cut_is_within_the_limit(runner):
+    settings = {"hidden": 32, "dropout": 0.1, "steps": 50}
+    assert run_cell(runner, Cell("last-steps", "critical-bridges", settings, 16)).get_worst_gap() > -1
+
+
+@pytest.mark.xfail(
+    reason="with the guard's initial ramp, this model overfits more; the gap depends on the instruction set",
+    strict=False,
+)
+def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
+    settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
+    assert run_cell(runner, Cell("last-steps", "keyword-links", settings, 4)).get_worst_gap() > -1
+
+
 def test_limit_applies_to_each_run_against_both_references_unless_they_disagree():
     def make_result(guarded_gaps, synchronous_scores):
         pairs = zip(guarded_gaps, synchronous_scores, strict=True)

@@ -127,14 +127,16 @@ TEST(AccuracyLevelTest, StrongDropoutStartsFreshForTheOptimizersTimeScale) {
   }
 }
 
-TEST(AccuracyLevelTest, AFastOptimizerStartsFreshOnlyWithAHighCut) {
-  const auto run_with_halo = [](double halo_rows_per_node) {
-    return run_policy(100, observe_losses([](Step) { return 1; }), {}, {.high_cut_warm_up_step_count = 64},
-                      {.halo_rows_per_node = halo_rows_per_node})
+TEST(AccuracyLevelTest, AHighCutOrAFastOptimizerStartsFresh) {
+  const auto list_decisions = [](const OptimizerTraits& traits, double cut_edge_share) {
+    return run_policy(700, observe_losses([](Step) { return 1; }), {}, traits,
+                      {.cut_edge_share = cut_edge_share})
         .decisions;
   };
-  EXPECT_THAT(run_with_halo(0.9), IsEmpty());
-  EXPECT_THAT(run_with_halo(1.1), ElementsAre(Pair(63, kReturnsToStale)));
+  EXPECT_THAT(list_decisions({}, 0.24), IsEmpty());
+  EXPECT_THAT(list_decisions({}, 0.26), ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(list_decisions({.time_scale = 160}, 0.26), ElementsAre(Pair(639, kReturnsToStale)));
+  EXPECT_THAT(list_decisions({.needs_fresh_start = true}, 0), ElementsAre(Pair(127, kReturnsToStale)));
 }
 
 TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {
@@ -230,16 +232,20 @@ TEST(DampingTest, TheFactorFallsAtOnceAndRecoversGradually) {
 
 TEST(DampingTest, TheFactorHasAFloorAndAcceptsALossThatStaysHigher) {
   const std::vector<double> factors = compute_factors([](Step step) { return step < 100 ? 1 : 9; });
-  EXPECT_EQ(std::ranges::min(factors), 0.05);
+  EXPECT_EQ(std::ranges::min(factors), 0.25);
   EXPECT_EQ(factors.back(), 1);
 }
 
-TEST(DampingTest, AJobWithDropoutIgnoresItsNoiseButNotASpike) {
+TEST(DampingTest, IgnoresNoiseButNotASpike) {
   const auto get_noisy_loss = [](Step step) { return step == 250 ? 2 : 1 + 0.2 * draw_noise(step); };
   const std::vector<double> factors = compute_factors(get_noisy_loss, {.dropout = 0.1});
   EXPECT_THAT(std::span(factors).subspan(100, 150), Each(1));
-  EXPECT_LT(factors[250], 0.1);
-  EXPECT_LT(compute_factors(get_noisy_loss)[200], 1);
+  EXPECT_EQ(factors[250], 0.25);
+}
+
+TEST(DampingTest, ASustainedOscillationIsNotDampedForever) {
+  const std::vector<double> factors = compute_factors([](Step step) { return step % 4 < 2 ? 1 : 2; });
+  EXPECT_THAT(std::span(factors).subspan(100), Each(1));
 }
 
 TEST(AccuracyPolicyTest, TheSynchronousReferenceAndAJobWithoutGuardHaveOnlyTheOptimizersAveraging) {

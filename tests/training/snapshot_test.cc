@@ -99,12 +99,21 @@ TEST(GuardSnapshotTest, RestoringAroundTheReturnToStaleChangesNothing) {
 TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
   const MemoryGraph graph = make_memory_graph(300);
   JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2};
-  const proto::ModelState expected = run_job(graph, config, 3).state;
+  // This graph's high cut would otherwise keep the job fresh for most of its steps.
+  proto::ModelState initial_state = parse_model_state(make_model_spec(config, graph.get_info()), {});
+  initial_state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(8);
+  const auto shorten_warm_up = [&](Trainer& trainer, Transport& transport) {
+    if (trainer.get_model_state().step() == 0) {
+      trainer.start_generation(transport, 1, serialize_message(initial_state), {});
+    }
+  };
+  const proto::ModelState expected = run_job(graph, config, 3, shorten_warm_up).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::ContainsRegex("switches to fresh.*returns to stale"));
   for (const Step step_count : {30, 60, 90, 120}) {
     config.steps = step_count;
     std::vector<Snapshot> snapshots(3);
     run_job(graph, config, 3, [&](Trainer& trainer, Transport& transport) {
+      shorten_warm_up(trainer, transport);
       if (trainer.get_model_state().step() + 1 == step_count) {
         snapshots[transport.get_partition()] = trainer.take_snapshot();
       }

@@ -6,7 +6,7 @@ from ..evidence import Evidence, JobEvidence
 from ..records import Record
 from ..report import Promise, Report
 
-MIN_FACTOR = 0.05
+MIN_FACTOR = 0.25
 FACTOR_GROWTH_PER_STEP = 1 / 24
 INITIAL_STEP_COUNT = 9
 RAMP_STEP_COUNT = 4
@@ -25,12 +25,15 @@ def count_damped_recoveries(history: list[Record]) -> int:
     )
 
 
-def list_initial_factors(summary: Record, has_guard: bool) -> list[float]:
-    """Only the ramp of an Adam job whose first updates overshoot damps the initial steps."""
+def list_initial_factors(summary: Record, has_guard: bool) -> list[list[float]]:
+    """The permitted sequences. Adam's first updates are ramped if they overshoot, as with dense features."""
     config = summary["config"]
-    fan_in = max(config["hidden"], summary["dataset_info"]["feature_count"])
-    has_ramp = has_guard and config["optimizer"] != "whitened" and config["learning_rate"] * fan_in > 1
-    return [min(step / RAMP_STEP_COUNT, 1) if has_ramp else 1 for step in range(1, INITIAL_STEP_COUNT + 1)]
+    can_ramp = has_guard and config["optimizer"] != "whitened"
+    ramp = [min(step / RAMP_STEP_COUNT, 1) for step in range(1, INITIAL_STEP_COUNT + 1)]
+    return [
+        ramp if can_ramp and config["learning_rate"] * fan_in > 1 else [1] * INITIAL_STEP_COUNT
+        for fan_in in (config["hidden"], max(config["hidden"], summary["dataset_info"]["feature_count"]))
+    ]
 
 
 def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
@@ -43,7 +46,8 @@ def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
         Promise.DAMPING,
         len(damped_steps) == result["summary"]["damped_step_count"]
         and (has_guard or not damped_steps)
-        and initial_factors == list_initial_factors(result["summary"], has_guard)[: len(history)],
+        and initial_factors
+        in [factors[: len(history)] for factors in list_initial_factors(result["summary"], has_guard)],
         f"{job.job_id} has damped_step_count {result['summary']['damped_step_count']} and the damped steps",
         damped_steps,
     )
