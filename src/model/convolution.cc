@@ -92,14 +92,16 @@ class ConvolutionFactory final : public LayerFactory {
     if (max_gain && !sparse_inputs_) {
       quantize_inputs(*max_gain);
     }
-    if (sparse_inputs_ || has_quantized_inputs()) {
+    if (sparse_inputs_) {
       feature_aggregate_ = Matrix();
     }
   }
 
-  bool has_quantized_inputs() const override { return layer_context_.is_quantized; }
+  bool has_quantized_inputs() const override { return quantized_max_gain_ && context_.is_int8_enabled; }
 
   std::unique_ptr<Layer> make_layer(const LayerOptions& options) override {
+    layer_context_.is_quantized = has_quantized_inputs();
+    layer_context_.max_gain = has_quantized_inputs() ? quantized_max_gain_.value_or(1) : 1;
     const Aggregation& aggregation = options.computes_training_rows ? *training_aggregation_ : aggregation_;
     if (options.index == 0 && precomputes_aggregate()) {
       return make_first_layer(options, aggregation);
@@ -131,8 +133,7 @@ class ConvolutionFactory final : public LayerFactory {
     if (features && aggregate) {
       quantized_features_ = std::move(*features);
       quantized_aggregate_ = std::move(*aggregate);
-      layer_context_.is_quantized = true;
-      layer_context_.max_gain = max_gain;
+      quantized_max_gain_ = max_gain;
     }
   }
 
@@ -168,6 +169,7 @@ class ConvolutionFactory final : public LayerFactory {
   Aggregation aggregation_;
   Matrix feature_aggregate_;
   std::optional<SparseConvolutionInputs> sparse_inputs_;
+  std::optional<float> quantized_max_gain_;  // present if the inputs below are
   QuantizedFeatures quantized_features_;
   QuantizedFeatures quantized_aggregate_;
 };

@@ -124,6 +124,8 @@ struct ModelContext {
   // Unless it is null, receives the input of the linear head in the current inference pass.
   LargeVector<float>* head_embeddings = nullptr;
   InputSampler* input_sampler = nullptr;  // present if the optimizer needs statistics
+  // If false, a factory makes no quantized layers. The driver replaces all layers when it changes this.
+  bool is_int8_enabled = true;
 };
 
 // Holds what depends on the graph alone. The driver makes each hidden layer once, and the output layer once

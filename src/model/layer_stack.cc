@@ -33,6 +33,18 @@ LayerStack::LayerStack(const ModelSpec& spec, const PartitionRows& rows, CsrMatr
   make_layers();
 }
 
+void LayerStack::set_int8_enabled(bool is_enabled) {
+  const bool was_quantized = is_quantized();
+  context_.is_int8_enabled = is_enabled;
+  if (is_quantized() != was_quantized) {
+    output_layers_ = {};
+    hidden_layers_.clear();
+    hidden_rows_.clear();
+    parameters_.clear_parameters();
+    make_layers();
+  }
+}
+
 void LayerStack::make_layers() {
   hidden_rows_.reserve(last_index_);
   LayerOptions options{.input = &context_.features};

@@ -44,6 +44,9 @@ class LayerStack {
   int get_first_exchange_point() const { return get_layer(0, RowForm::kHidden).has_halo_outputs() ? 1 : 0; }
   uint32_t get_exchange_width(int point, RowForm form) const;
 
+  // If that changes is_quantized, it replaces the layers and their activations, but keeps the factory.
+  void set_int8_enabled(bool is_enabled);
+
   // Runs everything before the output layer's pass 2 (see Layer), and returns that layer. Without
   // `training_step` this is inference. Unless `embeddings` is null, it receives the last hidden layer.
   Layer& run_forward_passes(std::span<const float> weights, std::optional<Step> training_step,

@@ -81,10 +81,9 @@ class TiledModel final : public Model {
     if (!spec.config.edge_weights) {
       in_edges_.weights = LargeVector<float>();
     }
-    first_exchange_point_ = select_layers(training_type_).get_first_exchange_point();
-    uses_bf16_fallback_ =
-        has_training_passes(spec.config) && spec.config.precision == "int8" && !layers_->is_quantized();
-    if (uses_bf16_fallback_) {
+    first_exchange_point_ = select_layers(training_type_, is_int8_enabled_).get_first_exchange_point();
+    has_int8_layers_ = layers_->is_quantized();
+    if (uses_bf16_fallback()) {
       spdlog::warn(
           "partition {} computes in bf16, because precision int8 does not suit its features, its edges or "
           "the model",
@@ -98,10 +97,13 @@ class TiledModel final : public Model {
     return layers_->get_exchange_width(point, form);
   }
 
+  bool has_int8_layers() const override { return has_int8_layers_; }
+  void set_int8_enabled(bool is_enabled) override { is_int8_enabled_ = is_enabled; }
+
   double compute_gradient(std::span<const float> weights, Step step, Boundary& boundary,
                           std::span<float> gradient, std::span<float> statistics) override {
     check_invariant(has_training_passes(spec_.config), "compute_gradient needs config.steps != 0");
-    LayerStack& layers = select_layers(training_type_);
+    LayerStack& layers = select_layers(training_type_, is_int8_enabled_);
     Layer& output_layer = layers.run_forward_passes(weights, step, boundary, nullptr);
     std::ranges::fill(chunk_losses_, 0);
     scheduler_.run_tiles({0, static_cast<LocalRowId>(rows_.training_rows.size())}, [&](Tile tile) {
@@ -149,7 +151,7 @@ class TiledModel final : public Model {
     for (size_t chunk_index = 1; chunk_index < sums.size(); ++chunk_index) {
       std::ranges::transform(sums[0], sums[chunk_index], sums[0].begin(), std::plus());
     }
-    sums[0][MetricLayout(spec_).get_fallback_offset()] = uses_bf16_fallback_ && outputs != nullptr ? 1 : 0;
+    sums[0][MetricLayout(spec_).get_fallback_offset()] = uses_bf16_fallback() && outputs != nullptr ? 1 : 0;
     return std::move(sums[0]);
   }
 
@@ -158,8 +160,13 @@ class TiledModel final : public Model {
   }
 
  private:
+  bool uses_bf16_fallback() const {
+    return has_training_passes(spec_.config) && spec_.config.precision == "int8" &&
+           !(has_int8_layers_ && is_int8_enabled_);
+  }
+
   // Only one precision is in memory at a time. A bf16 job switches once, for its final evaluation.
-  LayerStack& select_layers(ElementType type) {
+  LayerStack& select_layers(ElementType type, bool is_int8_enabled = false) {
     if (!layers_ || layers_->get_element_type() != type) {
       layers_.reset();
       rows_.features.convert_values(type, scheduler_);
@@ -170,6 +177,7 @@ class TiledModel final : public Model {
                       scheduler_, exchange_);
       exchange_.start_replay();
     }
+    layers_->set_int8_enabled(is_int8_enabled);
     return *layers_;
   }
 
@@ -184,7 +192,8 @@ class TiledModel final : public Model {
   RecordedExchange exchange_;
   std::optional<LayerStack> layers_;
   int first_exchange_point_ = 0;
-  bool uses_bf16_fallback_ = false;
+  bool has_int8_layers_ = false;
+  bool is_int8_enabled_ = true;
 };
 
 }  // namespace

@@ -34,6 +34,12 @@ class Model {
   // The row width at an exchange point.
   virtual uint32_t get_exchange_width(int point, RowForm form) const = 0;
 
+  // Whether config.precision is int8 and this partition's features, edges and layers support it.
+  virtual bool has_int8_layers() const = 0;
+
+  // Whether compute_gradient uses those layers, as it does initially, or bf16. No other pass uses them.
+  virtual void set_int8_enabled(bool is_enabled) = 0;
+
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this
   // partition's share of the gradient and returns its share of the loss. Both are already divided by global
   // counts, so their sums over the partitions are those of the mean training loss. `statistics` is empty or

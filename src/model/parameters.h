@@ -84,7 +84,7 @@ struct VectorParameter {
 };
 
 // Layers request their tensors by key when they are constructed. Equal keys give the same object, which lives
-// as long as the store. A tensor that no layer requests has a gradient of zero.
+// until clear_parameters. A tensor that no layer requests has a gradient of zero.
 class ParameterStore {
  public:
   ParameterStore(const ModelSpec& spec, ElementType element_type, PartitionPosition position,
@@ -96,6 +96,12 @@ class ParameterStore {
   // Excludes get_linear for the same key.
   TransposedParameter& get_transposed(const std::string& key);
   VectorParameter& get_vector(const std::string& key);
+
+  void clear_parameters() {
+    linears_.clear();
+    transposed_.clear();
+    vectors_.clear();
+  }
 
   // With `is_training`, also prepares the backward pass and zeroes the gradient sums.
   void load_weights(std::span<const float> weights, bool is_training);

@@ -228,7 +228,10 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
                              kIndexBytesPerSlot * job.get_slot_count() + kept_edge_bytes;
   const double edge_list_bytes =
       kBytesPerListedEdge * ((job.points > 1 ? 2 : 1) + 2 * job.training_share) * job.edges;
+  // An int8 job also runs bf16 passes, during which it keeps its 8-bit features and their aggregate.
+  const double quantized_input_bytes = spec.config.precision == "int8" ? 2 * rows * job.features : 0;
   const double activation_bytes =
+      quantized_input_bytes +
       job.value_bytes * (job.owned_rows * (job.features + 2 * job.training_share * job.hidden) +
                          rows * job.hidden * job.points);
   const double setup_bytes = std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +

@@ -1,5 +1,7 @@
 #include "training/trainer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -11,6 +13,7 @@
 #include "training/evaluator.h"
 #include "training/exchange_settings.h"
 #include "training/graph_traits.h"
+#include "training/int8_check.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
@@ -139,6 +142,7 @@ class PartitionTrainer final : public Trainer {
   Bytes compute_results() override {
     exchange_->apply_pending_frames();
     exchange_.reset();
+    model_->set_int8_enabled(!has_int8_fallback_);
     record_build(state_.step(), state_);
     return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
   }
@@ -169,6 +173,7 @@ class PartitionTrainer final : public Trainer {
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
     restore_stopping_state(spec_, state_);
+    has_int8_fallback_ = state_.has_int8_fallback();
     updater_.emplace(spec_, *optimizer_, state_);
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
@@ -214,12 +219,35 @@ class PartitionTrainer final : public Trainer {
     return true;
   }
 
+  bool is_int8_check_due() const {
+    return spec_.config.precision == "int8" && !has_int8_fallback_ && is_int8_check_scheduled(state_.step());
+  }
+
+  // A collective call, also under a quorum.
+  void check_int8_error(const ReferencePass* reference) {
+    const Int8Error error = measure_int8_error(spec_, *model_, reference, *transport_);
+    has_int8_fallback_ = !error.is_tolerable();
+    if (has_int8_fallback_) {
+      spdlog::warn(
+          "the job computes in bf16 from step {} on, because int8 has relative errors of {:.3g} in the loss "
+          "and "
+          "{:.3g} in the gradient",
+          state_.step() + 1, error.loss_error, error.gradient_error);
+    }
+  }
+
   // Runs the pass that exchange_ has started, and returns this partition's share of the step's sums.
   std::span<const float> compute_share(StepRequests requests) {
     const Step step = state_.step();
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
-    const double loss = model_->compute_gradient(updater_->get_parameters().weights, step, *exchange_,
-                                                 reduction_->get_gradient(), reduction_->get_statistics());
+    const std::span<const float> weights = updater_->get_parameters().weights;
+    model_->set_int8_enabled(!has_int8_fallback_ && !is_int8_check_due());
+    const double loss = model_->compute_gradient(weights, step, *exchange_, reduction_->get_gradient(),
+                                                 reduction_->get_statistics());
+    if (is_int8_check_due()) {
+      const ReferencePass reference = {weights, step, *exchange_, reduction_->get_gradient(), loss};
+      check_int8_error(&reference);
+    }
     return reduction_->encode_share({loss, exchange_->get_max_staleness(), requests,
                                      exchange_->take_effects(), quorum_->get_prediction_error()},
                                     weights_digest_);
@@ -242,6 +270,8 @@ class PartitionTrainer final : public Trainer {
                             trace_ ? &*trace_ : nullptr)) {
       quorum_->submit_pass(compute_share(requests), *exchange_);
       max_staleness_ = exchange_->get_max_staleness();
+    } else if (is_int8_check_due()) {
+      check_int8_error(nullptr);
     }
     evaluator_->continue_deferred_evaluation();
     StepTotals totals = reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
@@ -283,6 +313,7 @@ class PartitionTrainer final : public Trainer {
     state_.clear_final_metrics();
     updater_->store_state(state_);
     policy_.store_state(state_);
+    state_.set_has_int8_fallback(has_int8_fallback_);
     if (!evaluator_->has_deferred_evaluation()) {
       history_.take_records(state_);
     }
@@ -332,6 +363,7 @@ class PartitionTrainer final : public Trainer {
   std::optional<StepReduction> reduction_;
   std::optional<JobQuorum> quorum_;
   bool is_checkpoint_deferred_ = false;  // by the last update, which was not complete
+  bool has_int8_fallback_ = false;       // state_ has it after the update
   int64_t max_staleness_ = 0;
 };
 

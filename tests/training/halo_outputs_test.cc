@@ -11,7 +11,19 @@ std::vector<float> get_first_moments(const JobOutcome& outcome) {
   return moments;
 }
 
-// Adam's first moment after one step is a tenth of the gradient.
+// A tenth of the gradient of the second pass, which is the first in int8.
+std::vector<float> compute_second_gradient(const MemoryGraph& graph, JobConfig config,
+                                           uint32_t partition_count) {
+  config.learning_rate = 1e-30;
+  config.steps = 1;
+  const std::vector<float> previous_moments = get_first_moments(run_job(graph, config, partition_count));
+  config.steps = 2;
+  std::vector<float> moments = get_first_moments(run_job(graph, config, partition_count));
+  std::ranges::transform(moments, previous_moments, moments.begin(),
+                         [](float moment, float previous) { return moment - 0.9F * previous; });
+  return moments;
+}
+
 TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
   const MemoryGraph graph = make_memory_graph(20'000);
   JobConfig config = {.hidden = 32,
@@ -25,9 +37,9 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
   EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
   EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
 
+  const std::vector<float> moments = compute_second_gradient(graph, config, 4);
   config.precision = "fp32";
-  const std::vector<float> expected = get_first_moments(run_job(graph, config, 1));
-  const std::vector<float> moments = get_first_moments(outcome);
+  const std::vector<float> expected = compute_second_gradient(graph, config, 1);
   size_t checked_tensor_count = 0;
   for (const TensorLayout& tensor : get_tensor_layouts(make_model_spec(config, graph.get_info()))) {
     double squared_error = 0;

@@ -132,8 +132,8 @@ void print_model_warnings(const nlohmann::json& summary) {
   }
   if (const int count = summary.value(kFallbackCountKey, 0); count > 0) {
     print_notice(
-        "note: {} of {} partitions trained in the slower bf16, because int8 does not suit feature outliers, "
-        "sparse features, negative edge weights and some models; see docs/kernels.md",
+        "note: {} of {} partitions trained in the slower bf16 from some step on, because int8 was too "
+        "inaccurate or does not support the data or the model; see docs/kernels.md",
         count, summary.at("workers").get<int>());
   }
   const std::string selection_metric = summary.at("selection_metric");

@@ -1,0 +1,32 @@
+# int8 lost up to 69 points on ordinary data
+
+**Found by** the outside check of 0.2.0 (training).
+
+**Symptom.** Jobs succeeded far behind synchronous training, without a fallback: with Gaussian edge weights or weights in a large unit, three large values in a zero column, a count beside embeddings, and correlated readings under the whitened optimizer.
+
+**Cause.** The fallback tested two properties of the input. The error also depends on the weights, the labels, the optimizer and other partitions' rows, and it changes during training. The edge weights did harm through the factor of the stored gradients, which went when GraphSAGE began to normalize its weights.
+
+**Fix.** The job measures the error. A checked pass runs in bf16, which gives the update, and again in int8 with the same dropout masks and remote rows. Both gradients are summed over the partitions, because the roundings of the weights cancel only there. So all partitions decide alike, at fixed steps, and the model state holds the decision.
+
+The two limits were set before the first measurement, and not changed:
+
+- **Loss, 1%.** One point of accuracy is at least 1% of a model's errors.
+- **Gradient, 0.25.** Adam divides by the root mean square, so noise of this relative size shortens its steps by 3%. Like Adam, the measure gives small elements as much influence as large ones.
+
+With the fallback disabled, one seed each:
+
+| Data | First check over a limit | Its errors: loss, gradient | Final gap |
+|---|---|---|---|
+| Three large values | 0 | 4.5%, 8.6 | -6.4 |
+| A count beside embeddings | 0 | 0.0%, 0.66 | -7.3 |
+| Correlated readings | 20 | 0.9%, 0.37 | -2.0 |
+| The controls of these three | 150; 175; by 15 | | -0.1; -0.3; -0.1 |
+| Power-law graph, half of the labels on hubs | 0 | 0.0%, 0.51 | +0.1 |
+| Targets exp(2.5 z) | 10 | 0.0%, 0.35 | +0.4 |
+| road-sensor, 200,000 nodes (gap to bf16) | 100 | 0.0%, 0.34 | 0.0 |
+
+**A mistake on the way.** The first version left the aggregate's int8 scale in the bf16 layers. GIN then trained another function than it exported: 99.7% in the history and 11% at the end. GraphSAGE's scale is 1, so its cases did not show that.
+
+**Cost.** The limits are cautious: every one of these jobs leaves int8 by step 175, harmed or not. Until then, a check adds a bf16 pass and an all-reduce of two gradients. The features' aggregate stays in bf16 too.
+
+**Test.** `Int8CheckTest`. `HaloOutputsTest` now compares the second pass's gradient, at the same tolerance, because the first is in bf16.

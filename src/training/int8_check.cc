@@ -1,0 +1,106 @@
+#include "training/int8_check.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "collective/all_reduce.h"
+
+namespace halograph {
+namespace {
+
+// journal/int8-error-measurement.md derives both limits.
+constexpr double kMaxLossError = 0.01;
+constexpr double kMaxGradientError = 0.25;
+
+constexpr Step kCheckInterval = 25;
+// Before step kCheckInterval, where the weights change fastest.
+constexpr Step kInitialCheckInterval = 5;
+
+// Returns the remote rows of the pass that `source` has finished, and discards what the model writes.
+class ReadOnlyBoundary final : public Boundary {
+ public:
+  explicit ReadOnlyBoundary(Boundary& source) : source_(source) {}
+
+  RowForm get_row_form() const override { return source_.get_row_form(); }
+  int get_first_point() const override { return source_.get_first_point(); }
+
+  void write_embeddings(int /*point*/, const RowTile& /*owned_tile*/) override {}
+  void send_embeddings(int /*point*/) override {}
+  void wait_for_embeddings(int /*point*/) override {}
+  void read_halo_embeddings(int point, const RowTile& halo_tile) override {
+    source_.read_halo_embeddings(point, halo_tile);
+  }
+
+  std::vector<RowRange> get_required_gradient_rows(int /*point*/) const override { return {}; }
+  void write_halo_gradients(int /*point*/, const RowTile& /*halo_tile*/) override {}
+  void send_gradients(int /*point*/) override {}
+  void wait_for_gradients(int /*point*/) override {}
+  void add_remote_gradients(int point, const RowTile& owned_tile, const uint8_t* active_mask) override {
+    source_.add_remote_gradients(point, owned_tile, active_mask);
+  }
+
+ private:
+  Boundary& source_;
+};
+
+}  // namespace
+
+bool Int8Error::is_tolerable() const {
+  return loss_error <= kMaxLossError && gradient_error <= kMaxGradientError;
+}
+
+bool is_int8_check_scheduled(Step step) {
+  return step % (step < kCheckInterval ? kInitialCheckInterval : kCheckInterval) == 0;
+}
+
+double compute_gradient_error(std::span<const float> actual, std::span<const float> expected) {
+  double error_share_sum = 0;
+  double signal_share_sum = 0;
+  for (size_t index = 0; index < expected.size(); ++index) {
+    const double squared_error = std::pow(double{actual[index]} - expected[index], 2);
+    const double squared_signal = std::pow(double{expected[index]}, 2);
+    if (const double total = squared_error + squared_signal; total != 0) {
+      error_share_sum += squared_error / total;
+      signal_share_sum += squared_signal / total;
+    }
+  }
+  return error_share_sum == 0 ? 0 : error_share_sum / signal_share_sum;
+}
+
+Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass* reference,
+                             Transport& transport) {
+  // Each half is a gradient followed by its loss.
+  const size_t weight_count = get_weight_count(spec);
+  std::vector<float> sums(2 * (weight_count + 1));
+  const std::span expected = std::span(sums).first(weight_count + 1);
+  const std::span actual = std::span(sums).last(weight_count + 1);
+  if (reference != nullptr) {
+    std::ranges::copy(reference->gradient, expected.begin());
+    expected.back() = static_cast<float>(reference->loss);
+    std::ranges::copy(expected, actual.begin());
+  }
+  if (reference != nullptr && model.has_int8_layers()) {
+    ReadOnlyBoundary boundary(reference->boundary);
+    model.set_int8_enabled(true);
+    actual.back() = static_cast<float>(
+        model.compute_gradient(reference->weights, reference->step, boundary, actual.first(weight_count)));
+  }
+  all_reduce(transport, sums, TrafficClass::kEvaluation);
+
+  const double loss_difference = std::abs(double{actual.back()} - expected.back());
+  Int8Error error = {.loss_error = loss_difference == 0 ? 0 : loss_difference / expected.back()};
+  for (const TensorLayout& layout : get_tensor_layouts(spec)) {
+    if (layout.shape.size() < 2) {
+      continue;
+    }
+    const double tensor_error = compute_gradient_error(actual.subspan(layout.offset, layout.element_count),
+                                                       expected.subspan(layout.offset, layout.element_count));
+    if (std::isnan(tensor_error) || tensor_error > error.gradient_error) {
+      error.gradient_error = tensor_error;
+    }
+  }
+  return error;
+}
+
+}  // namespace halograph

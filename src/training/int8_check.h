@@ -1,0 +1,43 @@
+// Measures the rounding error of an int8 job against bf16 (docs/kernels.md#int8).
+#pragma once
+
+#include <span>
+
+#include "model/model.h"
+#include "net/transport.h"
+
+namespace halograph {
+
+// Of the whole graph's training pass. Every partition has the same bits.
+struct Int8Error {
+  // Relative to the loss in bf16.
+  double loss_error = 0;
+  // The largest over the weight matrices; see compute_gradient_error.
+  double gradient_error = 0;
+
+  // False for NaN.
+  bool is_tolerable() const;
+};
+
+// Whether an int8 job computes the pass of `step` in bf16 and calls measure_int8_error.
+bool is_int8_check_scheduled(Step step);
+
+// The relative error of `actual`, with equal influence of every element whatever its magnitude, because the
+// optimizers rescale the elements. For Gaussian values and errors it is the ratio of their deviations.
+double compute_gradient_error(std::span<const float> actual, std::span<const float> expected);
+
+// A finished call of Model::compute_gradient in bf16.
+struct ReferencePass {
+  std::span<const float> weights;
+  Step step = 0;
+  Boundary& boundary;
+  std::span<const float> gradient;
+  double loss = 0;
+};
+
+// A collective call. Repeats `reference` in int8 with the remote rows that it received, and changes no state
+// of its boundary. `reference` is null if this partition skips the pass.
+Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass* reference,
+                             Transport& transport);
+
+}  // namespace halograph
