@@ -52,7 +52,8 @@ class ValueLoss final : public Loss {
 
   size_t get_metric_sum_count() const override { return layout_.get_sum_count(); }
 
-  void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums) const override {
+  void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums,
+                       RankedScores* ranked_scores) const override {
     const LocalRowId first_row = tile.get_rows().begin;
     const auto visit_splits = [&](const auto& body) {
       for (uint32_t row = 0; row < scores.row_count; ++row) {
@@ -64,6 +65,10 @@ class ValueLoss final : public Loss {
     visit_splits([&](uint32_t row, std::span<double> totals) {
       visit_labels(first_row + row, [&](size_t output, float target) {
         add_label(output, scores.get_row(row)[output], target, totals);
+        if (ranked_scores != nullptr && layout_.get_ranking_count() > 0) {
+          ranked_scores->add_score(targets_.splits[first_row + row], output, target > 0,
+                                   scores.get_row(row)[output]);
+        }
       });
     });
     const std::span<float> losses =

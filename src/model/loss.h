@@ -8,6 +8,7 @@
 #include "kernels/matrix.h"
 #include "model/boundary.h"
 #include "model/model_spec.h"
+#include "model/roc_auc.h"
 #include "model/tile.h"
 
 namespace halograph {
@@ -23,8 +24,10 @@ class Loss {
 
   virtual size_t get_metric_sum_count() const = 0;
 
-  // The tile's rows are owned rows. Adds to the sums that compute_metrics reads. May overwrite `scores`.
-  virtual void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums) const = 0;
+  // The tile's rows are owned rows. Adds to the sums that compute_metrics reads, and to `ranked_scores`
+  // unless it is null. May overwrite `scores`.
+  virtual void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums,
+                               RankedScores* ranked_scores) const = 0;
 };
 
 // A collective call. Throws kInvalidArgument if a node in a split has no valid target.

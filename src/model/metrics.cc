@@ -1,7 +1,6 @@
 #include "model/metrics.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <optional>
 #include <ranges>
@@ -141,8 +140,6 @@ void add_constant_metric(const ModelSpec& spec, const Layout& layout, std::span<
 }  // namespace
 
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums) {
-  constexpr std::array<std::pair<Split, const char*>, 3> kSplitPrefixes = {
-      {{Split::kTrain, "train_"}, {Split::kValidation, "validation_"}, {Split::kTest, "test_"}}};
   const Layout layout(spec);
   check_invariant(sums.size() == layout.get_sum_count(), "sums is a result of evaluate_nodes");
   Metrics metrics;

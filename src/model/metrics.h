@@ -1,10 +1,12 @@
 // Metrics over the whole graph, derived from sums that partitions can add up.
 #pragma once
 
+#include <array>
 #include <map>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "model/model_spec.h"
 
@@ -15,6 +17,9 @@ namespace halograph {
 // the metrics.
 using Metrics = std::map<std::string, double>;
 
+constexpr std::array<std::pair<Split, const char*>, 3> kSplitPrefixes = {
+    {{Split::kTrain, "train_"}, {Split::kValidation, "validation_"}, {Split::kTest, "test_"}}};
+
 // Before the key of the selection metric, or of validation_rmse for regression: that metric of a model that
 // gives every node the validation nodes' most frequent class or labels, or their mean targets.
 constexpr std::string_view kConstantMetricPrefix = "constant_";
@@ -23,7 +28,8 @@ constexpr std::string_view kConstantMetricPrefix = "constant_";
 // 0.
 constexpr const char* kFallbackCountKey = "bf16_partition_count";
 
-// `sums` is the result of Model::evaluate_nodes, added over all partitions.
+// `sums` is the result of Model::evaluate_nodes, added over all partitions. ROC-AUC is an estimate from fixed
+// bins; see model/roc_auc.h.
 Metrics compute_metrics(const ModelSpec& spec, std::span<const double> sums);
 
 // The metric that selects the best model and drives early stopping.

@@ -12,6 +12,7 @@
 #include "model/boundary.h"
 #include "model/local_graph.h"
 #include "model/model_spec.h"
+#include "model/roc_auc.h"
 
 namespace halograph {
 
@@ -50,8 +51,9 @@ class Model {
   // Runs the forward pass without dropout. Returns this partition's share of the sums from which
   // compute_metrics (model/metrics.h) derives the metrics of every split. Fills `outputs` unless it is null.
   // With `outputs` the pass is in fp32 whatever config.precision says, which may rebuild the layers.
+  // `ranked_scores` is null or empty, and receives the scores that define ROC-AUC.
   virtual std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
-                                             NodeOutputs* outputs) = 0;
+                                             NodeOutputs* outputs, RankedScores* ranked_scores = nullptr) = 0;
 
   // The same pass without its output layer, for the rows that it writes to `boundary`.
   virtual void compute_hidden_layers(std::span<const float> weights, Boundary& boundary) = 0;

@@ -57,14 +57,15 @@ class MulticlassLoss final : public Loss {
 
   size_t get_metric_sum_count() const override { return layout_.get_sum_count(); }
 
-  void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums) const override {
+  void add_metric_sums(Tile tile, const MatrixView& scores, std::span<double> sums,
+                       RankedScores* ranked_scores) const override {
     const LocalRowId first_row = tile.get_rows().begin;
     const std::span<int32_t> predictions = tile.allocate_values<int32_t>(scores.row_count);
     const std::span<float> row_weights = tile.allocate_values<float>(scores.row_count);
     const std::span<float> losses = tile.allocate_values<float>(scores.row_count);
     predict_classes(scores, class_count_, predictions.data());
     for (uint32_t row = 0; layout_.get_ranking_count() > 0 && row < scores.row_count; ++row) {
-      add_rankings(first_row + row, scores.get_row(row), predictions[row], sums);
+      add_rankings(first_row + row, scores.get_row(row), predictions[row], sums, ranked_scores);
     }
     std::ranges::fill(row_weights, 1);
     compute_losses(tile, scores, &classes_[first_row], row_weights, losses);
@@ -113,7 +114,8 @@ class MulticlassLoss final : public Loss {
   }
 
   // Ranks each class against the rest by the log-odds of its softmax probability.
-  void add_rankings(LocalRowId row, const float* logits, int32_t prediction, std::span<double> sums) const {
+  void add_rankings(LocalRowId row, const float* logits, int32_t prediction, std::span<double> sums,
+                    RankedScores* ranked_scores) const {
     if (splits_[row] == Split::kNone) {
       return;
     }
@@ -121,6 +123,10 @@ class MulticlassLoss final : public Loss {
     const auto add_ranking = [&](uint32_t ranking, int32_t class_index, double log_odds) {
       totals[layout_.get_histogram_offset(ranking, classes_[row] == class_index) +
              layout_.find_bin(static_cast<float>(log_odds))] += 1;
+      if (ranked_scores != nullptr) {
+        ranked_scores->add_score(splits_[row], ranking, classes_[row] == class_index,
+                                 static_cast<float>(log_odds));
+      }
     };
     if (class_count_ == 2) {
       add_ranking(0, 1, logits[1] - logits[0]);

@@ -10,6 +10,12 @@
 #include "training/non_finite_error.h"
 
 namespace halograph {
+namespace {
+
+// Such a job refines ROC-AUC in every evaluation, which takes more rounds than a deferred one has.
+bool selects_by_roc_auc(const ModelSpec& spec) { return spec.config.metric == "roc_auc"; }
+
+}  // namespace
 
 std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose purpose) const {
   return std::make_unique<EvaluationExchange>(make_exchange_settings(context_.spec, context_.model, purpose),
@@ -34,7 +40,7 @@ void Evaluator::evaluate_if_due(std::span<const float> weights, bool is_update_c
   }
   const Step step = context_.state.step();
   if (!is_update_complete && exchange_->get_settings().widths.size() == 1 &&
-      !context_.all_to_all.is_relayed()) {
+      !context_.all_to_all.is_relayed() && !selects_by_roc_auc(context_.spec)) {
     deferred_evaluation_.emplace(step, weights, context_.model, *exchange_, context_.transport);
     return;
   }
@@ -96,9 +102,17 @@ void Evaluator::require_finite_scores(std::span<const float> scores) {
 }
 
 Metrics Evaluator::evaluate_weights(std::span<const float> weights, NodeOutputs* outputs) {
-  std::vector<double> sums = context_.model.evaluate_nodes(weights, *exchange_, outputs);
-  all_reduce(context_.transport, sums, TrafficClass::kEvaluation);
-  return derive_metrics(sums, context_.state.step());
+  const auto sum_over_partitions = [&](std::span<double> values) {
+    all_reduce(context_.transport, values, TrafficClass::kEvaluation);
+  };
+  const bool refines_roc_auc = outputs != nullptr || selects_by_roc_auc(context_.spec);
+  RankedScores ranked_scores;
+  std::vector<double> sums =
+      context_.model.evaluate_nodes(weights, *exchange_, outputs, refines_roc_auc ? &ranked_scores : nullptr);
+  sum_over_partitions(sums);
+  Metrics metrics = derive_metrics(sums, context_.state.step());
+  ranked_scores.refine_metrics(sum_over_partitions, metrics);
+  return metrics;
 }
 
 Metrics Evaluator::derive_metrics(std::span<const double> sums, Step step) const {

@@ -263,8 +263,9 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   // The sums of each thread's chunks, and the buffers of their reduction.
   const auto metric_bytes = static_cast<double>(sizeof(double) * MetricLayout(spec).get_sum_count() *
                                                 (4 * spec.config.threads + 2));
-  return kProcessBytes + 64 * job.weights + input_bytes + target_bytes + metric_bytes + setup_log_bytes +
-         std::max(setup_bytes, pass_bytes);
+  const double ranked_score_bytes = 4 * job.owned_rows * MetricLayout(spec).get_ranking_count();
+  return kProcessBytes + 64 * job.weights + input_bytes + target_bytes + metric_bytes + ranked_score_bytes +
+         setup_log_bytes + std::max(setup_bytes, pass_bytes);
 }
 
 // The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.

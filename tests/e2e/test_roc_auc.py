@@ -1,0 +1,38 @@
+"""The reported ROC-AUC is scikit-learn's, also where the scores are close together."""
+
+import numpy as np
+import pytest
+from e2e_support import make_community_graph, prepare_graph, train_graph
+from scipy.special import softmax
+from sklearn.metrics import roc_auc_score
+
+NODE_COUNT = 4000
+
+
+@pytest.mark.parametrize(
+    ("task", "output_count", "metric"),
+    [("multiclass", 2, "accuracy"), ("multiclass", 4, "roc_auc"), ("multilabel", 128, "roc_auc")],
+)
+def test_roc_auc_of_a_barely_trained_model_is_exact(tmp_path, task, output_count, metric):
+    graph = make_community_graph(NODE_COUNT, output_count)
+    graph.features *= 0.001
+    labels = np.eye(output_count, dtype=np.uint8)[graph.labels]
+    if task == "multilabel":
+        graph.labels = labels
+    dataset = prepare_graph(graph, tmp_path, "--task", task)
+    flags = ("--metric", metric, "--standardize", "off", "--staleness", 0, "--evaluation-interval", 3)
+
+    run = train_graph(dataset, tmp_path / "run", 3, *flags, "--steps", 3, "--scores")
+
+    scores = run.read_array("scores").astype(np.float64)
+    if task == "multiclass":
+        scores = softmax(scores, axis=1)
+    splits = {"train": graph.train_index, "validation": graph.valid_index, "test": graph.test_index}
+    records = [run.read_summary()]
+    if metric == "roc_auc":
+        records.append(train_graph(dataset, tmp_path / "longer", 3, *flags, "--steps", 4).read_history()[2])
+    for split, nodes in splits.items():
+        is_defined = labels[nodes].any(axis=0)
+        expected = roc_auc_score(labels[nodes][:, is_defined], scores[nodes][:, is_defined])
+        for record in records:
+            assert record[f"{split}_roc_auc"] == pytest.approx(expected, abs=0.0005)
