@@ -72,6 +72,7 @@ class HeadGroup {
   // `outputs` are zero where this group writes.
   HWY_INLINE void aggregate_row(uint32_t row, EdgeIndex begin, EdgeIndex end, const Outputs& outputs,
                                 uint32_t output_row) {
+    row_begin_ = begin;
     float* terms = own_terms_.get_row(row);
     RowState state{.score = load_heads(terms + own_terms_.score), .mask_key = read_mask_key(terms)};
     if constexpr (!kIsGradient) {
@@ -213,7 +214,10 @@ class HeadGroup {
       }
       if constexpr (kHasSlopes) {
         constexpr hn::CappedTag<uint32_t, kSlotCount> kSlots;
-        hn::StoreU(hn::Set(kSlots, hash_edge(mask_key, read_mask_key(terms))), kSlots,
+        const EdgeIndex entry = first_entry + edge;
+        duplicate_index_ =
+            entry > row_begin_ && neighbors_[entry - 1] == neighbors[edge] ? duplicate_index_ + 1 : 0;
+        hn::StoreU(hn::Set(kSlots, hash_edge(mask_key, read_mask_key(terms), duplicate_index_)), kSlots,
                    edge_hashes_ + edge * kSlotCount);
       }
     }
@@ -379,6 +383,8 @@ class HeadGroup {
   Terms neighbor_terms_;
   uint32_t threshold_;
   float mask_scale_;
+  EdgeIndex row_begin_ = 0;
+  uint32_t duplicate_index_ = 0;  // of the last edge of gather_terms
   // One block of edges, with slot_count_ values each. A whole vector can be read at any edge.
   static constexpr size_t kBlockSize = kBlockEdgeCount * kLaneCount;
   alignas(kCacheLineBytes) float scores_[kBlockSize];

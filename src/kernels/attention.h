@@ -66,13 +66,13 @@ class AttentionTerms {
 
 uint64_t make_attention_seed(uint64_t job_seed, Step step, int layer_index, bool is_source);
 
-// The scalar definition of the mask. Duplicate edges share it.
+// The scalar definition of the mask. `duplicate_index` is that of hash_edge.
 struct AttentionEndpoint {
   uint64_t seed = 0;
   InputNodeId node = 0;
 };
 bool is_attention_dropped(float probability, AttentionEndpoint source, AttentionEndpoint destination,
-                          uint32_t head);
+                          uint32_t duplicate_index, uint32_t head);
 
 // The matrices are fp32, with one row per edge feature, except `messages`.
 struct AttentionEdgeTerms {
@@ -87,7 +87,7 @@ struct AttentionEdgeTerms {
 
 struct AttentionOperands {
   const AttentionHeads& heads;
-  const CsrMatrix& edges;  // Its columns are rows of `values`.
+  const CsrMatrix& edges;  // Its columns are rows of `values`. With dropout, duplicates are adjacent.
   MatrixView values;       // of either element type
   AttentionTerms& source_terms;
   AttentionTerms& destination_terms;

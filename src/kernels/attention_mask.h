@@ -19,9 +19,12 @@ constexpr std::array<uint32_t, kMaxHeadCount> kHeadMultipliers = [] {
   return multipliers;
 }();
 
-// Symmetric in its arguments, which are uniformly distributed.
-constexpr uint32_t hash_edge(uint32_t first_key, uint32_t second_key) {
-  const uint64_t product = uint64_t{first_key} * second_key;
+// Symmetric in the keys, which are uniformly distributed. `duplicate_index` counts the earlier edges with the
+// same source and destination.
+constexpr uint32_t hash_edge(uint32_t first_key, uint32_t second_key, uint32_t duplicate_index) {
+  constexpr uint32_t kKeyIncrement = 0x9e3779b9;
+  const uint64_t product =
+      uint64_t{first_key + duplicate_index * kKeyIncrement} * (second_key + duplicate_index * kKeyIncrement);
   return static_cast<uint32_t>(product >> 32) ^ static_cast<uint32_t>(product);
 }
 

@@ -46,8 +46,8 @@ uint64_t make_attention_seed(uint64_t job_seed, Step step, int layer_index, bool
 }
 
 bool is_attention_dropped(float probability, AttentionEndpoint source, AttentionEndpoint destination,
-                          uint32_t head) {
-  const uint32_t edge_hash = hash_edge(make_mask_key(source), make_mask_key(destination));
+                          uint32_t duplicate_index, uint32_t head) {
+  const uint32_t edge_hash = hash_edge(make_mask_key(source), make_mask_key(destination), duplicate_index);
   return edge_hash * kHeadMultipliers.at(head) < get_attention_threshold(probability);
 }
 

@@ -32,7 +32,7 @@ struct LocalGraph {
 
   LargeVector<InputNodeId> input_node_ids;  // [owned_count + halo_count]; keys of the dropout masks
   LargeVector<EdgeIndex> edge_offsets;      // [owned_count + 1]; every in-edge of the owned rows
-  LargeVector<LocalRowId> edge_sources;     // [edge_count]
+  LargeVector<LocalRowId> edge_sources;     // [edge_count]; duplicate edges are adjacent
   LargeVector<float> edge_weights;          // [edge_count], or empty
   LargeVector<float> edge_features;         // [edge_count, edge_feature_count]
 

@@ -185,7 +185,7 @@ class Network {
     return output;
   }
 
-  double get_attention_mask(int index, uint32_t head, const TestEdge& edge) const {
+  double get_attention_mask(int index, uint32_t head, const TestEdge& edge, uint32_t duplicate_index) const {
     if (!step_) {
       return 1;
     }
@@ -194,7 +194,7 @@ class Network {
       return make_attention_seed(spec_.config.seed, *step_, index, is_source);
     };
     return is_attention_dropped(probability, {make_seed(true), edge.source},
-                                {make_seed(false), edge.destination}, head)
+                                {make_seed(false), edge.destination}, duplicate_index, head)
                ? 0
                : 1 / (1.0 - probability);
   }
@@ -227,9 +227,11 @@ class Network {
     }
     const bool is_concatenated = is_hidden_layer(spec_, index);
     const double head_scale = is_concatenated ? 1 : 1 / static_cast<double>(spec_.config.heads);
+    std::map<std::pair<uint32_t, uint32_t>, uint32_t> edge_counts;
     for (const TestEdge& edge : looped_edges_) {
-      const double scale = head_scale * get_attention_mask(index, head, edge) * compute_exponential(edge) /
-                           totals[edge.destination];
+      const uint32_t duplicate_index = edge_counts[{edge.source, edge.destination}]++;
+      const double scale = head_scale * get_attention_mask(index, head, edge, duplicate_index) *
+                           compute_exponential(edge) / totals[edge.destination];
       for (size_t column = 0; column < width; ++column) {
         output[edge.destination][(is_concatenated ? head * width : 0) + column] +=
             scale * messages[edge.source][head * width + column];

@@ -56,7 +56,9 @@ LocalGraph make_local_graph(const TestGraph& graph, RowRange owned) {
     in_edges[edge.destination].push_back(edge);
   }
   for (const uint32_t node : std::span(nodes).first(local.owned_count)) {
-    for (const TestEdge& edge : in_edges[node]) {
+    std::vector<TestEdge> edges = in_edges[node];
+    std::ranges::stable_sort(edges, {}, &TestEdge::source);
+    for (const TestEdge& edge : edges) {
       local.edge_sources.push_back(node_rows[edge.source]);
       local.edge_features.insert(local.edge_features.end(), edge.features.begin(), edge.features.end());
       if (graph.has_edge_weights) {
