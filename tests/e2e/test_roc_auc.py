@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 from e2e_support import make_community_graph, prepare_graph, train_graph
-from scipy.special import softmax
-from sklearn.metrics import roc_auc_score
+
+softmax = pytest.importorskip("scipy.special").softmax
+roc_auc_score = pytest.importorskip("sklearn.metrics").roc_auc_score
 
 NODE_COUNT = 4000
 
