@@ -9,6 +9,10 @@ namespace halograph {
 namespace {
 
 constexpr size_t kRecentStepCount = 5;
+// A CPU quota stops a worker once in each period of 100 ms, which leaves most short steps undisturbed. So the
+// leader gets the means of groups of such steps.
+constexpr double kShortStepSeconds = 0.025;
+constexpr Duration kMinGroupTime = std::chrono::milliseconds(500);
 // The natural logarithm of the ratio between consecutive histogram buckets.
 constexpr double kBucketWidth = 0.005;
 
@@ -22,18 +26,46 @@ double get_median_seconds(const std::deque<StepMeasurement>& steps, Projection g
       steps, [&](const StepMeasurement& step) { return convert_to_seconds(get_duration(step)); });
 }
 
-proto::StepTiming make_step_timing(const StepMeasurement& measurement) {
-  const auto get_seconds = [](Duration duration) { return static_cast<float>(convert_to_seconds(duration)); };
+proto::StepTiming make_mean_timing(const StepMeasurement& measurement, int step_count) {
+  const auto get_seconds = [&](Duration sum) {
+    return static_cast<float>(convert_to_seconds(sum) / step_count);
+  };
   proto::StepTiming timing;
   timing.set_busy_seconds(get_seconds(get_busy_time(measurement)));
   timing.set_wait_seconds(get_seconds(measurement.wait_time));
   timing.set_cpu_seconds(get_seconds(measurement.thread_times.cpu_time));
   timing.set_run_queue_seconds(get_seconds(measurement.thread_times.run_queue_time));
-  timing.set_round_trip_seconds(get_seconds(measurement.round_trip_time));
+  timing.set_round_trip_seconds(static_cast<float>(convert_to_seconds(measurement.round_trip_time)));
+  timing.set_step(measurement.step);
+  timing.set_is_fresh(measurement.is_fresh);
   return timing;
 }
 
+template <typename Item>
+void append_recent_item(std::deque<Item>& items, const Item& item) {
+  items.push_back(item);
+  if (items.size() > kRecentStepCount) {
+    items.pop_front();
+  }
+}
+
 }  // namespace
+
+void StepStatistics::add_recent_step(const StepMeasurement& measurement) {
+  append_recent_item(recent_steps_, measurement);
+  StepMeasurement& total = open_group_.total;
+  const StepMeasurement earlier = std::exchange(total, measurement);
+  total.step_time += earlier.step_time;
+  total.wait_time += earlier.wait_time;
+  total.thread_times.cpu_time += earlier.thread_times.cpu_time;
+  total.thread_times.run_queue_time += earlier.thread_times.run_queue_time;
+  ++open_group_.step_count;
+  const double usual_seconds =
+      plain_step_count_ > 0 ? get_step_seconds_quantile(0.5) : convert_to_seconds(measurement.step_time);
+  if (total.step_time >= kMinGroupTime || usual_seconds >= kShortStepSeconds) {
+    append_recent_item(recent_groups_, std::exchange(open_group_, {}));
+  }
+}
 
 void StepStatistics::add_step(const StepMeasurement& measurement) {
   const bool is_first_step = !totals_.phase_seconds().contains("steps");
@@ -42,10 +74,7 @@ void StepStatistics::add_step(const StepMeasurement& measurement) {
   const bool is_evaluation = measurement.kind == StepMeasurement::Kind::kEvaluation;
   // Evaluated steps are no sample of plain ones, but a job may evaluate every step.
   if (!is_evaluation || (plain_step_count_ == 0 && !is_first_step)) {
-    recent_steps_.push_back(measurement);
-    if (recent_steps_.size() > kRecentStepCount) {
-      recent_steps_.pop_front();
-    }
+    add_recent_step(measurement);
   }
   if (is_evaluation) {
     // The update inside such a step is assumed to take the median time.
@@ -83,10 +112,8 @@ void StepStatistics::fill_report(proto::RunReport& report) const {
   report.set_late_pass_share(static_cast<float>(recent_late_steps_.count()) /
                              std::clamp<uint64_t>(step_count_, 1, recent_late_steps_.size()));
   report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
-  for (const StepMeasurement& measurement : recent_steps_) {
-    proto::StepTiming& timing = *report.add_recent_steps() = make_step_timing(measurement);
-    timing.set_step(measurement.step);
-    timing.set_is_fresh(measurement.is_fresh);
+  for (const StepGroup& group : recent_groups_) {
+    *report.add_recent_steps() = make_mean_timing(group.total, group.step_count);
   }
   proto::RunStatistics& statistics = *report.mutable_statistics() = totals_;
   statistics.set_step_seconds_median(get_step_seconds_quantile(0.5));

@@ -46,11 +46,20 @@ class StepStatistics {
   void fill_report(proto::RunReport& report) const;
 
  private:
+  // Consecutive steps: the sums of their times, and the other fields of the last one.
+  struct StepGroup {
+    StepMeasurement total;
+    int step_count = 0;
+  };
+
+  void add_recent_step(const StepMeasurement& measurement);
   // Accurate to 0.25%.
   double get_step_seconds_quantile(double quantile) const;
 
   proto::RunStatistics totals_;
   std::deque<StepMeasurement> recent_steps_;
+  std::deque<StepGroup> recent_groups_;
+  StepGroup open_group_;
   std::map<int, uint64_t> step_time_histogram_;  // by logarithmic bucket
   uint64_t plain_step_count_ = 0;
   uint64_t step_count_ = 0;

@@ -69,9 +69,9 @@ json estimate_remaining_seconds(const Job& job, Step step) {
       statistics.step_seconds_median() > 0
           ? (seconds["evaluation"] + seconds["guard"] + seconds["snapshot"]) / seconds["steps"]
           : 0;
-  return make_nullable(!report.recent_steps().empty(), (report.busy_seconds() + report.wait_seconds()) *
-                                                           (1 + added_share) *
-                                                           static_cast<double>(job.config.steps - step));
+  return make_nullable(report.busy_seconds() > 0, (report.busy_seconds() + report.wait_seconds()) *
+                                                      (1 + added_share) *
+                                                      static_cast<double>(job.config.steps - step));
 }
 
 json format_model_selection(const Job& job) {
