@@ -177,6 +177,21 @@ TEST_F(JobRecoveryTest, NewLeaderKnowsHowOftenAJobWasOvertaken) {
   EXPECT_THAT(state_.jobs.at("5").queue_reason, HasSubstr("position 2"));
 }
 
+TEST_F(JobRecoveryTest, OrderlyRestartsOfTheClusterAreNoFaults) {
+  save_checkpoint(10);
+  for (int restart_count = 0; restart_count < 6; ++restart_count) {
+    for (auto& [name, heartbeat] : heartbeats_) {
+      heartbeat.set_is_shutting_down(true);
+      send_heartbeat(name);
+      heartbeat.set_is_shutting_down(false);
+    }
+    start_term();
+    start_workers({"a", "b"});
+    ASSERT_TRUE(get_directive("a").has_assignment());
+    ASSERT_EQ(state_.workers.at("a").faults.fault_count, 0);
+  }
+}
+
 TEST_F(JobRecoveryTest, ReplayWaitsForTheHoldersOfItsCaches) {
   get_job().record.set_is_replay(true);
   save_checkpoint_with_spares();

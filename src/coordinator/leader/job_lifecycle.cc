@@ -219,6 +219,7 @@ void end_generation(ClusterState& state, Job& job) {
     }
   }
   job.record.set_is_generation_running(false);
+  job.record.set_has_outage(false);
   // The last reports stay for the progress endpoint.
   job.generation = {.partitions = std::move(job.generation.partitions)};
   state.pending.is_schedule_outdated = true;
@@ -244,6 +245,7 @@ void requeue_job(ClusterState& state, Job& job) {
   end_generation(state, job);
   job.record.set_state(proto::JobRecord::QUEUED);
   job.record.set_overtake_count(kMaxOvertakeCount);
+  job.queue_grace_period.emplace(state);
   state.pending.is_schedule_outdated = true;
   mark_job_changed(state, job);
 }

@@ -26,7 +26,9 @@ void begin_outage(ClusterState& state, Job& job, const Fault& fault) {
   job.restart_time = state.now + (is_failed_run ? get_failure_timeout(state) / 100 : Duration{});
   job.next_move_time = std::min(job.next_move_time, state.now);
   add_job_event(state, job, fault.cause);
-  if (is_failed_run || fault.kind == Fault::Kind::kCrash) {
+  const bool is_inherited = job.record.has_outage();
+  job.record.set_has_outage(true);
+  if (!is_inherited && (is_failed_run || fault.kind == Fault::Kind::kCrash)) {
     record_job_failure(state, job, fault);
   }
 }
@@ -193,6 +195,8 @@ void continue_job(ClusterState& state, Job& job) {
   if (generation.outage) {
     cancel_move(state, job);
     generation.outage.reset();
+    job.record.set_has_outage(false);
+    state.pending.changed_job_ids.insert(job.record.job_id());
   }
   if (!generation.has_trained && is_generation_training(job)) {
     generation.has_trained = true;
