@@ -1,5 +1,7 @@
 """Replays that are interrupted, or whose partition maps are unusual."""
 
+import json
+
 import numpy as np
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, train_graph
@@ -66,3 +68,20 @@ def test_job_with_an_empty_partition_is_replayed(tmp_path):
     replay = train_graph(dataset, tmp_path / "replay", 16, "--replay", original.path)
 
     assert replay.read_digest() == original.read_digest()
+
+
+@pytest.mark.xfail(reason="a replay's partition maps must fit in one request of 1 MiB", strict=True)
+def test_replay_with_many_moved_shards_is_accepted(shared_cluster, small_dataset, tmp_path):
+    original = run_with_worker_counts(shared_cluster, small_dataset, tmp_path / "original", [(2, 600)])
+    records = original.read_history()
+    shard_count = len(records[0]["partition_map"]["shard_partitions"])
+    random = np.random.default_rng(0)
+    for record in records:
+        partitions = random.integers(2, size=shard_count).tolist()
+        record["partition_map"] = {"partition_count": 2, "shard_partitions": partitions}
+    (original.path / "history.jsonl").write_text("\n".join(map(json.dumps, records)))
+
+    replay_id = submit_job(shared_cluster, small_dataset, "--replay", original.path)
+
+    shared_cluster.run_command("cancel", replay_id, "--no-save", exit_status=None)
+    assert replay_id.startswith("job-")
