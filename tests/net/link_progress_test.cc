@@ -84,12 +84,56 @@ TEST_F(LinkProgressTest, AnAttemptThatWaitsForABusyPeerIsRepeatedLater) {
   EXPECT_EQ(link.get_connect_time(), now_ + 1s);
 }
 
-TEST_F(LinkProgressTest, ProbesFollowAShortInterval) {
-  PeerLink link(/*connects_first=*/true, now_, /*probe_interval=*/125ms);
-  link.add_answered_connection(connection_, now_);
-  link.set_awaited(true, now_);
-  link.probe_if_silent(now_ + 125ms);
-  EXPECT_EQ(connection_->messages.size(), 1);
+// Runs no thread by itself. A wait advances the time to its deadline, and throws beyond `end_time`.
+struct SingleThreadRuntime final : Runtime {
+  struct Condition final : ConditionVariable {
+    explicit Condition(SingleThreadRuntime& runtime) : runtime(runtime) {}
+    void notify_all() override {}
+    bool wait_for_notification(std::unique_lock<std::mutex>& /*lock*/, Instant deadline) override {
+      runtime.sleep_for(deadline - runtime.now);
+      return false;
+    }
+
+    SingleThreadRuntime& runtime;
+  };
+
+  Instant get_time() override { return now; }
+  void sleep_for(Duration duration) override {
+    now += duration;
+    if (now > end_time) {
+      throw Error(ErrorCode::kAborted, "end_time has passed");
+    }
+  }
+  std::unique_ptr<Thread> start_thread(const std::string& /*name*/, std::function<void()> body) override {
+    run_thread = std::move(body);
+    return nullptr;
+  }
+  std::unique_ptr<ConditionVariable> make_condition_variable() override {
+    return std::make_unique<Condition>(*this);
+  }
+  uint64_t generate_random_number() override { return 0; }
+
+  Instant now{};
+  Instant end_time{};
+  std::function<void()> run_thread;
+};
+
+TEST(MeshProbeTest, AShortFailureTimeoutShortensTheProbeInterval) {
+  SingleThreadRuntime runtime;
+  FakeNetwork network;
+  ConnectionPool pool(network);
+  const auto mesh =
+      make_peer_mesh(pool, runtime, {"job", 1, 1, {"127.0.0.1:2", "127.0.0.1:1"}, /*failure_timeout=*/500ms});
+  mesh->post_receive({.peer = 0}, [](const Bytes& /*message*/) {});
+  const std::shared_ptr<FakeConnection> connection = network.connections.at(0);
+  network.last_handler->handle_message(connection,
+                                       encode_mesh_header({"job", 1, /*sender=*/0, /*receiver=*/1}));
+  connection->messages.clear();
+  // The link stays awaited.
+  EXPECT_THROW(mesh->wait_for_receives({.peer = 0}, [] { return false; }, runtime.now + 1ms), Error);
+  runtime.end_time += 250ms;
+  EXPECT_THROW(runtime.run_thread(), Error);
+  EXPECT_EQ(connection->messages.size(), 1);
 }
 
 class MeshWaitTest : public NetworkFixture {

@@ -4,15 +4,28 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include "common/host_resolver.h"
+
 namespace halograph {
+namespace {
+
+std::vector<std::string> wait_for_host_addresses(const std::string& host) {
+  while (true) {
+    if (std::optional<std::vector<std::string>> addresses = poll_host_addresses(host)) {
+      return std::move(*addresses);
+    }
+    get_system_runtime().sleep_for(kLookupPollInterval);
+  }
+}
+
+}  // namespace
 
 bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout) {
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
-  boost::system::error_code error;
-  const auto endpoints = tcp::resolver(context).resolve(host, std::to_string(port), error);
-  if (error) {
-    return false;
+  std::vector<tcp::endpoint> endpoints;
+  for (const std::string& address : wait_for_host_addresses(host)) {
+    endpoints.emplace_back(boost::asio::ip::make_address(address), port);
   }
   tcp::socket socket(context);
   bool is_connected = false;

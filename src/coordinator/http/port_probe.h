@@ -9,7 +9,7 @@
 namespace halograph {
 
 // Opens a connection and closes it. The peer's kernel answers, so a busy server still counts as reachable.
-// Resolving `host` may take longer than `timeout`.
+// The first lookup of `host` may take longer than `timeout`.
 bool is_port_reachable(const std::string& host, uint16_t port, Duration timeout);
 
 }  // namespace halograph
