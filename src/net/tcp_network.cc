@@ -30,6 +30,7 @@ constexpr auto kHandshakeTimeout = 10s;
 // Above the steps of a handshake. It bounds the time of a stranger who sends single bytes.
 constexpr int kMaxHandshakeExtensionCount = 6;
 constexpr auto kAcceptRetryDelay = 100ms;
+constexpr int kMaxAcceptsPerRound = 64;
 // Beyond this count the oldest unauthenticated connection is closed, so idle ones cannot exclude real peers.
 constexpr size_t kMaxPendingHandshakes = 4096;
 
@@ -118,6 +119,7 @@ class TcpNetwork final : public Network {
       throw_error(ErrorCode::kIo, "cannot listen on {}: {}", options.listen_address, error.code().message());
     }
     configure_socket(acceptor_.native_handle());
+    acceptor_.non_blocking(true);
     address_ =
         format_address({options.advertised_host.empty() ? listen_address.host : options.advertised_host,
                         acceptor_.local_endpoint().port()});
@@ -206,11 +208,16 @@ class TcpNetwork final : public Network {
   }
 
   asio::awaitable<void> accept_connections() {
+    uint64_t accept_count = 0;
     while (acceptor_.is_open()) {
       boost::system::error_code error;
       const std::shared_ptr<asio::io_context>& context = select_context();
       tcp::socket socket(*context);
-      co_await acceptor_.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+      // An asynchronous accept takes a whole round of the event loop, even if a connection is waiting.
+      const bool should_yield = ++accept_count % kMaxAcceptsPerRound == 0;
+      if (should_yield || acceptor_.accept(socket, error)) {
+        co_await acceptor_.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+      }
       if (!error) {
         set_close_on_exec(socket.native_handle());
         start_connection(std::make_shared<TcpConnection>(context, std::move(socket)), std::nullopt, nullptr);

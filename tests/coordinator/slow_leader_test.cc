@@ -75,9 +75,19 @@ TEST_F(SlowLeaderTest, AWorkerThatKeepsReconnectingDelaysNoEviction) {
 
 TEST_F(SlowLeaderTest, UnreadInputIsNoSilence) {
   join_worker("a");
+  join_worker("b");
+  connections_.erase("b");
   run_checks(17s, /*input_delay=*/8s);
   EXPECT_EQ(list_lost_workers(), "");
   run_checks(1s, /*input_delay=*/8s);
+  EXPECT_EQ(list_lost_workers(), "b");
+}
+
+TEST_F(SlowLeaderTest, WaitsABoundedTimeForWorkersThatItIsTooSlowToAccept) {
+  join_worker("a");
+  run_checks(120s, /*input_delay=*/2s);
+  EXPECT_EQ(list_lost_workers(), "");
+  run_checks(7s, /*input_delay=*/2s);
   EXPECT_EQ(list_lost_workers(), "bcdef");
 }
 

@@ -27,9 +27,15 @@ def test_job_loses_no_healthy_worker_with_a_killed_leader_a_paused_leader_and_a_
     )
     run_halograph("prepare", tmp_path / "input", "--output", dataset)
     with deploy_cluster(tmp_path / "lab", [HOST] * 3, dataset) as cluster:
+        # With an equal share among hundreds of busy threads, etcd could not renew a lease.
         for index in range(WORKER_COUNT + 1):
             cluster.start_node(
-                f"worker-{index}", "--listen", f"{HOST}:{10000 + index}", "--transfer-port", 20000 + index
+                f"worker-{index}",
+                "--listen",
+                f"{HOST}:{10000 + index}",
+                "--transfer-port",
+                20000 + index,
+                wrapper=["nice", "-n", "19"],
             )
         cluster.wait_for_workers(WORKER_COUNT + 1)
         start_time = time.monotonic()

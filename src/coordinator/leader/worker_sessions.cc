@@ -128,6 +128,14 @@ void WorkerSessions::handle_probe_close(const std::string& worker, const std::sh
 }
 
 void WorkerSessions::check_failures(Duration input_delay) {
+  // A join takes over ten rounds of the network's event loop.
+  if (input_delay > get_failure_timeout(state_) / 10) {
+    for (const auto& [name, session] : sessions_) {
+      if (!session.connection) {
+        failure_detector_.extend_join_deadline(name, state_.now);
+      }
+    }
+  }
   const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now, input_delay);
   if (verdict.is_leader_isolated && state_.config.coordinators.size() > 1) {
     throw_error(ErrorCode::kUnavailable, "no heartbeat has arrived for the failure timeout");

@@ -27,6 +27,15 @@ void FailureDetector::record_join(const std::string& worker, Instant now) {
   }
 }
 
+void FailureDetector::extend_join_deadline(const std::string& worker, Instant now) {
+  constexpr int kMaxJoinTimeouts = 12;
+  if (const auto entry = workers_.find(worker);
+      entry != workers_.end() &&
+      now - get_silence_start(entry->second.heartbeat_time) < kMaxJoinTimeouts * failure_timeout_) {
+    entry->second.join_deadline = now + failure_timeout_ / 2;
+  }
+}
+
 FailureDetector::Verdict FailureDetector::check_timeouts(Instant now, Duration input_delay) {
   if (now - last_check_time_ > failure_timeout_ / 4) {
     observation_start_ = now;
@@ -34,11 +43,10 @@ FailureDetector::Verdict FailureDetector::check_timeouts(Instant now, Duration i
   last_check_time_ = now;
   Verdict verdict;
   for (const auto& [worker, times] : workers_) {
-    const Instant deadline =
-        std::max(get_silence_start(times.heartbeat_time) + failure_timeout_, times.join_deadline);
+    const Instant deadline = get_silence_start(times.heartbeat_time) + failure_timeout_;
     // A leader that reads nothing must resign, whatever the cause.
     verdict.is_leader_isolated |= now >= deadline && is_every_worker_silent(now);
-    if (now - input_delay >= deadline) {
+    if (now - input_delay >= std::max(deadline, times.join_deadline)) {
       verdict.silent_workers.push_back(worker);
     }
   }

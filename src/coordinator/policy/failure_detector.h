@@ -32,6 +32,9 @@ class FailureDetector {
   // connections together queue for their handshakes, so each one that joins gives the others at least half a
   // timeout more.
   void record_join(const std::string& worker, Instant now);
+  // The same for a worker without a connection, while the leader is too slow to complete its join. A lasting
+  // overload delays the verdict by a bounded time.
+  void extend_join_deadline(const std::string& worker, Instant now);
 
   // Call it many times per timeout: a long interval between calls means that the leader was paused.
   // Heartbeats of the last `input_delay` may still wait in the leader's sockets.
