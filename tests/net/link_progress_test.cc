@@ -149,12 +149,13 @@ class MeshWaitTest : public NetworkFixture {
 };
 
 TEST_F(MeshWaitTest, AReplayThatWaitsOnTheQuorumLaneHasNoWork) {
-  const std::future<Bytes> message = start_receive(Lane::kQuorum);
+  std::future<Bytes> message = start_receive(Lane::kQuorum);
   EXPECT_TRUE(wait_until([&] { return mesh_->is_waiting_for_messages(); }));
   // With a quorum thread, the same waiter says nothing about the training thread.
   mesh_->start_quorum_thread([](Transport&, Runtime&) {});
   EXPECT_FALSE(mesh_->is_waiting_for_messages());
   mesh_->abort_transport();
+  EXPECT_THROW(message.get(), Error);
 }
 
 TEST_F(MeshWaitTest, CountsTheBlockedTimeUntilAMessageArrives) {
