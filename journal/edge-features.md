@@ -34,6 +34,14 @@ The likely cause is that every message is positive, so the sum follows the degre
 cured that, and did not, presumably because the node's own noisy row then dominates. GINE keeps PyTorch Geometric's formula and
 initialization, and its default rate is 0.003.
 
+It is the model, not the kernels. Whole runs of 275 steps on smaller graphs of this kind, without dropout and from the same initial
+weights, have the same loss curve as PyTorch Geometric with Adam, up to their oscillations. Validation accuracy, one seed:
+
+| Nodes | GINE, synchronous fp32 | GINE in PyTorch Geometric | GIN |
+|---|---|---|---|
+| 10,000 | 69.4 | 68.3 | 74.8 |
+| 40,000 | 68.4 | 67.2 | 87.8 |
+
 ## GAT
 
 `GATConv(edge_dim=D)` adds `att_edge . lin_edge(e)` to each score. That is one dot product of D values per head, so the forward

@@ -1,6 +1,6 @@
 # GAT dropped duplicate edges together
 
-**Found by** an independent test of the core, as a lead from the code.
+**Found by** an independent test, as a lead from the code.
 
 **Symptom.** With attention dropout, all edges between one source and one destination were kept or dropped together. PyTorch Geometric drops each by itself, so a multigraph got more noise than its `--dropout` says. Inference was right.
 

@@ -25,6 +25,10 @@ With the fallback disabled, one seed each:
 | Targets exp(2.5 z) | 10 | 0.0%, 0.35 | +0.4 |
 | road-sensor, 200,000 nodes (gap to bf16) | 100 | 0.0%, 0.34 | 0.0 |
 
+With it, the six cases pass on three new seeds, and the worst gap is -0.55. The graph with hubs and the heavy-tailed targets end at -0.1. One value of 999,999 among 200,000 nodes sends all 8 partitions to bf16 in the first step, for +0.7.
+
+GIN had once lost 6.5 points on critical-bridges ([int8.md](int8.md)). That did not repeat: with fresh rows and before this fix, int8 had 96.5 at step 150, against 96.4 in bf16 and 97.3 in fp32. Its gradient error passes the limit at step 15, and a stale job now ends at 99.73 against 99.77 (one seed).
+
 **A mistake on the way.** The first version left the aggregate's int8 scale in the bf16 layers. GIN then trained another function than it exported: 99.7% in the history and 11% at the end. GraphSAGE's scale is 1, so its cases did not show that.
 
 **Cost.** The limits are cautious: every one of these jobs leaves int8 by step 175, harmed or not. Until then, a check adds a bf16 pass and an all-reduce of two gradients. The features' aggregate stays in bf16 too.
