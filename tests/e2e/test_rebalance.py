@@ -231,6 +231,9 @@ def test_resume_on_another_worker_count(shared_cluster, small_dataset, tmp_path)
     first_history = shared_cluster.finish_job(job_id, tmp_path / "first").read_history()
     shared_cluster.run_command("resume", job_id, "--steps", 80, "--workers", 3)
     run = shared_cluster.finish_job(job_id, tmp_path / "second")
+    # The extension undoes the evaluation that ended the first part.
+    metric_names = run.read_summary()["best_metrics"]
+    first_history[-1] = {key: value for key, value in first_history[-1].items() if key not in metric_names}
     assert run.read_history()[:40] == first_history
     assert [record["step"] for record in run.read_history()] == list(range(1, 81))
     summary = run.read_summary()
