@@ -175,6 +175,13 @@ void ArchiveWriter::delete_old_entries(Step published_step, Step saved_step) {
   delete_abandoned_entries(published_step + 1, /*spared_count=*/0);
 }
 
+void ArchiveWriter::reclaim_space(Step step, Step saved_step) {
+  if (std::ranges::any_of(list_archive_entries(file_system_, directory_),
+                          [&](const std::string& name) { return parse_entry_step(name) <= saved_step; })) {
+    delete_old_entries(step - 1, saved_step);
+  }
+}
+
 // The rename comes first, so that an entry is neither visible nor published while its files disappear. Of the
 // partitions that try at once, only one succeeds at it.
 void ArchiveWriter::delete_entry(const std::string& name) {

@@ -32,6 +32,10 @@ class ArchiveWriter {
   // saved replaces none of them. Also deletes the unsaved ones of earlier generations.
   void delete_old_entries(Step published_step, Step saved_step);
 
+  // Frees space for the checkpoint of `step` with delete_old_entries, which a crashed publisher may have
+  // omitted. Deletes nothing unless a checkpoint up to `saved_step` remains.
+  void reclaim_space(Step step, Step saved_step);
+
   bool is_published(Step step) const;
 
   // Whether the checkpoint is published, with a name that this call has made durable.

@@ -239,6 +239,7 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
                            // A piece without a second replica is the model, which another partition archives.
                            return !is_history_piece(piece) && piece.replicas_size() > 1;
                          });
+    retry.previous_saved_step = saved_checkpoint_->previous_saved_step;
     retry.is_complete = retry.is_encoded = true;
     checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(retry));
     archive_loop_.wake_loop();
@@ -246,10 +247,15 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   loop_.wake_loop();
 }
 
-void CheckpointWriter::prune_archive(const std::string& job_id, Step saved_step) {
+void CheckpointWriter::prune_archive(const proto::Retention& retention) {
   const std::lock_guard lock(mutex_);
-  if (unsaved_publication_ && unsaved_publication_->session->destination.job_id == job_id &&
-      unsaved_publication_->step == saved_step) {
+  const auto is_publication = [&](const proto::CheckpointId& checkpoint) {
+    return checkpoint.step() == unsaved_publication_->step &&
+           checkpoint.generation() == unsaved_publication_->session->destination.generation;
+  };
+  if (unsaved_publication_ && unsaved_publication_->session->destination.job_id == retention.job_id() &&
+      unsaved_publication_->step == retention.saved_step() &&
+      std::ranges::any_of(retention.retained(), is_publication)) {
     saved_publication_ = std::exchange(unsaved_publication_, std::nullopt);
     archive_loop_.wake_loop();
   }
@@ -462,8 +468,21 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
     archive_loop_.throw_if_stopping();
     const std::string message = fmt::format("archive step {}: {}", checkpoint.step, error.what());
     archive_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, message));
+    if (error.get_code() == ErrorCode::kResourceExhausted) {
+      reclaim_archive_space(checkpoint);
+    }
     publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = message; });
     return false;
+  }
+}
+
+void CheckpointWriter::reclaim_archive_space(const PendingCheckpoint& checkpoint) {
+  CheckpointDestination& destination = checkpoint.session->destination;
+  try {
+    destination.archive->reclaim_space(checkpoint.step, checkpoint.previous_saved_step);
+  } catch (const Error& error) {
+    archive_log_.log_warning(
+        fmt::format("job {}: reclaim archive space: {}", destination.job_id, error.what()));
   }
 }
 

@@ -81,7 +81,7 @@ class CheckpointWriter {
   // Frees a checkpoint that is no longer pending.
   void set_saved_step(const std::string& job_id, Step saved_step);
   // Lets the archive drop what a step that this worker published replaces, also after the generation's end.
-  void prune_archive(const std::string& job_id, Step saved_step);
+  void prune_archive(const proto::Retention& retention);
 
   // The memory of the generation's last saved cache piece, for the next snapshot, or an empty buffer.
   Bytes take_spare_buffer();
@@ -118,6 +118,7 @@ class CheckpointWriter {
                                            const proto::Member& target);
   // Returns false if it failed.
   bool archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
+  void reclaim_archive_space(const PendingCheckpoint& checkpoint);
   void publish_archive(const PendingCheckpoint& checkpoint);
   void archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);

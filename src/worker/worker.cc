@@ -150,7 +150,7 @@ class Worker::Implementation {
       checkpoint_writer_.set_replica_target(directive_.replica_target());
     }
     for (const proto::Retention& retention : directive_.retentions()) {
-      checkpoint_writer_.prune_archive(retention.job_id(), retention.saved_step());
+      checkpoint_writer_.prune_archive(retention);
     }
     maintainer_.apply_directive(directive_);
     if (directive_.has_upcoming_assignment()) {

@@ -35,6 +35,9 @@ TEST_F(ArchiveRetentionTest, UnsavedStepDoesNotReplaceTheSavedOne) {
     proto::Retention& retention = *directive.add_retentions();
     retention.set_job_id(job_id_);
     retention.set_saved_step(20);
+    proto::CheckpointId& saved = *retention.add_retained();
+    saved.set_step(20);
+    saved.set_generation(1);
   });
   EXPECT_TRUE(wait_until([&] { return list_entries() == std::vector{get_archive_entry_name(20, 1)}; }));
 }
