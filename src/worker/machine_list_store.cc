@@ -34,13 +34,25 @@ MachineListStore::MachineListStore(Runtime& runtime, FileSystem& file_system, st
       directory_(std::move(directory)),
       list_(read_latest_list(file_system, directory_)),
       loop_(runtime, "machine-list") {
-  loop_.start_loop([this] { return write_list(); });
+  if (list_.version() == 0) {
+    for (const proto::Piece& piece : list_piece_files(file_system_, directory_)) {
+      if (piece.name() == kPieceName && piece.generation() > list_.version()) {
+        list_.set_version(piece.generation());
+        is_unreadable_ = true;
+      }
+    }
+  }
+  loop_.start_loop([this] {
+    retry_failed_read();
+    return write_list();
+  });
 }
 
 void MachineListStore::set_list(const proto::MachineList& list) {
   const std::lock_guard lock(mutex_);
-  if (list.version() != list_.version() || list.cluster_id() != list_.cluster_id()) {
+  if (is_unreadable_ || list.version() != list_.version() || list.cluster_id() != list_.cluster_id()) {
     list_ = list;
+    is_unreadable_ = false;
     ++change_count_;
     loop_.wake_loop();
   }
@@ -55,6 +67,25 @@ proto::MachineList MachineListStore::get_list(bool includes_machines) const {
   list.set_cluster_id(list_.cluster_id());
   list.set_version(list_.version());
   return list;
+}
+
+void MachineListStore::retry_failed_read() {
+  std::unique_lock lock(mutex_);
+  if (!is_unreadable_) {
+    return;
+  }
+  lock.unlock();
+  proto::MachineList list = read_latest_list(file_system_, directory_);
+  lock.lock();
+  if (!is_unreadable_) {
+    return;
+  }
+  if (list.version() == 0) {
+    throw_error(ErrorCode::kIo, "version={} of the list of machines in {} is unreadable", list_.version(),
+                directory_.native());
+  }
+  list_ = std::move(list);
+  is_unreadable_ = false;
 }
 
 Instant MachineListStore::write_list() {

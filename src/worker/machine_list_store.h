@@ -24,16 +24,19 @@ class MachineListStore {
 
   void set_list(const proto::MachineList& list);
 
-  // Version 0 without a list.
+  // Version 0 without a list. While its file is unreadable, a list has only the version in the file's name.
   proto::MachineList get_list(bool includes_machines) const;
 
  private:
+  // Throws while the file is unreadable and set_list has not replaced it.
+  void retry_failed_read();
   Instant write_list();
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;
   mutable std::mutex mutex_;
   proto::MachineList list_;
+  bool is_unreadable_ = false;
   uint64_t change_count_ = 0;
   uint64_t written_change_count_ = 0;  // used by loop_ only
   BackgroundLoop loop_;

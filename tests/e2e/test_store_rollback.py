@@ -1,10 +1,11 @@
 """The metadata store returns to an old state, or a worker's directory comes from another cluster."""
 
+import contextlib
 import shutil
 import time
 
 import pytest
-from e2e_support import EndlessJob, wait_until
+from e2e_support import EndlessJob, send_request, wait_until
 from e2e_support.store_faults import (
     back_up_directories,
     get_directory,
@@ -187,3 +188,95 @@ def test_worker_leaves_files_that_it_did_not_write(cluster, previous_cluster_id)
         cluster.run_command("user", "add", name)
         wait_for_machine_lists(cluster, name)
     assert [path for path in paths if not path.exists()] == []
+
+
+def empty_store(cluster):
+    """Leaves the workers stopped."""
+    kill_processes(cluster, cluster.processes)
+    shutil.rmtree(get_directory(cluster, "coordinator-0"))
+    restart_processes(cluster, COORDINATOR)
+
+
+def test_emptied_store_denies_no_user_and_lists_no_job_before_workers_connect(cluster):
+    token = cluster.run_command("user", "add", "restored-user").stdout.strip()
+    wait_for_machine_lists(cluster, "restored-user")
+    empty_store(cluster)
+    # The store is indistinguishable from a new cluster's, which must come up.
+    cluster.get_json("/v1/health")
+    assert cluster.get_json("/v1/workers")["workers"] == []
+    url = cluster.config["coordinator_urls"][0]
+    assert send_request(url, "GET", "/v1/user", token=token).status == 503
+    for method, path in [("GET", "/v1/jobs"), ("GET", "/v1/users"), ("DELETE", "/v1/users/restored-user")]:
+        assert send_request(url, method, path, token=cluster.token).status == 503
+    restart_processes(cluster, cluster.get_process_names("worker"))
+    assert cluster.send_request("GET", "/v1/user", token=token).status == 200
+
+
+def test_workers_with_unreadable_machine_lists_do_not_count_as_new(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    cluster.run_command("user", "add", "restored-user")
+    wait_for_machine_lists(cluster, "restored-user")
+    empty_store(cluster)
+    cluster.get_json("/v1/workers")
+    for name in ("worker-0", "worker-1"):
+        for path in get_directory(cluster, name).glob("cluster/*.piece"):
+            path.write_bytes(bytes(path.stat().st_size))
+        cluster.restart_process(name)
+    assert_unavailable_beyond_failure_timeout(cluster, "/v1/users")
+    cluster.restart_process("worker-2")
+    assert [user["name"] for user in cluster.get_json("/v1/users")["users"]] == ["restored-user"]
+    wait_for_machine_lists(cluster, "restored-user")
+
+
+@pytest.mark.xfail(reason="a sole coordinator waits for a drained machine", strict=True, raises=TimeoutError)
+def test_drained_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    cluster.run_command("drain", "machine-2")
+    kill_processes(cluster, [*COORDINATOR, "worker-2"])
+    restart_processes(cluster, COORDINATOR)
+    wait_until(lambda: get_first_reply(cluster, "/v1/jobs").status == 200, "the guard to end", 15)
+
+
+def test_removed_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    cluster.run_command("drain", "machine-2")
+    cluster.kill_process("worker-2")
+    wait_until(lambda: cluster.send_request("DELETE", "/v1/machines/machine-2").status == 200, "the removal")
+    kill_processes(cluster, COORDINATOR)
+    restart_processes(cluster, COORDINATOR)
+    assert cluster.get_json("/v1/jobs")["jobs"] == []
+
+
+@pytest.mark.xfail(
+    reason="the guard counts an emptied worker as evidence", strict=True, raises=AssertionError
+)
+def test_rollback_of_three_stores_with_a_lost_disk_repeats_no_saved_job(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3, coordinators=3)
+    coordinators = cluster.get_process_names("coordinator")
+    back_up_directories(cluster, coordinators)
+    submission = {
+        "token": cluster.token,
+        "body": {"dataset": str(small_dataset), "workers": 2, "config": {"steps": 5, "threads": 1}},
+        "headers": {"Idempotency-Key": "saved-job"},
+    }
+    job_id = cluster.send_request("POST", "/v1/jobs", **submission).parse_json()["job_id"]
+    cluster.run_command("wait", job_id)
+    kill_processes(cluster, cluster.processes)
+    restore_directories(cluster, coordinators)
+    stopped_worker, *emptied_workers = (
+        name
+        for name in cluster.get_process_names("worker")
+        if any(get_directory(cluster, name).glob(f"**/{job_id}/*manifest*"))
+    )
+    for name in emptied_workers:
+        shutil.rmtree(get_directory(cluster, name))
+    restart_processes(cluster, set(cluster.processes) - {stopped_worker})
+
+    def try_submission():
+        with contextlib.suppress(OSError):
+            response = send_request(cluster.config["coordinator_urls"][0], "POST", "/v1/jobs", **submission)
+            return response.parse_json().get("job_id")
+
+    # A refusal until `stopped_worker` returns is correct too.
+    with contextlib.suppress(TimeoutError):
+        assert wait_until(try_submission, "the repeated submission") == job_id

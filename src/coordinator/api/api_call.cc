@@ -121,6 +121,7 @@ void ApiCall::authorize_caller(const ClusterState& state) {
   if (user == state.users.end()) {
     // The store may have lost the user.
     throw_if_guard_is_active(state);
+    require_initialized_store(state);
     throw AuthenticationError("the token is revoked; ask an administrator for a new one");
   }
   caller_ = user->second;

@@ -203,6 +203,7 @@ ApiResponse handle_get_caller(ApiCall& call) {
 ApiResponse handle_list_users(ApiCall& call) {
   json users = json::array();
   call.access_state([&](ClusterState& state) {
+    require_initialized_store(state);
     for (const auto& [name, user] : state.users) {
       users.push_back({{"name", name}, {"is_administrator", user.is_administrator()}});
     }
@@ -243,6 +244,7 @@ ApiResponse handle_delete_user(ApiCall& call) {
       return;
     }
     if (!state.users.contains(name)) {
+      require_initialized_store(state);
       throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
     }
     delete_user(state, name);

@@ -6,6 +6,7 @@
 #include <ranges>
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
+#include "coordinator/leader/rollback_recovery.h"
 
 namespace halograph {
 namespace {
@@ -97,6 +98,7 @@ ApiResponse handle_list_jobs(ApiCall& call) {
   const JobFilter filter = parse_job_filter(call.get_request().query);
   std::vector<ListEntry> entries;
   call.access_state([&](ClusterState& state) {
+    require_initialized_store(state);
     for (const auto& [job_id, job] : state.jobs) {
       if (filter.matches_job(job)) {
         const uint64_t first_number = job.record.first_sequence_number();

@@ -316,7 +316,11 @@ void compare_stored_job_with_store(ClusterState& state, Worker& worker, const st
 }
 
 void compare_machine_list_with_store(ClusterState& state, Worker& worker, const proto::MachineList& list) {
-  worker.machine_list_version = list.cluster_id() == state.config.cluster_id ? list.version() : 0;
+  // An unreadable list has only a version. It shows that a store without any list was emptied. Otherwise it
+  // counts as absent, so that the leader replaces it.
+  const bool is_evidence = list.cluster_id() == state.config.cluster_id ||
+                           (list.cluster_id().empty() && get_known_machine_list_version(state) == 0);
+  worker.machine_list_version = is_evidence ? list.version() : 0;
   if (worker.machine_list_version > get_known_machine_list_version(state)) {
     adopt_machine_list(state, describe_worker(worker), list);
     state.pending.outdated_workers.insert(worker.info.name());
@@ -469,6 +473,12 @@ void require_known_machines(const ClusterState& state) {
                 "the leader knows workers on {} machines, expected at least 2; start the workers, which may "
                 "hold jobs that the metadata store lacks",
                 machine_count);
+  }
+}
+
+void require_initialized_store(const ClusterState& state) {
+  if (get_known_machine_list_version(state) == 0) {
+    require_known_machines(state);
   }
 }
 

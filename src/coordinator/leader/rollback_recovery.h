@@ -49,6 +49,10 @@ bool is_saved_step_uncertain(const ClusterState& state, const Job& job);
 // cluster's, for which the guard ends at once, but it may have lost jobs whose workers are down.
 void require_known_machines(const ClusterState& state);
 
+// Throws kUnavailable while the store may have been emptied, so that its lack of a user or job proves
+// nothing.
+void require_initialized_store(const ClusterState& state);
+
 // Throws kUnavailable if a worker that has not connected yet may hold the manifest of this unknown job.
 void require_absent_job(const ClusterState& state, const std::string& job_id);
 
