@@ -10,9 +10,9 @@ The simulation passed with every storage bug of 0.2.0. It read no `is_drained`, 
 Any change of the code changes a seed's order of events, so these seeds no longer replay:
 
 - **26,000,159 and 26,002,124** kept a surplus checkpoint after a rollback with a machine gone for good. The probable cause, a possibly saved step that stayed after a later generation had saved the same step, is fixed: `PossiblySavedStepIsReleasedOnceALaterGenerationSavesIt`.
-- **27,000,817 is open.** A sole coordinator's disk was emptied, and the first other worker to connect had started while its reads failed. It reported no list of machines, so the leader took the cluster for new and accepted a saved job's idempotency key again. `MachineListReadErrorTest` is expected to fail. Waiting for the file at the start was not tried; a bad block would then keep the worker out for good.
+- **27,000,817.** A sole coordinator's disk was emptied, and the first other worker to connect had started while its reads failed. It reported no list of machines, so the leader took the cluster for new and accepted a saved job's idempotency key again. It is [fixed](unreadable-machine-list-counted-as-new.md).
 
 The second range was corrected twice:
 
-- With three coordinators, 2 of 300 seeds accepted a saved job again. All three stores had rolled back, one machine had lost its workers' files and another was down. The guard does not cover that, so the range has a sole coordinator.
+- With three coordinators, 2 of 300 seeds accepted a saved job again. All three stores had rolled back, one machine had lost its workers' files and another was down. The guard does not cover that, so the range has a sole coordinator. `test_rollback_of_three_stores_with_a_lost_disk_repeats_no_saved_job` shows it on real processes and is expected to fail.
 - 4 of 1,000 seeds waited for a destroyed machine, as a sole coordinator now does by design. The simulated operator runs `remove-machine` when the refusal asks for it.
