@@ -66,7 +66,7 @@ class ValueLoss final : public Loss {
       visit_labels(first_row + row, [&](size_t output, float target) {
         add_label(output, scores.get_row(row)[output], target, totals);
         if (ranked_scores != nullptr && layout_.get_ranking_count() > 0) {
-          ranked_scores->add_score(targets_.splits[first_row + row], output, target > 0,
+          ranked_scores->add_score(first_row + row, targets_.splits[first_row + row], output, target > 0,
                                    scores.get_row(row)[output]);
         }
       });

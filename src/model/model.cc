@@ -136,8 +136,9 @@ class TiledModel final : public Model {
                                                     includes_embeddings ? &outputs->embeddings : nullptr);
     std::vector<std::vector<double>> sums(scheduler_.get_chunk_count(),
                                           std::vector<double>(loss_->get_metric_sum_count()));
-    std::vector chunk_scores(ranked_scores != nullptr ? sums.size() : 0,
-                             RankedScores(MetricLayout(spec_).get_ranking_count()));
+    if (ranked_scores != nullptr) {
+      *ranked_scores = RankedScores(rows_.owned_count, MetricLayout(spec_).get_ranking_count());
+    }
     scheduler_.run_tiles({0, rows_.owned_count}, [&](Tile tile) {
       const MatrixView scores = tile.allocate_rows(kFloat32, spec_.output_count);
       output_layer.compute_output(tile, scores);
@@ -148,12 +149,8 @@ class TiledModel final : public Model {
                           .subspan(size_t{tile.get_rows().begin} * spec_.output_count,
                                    size_t{tile.get_row_count()} * spec_.output_count));
       }
-      loss_->add_metric_sums(tile, scores, sums[tile.get_chunk_index()],
-                             chunk_scores.empty() ? nullptr : &chunk_scores[tile.get_chunk_index()]);
+      loss_->add_metric_sums(tile, scores, sums[tile.get_chunk_index()], ranked_scores);
     });
-    for (RankedScores& scores : chunk_scores) {
-      ranked_scores->take_scores(scores);
-    }
     for (size_t chunk_index = 1; chunk_index < sums.size(); ++chunk_index) {
       std::ranges::transform(sums[0], sums[chunk_index], sums[0].begin(), std::plus());
     }

@@ -51,7 +51,7 @@ class Model {
   // Runs the forward pass without dropout. Returns this partition's share of the sums from which
   // compute_metrics (model/metrics.h) derives the metrics of every split. Fills `outputs` unless it is null.
   // With `outputs` the pass is in fp32 whatever config.precision says, which may rebuild the layers.
-  // `ranked_scores` is null or empty, and receives the scores that define ROC-AUC.
+  // Unless it is null, `ranked_scores` receives the scores that define ROC-AUC.
   virtual std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
                                              NodeOutputs* outputs, RankedScores* ranked_scores = nullptr) = 0;
 

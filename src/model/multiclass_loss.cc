@@ -124,7 +124,7 @@ class MulticlassLoss final : public Loss {
       totals[layout_.get_histogram_offset(ranking, classes_[row] == class_index) +
              layout_.find_bin(static_cast<float>(log_odds))] += 1;
       if (ranked_scores != nullptr) {
-        ranked_scores->add_score(splits_[row], ranking, classes_[row] == class_index,
+        ranked_scores->add_score(row, splits_[row], ranking, classes_[row] == class_index,
                                  static_cast<float>(log_odds));
       }
     };

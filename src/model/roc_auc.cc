@@ -15,6 +15,9 @@ constexpr uint32_t kPartCount = 1U << kBitsPerRound;
 // Bounds the memory and the messages: a curve divides at most 0.5 / kMaxRocAucError intervals per round.
 constexpr size_t kCurvesPerBatch = 96;
 
+// The negatives and the positives of each split. A row without a label has this value as its group.
+constexpr uint8_t kGroupCount = 2 * kSplitPrefixes.size();
+
 using SumOverPartitions = std::function<void(std::span<double>)>;
 
 // One ranking within one split, over all partitions.
@@ -75,7 +78,7 @@ std::vector<Interval> divide_intervals(const std::vector<Interval>& intervals, i
 }
 
 // `keys` has the negatives and then the positives of each curve.
-std::vector<Curve> compute_curves(std::span<std::vector<uint32_t>> keys,
+std::vector<Curve> compute_curves(const std::vector<std::span<uint32_t>>& keys,
                                   const SumOverPartitions& sum_over_partitions) {
   std::vector<double> counts(keys.size());
   std::ranges::transform(keys, counts.begin(),
@@ -99,28 +102,46 @@ std::vector<Curve> compute_curves(std::span<std::vector<uint32_t>> keys,
 
 }  // namespace
 
+RankedScores::RankedScores(size_t row_count, size_t ranking_count)
+    : row_count_(row_count),
+      ranking_count_(ranking_count),
+      keys_(row_count * ranking_count),
+      groups_(keys_.size(), kGroupCount) {}
+
 // NaN is the lowest score.
-void RankedScores::add_score(Split split, size_t ranking, bool is_positive, float score) {
+void RankedScores::add_score(size_t row, Split split, size_t ranking, bool is_positive, float score) {
   constexpr uint32_t kZeroKey = 1U << 31;
   const auto magnitude = std::bit_cast<uint32_t>(std::abs(score));
   const uint32_t key = score < 0 ? kZeroKey - magnitude : kZeroKey + magnitude;
-  const size_t curve_index = ranking * kSplitPrefixes.size() + static_cast<size_t>(split) - 1;
-  keys_[2 * curve_index + (is_positive ? 1 : 0)].push_back(std::isnan(score) ? 0 : key);
+  keys_[ranking * row_count_ + row] = std::isnan(score) ? 0 : key;
+  groups_[ranking * row_count_ + row] = 2 * (static_cast<uint8_t>(split) - 1) + (is_positive ? 1 : 0);
 }
 
-void RankedScores::take_scores(RankedScores& other) {
-  keys_.resize(other.keys_.size());
-  for (size_t index = 0; index < keys_.size(); ++index) {
-    const std::vector<uint32_t> keys = std::move(other.keys_[index]);
-    keys_[index].insert(keys_[index].end(), keys.begin(), keys.end());
+std::vector<std::span<uint32_t>> RankedScores::group_keys() {
+  std::vector<std::span<uint32_t>> parts;
+  std::array<LargeVector<uint32_t>, kGroupCount> buffers;
+  for (size_t ranking = 0; ranking < ranking_count_; ++ranking) {
+    size_t offset = ranking * row_count_;
+    for (size_t index = offset; index < offset + row_count_; ++index) {
+      if (groups_[index] < kGroupCount) {
+        buffers.at(groups_[index]).push_back(keys_[index]);
+      }
+    }
+    for (LargeVector<uint32_t>& buffer : buffers) {
+      parts.push_back(std::span(keys_).subspan(offset, buffer.size()));
+      std::ranges::copy(buffer, parts.back().begin());
+      offset += buffer.size();
+      buffer.clear();
+    }
   }
+  return parts;
 }
 
 void RankedScores::refine_metrics(const SumOverPartitions& sum_over_partitions, Metrics& metrics) {
-  if (keys_.empty()) {
+  if (ranking_count_ == 0) {
     return;
   }
-  const std::vector<Curve> curves = compute_curves(keys_, sum_over_partitions);
+  const std::vector<Curve> curves = compute_curves(group_keys(), sum_over_partitions);
   for (const auto& [split, prefix] : kSplitPrefixes) {
     double sum = 0;
     double defined_count = 0;

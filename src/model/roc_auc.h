@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/large_vector.h"
 #include "common/task.h"
 #include "model/metrics.h"
 
@@ -16,20 +17,28 @@ constexpr double kMaxRocAucError = 0.0005;
 // One partition's scores of the labeled nodes, for each split and each ranking of MetricLayout.
 class RankedScores {
  public:
-  explicit RankedScores(uint32_t ranking_count = 0)
-      : keys_(size_t{ranking_count} * kSplitPrefixes.size() * 2) {}
+  // For each row and ranking.
+  static constexpr size_t kBytesPerScore = sizeof(uint32_t) + sizeof(uint8_t);
 
-  void add_score(Split split, size_t ranking, bool is_positive, float score);
-  // Empties `other`.
-  void take_scores(RankedScores& other);
+  RankedScores() = default;
+  RankedScores(size_t row_count, size_t ranking_count);
+
+  // Calls for different rows may be concurrent.
+  void add_score(size_t row, Split split, size_t ranking, bool is_positive, float score);
 
   // A collective call; sum_over_partitions replaces its argument with the sums. Replaces the estimates of
-  // ROC-AUC in `metrics` by values that are within kMaxRocAucError of the exact ones.
+  // ROC-AUC in `metrics` by values that are within kMaxRocAucError of the exact ones. Call it once.
   void refine_metrics(const std::function<void(std::span<double>)>& sum_over_partitions, Metrics& metrics);
 
  private:
-  // [ranking][split][is_positive]: integers that are ordered like the scores.
-  std::vector<std::vector<uint32_t>> keys_;
+  // Reorders keys_, and returns its parts: [ranking][split][is_positive].
+  std::vector<std::span<uint32_t>> group_keys();
+
+  size_t row_count_ = 0;
+  size_t ranking_count_ = 0;
+  // Both are [ranking][row].
+  LargeVector<uint32_t> keys_;   // ordered like the scores
+  LargeVector<uint8_t> groups_;  // the split and the label
 };
 
 }  // namespace halograph

@@ -5,7 +5,6 @@ namespace {
 
 // A tile's scratch memory holds this many fp32 tiles of the widest rows.
 constexpr size_t kScratchTileCount = 16;
-constexpr size_t kChunksPerThread = 8;
 constexpr size_t kMinTilesPerChunk = 8;
 constexpr size_t kMaxGradientSumBytes = size_t{256} << 20;
 

@@ -12,6 +12,9 @@
 
 namespace halograph {
 
+// An upper bound. A single thread has one chunk.
+constexpr size_t kChunksPerThread = 8;
+
 // A pass is divided into fixed chunks of consecutive tiles, which threads take dynamically. Each chunk index
 // has its own sums, so the result depends on the thread count but not on timing.
 class TileScheduler {

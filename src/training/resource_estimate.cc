@@ -14,6 +14,8 @@
 #include "model/halo_inputs.h"
 #include "model/metric_sums.h"
 #include "model/optimizer.h"
+#include "model/roc_auc.h"
+#include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
 #include "training/exchange_settings.h"
 #include "training/setup_log.h"
@@ -262,8 +264,9 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double target_bytes = spec.task == Task::kMulticlass ? 0 : 4 * job.owned_rows * spec.output_count;
   // The sums of each thread's chunks, and the buffers of their reduction.
   const auto metric_bytes = static_cast<double>(sizeof(double) * MetricLayout(spec).get_sum_count() *
-                                                (4 * spec.config.threads + 2));
-  const double ranked_score_bytes = 4 * job.owned_rows * MetricLayout(spec).get_ranking_count();
+                                                (kChunksPerThread * spec.config.threads + 2));
+  const double ranked_score_bytes =
+      RankedScores::kBytesPerScore * job.owned_rows * MetricLayout(spec).get_ranking_count();
   return kProcessBytes + 64 * job.weights + input_bytes + target_bytes + metric_bytes + ranked_score_bytes +
          setup_log_bytes + std::max(setup_bytes, pass_bytes);
 }

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from e2e_support import make_community_graph, prepare_graph, train_graph
+from e2e_support import RunDirectory, make_community_graph, prepare_graph, run_halograph, train_graph
 
 softmax = pytest.importorskip("scipy.special").softmax
 roc_auc_score = pytest.importorskip("sklearn.metrics").roc_auc_score
@@ -37,3 +37,15 @@ def test_roc_auc_of_a_barely_trained_model_is_exact(tmp_path, task, output_count
         expected = roc_auc_score(labels[nodes][:, is_defined], scores[nodes][:, is_defined])
         for record in records:
             assert record[f"{split}_roc_auc"] == pytest.approx(expected, abs=0.0005)
+
+
+def test_ranked_scores_of_several_threads_stay_within_the_reserved_memory(tmp_path):
+    graph = make_community_graph(node_count=300_000, degree=2)
+    graph.labels = np.random.default_rng(0).integers(10, size=(300_000, 112), dtype=np.uint8) == 0
+    dataset = prepare_graph(graph, tmp_path, "--task", "multilabel")
+    flags = ("--workers", 2, "--threads", 4, "--hidden", 16, "--steps", 2)
+
+    run_halograph("train", dataset, "--output", tmp_path / "run", *flags)
+
+    summary = RunDirectory(tmp_path / "run").read_summary()
+    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]

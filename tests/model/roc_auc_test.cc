@@ -14,7 +14,7 @@ TEST(RocAucTest, MatchesTheCountOfPairsAtAnyOffsetAndSpread) {
   for (const auto& [offset, spread] :
        {std::pair(0.0F, 1.0F), {-8, 1e-3F}, {5, 2e-6F}, {0, 1e-30F}, {0, 1e30F}, {0, 0}}) {
     for (const uint32_t positive_interval : {2, 500}) {
-      RankedScores scores(2);
+      RankedScores scores(kNodeCount, 2);
       std::vector<float> positives;
       std::vector<float> negatives;
       for (uint32_t node = 0; node < kNodeCount; ++node) {
@@ -22,8 +22,8 @@ TEST(RocAucTest, MatchesTheCountOfPairsAtAnyOffsetAndSpread) {
         const float score =
             offset + spread * (convert_to_unit_interval(hash_keys(node)) - (is_positive ? 0.3F : 0.5F));
         (is_positive ? positives : negatives).push_back(score);
-        scores.add_score(Split::kTest, 1, is_positive, score);
-        scores.add_score(Split::kTest, 0, /*is_positive=*/false, score);
+        scores.add_score(node, Split::kTest, 1, is_positive, score);
+        scores.add_score(node, Split::kTest, 0, /*is_positive=*/false, score);
       }
       double expected = 0;
       for (const float positive : positives) {

@@ -28,7 +28,7 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
   const MemoryGraph graph = make_memory_graph(20'000);
   JobConfig config = {.hidden = 32,
                       .dropout = 0.2,
-                      .steps = 1,
+                      .steps = 2,
                       .staleness = 0,
                       .wire_bits = 16,
                       .precision = "int8",
