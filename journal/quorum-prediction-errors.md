@@ -32,3 +32,5 @@ The measurement assumes independent errors. Those of a class's owners add up, so
 **Cost.** Most jobs that ask for a quorum now run in lockstep for most steps: by the measured errors, even road-sensor with 1 million nodes and dropout 0.1. The error falls with the graph's size; 20 million nodes were not measured. Each generation starts with about 35 steps in lockstep. A quorum job keeps three more copies of the gradient.
 
 **Tests.** `QuorumTrainingTest.TheGuardAllows*`.
+
+The promise checker requires a late pass in a run with a quorum, so one job of its quorum workloads, and its soak with a quorum, now always run without the guard.

@@ -7,10 +7,26 @@
 #include "collective/all_reduce.h"
 
 namespace halograph {
+namespace {
+
+// The share of halo rows in the absolute weights of the in-edges of `row`.
+double compute_cut_weight_share(const LocalGraph& graph, LocalRowId row) {
+  double weight_sum = 0;
+  double cut_weight_sum = 0;
+  for (EdgeIndex edge = graph.edge_offsets[row]; edge < graph.edge_offsets[row + 1]; ++edge) {
+    const double weight = graph.edge_weights.empty() ? 1 : std::abs(graph.edge_weights[edge]);
+    weight_sum += weight;
+    cut_weight_sum += graph.edge_sources[edge] >= graph.owned_count ? weight : 0;
+  }
+  return weight_sum > 0 ? cut_weight_sum / weight_sum : 0;
+}
+
+}  // namespace
 
 ExchangeTraits measure_graph_traits(const LocalGraph& graph, Transport& transport) {
-  std::array<double, 4> sums = {};
-  auto& [node_count, edge_count, cut_edge_count, feature_norm_sum] = sums;
+  std::array<double, 6> sums = {};
+  auto& [node_count, edge_count, cut_edge_count, feature_norm_sum, training_count, training_cut_share_sum] =
+      sums;
   node_count = graph.owned_count;
   edge_count = static_cast<double>(graph.edge_sources.size());
   cut_edge_count = static_cast<double>(std::ranges::count_if(
@@ -18,8 +34,15 @@ ExchangeTraits measure_graph_traits(const LocalGraph& graph, Transport& transpor
   for (const float value : graph.features) {
     feature_norm_sum += std::abs(value);
   }
+  for (LocalRowId row = 0; row < graph.owned_count; ++row) {
+    if (graph.targets.splits[row] == Split::kTrain) {
+      training_count += 1;
+      training_cut_share_sum += compute_cut_weight_share(graph, row);
+    }
+  }
   all_reduce(transport, sums, TrafficClass::kSetup);
-  return {.cut_edge_share = cut_edge_count / std::max(edge_count, 1.0),
+  return {.cut_edge_share = std::max(cut_edge_count / std::max(edge_count, 1.0),
+                                     training_cut_share_sum / std::max(training_count, 1.0)),
           .mean_feature_norm = feature_norm_sum / std::max(node_count, 1.0)};
 }
 

@@ -237,10 +237,16 @@ TEST(DampingTest, TheFactorHasAFloorAndAcceptsALossThatStaysHigher) {
 }
 
 TEST(DampingTest, IgnoresNoiseButNotASpike) {
-  const auto get_noisy_loss = [](Step step) { return step == 250 ? 2 : 1 + 0.2 * draw_noise(step); };
+  const auto get_noisy_loss = [](Step step) {
+    return step == 250 || step == 251 ? 2 : 1 + 0.2 * draw_noise(step);
+  };
   const std::vector<double> factors = compute_factors(get_noisy_loss, {.dropout = 0.1});
   EXPECT_THAT(std::span(factors).subspan(100, 150), Each(1));
-  EXPECT_EQ(factors[250], 0.25);
+  EXPECT_EQ(factors[251], 0.25);
+}
+
+TEST(DampingTest, IgnoresTheOutlierOfASingleDropoutMask) {
+  EXPECT_THAT(compute_factors([](Step step) { return step == 100 ? 3 : 1; }, {.dropout = 0.5}), Each(1));
 }
 
 TEST(DampingTest, ASustainedOscillationIsNotDampedForever) {

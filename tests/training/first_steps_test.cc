@@ -35,6 +35,15 @@ TEST(FirstStepsTest, WithFewCutEdgesOnlyTheWhitenedOptimizerStartsFresh) {
   EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(), config, 4)), config.steps);
 }
 
+TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneStartsFresh) {
+  MemoryGraph graph = make_path_graph();
+  for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
+    graph.splits[node] = node % MemoryGraph::kShardNodes < 2 ? Split::kTrain : Split::kValidation;
+  }
+  const JobConfig config = {.hidden = 16, .steps = 6, .learning_rate = 0.001};
+  EXPECT_EQ(count_fresh_steps(run_job(graph, config, 4)), config.steps);
+}
+
 TEST(FirstStepsTest, OnlyFeaturesWithALargeNormRampTheLearningRate) {
   MemoryGraph graph = make_path_graph();
   const JobConfig config = {.hidden = 4, .steps = 1, .learning_rate = 0.2};

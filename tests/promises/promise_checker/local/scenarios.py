@@ -82,6 +82,8 @@ def run_soak(
     config = {"steps": 1_000_000, "hidden": 32, "threads": 1, "dropout": 0.2, "seed": seed}
     config |= {"checkpoint_interval": 50, "rebalance": False} | overrides
     has_quorum = config.get("quorum", "1") not in ("1", "auto")
+    if has_quorum:
+        config.setdefault("guard", False)  # The guard allows no late pass on a graph this small.
     options = RecorderOptions(BINARY, poll_interval=0.5)
     protected_machines = [] if names else MACHINES[:1]
     names = names or [

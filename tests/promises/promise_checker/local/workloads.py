@@ -34,7 +34,7 @@ class Shape:
 
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
-    # Late and skipped passes, also around recoveries and moves.
+    # Late passes, also around recoveries and moves.
     "quorum": Shape(
         make_low_cut_graph,
         (400, 1000),
@@ -93,7 +93,8 @@ def make_workloads(
         }
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
-    fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2)
+    # The guard allows no late pass on graphs this small.
+    fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2 and "quorum" not in shape.config)
     return [
         Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config),
         Workload("elastic", str(dataset), shape.worker_counts[1], draw_config(seed + 2)),

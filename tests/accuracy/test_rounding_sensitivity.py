@@ -1,0 +1,50 @@
+"""A job whose result depends on rounding more than on its synchronous run's worker count."""
+
+import json
+
+import numpy as np
+import pytest
+from e2e_support import run_halograph
+
+NODE_COUNT = 6000
+MODEL = ("--model", "gcn", "--input-projection", "--linear-head", "on", "--hidden", 32, "--layers", 5)
+JOB = (*MODEL, "--dropout", 0.3, "--seed", 3, "--workers", 4, "--threads", 1, "--rebalance", "off")
+
+
+def prepare_tree(directory):
+    """A randomly partitioned tree with uncentered features, whose classes depend on their 2-hop mean."""
+    random = np.random.default_rng(0)
+    children = np.arange(1, NODE_COUNT)
+    parents = (children * random.random(len(children))).astype(int)
+    sources, destinations = np.r_[parents, children], np.r_[children, parents]
+    means = features = random.normal(size=(NODE_COUNT, 4))
+    for _ in range(2):
+        sums = np.stack([np.bincount(destinations, column[sources]) for column in means.T], axis=1)
+        means = sums / np.bincount(destinations)[:, None]
+    split = random.random(NODE_COUNT)
+    np.savez(
+        directory / "graph.npz",
+        edge_index=np.stack([sources, destinations]),
+        features=features + 5,
+        labels=(means @ random.normal(size=(4, 6))).argmax(axis=1),
+        train_mask=split < 0.1,
+        valid_mask=split > 0.5,
+    )
+    np.save(directory / "assignment.npy", random.integers(0, 4, NODE_COUNT))
+    flags = ("--assignment", directory / "assignment.npy", "--output", directory / "dataset")
+    run_halograph("prepare", directory / "graph.npz", *flags)
+    return directory / "dataset"
+
+
+@pytest.mark.xfail(
+    reason="rounding delays the end of this model's plateau; the gap depends on the instruction set",
+    strict=False,
+)
+def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path):
+    dataset = prepare_tree(tmp_path)
+
+    def measure_accuracy(name, *flags):
+        run_halograph("train", dataset, *JOB, *flags, "--output", tmp_path / name)
+        return json.loads((tmp_path / name / "summary.json").read_text())["validation_accuracy"]
+
+    assert measure_accuracy("default") > measure_accuracy("synchronous", "--staleness", 0) - 0.01
