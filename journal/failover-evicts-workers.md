@@ -24,6 +24,20 @@ Stopping the failure detector while handshakes are queued was not built. A stran
 
 False evictions also counted as crashes and faults. That rule is unchanged, since a worker that really falls silent three times should be excluded.
 
+## Measurements
+
+All ran on six cores of a host that was overloaded by other work.
+
+| Run | Result |
+|---|---|
+| The original case, with 1,000 workers on two of those cores | No worker lost in three kills. The API was down for 3, 9 and 45 s; the last leader had itself restarted shortly before. |
+| Its control | No verdict: the workers did not all join within its 120 s. Another start took 85 s. |
+| `test_wide_failover.py` with 300 workers | Passes. The set-up took 83 s. |
+| The same with 1,000, before the last change below | Stopped after two minutes without a step. No worker was lost, but the coordinators' threads waited for a core 85% of the time, and leaders kept losing their leases. |
+| The `wide` workload, seed 302, before that change | Stopped after 11 kinds of fault, without a verdict. Four elections after injected faults lost no worker. After a leader lost its lease without a fault, 73 were lost. Another 39 were lost once as silent for 3 s, with an unknown cause; the one whose log was read noticed its disconnection 3 s late. |
+
+Those 73 led to a last change. A join takes over ten rounds of the event loop, so while the network thread is over a tenth of a timeout behind, workers without a connection are not judged, for up to 12 timeouts.
+
 ## Cost
 
 A follower holds one idle connection per worker. A silent worker is lost about 0.1 s later, and up to half a timeout after the last worker that fell silent with it has reconnected. A rebooted machine is noticed up to 0.45 s later.
