@@ -19,6 +19,12 @@ uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport) 
   return compute_hash(bytes);
 }
 
+void record_arithmetic_change(uint64_t arithmetic_hash, proto::ModelState& state) {
+  if (state.step() > 0 && arithmetic_hash != state.arithmetic_hash()) {
+    state.set_has_numerical_change(true);
+  }
+}
+
 void record_arithmetic(const PartitionMap& map, uint64_t arithmetic_hash, proto::ModelState& state) {
   const uint64_t map_hash = compute_hash(view_bytes(map.shard_partitions));
   const bool has_new_map = map_hash != state.partition_map_hash();

@@ -12,6 +12,10 @@ namespace halograph {
 // may differ between generations.
 uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport);
 
+// Notes if the steps so far had another `arithmetic_hash`. Results report the present settings, even if no
+// step has used them.
+void record_arithmetic_change(uint64_t arithmetic_hash, proto::ModelState& state);
+
 // Follows each step. Also adds `map` to the step's record unless it has state.partition_map_hash.
 void record_arithmetic(const PartitionMap& map, uint64_t arithmetic_hash, proto::ModelState& state);
 

@@ -143,6 +143,7 @@ class PartitionTrainer final : public Trainer {
     exchange_->apply_pending_frames();
     exchange_.reset();
     model_->set_int8_enabled(!has_int8_fallback_);
+    record_arithmetic_change(arithmetic_hash_, state_);
     record_build(state_.step(), state_);
     return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
   }
