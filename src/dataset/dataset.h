@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -46,11 +47,17 @@ struct DatasetInfo {
   Standardization standardization;
   // Present if prepare drew the split from the node IDs. Not covered by `checksum`, which covers the split.
   std::optional<uint64_t> split_seed;
-  // Flags of prepare that the input of a model trained on this dataset needs too. Not covered by `checksum`.
+  // The preparation, which the input of a model of this dataset needs too. Not covered by `checksum`.
+  // Release 0.2.0 or an earlier one prepared it, or PrepareOptions::uses_legacy_values was true.
+  bool has_legacy_values = false;
+  // PrepareOptions::uses_legacy_values would have given other features.
+  bool has_corrected_features = false;
   // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
   bool has_unequal_reverse_edges = false;
-  // "zero" if --missing-features had that value, and otherwise empty.
+  // "mean" or "zero" if --missing-features of the import had that value, and otherwise empty.
   std::string missing_features;
+  // The missing value policy of the features that each derivation wrote, by their first column.
+  std::map<uint32_t, std::string> derived_missing_features;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };

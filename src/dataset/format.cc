@@ -37,12 +37,17 @@ constexpr const char* kEdgeFeatureCountKey = "edge_feature_count";
 constexpr const char* kFeatureFilesKey = "feature_files";
 constexpr const char* kStandardizationKey = "standardization";
 constexpr const char* kSplitSeedKey = "split_seed";
+// An object with the keys below. It is part of kFeatureNameHashesKey, because release 0.2.0 would include a
+// new top-level key in the checksum, and so report every new dataset as damaged.
+constexpr const char* kPreparationKey = "preparation";
+constexpr const char* kLegacyValuesKey = "has_legacy_values";
+constexpr const char* kCorrectedFeaturesKey = "has_corrected_features";
+constexpr const char* kDerivedMissingFeaturesKey = "derived_missing_features";
 constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
 constexpr const char* kMissingFeaturesKey = "missing_features";
 
 std::string compute_manifest_checksum(nlohmann::json object) {
-  for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey,
-                          kUnequalReverseEdgesKey, kMissingFeaturesKey}) {
+  for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey}) {
     object.erase(key);
   }
   return compute_checksum(object.dump());
@@ -92,6 +97,12 @@ DatasetManifest convert_manifest(const nlohmann::json& object, const std::string
   if (compute_manifest_checksum(object) != manifest.info.checksum) {
     throw_invalid_manifest(location, "its checksum does not match its contents");
   }
+  // Releases up to 0.2.0 wrote neither of these keys.
+  if (const nlohmann::json hashes = object.value(kFeatureNameHashesKey, nlohmann::json::object());
+      (hashes.contains(kPreparationKey) || hashes.contains("checksum")) &&
+      hashes.at("checksum") != compute_manifest_checksum(hashes)) {
+    throw_invalid_manifest(location, "the checksum of feature_name_hashes does not match its contents");
+  }
   manifest.info.task = parse_task(object.at("task").get<std::string>());
   read_optional_dataset_keys(object, manifest.info);
   manifest.feature_files = object.value(kFeatureFilesKey, std::vector<FeatureFile>());
@@ -139,6 +150,7 @@ Bytes format_dataset_manifest(const DatasetManifest& manifest) {
   // Label names that are not UTF-8 get replacement characters, before the checksum covers them.
   object = nlohmann::json::parse(object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   write_optional_dataset_keys(manifest.info, object);
+  object[kFeatureNameHashesKey]["checksum"] = compute_manifest_checksum(object[kFeatureNameHashesKey]);
   object["checksum"] = compute_manifest_checksum(object);
   return object.dump(1) + '\n';
 }
@@ -158,9 +170,13 @@ DatasetManifest parse_dataset_manifest(ByteView text, const std::string& locatio
 }
 
 void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object) {
-  if (info.feature_name_hashes.has_names()) {
-    object[kFeatureNameHashesKey] = info.feature_name_hashes;
-  }
+  object[kFeatureNameHashesKey] = info.feature_name_hashes;
+  object[kFeatureNameHashesKey][kPreparationKey] = {
+      {kLegacyValuesKey, info.has_legacy_values},
+      {kCorrectedFeaturesKey, info.has_corrected_features},
+      {kUnequalReverseEdgesKey, info.has_unequal_reverse_edges},
+      {kMissingFeaturesKey, info.missing_features},
+      {kDerivedMissingFeaturesKey, info.derived_missing_features}};
   if (info.edge_feature_count > 0) {
     object[kEdgeFeatureCountKey] = info.edge_feature_count;
   }
@@ -172,12 +188,6 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
   }
   if (info.split_seed) {
     object[kSplitSeedKey] = *info.split_seed;
-  }
-  if (info.has_unequal_reverse_edges) {
-    object[kUnequalReverseEdgesKey] = true;
-  }
-  if (!info.missing_features.empty()) {
-    object[kMissingFeaturesKey] = info.missing_features;
   }
 }
 
@@ -192,8 +202,14 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   if (object.contains(kSplitSeedKey)) {
     info.split_seed = object.at(kSplitSeedKey).get<uint64_t>();
   }
-  info.has_unequal_reverse_edges = object.value(kUnequalReverseEdgesKey, false);
-  info.missing_features = object.value(kMissingFeaturesKey, "");
+  const nlohmann::json preparation = object.value(kFeatureNameHashesKey, nlohmann::json::object())
+                                         .value(kPreparationKey, nlohmann::json::object());
+  info.has_legacy_values = preparation.value(kLegacyValuesKey, true);
+  info.has_corrected_features = preparation.value(kCorrectedFeaturesKey, false);
+  info.has_unequal_reverse_edges = preparation.value(kUnequalReverseEdgesKey, false);
+  info.missing_features = preparation.value(kMissingFeaturesKey, "");
+  info.derived_missing_features =
+      preparation.value(kDerivedMissingFeaturesKey, std::map<uint32_t, std::string>());
 }
 
 std::vector<ShardEntry> read_shard_table(const Dataset& dataset) {

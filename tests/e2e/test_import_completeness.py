@@ -58,14 +58,15 @@ def test_arrays_beside_an_adjacency_matrix_and_an_unsorted_table_are_ambiguous(g
     np.testing.assert_allclose(import_graph(graph, "--array-rows=id").features, FEATURES)
 
 
-def test_assignment_follows_array_rows(graph):
+def test_assignment_follows_assignment_rows(graph):
     write_tables(graph, id=ORDER)
     parts = NODE_IDS // 100
     np.save("parts.npy", parts)
-    run_prepare(graph, "--assignment=parts.npy", "--array-rows=table")
+    run_prepare(graph, "--assignment=parts.npy", "--assignment-rows=table")
     run_halograph("plan", "dataset", "--workers=4", "--skip-timing", "--output-assignment=plan")
     np.testing.assert_array_equal(np.load("plan/partition.npy")[ORDER], parts)
-    assert "--array-rows id or table" in read_refusal(graph, "--assignment=parts.npy")
+    for flags in ([], ["--array-rows=table"]):
+        assert "--assignment-rows id or table" in read_refusal(graph, "--assignment=parts.npy", *flags)
 
 
 @pytest.mark.parametrize(("splits", "first_value"), [(SPLITS, 0), (SPLITS[::-1], 1), (SPLITS, 1)])

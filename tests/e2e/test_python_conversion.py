@@ -5,7 +5,7 @@ import resource
 import halograph
 import numpy as np
 import pytest
-from e2e_support import BINARY
+from e2e_support import BINARY, run_halograph
 from e2e_support.dataset_reader import read_dataset
 from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COLUMNS, NODE_COUNT, NODE_IDS
 
@@ -161,3 +161,29 @@ def test_failed_write_of_the_conversion_is_an_input_error(tmp_path):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_partition_key_is_a_feature_only_if_selected(capsys):
+    keys = {"bucket": NODE_IDS % 4, "day": np.array(["2026-01-01", "2026-01-02"])[NODE_IDS % 2]}
+    pq.write_to_dataset(make_nodes(**keys), "nodes", partition_cols=list(keys))
+    np.testing.assert_allclose(import_tables("nodes").features, FEATURES)
+    assert "unused: ['bucket']" in capsys.readouterr().err
+    np.testing.assert_allclose(import_tables("nodes", ignore_columns="flow").features, FEATURES[:, :1])
+    selected = import_tables("nodes", feature_columns=["speed", "bucket"])
+    np.testing.assert_array_equal(selected.features[:, 1], keys["bucket"])
+
+
+def test_an_assignment_beside_unsorted_nodes_needs_its_own_order():
+    order = np.random.default_rng(1).permutation(NODE_COUNT)
+    nodes = make_nodes().take(order)
+    parts = NODE_IDS // 100
+    for assignment_rows, rows in (("id", NODE_IDS), ("table", order)):
+        np.save("parts.npy", parts[rows])
+        stored = import_tables(nodes, assignment="parts.npy", assignment_rows=assignment_rows)
+        np.testing.assert_allclose(stored.features, FEATURES)
+        run_halograph(
+            "plan", "dataset", "--workers=4", "--skip-timing", "--output-assignment", assignment_rows
+        )
+        np.testing.assert_array_equal(np.load(f"{assignment_rows}/partition.npy"), parts)
+    with pytest.raises(halograph.InputError, match=r"assignment.rows"):
+        import_tables(nodes, assignment="parts.npy")

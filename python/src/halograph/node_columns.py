@@ -164,13 +164,30 @@ def select_columns(
     ):
         result = json.loads(run_command("columns", [path], flags))
     path.unlink()
-    if not quiet:
-        for note in result["notes"]:
-            print(note.replace(str(path), part.name), file=sys.stderr)
 
     def get_names(role: str) -> list[str]:
         return [names[position - 1] for position in result["roles"].get(role, [])]
 
+    # A directory such as bucket=3 describes the storage, so its key is a feature only if it is selected.
+    partition_keys = [
+        name for name in get_names("features") if any(name in item.partition_keys for item in parts)
+    ]
+    if partition_keys and selections.get("feature_columns") is None:
+        if not quiet:
+            print(
+                f"{part.name}: directory keys are features only in feature_columns; unused: {partition_keys}",
+                file=sys.stderr,
+            )
+        ignored = selections.get("ignore_columns") or []
+        ignored = [
+            item for item in ([ignored] if isinstance(ignored, str | int) else ignored) if item != "none"
+        ]
+        return select_columns(
+            parts, {**selections, "ignore_columns": [*ignored, *partition_keys]}, directory, quiet
+        )
+    if not quiet:
+        for note in result["notes"]:
+            print(note.replace(str(path), part.name), file=sys.stderr)
     if not get_names("id"):
         raise InputError(f"{part.name} has no ID column; pass id_column, or give a DataFrame's index a name")
     split_roles = ("split", "train_mask", "valid_mask", "test_mask")

@@ -94,8 +94,6 @@ def prepare_parquet(
             flags |= columns.write_text_table(node_table, directory / "nodes.csv")
             flags |= columns.write_features(parts, directory, flags["missing_features"] != "refuse")
             flags["refuse_label_copies"] = options.get("refuse_label_copies", feature_columns is None)
-            if options.get("assignment") and not options.get("array_rows"):
-                flags["array_rows"] = "table"
             flags["text_ids"] |= node_table.has_text(columns.id_name)
         edge_table.write_csv(directory / "edges.csv", header, id_names=edge_columns[:2])
         with translate_input_errors(lambda message: translate_locations(message, tables)):

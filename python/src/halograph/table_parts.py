@@ -6,7 +6,7 @@ import os
 import re
 import urllib.parse
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +30,8 @@ class TablePart:
     schema: Any
     row_count: int
     read_batches: Callable[[int, list[str]], Iterator[Any]]
+    # The columns that only `key=value` directories hold.
+    partition_keys: frozenset[str] = frozenset()
 
 
 @contextlib.contextmanager
@@ -147,13 +149,14 @@ def open_parquet_files(paths: Sequence[Path], base_directory: str) -> list[Table
             key, separator, text = map(urllib.parse.unquote, name.partition("="))
             if separator and text != NULL_PARTITION_VALUE:
                 partitions.setdefault(key, {})[index] = text
+    added_keys = [frozenset(partitions).difference(part.schema.names) for part in parts]
     for key, texts in partitions.items():
         values = convert_partition_values([texts.get(index) for index in range(len(parts))])
         parts = [
             add_column(part, key, functools.partial(repeat_value, value))
             for part, value in zip(parts, values, strict=True)
         ]
-    return parts
+    return [replace(part, partition_keys=keys) for part, keys in zip(parts, added_keys, strict=True)]
 
 
 def flatten_sources(source: Any, parameter: str) -> Iterator[tuple[str, Any]]:

@@ -71,6 +71,10 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
                .add_option("--array-rows", options.array_rows,
                            "Row i of a .npy file is the node with ID i, or row i of --nodes")
                ->check(CLI::IsMember({"id", "table"})),
+           command
+               .add_option("--assignment-rows", options.assignment_rows,
+                           "--assignment follows the ascending node IDs, or the rows of --nodes")
+               ->check(CLI::IsMember({"id", "table"})),
            command.add_option("--missing-label", options.missing_label, "The label that means unlabeled"),
            command.add_flag("--text-ids", options.has_text_ids, "Compare node IDs as text, never as numbers"),
            command.add_flag("--text-labels", options.has_text_labels, "Make every distinct label a class"),

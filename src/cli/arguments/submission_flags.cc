@@ -42,6 +42,10 @@ void apply_layers_of_weights(const std::filesystem::path& path, const nlohmann::
   }
 }
 
+bool is_result_file(const std::filesystem::path& path) {
+  return find_result_files(path.parent_path()).recorded_names.contains(path.filename());
+}
+
 }  // namespace
 
 void SubmissionFlags::add_to_command(CLI::App& command) {
@@ -114,7 +118,7 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
 
 void SubmissionFlags::check_weights_are_kept(const std::filesystem::path& output_directory) const {
   const std::filesystem::path path = initial_weights_path_;
-  if (!path.empty() && !find_result_files(path.parent_path()).recorded_names.contains(path.filename())) {
+  if (!path.empty() && !is_result_file(path)) {
     check_input_is_kept(output_directory, path);
   }
 }
@@ -163,6 +167,9 @@ void SubmissionFlags::attach_initial_weights(Submission& submission) const {
     if (!has_new_output_layer_) {
       check_label_names(training, graph);
     }
+  }
+  if (!allows_mismatch_ && (training.feature_count > 0 || is_result_file(initial_weights_path_))) {
+    check_preparation_release(training, graph);
   }
   if (submission.config.standardize != "auto") {
     return;

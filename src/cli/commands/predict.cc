@@ -33,6 +33,7 @@ struct PredictFlags {
 // Throws kInvalidArgument where `graph` has the model's shape, but probably not the meaning of its input.
 void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo& graph, bool is_prepared) {
   check_feature_names(training, graph);
+  check_preparation_release(training, graph);
   // The direction of input files follows the training graph or a flag.
   if (is_prepared && has_reverse_edges(training) && !has_reverse_edges(graph)) {
     throw_error(ErrorCode::kInvalidArgument,

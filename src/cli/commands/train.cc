@@ -94,7 +94,10 @@ class TrainingRun {
     }
     const bool is_finished = has_results_of_run();
     if (!state_.has_unfinished_job() && !is_finished && !overwrites) {
-      check_no_other_results(run_directory_);
+      check_no_other_results(run_directory_, /*job_id=*/"", flags_.export_options.has_checkpoint);
+    }
+    if (flags_.export_options.has_checkpoint) {
+      check_archive_is_kept(run_directory_, submission.config.archive_directory);
     }
     // The settings are compared first by themselves, because preparing the input may take minutes.
     bool continues = !settings_.empty() && can_continue_run(describe_settings(submission));
@@ -168,9 +171,9 @@ class TrainingRun {
     if (expected_checksum.empty() || has_expected_checksum()) {
       return location;
     }
-    PrepareOptions legacy_options = options;
-    legacy_options.uses_legacy_values = true;
-    flags_.input.make_dataset(directory, legacy_options);
+    PrepareOptions other_options = options;
+    other_options.uses_legacy_values = !options.uses_legacy_values;
+    flags_.input.make_dataset(directory, other_options);
     // With another checksum, the command is refused unless it begins a new run.
     return has_expected_checksum() || !flags_.export_options.overwrites
                ? location
@@ -316,7 +319,7 @@ class TrainingRun {
     const std::string job_id = start_job(cluster.get_client(), submission);
     check_job_dataset(cluster.get_client(), job_id, settings_.at(kDatasetChecksumKey));
     if (!may_replace_results()) {
-      check_no_other_results(run_directory_, job_id);
+      check_no_other_results(run_directory_, job_id, options.has_checkpoint);
     }
     try {
       wait_for_job(cluster.get_client(), job_id);

@@ -19,9 +19,6 @@ std::string format_input_description(const DatasetInfo& training) {
   if (training.is_symmetric) {
     object["is_symmetric"] = true;
   }
-  if (object.empty() && training.label_names.empty()) {
-    return "";
-  }
   object.update({{"feature_count", training.feature_count},
                  {"task", get_task_name(training.task)},
                  {"output_count", training.output_count},
@@ -31,7 +28,7 @@ std::string format_input_description(const DatasetInfo& training) {
 
 DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);
-  DatasetInfo training;
+  DatasetInfo training{.has_legacy_values = true};
   try {
     if (const std::string text = decode_input_description(file); !text.empty()) {
       const auto object = nlohmann::json::parse(text);
@@ -56,7 +53,10 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.min_sparse_feature_count = training.feature_count;
   options.unnamed_feature_count = training.feature_name_hashes.unnamed_count;
   options.model_class_names = training.label_names;
-  options.uses_legacy_values = training.feature_name_hashes.has_input_row_degrees();
+  // A cluster of release 0.2.0 keeps the feature names of a later dataset, but not its has_legacy_values.
+  const FeatureNameHashes& names = training.feature_name_hashes;
+  options.uses_legacy_values =
+      names.are_generated() ? names.has_input_row_degrees() : training.has_legacy_values;
   // Any other split would call some of the model's training nodes test nodes.
   options.seed = training.split_seed.value_or(options.seed);
   if (!options.is_undirected.has_value() && has_reverse_edges(training)) {
@@ -65,11 +65,29 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   }
   if (options.import_options.missing_features.empty()) {
     options.import_options.missing_features = training.missing_features;
+    options.derived_missing_features = training.derived_missing_features;
   }
   return options;
 }
 
+void check_preparation_release(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (graph.checksum == training.checksum || training.has_legacy_values == graph.has_legacy_values ||
+      (training.feature_name_hashes.are_generated() && training.edge_feature_count == 0)) {
+    return;
+  }
+  if ((training.has_legacy_values ? graph : training).has_corrected_features) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the {} has the features of release 0.2.0 or earlier, which computed other degrees or other "
+                "means for missing values; pass the input files instead of a dataset, or --allow-mismatch",
+                training.has_legacy_values ? "model" : "dataset");
+  }
+}
+
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph) {
+  // The releases name equal generated features differently.
+  if (graph.checksum == training.checksum && training.has_legacy_values != graph.has_legacy_values) {
+    return;
+  }
   const FeatureNameHashes& training_names = training.feature_name_hashes;
   const FeatureNameHashes& graph_names = graph.feature_name_hashes;
   if (training_names.are_generated() != graph_names.are_generated()) {

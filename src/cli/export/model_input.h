@@ -11,11 +11,11 @@
 namespace halograph {
 
 // The text that a weights file carries: the names, the standardization and the preparation of `training`.
-// Empty if it has none of them.
 std::string format_input_description(const DatasetInfo& training);
 
 // The inverse of format_input_description, from a safetensors file. For weights from another program, the
-// result has no names and no standardization.
+// result has no names and no standardization. It has_legacy_values, as the weights of release 0.1.0 look the
+// same.
 DatasetInfo read_input_description(const std::filesystem::path& weights_path);
 
 // Whether each edge of `dataset` is known to have a reverse, possibly with other values.
@@ -24,6 +24,10 @@ bool has_reverse_edges(const DatasetInfo& dataset);
 // Returns the options with which input files are prepared as `training` was. The user's flags in `options`
 // take precedence.
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options);
+
+// Throws kInvalidArgument if only one of them has_legacy_values, and that changes the features.
+// check_feature_names covers a model that has only generated features.
+void check_preparation_release(const DatasetInfo& training, const DatasetInfo& graph);
 
 // Throws kInvalidArgument where the features of `graph` probably do not mean what those of `training` did.
 void check_feature_names(const DatasetInfo& training, const DatasetInfo& graph);

@@ -22,6 +22,15 @@ std::set<std::string> list_result_names(bool is_of_training) {
   return names;
 }
 
+bool is_checkpoint_of_job(const fs::path& path, const std::string& job_id) {
+  try {
+    const StoredCheckpoint checkpoint = find_stored_checkpoint(get_system_file_system(), path);
+    return checkpoint.directory == path && checkpoint.manifest.job_id() == job_id;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 ResultFiles find_result_files(const fs::path& directory) {
@@ -34,6 +43,10 @@ ResultFiles find_result_files(const fs::path& directory) {
     files.job_id = summary.value("job_id", "");
     files.weights_digest = summary.at("weights_digest");
     listed_names = summary.value(kResultFilesKey, list_result_names(!files.job_id.empty()));
+    if (!summary.contains(kResultFilesKey) &&
+        !is_checkpoint_of_job(directory / kExportedCheckpointName, files.job_id)) {
+      listed_names.erase(std::string(kExportedCheckpointName));
+    }
   }
   for (const std::string& name : list_result_names(/*is_of_training=*/true)) {
     if (has_directory_entry(directory / name)) {
@@ -49,8 +62,11 @@ void throw_foreign_result(const fs::path& path) {
               path.native());
 }
 
-void check_no_other_results(const fs::path& directory, const std::string& job_id) {
-  const ResultFiles files = find_result_files(directory);
+void check_no_other_results(const fs::path& directory, const std::string& job_id, bool writes_checkpoint) {
+  ResultFiles files = find_result_files(directory);
+  if (!writes_checkpoint) {
+    files.foreign_names.erase(std::string(kExportedCheckpointName));
+  }
   if (files.belongs_to_job(job_id)) {
     return;
   }
@@ -59,6 +75,20 @@ void check_no_other_results(const fs::path& directory, const std::string& job_id
   }
   if (!files.foreign_names.empty()) {
     throw_foreign_result(directory / *files.foreign_names.begin());
+  }
+}
+
+void check_archive_is_kept(const fs::path& directory, const fs::path& archive_directory) {
+  if (archive_directory.empty()) {
+    return;
+  }
+  std::error_code ignored_error;
+  const fs::path relative_path =
+      fs::relative(fs::absolute(archive_directory), fs::absolute(directory), ignored_error);
+  if (!relative_path.empty() && *relative_path.begin() == kExportedCheckpointName) {
+    throw_error(ErrorCode::kConflict,
+                "--checkpoint would replace --archive-directory {}; choose another archive directory",
+                archive_directory.native());
   }
 }
 

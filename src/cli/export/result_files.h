@@ -22,7 +22,7 @@ struct ResultFiles {
   std::string job_id;
   std::string weights_digest;
   // The existing entries that the summary lists. One of release 0.2.0 or earlier has no list, and stands for
-  // all that its command could write.
+  // all that its command could write, except a `checkpoint` that is not its job's.
   std::set<std::string> recorded_names;
   // The other existing entries with the name of a result.
   std::set<std::string> foreign_names;
@@ -36,8 +36,13 @@ ResultFiles find_result_files(const std::filesystem::path& directory);
 [[noreturn]] void throw_foreign_result(const std::filesystem::path& path);
 
 // Throws kConflict if `directory` has an entry with the name of a result, unless it holds results of
-// `job_id`.
-void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id = "");
+// `job_id`. The entry `checkpoint`, which may be the job's archive, counts only if `writes_checkpoint`.
+void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id = "",
+                            bool writes_checkpoint = false);
+
+// Throws kConflict if a checkpoint that is exported to `directory` would replace `archive_directory`.
+void check_archive_is_kept(const std::filesystem::path& directory,
+                           const std::filesystem::path& archive_directory);
 
 // Throws kConflict if results in `directory` could replace or remove `input`, a file or directory that the
 // command reads.

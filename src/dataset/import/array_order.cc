@@ -45,8 +45,8 @@ std::vector<InputNodeId> read_row_nodes(const NodeTable& table, const NodeSet& n
 
 // The node of each row of the arrays, of which `array_name` is one. Empty if row i is the i-th node.
 std::vector<InputNodeId> find_row_nodes(const NodeTables& tables, const NodeSet& nodes,
-                                        const std::string& array_name, bool is_requested,
-                                        ImportContext& context) {
+                                        const std::string& array_name, std::string_view flag_name,
+                                        bool is_requested, ImportContext& context) {
   const NodeTable* node_list = tables.find_node_list();
   std::vector<InputNodeId> row_nodes = read_row_nodes(*node_list, nodes, context);
   if (const NodeTable& first_table = tables.tables[0];
@@ -56,8 +56,9 @@ std::vector<InputNodeId> find_row_nodes(const NodeTables& tables, const NodeSet&
       if (listed_nodes != row_nodes && !is_requested) {
         throw_error(ErrorCode::kInvalidArgument,
                     "the rows of {0} may follow {1} or {2}, which list the nodes in different orders; pass "
-                    "--array-rows table if they follow {1}",
-                    array_name, first_table.table.get_path().native(), node_list->table.get_path().native());
+                    "{3} table if they follow {1}",
+                    array_name, first_table.table.get_path().native(), node_list->table.get_path().native(),
+                    flag_name);
       }
       row_nodes = std::move(listed_nodes);
     }
@@ -99,7 +100,25 @@ void reorder_matrix(fs::path path, std::span<const InputNodeId> row_nodes, const
   }
 }
 
-void reorder_assignment(std::span<const InputNodeId> row_nodes, ImportContext& context) {
+// `plan --output-assignment` lists the nodes by ascending ID, whatever the order of the arrays is.
+void align_assignment(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
+                      ImportContext& context) {
+  const bool is_requested = options.assignment_rows == "table";
+  if (context.assignment_file.empty() || tables.find_node_list() == nullptr ||
+      options.assignment_rows == "id" || (options.array_rows == "id" && !is_requested)) {
+    return;
+  }
+  const std::vector<InputNodeId> row_nodes =
+      find_row_nodes(tables, nodes, context.assignment_file, "--assignment-rows", is_requested, context);
+  if (row_nodes.empty()) {
+    return;
+  }
+  if (!is_requested) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "row i of {} may belong to the node with the i-th lowest ID, as `plan` writes it, or to row "
+                "i of {}; pass --assignment-rows id or table",
+                context.assignment_file.native(), tables.find_node_list()->table.get_path().native());
+  }
   const LargeVector<uint32_t> row_parts = read_assignment(context.assignment_file, row_nodes.size());
   std::vector<uint32_t> parts(row_nodes.size());
   for (size_t row = 0; row < row_nodes.size(); ++row) {
@@ -155,18 +174,19 @@ void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const Tabl
                       bool has_matrix_edges, ImportContext& context) {
   const ArrayPaths paths = list_arrays(context);
   const bool is_requested = options.array_rows == "table";
-  const bool has_assignment = !context.assignment_file.empty();
   const std::string array_name = !paths.matrices.empty()            ? paths.matrices[0].native()
                                  : has_matrix_edges && is_requested ? "the adjacency matrix"
-                                                                    : context.assignment_file.native();
+                                                                    : "";
   const NodeTable* node_list = tables.find_node_list();
-  if (is_requested && node_list == nullptr) {
+  if ((is_requested || options.assignment_rows == "table") && node_list == nullptr) {
     throw_error(ErrorCode::kInvalidArgument,
-                "--array-rows table needs a table that lists every node; pass it as --nodes");
+                "{} table needs a table that lists every node; pass it as --nodes",
+                is_requested ? "--array-rows" : "--assignment-rows");
   }
+  align_assignment(tables, nodes, options, context);
   std::vector<InputNodeId> row_nodes;
   if (node_list != nullptr && !array_name.empty() && options.array_rows != "id") {
-    row_nodes = find_row_nodes(tables, nodes, array_name, is_requested, context);
+    row_nodes = find_row_nodes(tables, nodes, array_name, "--array-rows", is_requested, context);
   }
   if (!row_nodes.empty()) {
     const std::string& table_name = node_list->table.get_path().native();
@@ -177,19 +197,14 @@ void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const Tabl
           "of {}; pass --array-rows id if all follow the IDs, or list the edges in a table",
           table_name);
     }
-    // `plan --output-assignment` lists the nodes by ascending ID, whatever the IDs are.
-    if (!is_requested && (nodes.dictionary.are_ids_rows() || has_assignment)) {
+    if (!is_requested && nodes.dictionary.are_ids_rows()) {
       throw_error(
           ErrorCode::kInvalidArgument,
-          "row i of {} may belong to the node with {}, or to row i of {}; pass --array-rows id or table",
-          has_assignment ? context.assignment_file.native() : array_name,
-          nodes.dictionary.are_ids_rows() ? "ID i" : "the i-th lowest ID", table_name);
+          "row i of {} may belong to the node with ID i, or to row i of {}; pass --array-rows id or table",
+          array_name, table_name);
     }
     for (const fs::path& path : paths.matrices) {
       reorder_matrix(path, row_nodes, nodes, context);
-    }
-    if (has_assignment) {
-      reorder_assignment(row_nodes, context);
     }
   }
   if (!paths.lists.empty() && !(row_nodes.empty() && nodes.dictionary.are_ids_rows())) {

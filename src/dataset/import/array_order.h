@@ -5,9 +5,10 @@
 
 namespace halograph {
 
-// Gives row i of the imported arrays and of context.assignment_file to the node in row i of --nodes, or else
-// of the dense features, unless options.array_rows is "id". Converts arrays of node IDs to rows. Throws
-// kInvalidArgument where two orders fit. `has_matrix_edges` says that the edges are an adjacency matrix.
+// Gives row i of the imported arrays to the node in row i of --nodes, or else of the dense features, unless
+// options.array_rows is "id". options.assignment_rows orders context.assignment_file. Converts arrays of node
+// IDs to rows. Throws kInvalidArgument where two orders fit. `has_matrix_edges` says that the edges are an
+// adjacency matrix.
 void align_array_rows(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                       bool has_matrix_edges, ImportContext& context);
 

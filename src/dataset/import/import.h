@@ -44,6 +44,8 @@ struct TableOptions {
   // "id" or "table": whether row i of an array belongs to the node with ID i, or to row i of the table of
   // nodes.
   std::string array_rows;
+  // The same for PrepareOptions::assignment_file, where "id" means ascending IDs.
+  std::string assignment_rows;
   // "comma", "tab", "semicolon", "pipe" or "space".
   std::string delimiter;
   // Roles ("edges", "nodes", "features", "labels", "splits") whose files have, or do not have, a header.
@@ -106,6 +108,7 @@ struct ImportContext {
   uint32_t min_sparse_feature_count = 0;
   std::vector<std::string> model_class_names;
   std::filesystem::path assignment_file;
+  bool uses_legacy_values = false;
   // Whether PrepareOptions::is_undirected has a value.
   bool is_direction_stated = false;
   // As in ImportOptions.

@@ -38,19 +38,22 @@ bool is_unlabeled(std::string_view text, const TableOptions& options) {
   return text.empty() || is_missing_label(text, options);
 }
 
-// The class of each label. In a column of only booleans, these are "False" and "True" in any letter case. A
-// model of release 0.2.0 or earlier has those two names beside other classes too.
+// The class of each label. In a column of only booleans, these are "False" and "True" in any letter case.
+// Releases up to 0.2.0 used those two names beside other classes too. A model's spelling takes precedence.
 std::map<std::string, std::string> name_classes(const LabelSummary& summary, const TableOptions& options,
                                                 const ImportContext& context) {
   const auto labels = std::views::keys(summary.name_lines);
   const bool has_only_booleans =
       std::ranges::all_of(labels, [](const std::string& label) { return parse_boolean(label).has_value(); });
+  const auto is_model_class = [&](const std::string& name) {
+    return std::ranges::count(context.model_class_names, name) > 0;
+  };
   std::map<std::string, std::string> class_names;
   for (const std::string& label : labels) {
     const std::optional<bool> boolean = options.has_text_labels ? std::nullopt : parse_boolean(label);
     const std::string boolean_name = boolean == true ? "True" : "False";
-    const bool is_boolean =
-        boolean && (has_only_booleans || std::ranges::count(context.model_class_names, boolean_name) > 0);
+    const bool is_boolean = boolean && !is_model_class(label) &&
+                            (has_only_booleans || context.uses_legacy_values || is_model_class(boolean_name));
     class_names[label] = is_boolean ? boolean_name : label;
   }
   return class_names;

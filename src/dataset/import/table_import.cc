@@ -57,6 +57,25 @@ NodeSet collect_nodes(const EdgeTable& edges, const NodeTables& tables, const Ta
   return {std::move(collector).finish_dictionary(source, /*checks_spelling=*/node_list == nullptr), source};
 }
 
+// The rows of an ignored label array still add the isolated nodes, if every other node is one of its rows.
+NodeSet add_label_rows(NodeSet nodes, const std::filesystem::path& labels_file, const NodeTables& tables,
+                       ImportContext& context) {
+  ArrayRows rows{0, labels_file};
+  try {
+    rows.node_count = NpyReader(labels_file).get_row_count();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument) {
+      throw;
+    }
+  }
+  uint64_t matched_count = 0;
+  for (int64_t row = 0; std::cmp_less(row, rows.node_count); ++row) {
+    matched_count += nodes.dictionary.find_node({row}) ? 1 : 0;
+  }
+  return matched_count == nodes.dictionary.get_node_count() ? number_array_rows(rows, tables, context)
+                                                            : std::move(nodes);
+}
+
 void import_node_values(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
                         ImportContext& context) {
   const NodeTable* features = tables.find_table(&NodeTable::has_features);
@@ -112,8 +131,9 @@ void report_unused_flags(const TableOptions& options, const NodeTables& tables, 
               "a label column");
   report_flag("--text-labels", options.has_text_labels, tables.find_table(has_labels) != nullptr,
               "a label column");
-  report_flag("--array-rows", !options.array_rows.empty(), has_arrays || !context.assignment_file.empty(),
-              "an array");
+  report_flag("--array-rows", !options.array_rows.empty(), has_arrays, "an array");
+  report_flag("--assignment-rows", !options.assignment_rows.empty(), !context.assignment_file.empty(),
+              "--assignment");
 }
 
 }  // namespace
@@ -124,14 +144,19 @@ void import_node_tables(const TableOptions& options, const NodeSet& nodes, Impor
 
 void import_tables(const std::filesystem::path& input, TableOptions options, ImportContext& context) {
   select_table_files(input, options, context);
+  const std::filesystem::path labels_file = options.labels_file;
   const std::optional<ArrayRows> array_rows = import_array_files(options, context);
   const std::optional<EdgeTable> edges =
       options.edges_file.empty() ? std::nullopt : std::optional(open_edge_table(options, context));
   const NodeTables tables = open_node_tables(options, context);
   const NodeTable* node_list = tables.find_node_list();
   const bool are_rows_ids = array_rows && (!edges || node_list == nullptr || options.array_rows == "id");
-  const NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, context)
-                                     : collect_nodes(edges.value(), tables, options, context);
+  NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, context)
+                               : collect_nodes(edges.value(), tables, options, context);
+  if (!array_rows && node_list == nullptr && context.ignores_labels && labels_file.extension() == ".npy" &&
+      options.label_columns.empty()) {
+    nodes = add_label_rows(std::move(nodes), labels_file, tables, context);
+  }
   align_array_rows(tables, nodes, options, /*has_matrix_edges=*/!edges, context);
   if (array_rows && !are_rows_ids) {
     check_row_count(array_rows->path, array_rows->node_count, nodes.dictionary.get_node_count(),

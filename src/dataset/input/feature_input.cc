@@ -9,11 +9,9 @@
 namespace halograph {
 
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
-                           std::string missing_value_policy, const FeatureKind& kind,
-                           bool samples_all_columns)
-    : reader_(directory / kind.file_name),
-      names_(std::move(names)),
-      missing_value_policy_(std::move(missing_value_policy)) {
+                           const std::string& missing_value_policy, const FeatureKind& kind,
+                           bool samples_all_columns, const std::map<uint32_t, std::string>& derived_policies)
+    : reader_(directory / kind.file_name), names_(std::move(names)) {
   if (reader_.get_row_count() < kind.min_row_count || reader_.get_row_count() > kind.max_row_count ||
       reader_.get_column_count() < 1 || reader_.get_column_count() > kind.max_column_count) {
     throw_error(ErrorCode::kInvalidArgument, "{} has shape {}, expected {} to {} rows and 1 to {} columns",
@@ -21,28 +19,70 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
                 kind.max_row_count, kind.max_column_count);
   }
   missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
-  replacements_.resize(missing_value_policy_ == "refuse" ? 0 : get_column_count());
+  for (uint32_t column = 0; column < get_column_count(); ++column) {
+    auto entry = derived_policies.upper_bound(column);
+    // With "refuse", the derived columns had no missing values.
+    const std::string& policy = entry != derived_policies.begin() && (--entry)->second != "refuse"
+                                    ? entry->second
+                                    : missing_value_policy;
+    uses_mean_.push_back(policy == "mean");
+    replacements_.push_back(policy == "refuse" ? std::numeric_limits<float>::quiet_NaN() : 0);
+  }
+  const uint32_t first_derived_column =
+      derived_policies.empty() ? get_column_count() : derived_policies.begin()->first;
+  const uint32_t legacy_column_count = samples_all_columns ? first_derived_column : 0;
   is_sampled_.assign(get_column_count(), kind.has_ordered_rows || samples_all_columns);
-  if (missing_value_policy_ != "refuse" && kind.has_ordered_rows && !samples_all_columns) {
+  if (std::ranges::count(replacements_, 0.0F) > 0 && kind.has_ordered_rows &&
+      legacy_column_count < get_column_count()) {
     // The sample may miss the few nodes that have a value.
     constexpr uint64_t kMinSampledValueCount = 256;
-    const std::vector<ColumnMoments> moments = compute_moments();
-    for (size_t column = 0; column < moments.size(); ++column) {
+    const std::vector<ColumnMoments> moments = compute_moments(/*samples_all_columns=*/true);
+    for (size_t column = legacy_column_count; column < moments.size(); ++column) {
       is_sampled_[column] = moments[column].get_count() >= std::min(kMinSampledValueCount, get_row_count());
     }
   }
-  if (missing_value_policy_ == "mean") {
-    std::ranges::transform(compute_moments(), replacements_.begin(), &ColumnMoments::get_mean);
+  if (std::ranges::count(uses_mean_, true) > 0) {
+    const std::vector<ColumnMoments> moments = compute_moments(/*samples_all_columns=*/false);
+    for (size_t column = 0; column < moments.size(); ++column) {
+      if (uses_mean_[column]) {
+        replacements_[column] = static_cast<float>(moments[column].get_mean());
+      }
+    }
   }
 }
 
-std::vector<ColumnMoments> FeatureInput::compute_moments() const {
+bool FeatureInput::has_missing_values() const {
+  return std::ranges::any_of(missing_counts_, [](uint32_t count) { return count > 0; });
+}
+
+bool FeatureInput::has_corrected_means() const {
+  std::vector<ColumnMoments> sample_moments;
+  for (uint32_t column = 0; column < get_column_count(); ++column) {
+    if (!uses_mean_[column] || is_sampled_[column] || missing_counts_[column] == 0) {
+      continue;
+    }
+    if (sample_moments.empty()) {
+      sample_moments = compute_moments(/*samples_all_columns=*/true);
+    }
+    if (static_cast<float>(sample_moments[column].get_mean()) != replacements_[column]) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<ColumnMoments> FeatureInput::compute_moments(bool samples_all_columns) const {
   std::vector<ColumnMoments> moments(get_column_count());
-  scan_statistics_rows([&](std::span<const float> values) {
+  const auto add_values = [&](std::span<const float> values) {
     for (size_t index = 0; index < values.size(); ++index) {
       moments[index % moments.size()].add_value(values[index]);
     }
-  });
+  };
+  if (samples_all_columns) {
+    scan_sample([&](uint64_t /*first_row*/, std::span<const float> values) { add_values(values); });
+  } else {
+    scan_statistics_rows(add_values);
+  }
   return moments;
 }
 
@@ -74,7 +114,7 @@ std::vector<float> FeatureInput::read_rows(uint64_t first_row, uint64_t row_coun
       continue;
     }
     const uint32_t column = index % get_column_count();
-    if (std::isinf(values[index]) || replacements_.empty()) {
+    if (std::isinf(values[index]) || std::isnan(replacements_[column])) {
       throw_error(ErrorCode::kInvalidArgument, "{}: row {}, column {}: the value is {}",
                   reader_.get_path().native(), first_row + index / get_column_count(),
                   describe_matrix_columns({&column, 1}, names_),
@@ -117,19 +157,20 @@ std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
 }
 
 void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {
-  std::vector<uint32_t> columns;
-  uint64_t missing_count = 0;
-  for (uint32_t column = 0; column < get_column_count(); ++column) {
-    if (missing_counts_[column] > 0) {
-      columns.push_back(column);
-      missing_count += missing_counts_[column];
+  for (const bool uses_mean : {true, false}) {
+    std::vector<uint32_t> columns;
+    uint64_t missing_count = 0;
+    for (uint32_t column = 0; column < get_column_count(); ++column) {
+      if (missing_counts_[column] > 0 && uses_mean_[column] == uses_mean) {
+        columns.push_back(column);
+        missing_count += missing_counts_[column];
+      }
     }
-  }
-  if (missing_count > 0) {
-    notes.push_back(
-        fmt::format("warning: {} replaces {} missing values of the features {}; see --missing-features",
-                    missing_value_policy_ == "mean" ? "the column's mean" : "0", missing_count,
-                    describe_matrix_columns(columns, names_)));
+    if (missing_count > 0) {
+      notes.push_back(fmt::format(
+          "warning: {} replaces {} missing values of the features {}; see --missing-features",
+          uses_mean ? "the column's mean" : "0", missing_count, describe_matrix_columns(columns, names_)));
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -30,9 +31,11 @@ class FeatureInput {
  public:
   // Opens kind.file_name. `names` is empty or has one name per column. `missing_value_policy` says what
   // replaces NaN: "mean", "zero" or "refuse". `samples_all_columns` is PrepareOptions::uses_legacy_values.
+  // `derived_policies` is PrepareOptions::derived_missing_features.
   FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
-               std::string missing_value_policy, const FeatureKind& kind = kNodeFeatures,
-               bool samples_all_columns = false);
+               const std::string& missing_value_policy, const FeatureKind& kind = kNodeFeatures,
+               bool samples_all_columns = false,
+               const std::map<uint32_t, std::string>& derived_policies = {});
 
   uint64_t get_row_count() const { return reader_.get_row_count(); }
   uint32_t get_column_count() const { return reader_.get_column_count(); }
@@ -50,18 +53,25 @@ class FeatureInput {
   // Appends a warning if read_rows has replaced any value.
   void report_missing_values(std::vector<std::string>& notes) const;
 
+  // Whether read_rows has replaced any value.
+  bool has_missing_values() const;
+
+  // Whether read_rows has replaced a value with another mean than `samples_all_columns` gives.
+  bool has_corrected_means() const;
+
  private:
   void scan_batches(bool is_sample, const std::function<void(uint64_t, std::span<float>)>& visit_rows) const;
   // Visits the values that the statistics cover. All others are NaN.
   void scan_statistics_rows(const VisitRows& visit_rows) const;
-  std::vector<ColumnMoments> compute_moments() const;
+  std::vector<ColumnMoments> compute_moments(bool samples_all_columns) const;
 
   NpyReader reader_;
   std::vector<std::string> names_;
-  std::string missing_value_policy_;
+  // Whether a column's replacement is its mean.
+  std::vector<bool> uses_mean_;
   // Whether a column's statistics cover only the sample, as opposed to all rows.
   std::vector<bool> is_sampled_;
-  // One per column; empty if a missing value is refused.
+  // One per column; NaN if a missing value is refused.
   std::vector<float> replacements_;
   mutable std::vector<std::atomic<uint32_t>> missing_counts_;
 };

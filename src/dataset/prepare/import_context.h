@@ -24,6 +24,7 @@ inline ImportContext make_import_context(const PrepareOptions& options,
           .min_sparse_feature_count = options.min_sparse_feature_count,
           .model_class_names = options.model_class_names,
           .assignment_file = options.assignment_file,
+          .uses_legacy_values = options.uses_legacy_values,
           .is_direction_stated = options.is_undirected.has_value(),
           .ignores_labels = options.import_options.ignores_labels};
 }
@@ -35,13 +36,6 @@ inline ImportFindings finish_import(const PrepareOptions& options, ImportContext
   }
   context.findings.has_default_feature_columns |= options.import_options.refuses_label_copies;
   return std::move(context.findings);
-}
-
-// "mean" needs no record: without the flag, an input gets the mean or is refused.
-inline void record_missing_features(const ImportOptions& options, DatasetInfo& info) {
-  if (options.missing_features == "zero") {
-    info.missing_features = options.missing_features;
-  }
 }
 
 }  // namespace halograph

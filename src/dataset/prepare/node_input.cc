@@ -58,7 +58,7 @@ void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> s
 NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
                      ImportFindings& findings)
     : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
-               options.uses_legacy_values),
+               options.uses_legacy_values, options.derived_missing_features),
       labels(options.import_options.ignores_labels
                  ? LabelInput(features.get_row_count(), options.task, options.output_count)
                  : LabelInput(directory, features.get_row_count(), options.task, options.output_count)) {

@@ -215,12 +215,24 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   const NodeInput nodes(input_directory, options, findings);
   DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
   omit_last_feature_names(nodes.features.get_names(), options.unnamed_feature_count, manifest.info);
-  record_missing_features(options.import_options, manifest.info);
   const std::optional<FeatureInput> edge_features =
       open_edge_features(input_directory, edges, options.uses_legacy_values, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
   write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(), manifest,
                workspace);
+  DatasetInfo& info = manifest.info;
+  info.has_legacy_values = options.uses_legacy_values;
+  info.has_corrected_features = (findings.has_generated_features && !options.uses_legacy_values &&
+                                 info.edge_count > edges.get_edge_count()) ||
+                                nodes.features.has_corrected_means() ||
+                                (edge_features && edge_features->has_corrected_means());
+  // Unless training used a mean, NaN in an array stays an error for its model.
+  if (options.import_options.missing_features == "zero") {
+    info.missing_features = "zero";
+  } else if (nodes.features.has_missing_values() || (edge_features && edge_features->has_missing_values())) {
+    info.missing_features = "mean";
+  }
+  info.derived_missing_features = options.derived_missing_features;
   PrepareResult result{.notes = std::move(findings.notes)};
   nodes.features.report_missing_values(result.notes);
   if (edge_features) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,8 +43,11 @@ struct PrepareOptions {
   // If false, every labeled node of an input without a split is a training node.
   bool draws_split = true;
   // Computes what releases up to 0.2.0 did, for their models and checkpoints: generated degrees count the
-  // input's rows, all feature statistics cover a sample, and reverse edges are matched without their values.
+  // input's rows, all feature statistics cover a sample, reverse edges are matched without their values, and
+  // the classes true and false are capitalized beside others.
   bool uses_legacy_values = false;
+  // As in a model's DatasetInfo. In its columns, it overrides --missing-features and uses_legacy_values.
+  std::map<uint32_t, std::string> derived_missing_features;
   // Selects from masks that hold several splits.
   std::optional<uint32_t> split_index;
   // Only for a derived dataset: columns that follow the input's features, and whether to draw a new split.
