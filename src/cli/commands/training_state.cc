@@ -1,4 +1,4 @@
-#include "cli/training_state.h"
+#include "cli/commands/training_state.h"
 
 #include "cli/cluster/cluster_directory.h"
 #include "cli/json_files.h"
