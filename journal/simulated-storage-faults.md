@@ -12,7 +12,8 @@ Any change of the code changes a seed's order of events, so these seeds no longe
 - **26,000,159 and 26,002,124** kept a surplus checkpoint after a rollback with a machine gone for good. The probable cause, a possibly saved step that stayed after a later generation had saved the same step, is fixed: `PossiblySavedStepIsReleasedOnceALaterGenerationSavesIt`.
 - **27,000,817.** A sole coordinator's disk was emptied, and the first other worker to connect had started while its reads failed. It reported no list of machines, so the leader took the cluster for new and accepted a saved job's idempotency key again. It is [fixed](unreadable-machine-list-counted-as-new.md).
 
-The second range was corrected twice:
+The second range was corrected three times:
 
 - With three coordinators, 2 of 300 seeds accepted a saved job again. All three stores had rolled back, one machine had lost its workers' files and another was down. The guard does not cover that, so the range has a sole coordinator. `test_rollback_of_three_stores_with_a_lost_disk_repeats_no_saved_job` shows it on real processes and is expected to fail.
 - 4 of 1,000 seeds waited for a destroyed machine, as a sole coordinator now does by design. The simulated operator runs `remove-machine` when the refusal asks for it.
+- Seed 27,000,031 emptied one machine, and before it returned, the coordinator's with the store. The only worker that knew the cluster was down, so the leader saw exactly what it sees in a new cluster, which docs/guarantees.md excludes. The fault now requires that no other machine has an empty worker.

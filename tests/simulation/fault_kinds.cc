@@ -3,6 +3,7 @@
 
 #include "checkpoint/piece_file.h"
 #include "tests/simulation/fault_injector.h"
+#include "worker/machine_list_store.h"
 
 namespace halograph::simulation {
 namespace {
@@ -495,7 +496,14 @@ bool FaultInjector::drain_stopped_machine(Node& worker) {
 // The machine of `worker` may hold the only other copy of the latest manifest, and returns late.
 bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const Nodes workers = select_workers(get_machine_nodes(draw_coordinator().machine));
-  if (std::ranges::any_of(workers, &Node::power_loss_count) ||
+  // An empty store and empty workers on two machines are a new cluster to any leader.
+  const auto is_empty = [](Node* node) {
+    return node->disk.get_files()
+        .list_directory(std::filesystem::path(kWorkerDirectory) / kMachineListDirectoryName)
+        .empty();
+  };
+  if (std::ranges::any_of(select_workers(get_other_nodes(workers)), is_empty) ||
+      std::ranges::any_of(workers, &Node::power_loss_count) ||
       !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
       !roll_back_store(worker)) {
     return false;
