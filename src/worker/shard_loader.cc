@@ -30,10 +30,12 @@ PartitionMap get_partition_map(const proto::Assignment& assignment) {
 }
 
 ShardLoader::ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
-                         Duration read_timeout, std::function<void()> notify_change)
+                         Duration read_timeout, std::function<void()> notify_change,
+                         Duration download_timeout)
     : environment_(environment),
       cache_directory_(std::move(cache_directory)),
       read_timeout_(read_timeout),
+      download_timeout_(download_timeout),
       notify_change_(std::move(notify_change)),
       finish_condition_(environment.runtime.make_condition_variable()) {}
 
@@ -142,7 +144,10 @@ void ShardLoader::wait_for_read(Read& read, const std::function<void()>& throw_i
     blocked_time = std::exchange(seen_block_count, block_count) == block_count
                        ? blocked_time + kAbortPollInterval
                        : Duration{};
-    // Each HTTP request has its own timeout.
+    if (is_http_url(location) && blocked_time >= download_timeout_) {
+      throw_error(ErrorCode::kUnavailable, "download dataset {}: no block was completed in {:g} s", location,
+                  convert_to_seconds(std::exchange(download_timeout_, 2 * download_timeout_)));
+    }
     read.is_overdue |= blocked_time >= read_timeout_ && !is_http_url(location);
     if (read.is_overdue) {
       throw_error(ErrorCode::kUnavailable, "read dataset {}: blocked for more than {:.3g} s", location,

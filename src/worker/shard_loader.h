@@ -28,15 +28,17 @@ PartitionMap get_partition_map(const proto::Assignment& assignment);
 // Thread-safe. `environment` must outlive it.
 class ShardLoader {
  public:
-  // `notify_change` is called when a prefetch has finished.
+  // `notify_change` is called when a prefetch has finished. The default `download_timeout` leaves time
+  // for the retry of a stalled HTTP request.
   ShardLoader(const WorkerEnvironment& environment, std::filesystem::path cache_directory,
-              Duration read_timeout, std::function<void()> notify_change);
+              Duration read_timeout, std::function<void()> notify_change,
+              Duration download_timeout = std::chrono::minutes(2));
   // Cancels the reads and waits for them.
   ~ShardLoader();
 
   // Waits for a prefetch of the same shards, if there is one. Throws DamagedDatasetError, whatever
   // `throw_if_aborted` throws, and kUnavailable for any other error of the dataset, as when no block could be
-  // read from a directory for `read_timeout`.
+  // read from a directory for `read_timeout`, or from a URL for download_timeout_.
   LoadedShards load_shards(const proto::Assignment& assignment, int thread_count,
                            const std::function<void()>& throw_if_aborted);
 
@@ -78,6 +80,9 @@ class ShardLoader {
   const WorkerEnvironment& environment_;
   std::filesystem::path cache_directory_;
   Duration read_timeout_;
+  // Its expiry lets the leader try another machine. It doubles at each expiry, so a
+  // download that is slow on all machines still completes. Guarded by the mutex.
+  Duration download_timeout_;
   std::function<void()> notify_change_;
   mutable std::mutex mutex_;
   std::unique_ptr<ConditionVariable> finish_condition_;

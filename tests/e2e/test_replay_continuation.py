@@ -56,6 +56,24 @@ def test_checkpoint_of_a_replay_continues_through_later_maps(start_cluster, smal
     assert cluster.finish_job(job_id, tmp_path / "replay").read_digest() == original.read_digest()
 
 
+@pytest.mark.parametrize("step_count", [20, 40, 50])
+def test_shortened_replay_is_extended_along_its_record(shared_cluster, small_dataset, tmp_path, step_count):
+    cluster = shared_cluster
+    original = run_with_worker_counts(cluster, small_dataset, tmp_path / "original", [(3, 40), (2, 60)])
+    replay_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", step_count)
+    cluster.run_command("wait", replay_id)
+    cluster.export_job(replay_id, tmp_path / "export", "--checkpoint")
+
+    cluster.run_command("resume", replay_id, "--steps", 60)
+    copy_id = submit_job(cluster, small_dataset, "--resume-from", tmp_path / "export", "--steps", 60)
+
+    for job_id in (replay_id, copy_id):
+        assert cluster.finish_job(job_id, tmp_path / job_id).read_digest() == original.read_digest()
+    # After its record, the job accepts another worker count.
+    cluster.run_command("resume", replay_id, "--steps", 65, "--workers", 4)
+    cluster.run_command("wait", replay_id)
+
+
 def test_job_with_an_empty_partition_is_replayed(tmp_path):
     graph = make_community_graph(node_count=3000)
     nodes = np.arange(3000)

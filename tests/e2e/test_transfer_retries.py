@@ -73,29 +73,49 @@ def test_upload_starts_again_after_the_loss_of_a_target(start_cluster, small_dat
     )
 
 
-def test_submit_waits_for_a_slow_dataset_beyond_its_retry_timeout(start_cluster, small_dataset):
+@contextlib.contextmanager
+def serve_dataset(dataset, manifest_delay_seconds=0, stalled_response_count=0):
+    """Yields the URL. The first responses for shard_graph.bin stall after half of their body."""
+    remaining_stalls = threading.Semaphore(stalled_response_count)
+
     class SlowHandler(BaseHTTPRequestHandler):
         def do_GET(self):
-            body = (small_dataset / self.path.lstrip("/")).read_bytes()
+            body = (dataset / self.path.lstrip("/")).read_bytes()
             if byte_range := self.headers["Range"]:
                 first, last = map(int, byte_range.removeprefix("bytes=").split("-"))
                 self.send_response(206)
                 self.send_header("Content-Range", f"bytes {first}-{last}/{len(body)}")
                 body = body[first : last + 1]
             else:
-                time.sleep(10)  # A first attempt of the submission has 9 s.
+                time.sleep(manifest_delay_seconds)
                 self.send_response(200)
             with contextlib.suppress(ConnectionError):
                 self.end_headers()
-                self.wfile.write(body)
+                if self.path.endswith("shard_graph.bin") and remaining_stalls.acquire(blocking=False):
+                    self.wfile.write(body[: len(body) // 2])
+                    self.rfile.read()  # Returns when the client disconnects.
+                else:
+                    self.wfile.write(body)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), SlowHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        url = f"http://127.0.0.1:{server.server_port}"
         try:
-            cluster = start_cluster("--dataset-root", url)
-            job_id = cluster.submit_job(url, 3, "--retry-timeout", 5)
+            yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+    assert not remaining_stalls.acquire(blocking=False)
+
+
+def test_submit_waits_for_a_slow_dataset_beyond_its_retry_timeout(start_cluster, small_dataset):
+    # A first attempt of the submission has 9 s.
+    with serve_dataset(small_dataset, manifest_delay_seconds=10) as url:
+        cluster = start_cluster("--dataset-root", url)
+        job_id = cluster.submit_job(url, 3, "--retry-timeout", 5)
 
     assert [job["job_id"] for job in cluster.get_json("/v1/jobs")["jobs"]] == [job_id]
+
+
+def test_submit_retries_a_stalled_dataset_response(start_cluster, small_dataset):
+    with serve_dataset(small_dataset, stalled_response_count=1) as url:
+        cluster = start_cluster("--dataset-root", url)
+        cluster.run_command("wait", cluster.submit_job(url, 2, "--steps", 5))

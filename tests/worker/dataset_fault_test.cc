@@ -16,7 +16,7 @@ class DatasetFaultTest : public WorkerFixture {
   DatasetFaultTest() {
     start_workers();
     environment_.open_dataset = [this](const std::string& location, const DatasetOptions& options) {
-      if (location == "blocked") {
+      if (location.ends_with("blocked")) {
         ++dataset_open_count_;
         std::shared_future(future_).wait();
         EXPECT_TRUE(*options.is_cancelled);
@@ -61,6 +61,21 @@ TEST_F(DatasetFaultTest, RepeatedLoadsOfABlockedDatasetTimeOutAndHoldOneThread) 
     }
   }
   EXPECT_EQ(dataset_open_count_, 1);
+}
+
+TEST_F(DatasetFaultTest, DownloadWithoutACompletedBlockFailsWithADoublingTimeout) {
+  ShardLoader loader(environment_, "", std::chrono::milliseconds(1), [] {}, std::chrono::milliseconds(100));
+  const ScopeExit release_reads([&] { release_.set_value(); });
+  int poll_count = 0;
+  const auto limit_poll_count = [&] {
+    if (++poll_count > 50) {
+      throw_error(ErrorCode::kAborted, "the download did not time out");
+    }
+  };
+  for (const char* expected_text : {"completed in 0.1 s", "completed in 0.2 s", "completed in 0.4 s"}) {
+    EXPECT_THAT([&] { loader.load_shards(assign_dataset("http://blocked"), 1, limit_poll_count); },
+                ThrowsMessage<Error>(HasSubstr(expected_text)));
+  }
 }
 
 TEST_F(DatasetFaultTest, NoErrorOfOneMachinesDatasetIsPermanent) {

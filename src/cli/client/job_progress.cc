@@ -98,7 +98,9 @@ void wait_for_job(ApiClient& client, const std::string& job_id, const WaitOption
       if (!reason.empty() && reason != previous_reason) {
         progress_bar.print_message(fmt::format("{}: {}", state, escape_for_terminal(reason)));
       }
-      previous_reason = reason;
+    }
+    if (std::exchange(previous_reason, reason) != reason && !reason.empty()) {
+      options.handle_stall();
     }
     const std::string archive_error = progress.value("archive_error", "");
     if (!std::exchange(had_archive_error, !archive_error.empty()) && had_archive_error) {

@@ -1,6 +1,7 @@
 // Follows a job until it ends.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -11,6 +12,8 @@ namespace halograph {
 struct WaitOptions {
   bool shows_progress = true;
   std::optional<double> timeout_seconds;
+  // Called whenever the job reports a new stall reason. An exception ends the wait.
+  std::function<void()> handle_stall = [] {};
 };
 
 // Returns once the job has succeeded. Throws CommandExit, with the job's reason, if it fails or is cancelled,

@@ -93,15 +93,20 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     throw_error(ErrorCode::kInvalidArgument, "cannot replay {}, at line {} of history.jsonl: {}",
                 run_directory.native(), step + 1, error.what());
   }
+  if (!replay.partition_maps.empty()) {
+    replay.partition_maps.back()["end_step"] = step;
+  }
   // The record alone decides where work moves.
   replay.settings.update({{"rebalance", false}, {"archive_directory", ""}});
   return replay;
 }
 
 json list_remaining_replay_maps(const proto::Manifest& manifest) {
-  return manifest.is_final() || manifest.replay_maps_json().empty()
-             ? json::array()
-             : json::parse(manifest.replay_maps_json());
+  const json maps =
+      manifest.replay_maps_json().empty() ? json::array() : json::parse(manifest.replay_maps_json());
+  const bool is_complete =
+      maps.empty() || (manifest.is_final() && manifest.step() >= maps.back().value("end_step", Step{0}));
+  return is_complete ? json::array() : maps;
 }
 
 }  // namespace halograph

@@ -78,6 +78,19 @@ bool has_settings_of_run(const nlohmann::json& summary, const nlohmann::json& se
   return summary.at("dataset_checksum") == settings.at(kDatasetChecksumKey);
 }
 
+// A cluster waits without a bound for a dataset that its workers cannot read, but a local run must end.
+// A transient error, as of a server that is down, still only stalls it.
+void require_readable_shard(const std::string& dataset_location) {
+  try {
+    ThreadPool pool(1);
+    open_dataset(dataset_location)->read_shards(std::vector<ShardId>{0}, pool);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) {
+      throw_error(error.get_code(), "{}; restore the dataset and run the same command again", error.what());
+    }
+  }
+}
+
 class TrainingRun {
  public:
   explicit TrainingRun(const TrainFlags& flags)
@@ -322,7 +335,8 @@ class TrainingRun {
       check_no_other_results(run_directory_, job_id, options.has_checkpoint);
     }
     try {
-      wait_for_job(cluster.get_client(), job_id);
+      wait_for_job(cluster.get_client(), job_id,
+                   {.handle_stall = [&] { require_readable_shard(submission.dataset_location); }});
     } catch (const CommandExit& error) {
       if (is_interrupted()) {
         print_notice("Saving a checkpoint. Run the same command again to resume.");

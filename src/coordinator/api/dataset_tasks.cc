@@ -88,7 +88,8 @@ void DatasetTasks::throw_if_blocked(Task& task) const {
   if (std::exchange(task.seen_block_count, block_count) != block_count) {
     task.progress_time = runtime_.get_time();
   }
-  if (!task.is_finished && runtime_.get_time() - task.progress_time >= inactivity_timeout_) {
+  if (!task.is_finished && !task.controls.has_read_timeout &&
+      runtime_.get_time() - task.progress_time >= inactivity_timeout_) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the leader's access to {} has made no progress for {:g} s; check the file system or server",
                 task.subject, convert_to_seconds(inactivity_timeout_));

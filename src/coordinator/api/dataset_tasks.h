@@ -22,6 +22,8 @@ class DatasetTasks {
   struct Controls {
     std::atomic<uint64_t> read_block_count = 0;
     std::atomic<bool> is_cancelled = false;
+    // Set by a task whose remaining reads time out and retry by themselves. Disables inactivity_timeout.
+    std::atomic<bool> has_read_timeout = false;
   };
 
   struct Request {

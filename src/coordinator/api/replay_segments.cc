@@ -58,6 +58,11 @@ std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& par
                     partition_maps.size(), segments.size() - 1, kMaxTotalSegmentBytes);
       }
     }
+    if (!segments.empty() && partition_maps.back().contains("end_step")) {
+      const Step end_step = partition_maps.back().at("end_step");
+      validate_first_step(end_step, segments, start_step);
+      segments.emplace_back().set_first_step(end_step);  // see is_end_marker in job_replay.cc
+    }
   } catch (const nlohmann::json::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "partition_maps is malformed: {}", error.what());
   }

@@ -15,6 +15,7 @@
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/rollback_recovery.h"
+#include "dataset/byte_source.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
 #include "training/model_state.h"
@@ -102,6 +103,7 @@ void read_dataset(const CoordinatorEnvironment& environment, const std::string& 
                   DatasetOptions options, DatasetTasks::Controls& controls, const Function& use_dataset) {
   options.read_block_count = &controls.read_block_count;
   options.is_cancelled = &controls.is_cancelled;
+  controls.has_read_timeout = is_http_url(location);
   try {
     use_dataset(*environment.open_dataset(location, options));
   } catch (const Error& error) {

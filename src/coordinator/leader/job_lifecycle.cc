@@ -285,8 +285,7 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
     // The saved model piece has the whole history, so the leader need not keep it in memory.
     job.history.clear();
     job.history_step = -1;
-    job.record.clear_is_replay();
-    job.record.clear_replay_segments();
+    clear_completed_replay(job);
   }
   add_job_event(state, job,
                 final_state == proto::JobRecord::SUCCEEDED

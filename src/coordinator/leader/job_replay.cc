@@ -20,6 +20,9 @@ nlohmann::json format_segment_map(const proto::ReplaySegment& segment) {
                                               : nlohmann::json::parse(segment.partition_map_json());
 }
 
+// The last segment has no layout: its first_step is the record's end_step. Release 0.2.0 stored none such.
+bool is_end_marker(const proto::ReplaySegment& segment) { return !segment.has_layout(); }
+
 }  // namespace
 
 // The records of release 0.2.0 lack is_replay.
@@ -34,18 +37,32 @@ std::string format_replay_maps(const Job& job) {
   nlohmann::json maps;
   maps.emplace_back(format_whole_map(job.record.layout()))["first_step"] = job.record.cache_rebuild_step();
   for (const proto::ReplaySegment& segment : job.record.replay_segments()) {
-    maps.emplace_back(format_segment_map(segment))["first_step"] = segment.first_step();
+    if (is_end_marker(segment)) {
+      maps.back()["end_step"] = segment.first_step();
+    } else {
+      maps.emplace_back(format_segment_map(segment))["first_step"] = segment.first_step();
+    }
   }
   return maps.dump();
 }
 
 Step get_replay_stop_step(const Job& job) {
-  return job.record.replay_segments().empty() ? 0 : job.record.replay_segments(0).first_step();
+  const auto& segments = job.record.replay_segments();
+  return segments.empty() || is_end_marker(segments[0]) ? 0 : segments[0].first_step();
+}
+
+void clear_completed_replay(Job& job) {
+  const auto& segments = job.record.replay_segments();
+  if (segments.empty() ||
+      (is_end_marker(*segments.rbegin()) && get_saved_step(job) >= segments.rbegin()->first_step())) {
+    job.record.clear_is_replay();
+    job.record.clear_replay_segments();
+  }
 }
 
 bool advance_replay(ClusterState& state, Job& job) {
   auto& segments = *job.record.mutable_replay_segments();
-  if (segments.empty() || get_saved_step(job) != segments[0].first_step()) {
+  if (segments.empty() || is_end_marker(segments[0]) || get_saved_step(job) != segments[0].first_step()) {
     return false;
   }
   requeue_job(state, job);
