@@ -104,6 +104,7 @@ class FaultInjector {
   bool corrupt_one_read(Node& worker);
   bool make_files_unreadable(Node& worker);
   bool drain_stopped_machine(Node& worker);
+  bool would_resemble_new_cluster(const Nodes& restored_workers, const std::string& stopped_machine);
   bool roll_back_shared_disk(Node& worker);
 
   const Scenario& scenario_;

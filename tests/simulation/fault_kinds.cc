@@ -493,16 +493,26 @@ bool FaultInjector::drain_stopped_machine(Node& worker) {
   return drain_machine(worker);
 }
 
+// An empty store and empty workers on two machines are a new cluster to any leader, unless another worker is
+// up.
+bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
+                                               const std::string& stopped_machine) {
+  const auto lacks_list = [](MemoryFileSystem& files) {
+    return files.list_directory(std::filesystem::path(kWorkerDirectory) / kMachineListDirectoryName).empty();
+  };
+  const auto is_empty = [&](Node* node) { return lacks_list(node->disk.get_files()); };
+  const Nodes other_workers = select_workers(get_other_nodes(restored_workers));
+  return std::ranges::any_of(restored_workers,
+                             [&](Node* node) { return lacks_list(backups_[node->name]); }) &&
+         std::ranges::any_of(other_workers, is_empty) && std::ranges::all_of(other_workers, [&](Node* node) {
+           return is_empty(node) || node->machine == stopped_machine || node->stop_count > 0;
+         });
+}
+
 // The machine of `worker` may hold the only other copy of the latest manifest, and returns late.
 bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const Nodes workers = select_workers(get_machine_nodes(draw_coordinator().machine));
-  // An empty store and empty workers on two machines are a new cluster to any leader.
-  const auto is_empty = [](Node* node) {
-    return node->disk.get_files()
-        .list_directory(std::filesystem::path(kWorkerDirectory) / kMachineListDirectoryName)
-        .empty();
-  };
-  if (std::ranges::any_of(select_workers(get_other_nodes(workers)), is_empty) ||
+  if (would_resemble_new_cluster(workers, worker.machine) ||
       std::ranges::any_of(workers, &Node::power_loss_count) ||
       !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
       !roll_back_store(worker)) {

@@ -87,7 +87,7 @@ void check_archive_is_kept(const fs::path& directory, const fs::path& archive_di
       fs::relative(fs::absolute(archive_directory), fs::absolute(directory), ignored_error);
   if (!relative_path.empty() && *relative_path.begin() == kExportedCheckpointName) {
     throw_error(ErrorCode::kConflict,
-                "--checkpoint would replace --archive-directory {}; choose another archive directory",
+                "the results would replace --archive-directory {}; choose another directory for either",
                 archive_directory.native());
   }
 }

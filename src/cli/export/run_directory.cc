@@ -138,6 +138,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   const StagedResults staging(options.output_directory, job.job_id, options.overwrites);
   const std::filesystem::path& directory = staging.get_path();
   if (options.has_checkpoint) {
+    check_archive_is_kept(options.output_directory, job.spec.config.archive_directory);
     download_checkpoint(client, job, directory / kExportedCheckpointName);
   }
   const std::string input_description = format_input_description(job.dataset);

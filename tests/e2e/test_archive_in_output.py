@@ -1,0 +1,27 @@
+"""No command replaces the archive of the job whose results it writes."""
+
+from e2e_support import run_halograph, train_graph
+
+
+def test_train_refuses_an_archive_in_an_earlier_exported_checkpoint(small_dataset, tmp_path):
+    train_graph(small_dataset, tmp_path, 1, "--steps", 3, "--checkpoint")
+    flags = ("--steps", 3, "--overwrite", "--archive-directory", tmp_path / "checkpoint")
+
+    result = run_halograph(
+        "train", small_dataset, "--workers", 1, "--output", tmp_path, *flags, exit_status=1
+    )
+
+    assert "would replace --archive-directory" in result.stderr
+
+
+def test_export_keeps_the_archive_of_its_job(shared_cluster, small_dataset, tmp_path):
+    job_id = shared_cluster.submit_job(
+        small_dataset, 2, "--steps", 3, "--archive-directory", tmp_path / "checkpoint"
+    )
+    shared_cluster.run_command("wait", job_id)
+
+    shared_cluster.run_command(
+        "export", job_id, "--output", tmp_path, "--checkpoint", "--overwrite", exit_status=1
+    )
+
+    assert list(tmp_path.glob("checkpoint/*/step-*"))
