@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
+#include <thread>
+
 #include "coordinator/etcd/member_directory.h"
 #include "coordinator/etcd/member_startup.h"
 #include "net/credentials.h"
@@ -80,6 +83,24 @@ TEST(EtcdIntegrityTest, SoleMemberWithADamagedDatabaseStopsAndSaysWhy) {
     return cluster.get_store(0).get_unavailability_reason().find("fails its checksum") != std::string::npos;
   });
   EXPECT_EQ(cluster.find_member_pid(0), 0);
+}
+
+// Members verify themselves every 10 s. The paused one delays each comparison with the others by 6 s.
+TEST(EtcdIntegrityTest, MismatchOnAllMembersThatEndsDuringAVerificationStopsNone) {
+  EtcdTestCluster cluster(3, /*member_removal_timeout=*/1h);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  const Instant start_time = get_system_runtime().get_time();
+  const std::pair pids(cluster.find_member_pid(1), cluster.find_member_pid(2));
+  cluster.commit_value("saved", "20");
+  cluster.make_client(1).run_transaction({}, {{{kStoredKey, "30"}}});
+  cluster.signal_member(0, SIGSTOP);
+
+  std::this_thread::sleep_until(start_time + 13s);
+  cluster.commit_value("saved", "20");
+  std::this_thread::sleep_until(start_time + 19s);
+
+  EXPECT_EQ(std::pair(cluster.find_member_pid(1), cluster.find_member_pid(2)), pids);
 }
 
 TEST(EtcdIntegrityTest, AcceptsDataThatALeaderOfRelease020WroteWithoutAChecksum) {

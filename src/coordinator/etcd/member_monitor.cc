@@ -83,11 +83,17 @@ bool check_member(SupervisedMember& member, MemberMaintenance& maintenance) {
   return has_quorum;
 }
 
-// If no other member has the checksum either, a copy of its database would repair nothing.
-bool is_database_damaged(SupervisedMember& member) {
+bool fails_checksum(SupervisedMember& member) {
   const std::optional<MemberData> data = read_member_data(member.http_client, member.cluster, member.self);
-  return data && !data->is_intact &&
-         (member.is_sole_member() || std::ranges::count(member.verify_other_databases(), true) > 0);
+  return data && !data->is_intact;
+}
+
+// If no other member has the checksum either, a copy of its database would repair nothing. A commit may renew
+// the checksum of all members while the others are read, so this one is read again.
+bool is_database_damaged(SupervisedMember& member) {
+  return fails_checksum(member) &&
+         (member.is_sole_member() ||
+          (std::ranges::count(member.verify_other_databases(), true) > 0 && fails_checksum(member)));
 }
 
 bool have_other_members_a_quorum(SupervisedMember& member) {
