@@ -23,6 +23,8 @@ tests. These were not timed by themselves. Without a cache, the compilers and cl
 | `test_straggler_is_named_but_not_moved_with_rebalance_off`, on two loaded cores | [A stop exceeded the failure timeout](stragglers.md#stops-that-were-too-long) | Stops are limited |
 | A dashboard test's check of the console | The browser logs a message if a script moves the focus before the first paint and the page has an `autofocus` | The attribute was redundant |
 | `SystemArchiveTest` | Another partition published the directory between the last piece's rename and its sync | That counts as success |
+| `test_a_failed_archive_is_reported_and_retried` | It deleted the archive while a worker was deleting a replaced entry | It renames the directory |
+| `EtcdMirrorTest.DiscardsItsCopyAfterARollbackThatReusesRevisions` | A file vanished during the backup's copy, probably the supervisor's temporary one | The backup waits until the members are recorded |
 | Two tests that sort jobs | Two learning rates both reached the graph's highest accuracy | One is smaller |
 | The promise checker's verdict on a cache rebuild | Both holders of a cache were away for longer than the grace period. They returned just after the next generation had started, and the checker took their new copy for a replica that had survived. | It ignores later copies |
 | `EtcdRollbackTest.KeepsTheWriteWithADownAndCUp`, with 12 tests at a time on 4 loaded cores | Its writes took longer than the 30 s after which the paused member is removed | None. It passed in every run of all tests, also on two loaded cores. |

@@ -159,6 +159,10 @@ Bytes EtcdTestCluster::read_value(const std::string& key) {
 }
 
 void EtcdTestCluster::back_up_directory(int index) {
+  // The supervisor is not paused, and records the members through a temporary file.
+  wait_until("the recorded members", [&] {
+    return !stores_.at(index) || !MemberDirectory(get_directory(index)).read_member_ids().empty();
+  });
   signal_member(index, SIGSTOP);
   fs::copy(get_directory(index), get_directory(index) += ".backup", fs::copy_options::recursive);
   signal_member(index, SIGCONT);

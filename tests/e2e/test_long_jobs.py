@@ -1,6 +1,7 @@
 """The step history and the archive of a job that outlasts many checkpoints."""
 
 import shutil
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -85,7 +86,8 @@ def test_the_loss_of_a_history_piece_stops_neither_the_job_nor_its_export(
 
 def replace_with_file(directory):
     """Unlike a change of permissions, this also stops root from writing below `directory`."""
-    shutil.rmtree(directory)
+    # A worker may still be deleting a replaced entry in it.
+    directory.rename(tempfile.mkdtemp(dir=directory.parent))
     directory.touch()
 
 
