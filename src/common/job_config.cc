@@ -12,7 +12,7 @@ using Config = JobConfig;
 
 constexpr double kMaxSteps = 1e6;
 
-// Only for a setting that every stored job has; otherwise such a job would read it as kAutomatic.
+// A stored job that lacks the setting reads it as kAutomatic.
 JobConfigField make_automatic(JobConfigField field) {
   field.is_automatic_by_default = true;
   return field;
@@ -174,6 +174,10 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
+      make_automatic({"synchronous_steps", &Config::synchronous_steps,
+                      "First steps that the guard runs as synchronous training; auto is at least 128, and "
+                      "fewer can cost accuracy",
+                      0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"quorum", &Config::quorum, "Share of the nodes that an update waits for; 1 and auto are lockstep", 0.5,
        1},

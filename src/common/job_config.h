@@ -51,6 +51,7 @@ struct JobConfig {
   int64_t wire_bits = 0;
   bool correction = true;
   bool guard = true;
+  int64_t synchronous_steps = kAutomatic;  // stays automatic; the guard derives it from the optimizer
   bool rebalance = true;
   std::string quorum = "auto";
   std::string precision = "auto";

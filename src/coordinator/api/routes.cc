@@ -25,6 +25,10 @@ json make_config_schema() {
                 {"description", field.description}};
     if (value.is_number()) {
       property.update({{"minimum", field.minimum}, {"maximum", field.maximum}});
+    } else if (field.is_automatic_by_default) {
+      property.erase("type");
+      property["oneOf"] = {{{"type", "integer"}, {"minimum", field.minimum}, {"maximum", field.maximum}},
+                           {{"type", "string"}, {"enum", {"auto"}}}};
     } else if (!field.choices.empty()) {
       property["enum"] = field.choices;
     }
