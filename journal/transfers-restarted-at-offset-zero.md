@@ -10,4 +10,4 @@
 
 **Test.** `LargeTransferTest`, `StorageFaultTest.RestoreContinuesAfterResets` and `test_a_transfer_of_several_timeouts_survives_repeated_resets`.
 
-**Not changed.** A full-size checkpoint takes 84 to 110 s, and the default `--shutdown-timeout` stays 25 s, below Slurm's 30 s. The systemd unit now sets 300 s.
+**Not changed.** The default `--shutdown-timeout` has [its own entry](short-shutdown-timeout.md).

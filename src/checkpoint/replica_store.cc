@@ -348,6 +348,23 @@ void ReplicaStore::apply_retention(const proto::Retention& retention) {
   }
 }
 
+void ReplicaStore::withdraw_surplus_pieces(const proto::Retention& retention) {
+  std::unique_lock lock(mutex_);
+  const auto job = jobs_.find(retention.job_id());
+  if (job == jobs_.end() || retention.surplus_pieces().empty()) {
+    return;
+  }
+  const std::vector<std::string> file_names =
+      job->second.inventory.remove_pieces([&](const proto::Piece& piece) {
+        return std::ranges::any_of(retention.surplus_pieces(), [&](const proto::Piece& surplus) {
+          return is_same_piece(piece, surplus);
+        });
+      });
+  job->second.undeleted_files.insert(file_names.begin(), file_names.end());
+  lock.unlock();
+  publish_change(retention.job_id());
+}
+
 void ReplicaStore::delete_pieces(
     const std::string& job_id,
     const std::function<bool(const JobInventory&, const proto::Piece&)>& is_selected) {

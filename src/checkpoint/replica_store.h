@@ -59,6 +59,9 @@ class ReplicaStore {
   // Deletes what `retention` allows. Ignores it if its saved_step is below the highest manifest's step, since
   // its author has then lost a commit.
   void apply_retention(const proto::Retention& retention);
+  // Removes the surplus_pieces of `retention` from the inventory without I/O, so that no later heartbeat
+  // offers them to another leader. flush_metadata deletes their files.
+  void withdraw_surplus_pieces(const proto::Retention& retention);
 
   Generation get_highest_generation(const std::string& job_id) const;
   // Returns -1 without a manifest.
@@ -81,7 +84,7 @@ class ReplicaStore {
     JobInventory inventory;
     // Files that may exist under a name that is not durable, because a sync of the directory failed.
     std::map<std::string, proto::Piece> unsynced_files;
-    // Files that have left the inventory, but whose deletion failed.
+    // Files that have left the inventory, but whose deletion is pending or failed.
     std::set<std::string> undeleted_files;
     bool has_durable_directory = false;
   };

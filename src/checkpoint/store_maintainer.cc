@@ -41,6 +41,9 @@ void StoreMaintainer::apply_directive(const proto::Directive& directive) {
   for (const proto::CopyOrder& order : directive.copy_orders()) {
     validate_piece(order.piece());
   }
+  for (const proto::Retention& retention : directive.retentions()) {
+    store_.withdraw_surplus_pieces(retention);
+  }
   {
     const std::lock_guard lock(mutex_);
     retentions_.assign(directive.retentions().begin(), directive.retentions().end());

@@ -23,6 +23,9 @@ constexpr Duration kMaxHeartbeatInterval = 500ms;
 constexpr int kHeartbeatsPerSecondPerJob = 2500;
 // Peers need this worker's last frames for their snapshots, and an exit would discard those not yet sent.
 constexpr Duration kArchiveExitDelay = 1s;
+// How long a shutdown waits for a leader without an answer, and twice as long as it delays the commit for the
+// archive. Slurm sends SIGKILL 30 s after SIGTERM by default.
+constexpr Duration kShutdownStallTimeout = 25s;
 // Of the time of a job without a checkpoint_interval.
 constexpr double kMaxCheckpointTimeShare = 0.02;
 constexpr std::string_view kMachineListName = "cluster";
@@ -167,11 +170,11 @@ class Worker::Implementation {
     }
   }
 
-  // The other half of the shutdown timeout is left for the commit.
+  // The other half of the timeout is left for the commit.
   void update_archive_wait(bool is_limited) {
     if (std::exchange(is_archive_wait_limited_, is_limited) != is_limited) {
-      checkpoint_writer_.limit_archive_wait(is_limited ? runtime_.get_time() + options_.shutdown_timeout / 2
-                                                       : kNoDeadline);
+      const Duration timeout = std::min(options_.shutdown_timeout, kShutdownStallTimeout);
+      checkpoint_writer_.limit_archive_wait(is_limited ? runtime_.get_time() + timeout / 2 : kNoDeadline);
     }
   }
 
@@ -253,6 +256,10 @@ class Worker::Implementation {
     if (runtime_.get_time() >= shutdown_deadline) {
       return true;
     }
+    if (link_.has_leader() || leader_wait_deadline_ == kNoDeadline) {
+      leader_wait_deadline_ =
+          runtime_.get_time() + std::max(kShutdownStallTimeout, 2 * options_.failure_timeout);
+    }
     // The archive may be the only copy that outlives an allocation.
     if (checkpoint_writer_.is_archiving()) {
       return false;
@@ -263,7 +270,7 @@ class Worker::Implementation {
     if (!run_ || run_->get_phase() == proto::RunReport::FAILED) {
       return !link_.has_leader();
     }
-    if (!link_.are_all_coordinators_down()) {
+    if (!link_.are_all_coordinators_down() && runtime_.get_time() < leader_wait_deadline_) {
       return false;
     }
     // Nothing can be committed any more, but the archive needs no leader.
@@ -275,7 +282,7 @@ class Worker::Implementation {
     if (status.attempted_step == run_->get_step()) {
       archive_exit_time_ = std::min(archive_exit_time_, runtime_.get_time() + kArchiveExitDelay);
     }
-    return runtime_.get_time() >= archive_exit_time_;
+    return runtime_.get_time() >= std::min(archive_exit_time_, leader_wait_deadline_);
   }
 
   const WorkerEnvironment environment_;
@@ -307,6 +314,7 @@ class Worker::Implementation {
   Instant last_heartbeat_time_{};
   uint64_t history_term_ = 0;  // of the latest leader that was sent the history
   Instant archive_exit_time_ = kNoDeadline;
+  Instant leader_wait_deadline_ = kNoDeadline;
   bool is_archive_wait_limited_ = false;
   std::optional<google::protobuf::RepeatedPtrField<std::string>> requested_manifest_job_ids_;
 };

@@ -10,6 +10,7 @@
 #include "checkpoint/file_system.h"
 #include "common/compute_progress.h"
 #include "common/runtime.h"
+#include "common/shutdown_timeout.h"
 #include "control.pb.h"
 #include "dataset/dataset.h"
 #include "net/network.h"
@@ -26,8 +27,8 @@ struct WorkerOptions {
   // The control addresses of all coordinators.
   std::vector<std::string> coordinator_addresses;
   Duration failure_timeout = std::chrono::seconds(10);
-  // From request_shutdown to the exit at the latest. Slurm sends SIGKILL 30 s after SIGTERM by default.
-  Duration shutdown_timeout = std::chrono::seconds(25);
+  // From request_shutdown to the exit at the latest.
+  Duration shutdown_timeout = kDefaultShutdownTimeout;
   // Between the checkpoints of a job that has no checkpoint_interval, unless they cost too much for that.
   // With the time to save one, a crash then repeats at most 30 s of work.
   Duration checkpoint_period = std::chrono::seconds(20);

@@ -1,29 +1,48 @@
-"""SIGTERM with the default --shutdown-timeout, when the checkpoint takes longer than that."""
+"""SIGTERM with the default --shutdown-timeout."""
 
 import os
 import signal
 import time
 
-import pytest
 from e2e_support import is_process_running, wait_until
 
 # A full-size checkpoint takes 84 to 110 s.
 REPLICATION_DELAY_SECONDS = 30
 
 
-@pytest.mark.xfail(reason="the default --shutdown-timeout is 25 s", strict=False, raises=AssertionError)
-def test_sigterm_saves_a_slow_checkpoint_by_default(start_cluster, small_dataset):
-    """Not strict, because a worker that handles SIGTERM 5 s late outlasts the delay."""
-    cluster = start_cluster("--failure-timeout", 2 * REPLICATION_DELAY_SECONDS)
+def start_unsaved_job(cluster, dataset):
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000, "--threads", 1)
-    job_id = cluster.submit_job(small_dataset, 1, *flags)
+    job_id = cluster.submit_job(dataset, 1, *flags)
     progress = cluster.wait_for_progress(job_id, lambda progress: progress["step"])
-    worker = progress["partitions"][0]["worker"]
+    return job_id, progress["step"], progress["partitions"][0]["worker"]
+
+
+def test_sigterm_saves_a_slow_checkpoint_by_default(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 2 * REPLICATION_DELAY_SECONDS)
+    job_id, step, worker = start_unsaved_job(cluster, small_dataset)
     (replica_target,) = set(cluster.get_process_names("worker")) - {worker}
-    pid = cluster.processes[worker]["pid"]
+    (coordinator,) = cluster.get_process_names("coordinator")
+    pids = [cluster.processes[name]["pid"] for name in (worker, coordinator)]
     cluster.pause_process(replica_target)
-    os.kill(pid, signal.SIGTERM)
+    os.kill(pids[0], signal.SIGTERM)
+    wait_until(
+        lambda: cluster.get_json("/v1/health")["is_shutdown_checkpoint_pending"], "the shutdown to begin"
+    )
+    os.kill(pids[1], signal.SIGTERM)
     time.sleep(REPLICATION_DELAY_SECONDS)
     cluster.resume_process(replica_target)
-    wait_until(lambda: not is_process_running(pid), f"{worker} to end")
-    assert (cluster.get_progress(job_id)["saved_step"] or 0) >= progress["step"]
+    wait_until(lambda: not any(map(is_process_running, pids)), f"{worker} and {coordinator} to end")
+    cluster.restart_process(coordinator)
+    assert (cluster.get_progress(job_id)["saved_step"] or 0) >= step
+
+
+def test_sigterm_ends_a_worker_whose_leader_is_silent(start_cluster, small_dataset):
+    cluster = start_cluster()
+    _, _, worker = start_unsaved_job(cluster, small_dataset)
+    (coordinator,) = cluster.get_process_names("coordinator")
+    pid = cluster.processes[worker]["pid"]
+    cluster.pause_process(coordinator)
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(pid), f"{worker} to end", 120)
+    cluster.resume_process(coordinator)
+    assert "exiting" in cluster.get_log_path(worker).read_text()

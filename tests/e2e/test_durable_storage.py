@@ -67,7 +67,6 @@ def test_an_uploaded_step_is_reported_as_not_archived(start_cluster, small_datas
     assert cluster.get_progress(job_id)["archive_error"] == ""
 
 
-@pytest.mark.xfail(reason="surplus replicas stay until their checkpoint or job is deleted", strict=True)
 def test_a_surplus_replica_is_deleted_after_its_holder_returns(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", 2, machines=3)
     job_id = finish_short_job(cluster, small_dataset)

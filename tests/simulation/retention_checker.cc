@@ -44,7 +44,11 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
   }
   const std::string file_name = get_piece_file_name(stored.piece);
   if (is_retained(stored)) {
-    report_violation("retention", "{} deletes the intact, retained {}", worker.name, file_name);
+    if (durability_checker_.count_presumed_machines(stored, {&worker}) < 2) {
+      report_violation("retention", "{} deletes the intact, retained {}, which is not on two other machines",
+                       worker.name, file_name);
+    }
+    record_event("surplus replica deleted");
   }
   jobs_[stored.job_id].deleted_file_names.insert(file_name);
 }

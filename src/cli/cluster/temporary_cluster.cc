@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "cli/notice.h"
+#include "common/shutdown_timeout.h"
 
 namespace halograph {
 namespace {
 
 constexpr int kMachineCount = 2;
 constexpr int kMaxRestartCount = 3;
-constexpr Duration kCheckpointTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -32,7 +32,7 @@ TemporaryCluster::~TemporaryCluster() {
   }
 }
 
-void TemporaryCluster::stop_gracefully() { cluster_.stop_cluster(kCheckpointTimeout); }
+void TemporaryCluster::stop_gracefully() { cluster_.stop_cluster(kDefaultShutdownTimeout); }
 
 void TemporaryCluster::restart_crashed_nodes() {
   const std::lock_guard lock(mutex_);

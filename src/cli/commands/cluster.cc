@@ -10,6 +10,7 @@
 #include "cli/json_files.h"
 #include "cli/notice.h"
 #include "common/directory_lock.h"
+#include "common/shutdown_timeout.h"
 #include "dataset/byte_source.h"
 #include "net/address.h"
 
@@ -28,7 +29,7 @@ struct ClusterFlags {
   int workers_per_machine = 1;
   int coordinator_count = 3;
 
-  double stop_timeout_seconds = 60;
+  double stop_timeout_seconds = convert_to_seconds(kDefaultShutdownTimeout);
   CredentialParts rotated_parts;
 };
 

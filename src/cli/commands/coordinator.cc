@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/interruption.h"
 #include "common/directory_lock.h"
+#include "common/shutdown_timeout.h"
 #include "coordinator/api_gateway.h"
 #include "coordinator/etcd/member_process.h"
 #include "coordinator/http/port_probe.h"
@@ -26,7 +27,6 @@ namespace {
 
 // Workers that get SIGTERM together with the coordinator report it within this time.
 constexpr Duration kShutdownReportDelay = std::chrono::milliseconds(500);
-constexpr Duration kShutdownTimeout = std::chrono::seconds(25);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kExitTimeout = std::chrono::seconds(5);
 // By default each handler thread gets a malloc arena, which keeps the memory of the largest request that the
@@ -62,7 +62,7 @@ bool is_api_reachable(const CoordinatorConfig& coordinator, Duration timeout) {
 void wait_for_shutdown_checkpoints(ApiGateway& gateway) {
   Runtime& runtime = get_system_runtime();
   const Instant start_time = runtime.get_time();
-  while (runtime.get_time() < start_time + kShutdownTimeout) {
+  while (runtime.get_time() < start_time + kDefaultShutdownTimeout) {
     const HttpResponse response =
         gateway.handle_request({.method = "GET", .target = "/v1/health", .path_segments = {"v1", "health"}});
     if (response.status != 200) {

@@ -131,7 +131,9 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
     *directive.add_manifests() = *job.manifest;
   }
   const auto copies = job.repair.piece_copies.find(worker.info.name());
-  if (copies == job.repair.piece_copies.end()) {
+  // A new copy must not meet the order to delete the earlier one.
+  if (copies == job.repair.piece_copies.end() ||
+      !state.replicas.get_released_pieces(worker.info.name(), job.record.job_id()).empty()) {
     return;
   }
   for (const proto::Piece& piece : copies->second) {
@@ -201,7 +203,10 @@ void add_retentions(const ClusterState& state, const Worker& worker, proto::Dire
       retention.set_is_deleted(true);
     } else if (job != state.jobs.end() && job->second.record.state() != proto::JobRecord::UPLOADING) {
       proto::Retention retention = make_retention(state, job->second);
-      if (find_obsolete_files(job->second, stored_job, retention) || job_id == worker.job_id) {
+      const auto& surplus_pieces = state.replicas.get_released_pieces(worker.info.name(), job_id);
+      retention.mutable_surplus_pieces()->Add(surplus_pieces.begin(), surplus_pieces.end());
+      if (find_obsolete_files(job->second, stored_job, retention) || !surplus_pieces.empty() ||
+          job_id == worker.job_id) {
         *directive.add_retentions() = std::move(retention);
       }
     }

@@ -61,6 +61,7 @@ void remove_download_lease(ClusterState& state, const proto::Download& download)
     return;
   }
   mark_retention_changed(state, download.job_id());
+  state.pending.outdated_job_ids.insert(download.job_id());
   state.download_deadlines.erase(get_lease_key(download));
   state.record.mutable_downloads()->erase(lease);
   state.pending.is_cluster_record_changed = true;

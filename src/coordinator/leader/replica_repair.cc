@@ -7,6 +7,7 @@
 #include "common/backoff.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/surplus_replicas.h"
 
 namespace halograph {
 namespace {
@@ -212,6 +213,7 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   state.repair_backlog.erase(job.record.job_id());
   if (is_complete) {
     job.repair.deferral_count = 0;
+    release_surplus_replicas(state, job);
   } else {
     (has_orders || is_job_unfinished(job) ? state.repair_job_ids : state.repair_backlog)
         .insert(job.record.job_id());

@@ -34,7 +34,9 @@ std::vector<std::string> ReplicaIndex::apply_changes(const std::string& worker, 
   Inventory& inventory = inventories_[worker];
   const auto remove_job = [&](const std::string& job_id) {
     if (const auto entry = inventory.extract(job_id)) {
-      remove_holder(worker, entry.mapped());
+      for (const FileKey& key : list_file_keys(entry.mapped())) {
+        remove_holder(worker, key);
+      }
     }
   };
   std::ranges::for_each(removed_job_ids, remove_job);
@@ -52,7 +54,37 @@ std::vector<std::string> ReplicaIndex::apply_changes(const std::string& worker, 
   if (inventory.empty()) {
     inventories_.erase(worker);
   }
+  for (const std::string& job_id : job_ids) {
+    update_released_pieces(worker, job_id);
+  }
   return job_ids;
+}
+
+void ReplicaIndex::release_replica(const std::string& worker, const std::string& job_id,
+                                   const proto::Piece& piece) {
+  released_pieces_[{worker, job_id}].push_back(piece);
+  remove_holder(worker, make_piece_key(job_id, piece));
+}
+
+const std::vector<proto::Piece>& ReplicaIndex::get_released_pieces(const std::string& worker,
+                                                                   const std::string& job_id) const {
+  static const std::vector<proto::Piece> no_pieces;
+  const auto entry = released_pieces_.find({worker, job_id});
+  return entry == released_pieces_.end() ? no_pieces : entry->second;
+}
+
+void ReplicaIndex::update_released_pieces(const std::string& worker, const std::string& job_id) {
+  const auto released = released_pieces_.extract({worker, job_id});
+  const Inventory& inventory = get_inventory(worker);
+  if (!released || !inventory.contains(job_id)) {
+    return;
+  }
+  const std::vector<FileKey> stored_keys = list_file_keys(inventory.at(job_id));
+  for (const proto::Piece& piece : released.mapped()) {
+    if (std::ranges::count(stored_keys, make_piece_key(job_id, piece)) > 0) {
+      release_replica(worker, job_id, piece);
+    }
+  }
 }
 
 const ReplicaIndex::Inventory& ReplicaIndex::get_inventory(const std::string& worker) const {
@@ -62,7 +94,7 @@ const ReplicaIndex::Inventory& ReplicaIndex::get_inventory(const std::string& wo
 }
 
 const Holders& ReplicaIndex::get_piece_holders(const std::string& job_id, const proto::Piece& piece) const {
-  return get_holders({job_id, piece.generation(), piece.step(), piece.name(), piece.checksum()});
+  return get_holders(make_piece_key(job_id, piece));
 }
 
 const Holders& ReplicaIndex::get_manifest_holders(const proto::Manifest& manifest) const {
@@ -73,6 +105,10 @@ const Holders& ReplicaIndex::get_job_holders(const std::string& job_id) const {
   return get_holders({job_id, 0, -1, "", ""});
 }
 
+ReplicaIndex::FileKey ReplicaIndex::make_piece_key(const std::string& job_id, const proto::Piece& piece) {
+  return {job_id, piece.generation(), piece.step(), piece.name(), piece.checksum()};
+}
+
 std::vector<ReplicaIndex::FileKey> ReplicaIndex::list_file_keys(const proto::StoredJob& stored_job) {
   const std::string& job_id = stored_job.job_id();
   std::vector<FileKey> keys = {{job_id, 0, -1, "", ""}};
@@ -80,7 +116,7 @@ std::vector<ReplicaIndex::FileKey> ReplicaIndex::list_file_keys(const proto::Sto
     keys.emplace_back(job_id, stored_job.manifest_generation(), stored_job.manifest_step(), "", "");
   }
   for (const proto::Piece& piece : stored_job.pieces()) {
-    keys.emplace_back(job_id, piece.generation(), piece.step(), piece.name(), piece.checksum());
+    keys.push_back(make_piece_key(job_id, piece));
   }
   return keys;
 }
@@ -91,13 +127,11 @@ const Holders& ReplicaIndex::get_holders(const FileKey& key) const {
   return entry == holders_.end() ? no_holders : entry->second;
 }
 
-void ReplicaIndex::remove_holder(const std::string& worker, const proto::StoredJob& stored_job) {
-  for (const FileKey& key : list_file_keys(stored_job)) {
-    const auto entry = holders_.try_emplace(key).first;
-    entry->second.erase(worker);
-    if (entry->second.empty()) {
-      holders_.erase(entry);
-    }
+void ReplicaIndex::remove_holder(const std::string& worker, const FileKey& key) {
+  const auto entry = holders_.try_emplace(key).first;
+  entry->second.erase(worker);
+  if (entry->second.empty()) {
+    holders_.erase(entry);
   }
 }
 

@@ -30,6 +30,12 @@ class ReplicaIndex {
     return update_inventory(worker, "", {});
   }
 
+  // The worker no longer counts as a holder of `piece`, whose deletion is ordered. That lasts until its
+  // inventory lacks the piece, so that a report which crosses the order does not revive the replica.
+  void release_replica(const std::string& worker, const std::string& job_id, const proto::Piece& piece);
+  const std::vector<proto::Piece>& get_released_pieces(const std::string& worker,
+                                                       const std::string& job_id) const;
+
   const Inventory& get_inventory(const std::string& worker) const;
   const Holders& get_piece_holders(const std::string& job_id, const proto::Piece& piece) const;
   // The workers whose highest manifest has the step and generation of `manifest`, in any revision.
@@ -41,11 +47,15 @@ class ReplicaIndex {
   // Job ID, generation, step, name and checksum.
   using FileKey = std::tuple<std::string, uint64_t, int64_t, std::string, std::string>;
 
+  static FileKey make_piece_key(const std::string& job_id, const proto::Piece& piece);
   static std::vector<FileKey> list_file_keys(const proto::StoredJob& stored_job);
   const Holders& get_holders(const FileKey& key) const;
-  void remove_holder(const std::string& worker, const proto::StoredJob& stored_job);
+  void remove_holder(const std::string& worker, const FileKey& key);
+  void update_released_pieces(const std::string& worker, const std::string& job_id);
 
   std::map<std::string, Inventory> inventories_;
+  std::map<std::pair<std::string, std::string>, std::vector<proto::Piece>>
+      released_pieces_;  // by worker and job ID
   std::map<FileKey, Holders> holders_;
 };
 

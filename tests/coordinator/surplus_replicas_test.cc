@@ -1,0 +1,81 @@
+// Which replicas the leader deletes after a lost holder has returned.
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/replica_status.h"
+#include "tests/coordinator/replica_fixture.h"
+
+namespace halograph {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Worker "a" is lost, and its replicas have been re-created.
+class SurplusReplicaTest : public RetainedCheckpointTest {
+ protected:
+  SurplusReplicaTest() {
+    lose_worker("a");
+    execute_orders();
+  }
+
+  std::vector<std::string> list_surplus_replicas() {
+    std::vector<std::string> replicas;
+    for (const auto& [name, worker] : state_.workers) {
+      const proto::Directive directive = get_directive(name);
+      for (const proto::Retention& retention : directive.retentions()) {
+        for (const proto::Piece& piece : retention.surplus_pieces()) {
+          replicas.push_back(fmt::format("{} {} {}", name, piece.step(), piece.name()));
+        }
+      }
+    }
+    std::ranges::sort(replicas);
+    return replicas;
+  }
+
+  void expect_surplus_on_returned_holder() {
+    EXPECT_THAT(list_surplus_replicas(),
+                ElementsAre("a 10 cache-0", "a 10 cache-1", "a 20 cache-0", "a 20 cache-1"));
+  }
+};
+
+TEST_F(SurplusReplicaTest, TheReturnedHolderDeletesItsReplicas) {
+  EXPECT_THAT(list_surplus_replicas(), IsEmpty());
+  start_workers({"a"});
+  execute_orders();
+  expect_surplus_on_returned_holder();
+  EXPECT_THAT(list_replicated_steps({"b", "c", "d"}), ElementsAre(10, 20));
+}
+
+TEST_F(SurplusReplicaTest, AReplicaWhoseDeletionIsPendingDoesNotCompleteADrain) {
+  start_workers({"a"});
+  execute_orders();
+  edit_stored_job("a").set_highest_generation(edit_stored_job("a").highest_generation() + 1);
+  send_heartbeat("a");
+  drain_machine("b");
+  EXPECT_THAT(describe_replica_dependency(state_, "b"), HasSubstr("two other machines"));
+}
+
+TEST_F(SurplusReplicaTest, ADrainingHolderJustifiesNoDeletion) {
+  start_workers({"a"});
+  drain_machine("b");
+  execute_orders();
+  EXPECT_THAT(list_surplus_replicas(), IsEmpty());
+}
+
+TEST_F(SurplusReplicaTest, ADownloadDefersTheDeletion) {
+  proto::Download download;
+  download.set_job_id(kJobId);
+  *download.mutable_checkpoint() = get_job().record.saved_checkpoints(0);
+  add_download_lease(state_, download);
+  start_workers({"a"});
+  execute_orders();
+  EXPECT_THAT(list_surplus_replicas(), IsEmpty());
+  remove_download_lease(state_, download);
+  execute_orders();
+  expect_surplus_on_returned_holder();
+}
+
+}  // namespace
+}  // namespace halograph
