@@ -21,6 +21,7 @@ using testing::Pair;
 
 constexpr auto& wait_until = EtcdTestCluster::wait_until;
 const std::string kStoredKey = "halograph/test/data/saved";
+const std::string kTermKey = "halograph/test/election/term";
 const std::string kPromotionKey = "halograph/test/election/promotion";
 
 std::filesystem::path get_database_path(const EtcdTestCluster& cluster, int index) {
@@ -33,39 +34,62 @@ void flush_database(EtcdTestCluster& cluster, int index) {
   client.reclaim_space(client.get_member_status());
 }
 
-void flip_bit_of_stored_key(const EtcdTestCluster& cluster, int index) {
+// Flips a bit of the last byte of each occurrence of `bytes`.
+void flip_stored_bit(const EtcdTestCluster& cluster, int index, const Bytes& bytes) {
   Bytes database = read_file(get_database_path(cluster, index));
-  ASSERT_NE(database.find(kStoredKey), Bytes::npos);
-  for (size_t offset = 0; (offset = database.find(kStoredKey)) != Bytes::npos;) {
-    database[offset + kStoredKey.size() - 1] ^= 1;
+  ASSERT_NE(database.find(bytes), Bytes::npos);
+  for (size_t offset = 0; (offset = database.find(bytes)) != Bytes::npos;) {
+    database[offset + bytes.size() - 1] ^= 1;
   }
   write_file_atomically(get_database_path(cluster, index), database);
 }
 
-class DamagedDatabaseTest : public testing::TestWithParam<int> {};
-
 // Only two members remain, so the damaged one is the source of the restart or its partner.
+class DamagedDatabaseTest : public testing::TestWithParam<int> {
+ protected:
+  DamagedDatabaseTest() {
+    cluster_.start_all_stores();
+    cluster_.wait_for_voters({0, 1, 2});
+    cluster_.commit_value("saved", "20");
+    cluster_.make_client(2).list_members();
+    cluster_.stop_store(2);
+    cluster_.wait_for_voters({0, 1});
+  }
+
+  void restart_with_flipped_bit(const Bytes& bytes) {
+    flush_database(cluster_, GetParam());
+    cluster_.kill_all_stores();
+    flip_stored_bit(cluster_, GetParam(), bytes);
+    cluster_.start_all_stores();
+  }
+
+  void wait_for_key_on_each_member(const std::string& key) {
+    for (int index = 0; index < 3; ++index) {
+      wait_until("the key on each member",
+                 [&] { return cluster_.make_client(index, 2s).read_value(key).has_value(); });
+    }
+  }
+
+  EtcdTestCluster cluster_{3};
+};
+
 TEST_P(DamagedDatabaseTest, IsReplacedFromTheIntactOne) {
-  EtcdTestCluster cluster(3);
-  cluster.start_all_stores();
-  cluster.wait_for_voters({0, 1, 2});
-  cluster.commit_value("saved", "20");
-  cluster.make_client(2).list_members();
-  cluster.stop_store(2);
-  cluster.wait_for_voters({0, 1});
-  flush_database(cluster, GetParam());
-  cluster.kill_all_stores();
-  flip_bit_of_stored_key(cluster, GetParam());
-  cluster.start_all_stores();
+  restart_with_flipped_bit(kStoredKey);
 
   wait_until("a read", [&] {
-    EXPECT_THAT(cluster.get_store(GetParam()).read_prefix(""), ElementsAre(Pair("saved", "20")));
+    EXPECT_THAT(cluster_.get_store(GetParam()).read_prefix(""), ElementsAre(Pair("saved", "20")));
     return true;
   });
-  for (int index = 0; index < 3; ++index) {
-    wait_until("the key on each member",
-               [&] { return cluster.make_client(index, 2s).read_value(kStoredKey).has_value(); });
-  }
+  wait_for_key_on_each_member(kStoredKey);
+}
+
+TEST_P(DamagedDatabaseTest, WithADamagedTermKeyReceivesLaterCommits) {
+  cluster_.commit_value("saved", "20");
+  const Bytes position = cluster_.make_client(0).read_value(kTermKey).value().bytes;
+  restart_with_flipped_bit(position.substr(0, position.find(' ', position.find(' ') + 1)));
+
+  cluster_.commit_value("later", "30");
+  wait_for_key_on_each_member("halograph/test/data/later");
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, DamagedDatabaseTest, testing::Values(0, 1));
@@ -76,7 +100,7 @@ TEST(EtcdIntegrityTest, SoleMemberWithADamagedDatabaseStopsAndSaysWhy) {
   cluster.commit_value("saved", "20");
   flush_database(cluster, 0);
   cluster.kill_all_stores();
-  flip_bit_of_stored_key(cluster, 0);
+  flip_stored_bit(cluster, 0, kStoredKey);
   cluster.start_store(0);
 
   wait_until("the reason", [&] {
@@ -107,8 +131,7 @@ TEST(EtcdIntegrityTest, AcceptsDataThatALeaderOfRelease020WroteWithoutAChecksum)
   EtcdTestCluster cluster(1);
   cluster.start_store(0);
   cluster.commit_value("saved", "10");
-  cluster.make_client(0).run_transaction({},
-                                         {{{"halograph/test/election/term", "17"}}, {{kStoredKey, "20"}}});
+  cluster.make_client(0).run_transaction({}, {{{kTermKey, "17"}}, {{kStoredKey, "20"}}});
   cluster.stop_store(0);
   cluster.start_store(0);
   cluster.commit_value("later", "30");

@@ -223,7 +223,9 @@ void LeaderElection::observe_leader() {
 void LeaderElection::start_campaign() {
   const std::string& term_key = options_.keys.term_key;
   const std::optional<EtcdValue> previous_term = election_client_.read_value(term_key);
-  const StorePosition position = StorePosition::parse_value(previous_term.value_or(EtcdValue{}).bytes);
+  // Each member evaluates the comparison itself. One with damaged bytes would elect a leader on only that
+  // member.
+  const StorePosition position = verify_store_position(election_client_, options_.keys, previous_term);
   const Instant request_time = get_time();
   const LeaderRecord record{.name = options_.candidate_name,
                             .term = select_next_term(position.commit.term),

@@ -15,18 +15,31 @@ StoreKeys::StoreKeys(const ClusterConfig& cluster)
       term_key(fmt::format("halograph/{}/election/term", cluster.cluster_id)),
       promotion_key(fmt::format("halograph/{}/election/promotion", cluster.cluster_id)) {}
 
-StorePosition StorePosition::parse_value(const Bytes& value) {
+std::optional<StorePosition> StorePosition::parse_value(const Bytes& value) {
   std::istringstream fields(value);
   StorePosition position;
   if (uint64_t checksum = 0; fields >> position.commit.term >> position.commit.commit_count >> checksum) {
     position.data_checksum = checksum;
   }
-  return position;
+  const bool is_intact = value == position.format_value() || value == std::to_string(position.commit.term);
+  return is_intact ? std::optional(position) : std::nullopt;
 }
 
 Bytes StorePosition::format_value() const {
-  return fmt::format("{} {} {}", commit.term, commit.commit_count,
-                     data_checksum ? std::to_string(*data_checksum) : "");
+  const std::string fields = fmt::format("{} {} {}", commit.term, commit.commit_count,
+                                         data_checksum ? std::to_string(*data_checksum) : "none");
+  return fmt::format("{} {}", fields, compute_hash(fields));
+}
+
+StorePosition verify_store_position(EtcdClient& client, const StoreKeys& keys,
+                                    const std::optional<EtcdValue>& value) {
+  if (!value && client.find_prefix_range(keys.data_prefix).key_count == 0) {
+    return {};
+  }
+  if (const auto position = StorePosition::parse_value(value.value_or(EtcdValue{}).bytes)) {
+    return *position;
+  }
+  throw_error(ErrorCode::kCorruption, "the etcd key {} is damaged or missing", keys.term_key);
 }
 
 uint64_t compute_entry_hash(const std::string& key, const Bytes& value) {
@@ -43,7 +56,8 @@ bool matches_data_checksum(EtcdClient& client, const StoreKeys& keys,
   for (const auto& [key, value] : contents) {
     checksum += compute_entry_hash(key, value);
   }
-  return StorePosition::parse_value(position->bytes).data_checksum.value_or(checksum) == checksum;
+  const std::optional<StorePosition> parsed_position = StorePosition::parse_value(position->bytes);
+  return parsed_position && parsed_position->data_checksum.value_or(checksum) == checksum;
 }
 
 std::optional<MemberData> read_member_data(HttpClient& http_client, const ClusterConfig& cluster,

@@ -35,9 +35,15 @@ struct StorePosition {
   // The sum of compute_entry_hash over the data. Release 0.2.0 reads and writes only the term.
   std::optional<uint64_t> data_checksum;
 
-  static StorePosition parse_value(const Bytes& value);
+  // Returns nothing if `value` fails its own checksum.
+  static std::optional<StorePosition> parse_value(const Bytes& value);
   Bytes format_value() const;
 };
+
+// The position in `value`, which `client` has read from the term key. Throws kCorruption if the key is
+// damaged, or missing although the store has data.
+StorePosition verify_store_position(EtcdClient& client, const StoreKeys& keys,
+                                    const std::optional<EtcdValue>& value);
 
 uint64_t compute_entry_hash(const std::string& key, const Bytes& value);
 

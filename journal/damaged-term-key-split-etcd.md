@@ -1,0 +1,13 @@
+# A flipped bit in the election's term split the store
+
+**Found by** an independent test of operations.
+
+**Symptom.** After one bit of the term key changed in one member's database, two coordinators led at once and 12 of 23 accepted jobs were lost. In other runs the cluster stayed down.
+
+**Cause.** Each member evaluates a transaction's comparisons itself. A campaign compares the term key, so it succeeded on only some members, and the others applied none of that term's commits. Their old data still matched their old [checksum](damaged-etcd-database-spread.md).
+
+**Fix.** The term key has a checksum of its own. A member whose key fails it counts as damaged, and no campaign starts from such a key, or from a missing one beside data. The damaged value thus stays until its member is replaced.
+
+Confirming each campaign on a majority of members would also cover the leader key's name and lease ID, which are on disk only after a crash and for one lease. It was not built, because it adds a round of requests to every failover, within the lease.
+
+**Test.** `DamagedDatabaseTest.WithADamagedTermKeyReceivesLaterCommits`, which failed without the fix.
