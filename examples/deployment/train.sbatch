@@ -41,13 +41,16 @@ export HALOGRAPH_CLUSTER="$cluster_directory/cluster.json"
 srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
 srun_process_ids=()
 
-# Sets latest_archive to the archive with the newest complete checkpoint, if there is one, and deletes all
+# Sets latest_archive to the archive with the highest complete step, if there is one, and deletes all
 # else that earlier allocations left.
 prune_archives() {
-  local manifest latest_manifest='' directory
+  local manifest latest_manifest='' step latest_step=0 directory
   for manifest in "$work_directory"/archive-+([0-9])-+([0-9])/job-*/step-*/manifest.*.piece; do
-    if [[ -z "$latest_manifest" || "$manifest" -nt "$latest_manifest" ]]; then
+    step=${manifest##*/step-}
+    step=$((10#${step%%-*}))
+    if ((step >= latest_step)); then
       latest_manifest=$manifest
+      latest_step=$step
     fi
   done
   latest_archive=${latest_manifest%/job-*}
@@ -180,6 +183,31 @@ wait_for_job() {
   halograph wait "$job_id"
 }
 
+has_archive_error() {
+  [[ $(halograph status "$job_id" --json) =~ \"archive_error\":\ *\"[^\"] ]]
+}
+
+# While the replicas are the only copy of the results, a failed export is repeated.
+export_results() {
+  local status
+  while true; do
+    halograph export "$job_id" --output "$work_directory/run" --overwrite && return || status=$?
+    has_archive_error || return "$status"
+    echo "Repeating the export, because the results are not archived." >&2
+    sleep 30
+  done
+}
+
+# shellcheck disable=SC2317
+archive_checkpoint() {
+  while halograph checkpoint "$job_id"; do
+    has_archive_error || return 0
+    echo "Waiting for the archive." >&2
+    sleep 5
+  done
+  return 1
+}
+
 split_flags "$@"
 prune_archives
 select_initial_state
@@ -190,14 +218,15 @@ if ((exit_status == 0)); then
   # In the background, because the signal interrupts only the shell's `wait`.
   {
     wait_for_job
-    halograph export "$job_id" --output "$work_directory/run" --overwrite
+    export_results
   } &
   exit_status=1
   if ! $is_ending; then
     wait $! && exit_status=0 || exit_status=$?
   fi
   if $is_ending && ((exit_status != 0)); then
-    timeout "$save_timeout_seconds" halograph checkpoint "$job_id" ||
+    job_id=$job_id timeout "$save_timeout_seconds" \
+      bash -c "$(declare -f has_archive_error archive_checkpoint); archive_checkpoint" ||
       echo "The last steps are not saved, so the next allocation repeats them." >&2
   fi
 fi

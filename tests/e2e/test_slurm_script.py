@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 
@@ -44,7 +45,7 @@ def start_allocation(small_dataset, tmp_path):
     (tmp_path / "failed-hosts").touch()
 
     @contextlib.contextmanager
-    def start_script(restart_count, *flags):
+    def start_script(restart_count, *flags, **options):
         environment = {
             **os.environ,
             "PATH": f"{tmp_path / 'bin'}:{os.environ['PATH']}",
@@ -56,7 +57,9 @@ def start_allocation(small_dataset, tmp_path):
         }
         command = ["bash", REPOSITORY / "examples/deployment/train.sbatch", small_dataset, "work"]
         command += ["--hidden=8", "--threads=1", *map(str, flags)]
-        with subprocess.Popen(command, cwd=tmp_path, env=environment, start_new_session=True) as process:
+        with subprocess.Popen(
+            command, cwd=tmp_path, env=environment, start_new_session=True, **options
+        ) as process:
             try:
                 yield process
             finally:
@@ -66,22 +69,23 @@ def start_allocation(small_dataset, tmp_path):
     return start_script
 
 
+def list_archived_steps(directory):
+    return [int(path.name.split("-")[1]) for path in directory.glob("work/archive-1-0/job-*/step-*")]
+
+
 def test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights(
     start_allocation, small_dataset, tmp_path
 ):
     initial = train_graph(small_dataset, tmp_path / "initial", 1, "--hidden", 8, "--steps", 1).path
     flags = ("--new-output-layer", "--allow-mismatch", "--checkpoint-interval", 10, "--initial-weights")
 
-    def list_archived_steps():
-        return [int(path.name.split("-")[1]) for path in tmp_path.glob("work/archive-1-0/job-*/step-*")]
-
     with start_allocation(0, *flags, initial / "model.safetensors", "--steps", 1_000_000) as script:
-        wait_until(list_archived_steps, "an archived checkpoint")
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
         script.send_signal(signal.SIGUSR1)
         assert script.wait() == 0
     assert (tmp_path / "requeued").exists()
     assert list(tmp_path.glob("tmp/*")) == []
-    step_count = max(list_archived_steps()) + 5
+    step_count = max(list_archived_steps(tmp_path)) + 5
 
     with start_allocation(1, *flags, initial / "best_model.safetensors", "--steps", step_count) as script:
         assert script.wait() == 2
@@ -92,6 +96,49 @@ def test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights(
     assert len(history) == step_count
     assert history[0]["generation"] < history[-1]["generation"]
     assert list(tmp_path.glob("tmp/*")) == []
+
+
+def read_matching_line(stream, text):
+    return next(line for line in stream if text in line)
+
+
+def test_the_replicas_stay_until_the_saved_step_is_archived(start_allocation, tmp_path):
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
+    with start_allocation(0, *flags, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as script:
+        line = read_matching_line(script.stdout, "generation 1")
+        job_id = re.search(r"job-[0-9a-f]+", line)[0]
+        conflicting_file = tmp_path / "work/archive-1-0" / job_id
+        conflicting_file.parent.mkdir(exist_ok=True)
+        conflicting_file.touch()
+        script.send_signal(signal.SIGUSR1)
+        saved_step = int(read_matching_line(script.stdout, f"of job {job_id} is saved").split()[1])
+        read_matching_line(script.stdout, "Waiting for the archive")
+        conflicting_file.unlink()
+        script.communicate()
+    assert max(list_archived_steps(tmp_path)) >= saved_step
+
+
+def test_the_export_of_unarchived_results_is_repeated(start_allocation, tmp_path):
+    archive = tmp_path / "work/archive-1-0"
+    archive.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    (tmp_path / "work/run").touch()
+    with start_allocation(0, "--steps", 2, stderr=subprocess.PIPE, text=True) as script:
+        read_matching_line(script.stderr, "Repeating the export")
+        (tmp_path / "work/run").unlink()
+        script.communicate()
+    assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 2
+
+
+def test_the_highest_step_is_kept_whatever_the_times_of_the_files(start_allocation, tmp_path):
+    for time, (allocation, step) in enumerate([(10, 100), (9, 99)]):
+        manifest = tmp_path / f"work/archive-1-{allocation}/job-0/step-{step}-generation-1/manifest.0.piece"
+        manifest.parent.mkdir(parents=True)
+        manifest.touch()
+        os.utime(manifest, (time, time))
+    with start_allocation(11, "--steps", 200) as script:
+        script.wait()
+    assert [path.parents[1].name for path in tmp_path.glob("work/archive-*/job-0/step-*")] == ["archive-1-10"]
 
 
 def test_another_archive_directory_is_refused(start_allocation):

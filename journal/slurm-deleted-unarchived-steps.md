@@ -1,0 +1,11 @@
+# The Slurm script deleted steps that were not archived
+
+**Found by** an independent test of operations.
+
+**Symptom.** The shared file system was full when the time limit's signal came, and had space 10 s later. The script printed that step 2435 was saved, deleted its replicas, and requeued from step 469.
+
+**Cause.** `halograph checkpoint` returns when a step is on two machines, and the script took that for archived. A failed export lost unarchived final results in the same way.
+
+**Fix.** The script waits while the job has an `archive_error`, within its 8 minutes, and repeats a failed export of unarchived results. `checkpoint` itself is unchanged, since a broken archive must not block an upgrade.
+
+**Tests.** `test_the_replicas_stay_until_the_saved_step_is_archived` and `test_the_export_of_unarchived_results_is_repeated`, which failed without the fix.
