@@ -200,6 +200,21 @@ TEST_F(RunningJobTest, FailingReplicaTargetIsReplaced) {
   EXPECT_EQ(get_directive("a").replica_target().worker(), "c");
 }
 
+TEST_F(RunningJobTest, FailedReplicaTargetIsTriedAgainOnceADrainingOneHasStoredTheCheckpoint) {
+  start_workers({"c"});
+  state_.record.add_draining_machines("c");
+  state_.pending.is_cluster_record_changed = true;
+  edit_run("a").set_begun_checkpoint_step(10);
+  edit_run("a").set_failed_replica_target("b");
+  advance_seconds(1);
+  edit_run("a").clear_failed_replica_target();
+  advance_seconds(2);
+  EXPECT_EQ(get_directive("a").replica_target().worker(), "c");
+  store_piece("c", take_checkpoint("a", 10));
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("a").replica_target().worker(), "b");
+}
+
 TEST_F(RunningJobTest, FullDiskStallsTheJobAndThenGivesWayToASpare) {
   start_workers({"c"});
   edit_run("a").set_checkpoint_error("disk full");

@@ -53,6 +53,12 @@ void record_storage_errors(ClusterState& state, Job& job, PartitionStatus& statu
     failed_targets.push_back(status.replica_target);
     job.generation.replica_plan_version = 0;
   }
+  // A leaving or faulty target is only a last resort, so the next checkpoint tries the others again.
+  if (target != nullptr && !failed_targets.empty() && !is_worker_usable(state, *target) &&
+      report.receipt().step() >= report.begun_checkpoint_step()) {
+    failed_targets.clear();
+    job.generation.replica_plan_version = 0;
+  }
   if (!job.record.archive_error().empty() && shows_archived_step(report, get_committed_step(job))) {
     set_archive_error(state, job, "");
   }
@@ -93,6 +99,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
     return;
   }
   release_abandoned_checkpoints(state, job, report);
+  record_storage_errors(state, job, status, report);
   report.clear_receipt();
   if (report.has_summary()) {
     record_summary(state, job, report);
@@ -101,7 +108,6 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
   if (report.rebuilt_caches()) {
     record_cache_rebuild(state, job);
   }
-  record_storage_errors(state, job, status, report);
   update_condition_time(status.unreachable_time, !report.unreachable_partitions().empty(), state.now);
   if (report.is_mesh_pending()) {
     status.mesh_pending_time = state.now;
