@@ -6,7 +6,7 @@
 
 **Cause.** Each member evaluates a transaction's comparisons itself. A campaign compares the term key, so it succeeded on only some members, and the others applied none of that term's commits. Their old data still matched their old [checksum](damaged-etcd-database-spread.md).
 
-**Fix.** The term key has a checksum of its own. A member whose key fails it counts as damaged, and no campaign starts from such a key, or from a missing one beside data. The damaged value thus stays until its member is replaced.
+**Fix.** The term key has a checksum of its own. A member whose key fails it counts as damaged, and no campaign starts from such a key, or from a missing one that another member has. The damaged value thus stays until its member is replaced. The first version refused every store with data but no term key, which an existing test of restarts showed to be a permanent outage.
 
 Confirming each campaign on a majority of members would also cover the leader key's name and lease ID, which are on disk only after a crash and for one lease. It was not built, because it adds a round of requests to every failover, within the lease.
 

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "coordinator/etcd/member_directory.h"
+#include "coordinator/etcd/member_startup.h"
 #include "coordinator/etcd/restart_rules.h"
 #include "coordinator/etcd/supervisor_peers.h"
 #include "tests/coordinator/etcd_test_cluster.h"
@@ -262,6 +263,28 @@ TEST(EtcdRestartTest, ReplacesTheMostAdvancedMemberIfItsDatabaseIsDamaged) {
   }
   const MemberDirectory source(cluster.get_directory(std::stoi(select_restart_source(statuses).value())));
   File(source.get_data_path() / "member/snap/db", O_WRONLY).write_at(0, Bytes(8192, 'x'));
+  cluster.start_all_stores();
+
+  EXPECT_EQ(cluster.read_value("saved"), "20");
+  cluster.wait_for_voters({0, 1, 2});
+}
+
+TEST(EtcdRestartTest, ALearnerWithoutALogIsNoSecondLossBesideADamagedDatabase) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.commit_value("saved", "20");
+  cluster.stop_store(2);
+  cluster.wait_for_voters({0, 1});
+  {
+    SupervisedMember learner(cluster.get_config(), cluster.get_config().coordinators[2],
+                             cluster.get_directory(2), 30s);
+    EtcdTestCluster::wait_until("the learner to start", [&] { return start_member_safely(learner); });
+    cluster.kill_all_stores();
+  }
+  std::filesystem::remove_all(MemberDirectory(cluster.get_directory(2)).get_data_path());
+  std::filesystem::resize_file(MemberDirectory(cluster.get_directory(1)).get_data_path() / "member/snap/db",
+                               8192);
   cluster.start_all_stores();
 
   EXPECT_EQ(cluster.read_value("saved"), "20");

@@ -220,12 +220,32 @@ void LeaderElection::observe_leader() {
   }
 }
 
+StorePosition LeaderElection::verify_position(const std::optional<EtcdValue>& value) {
+  const auto has_term_key = [&](const std::string& url) {
+    try {
+      return EtcdClient(http_client_, {url}, kElectionRequestTimeout)
+          .read_value(options_.keys.term_key)
+          .has_value();
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  if (!value && (election_client_.find_prefix_range(options_.keys.data_prefix).key_count == 0 ||
+                 std::ranges::none_of(options_.urls, has_term_key))) {
+    return {};
+  }
+  if (const auto position = StorePosition::parse_value(value.value_or(EtcdValue{}).bytes)) {
+    return *position;
+  }
+  throw_error(ErrorCode::kCorruption, "the etcd key {} is damaged or missing", options_.keys.term_key);
+}
+
 void LeaderElection::start_campaign() {
   const std::string& term_key = options_.keys.term_key;
   const std::optional<EtcdValue> previous_term = election_client_.read_value(term_key);
   // Each member evaluates the comparison itself. One with damaged bytes would elect a leader on only that
   // member.
-  const StorePosition position = verify_store_position(election_client_, options_.keys, previous_term);
+  const StorePosition position = verify_position(previous_term);
   const Instant request_time = get_time();
   const LeaderRecord record{.name = options_.candidate_name,
                             .term = select_next_term(position.commit.term),

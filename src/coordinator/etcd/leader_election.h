@@ -61,6 +61,8 @@ class LeaderElection {
   void renew_lease(const LeaderRecord& record);
   void observe_leader();
   void start_campaign();
+  // Parses `value` of the term key. Throws kCorruption if it is damaged, or missing on only some members.
+  StorePosition verify_position(const std::optional<EtcdValue>& value);
   void set_leader(std::optional<LeaderRecord> leader, std::optional<Instant> own_deadline = {});
   // Needs mutex_, and a leader_ that the store has just confirmed.
   void record_observation();

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 using Record = proto::EtcdLogRecord;
 
 constexpr const char* kMemberFileName = "members.json";
+constexpr const char* kLearnerFileName = "learner";
 constexpr uint64_t kMinFreeBytes = uint64_t{16} << 20;
 // etcd preallocates its current log file and the next one.
 constexpr uint64_t kPreallocatedLogBytes = 128'000'000;
@@ -163,6 +164,19 @@ bool MemberDirectory::has_space_for_new_member() const {
   const uint64_t log_bytes = fs::exists(get_data_path() / "member" / "wal") ? 0 : kPreallocatedLogBytes;
   std::error_code error;
   return fs::space(current_path_, error).available >= 2 * kMinFreeBytes + log_bytes;
+}
+
+bool MemberDirectory::has_learner_mark() const {
+  return fs::exists(current_path_.parent_path() / kLearnerFileName);
+}
+
+void MemberDirectory::set_learner_mark(bool is_learner) const {
+  const fs::path path = current_path_.parent_path() / kLearnerFileName;
+  if (is_learner) {
+    write_file_atomically(path, "");
+  } else if (fs::remove(path)) {
+    sync_directory(path.parent_path());
+  }
 }
 
 void MemberDirectory::discard_contents() const {

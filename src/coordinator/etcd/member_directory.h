@@ -51,6 +51,11 @@ class MemberDirectory {
   bool is_disk_full() const;
   bool has_space_for_new_member() const;
 
+  // Set from before a learner's contents are discarded until before its promotion. It outlasts
+  // discard_contents.
+  bool has_learner_mark() const;
+  void set_learner_mark(bool is_learner) const;
+
   // Empties the directory in one atomic step.
   void discard_contents() const;
 

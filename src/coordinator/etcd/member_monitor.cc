@@ -30,6 +30,7 @@ bool promote_learner(SupervisedMember& member) {
   if (std::ranges::count_if(member.fetch_statuses(), has_recorded_learner) < 2) {
     return false;
   }
+  member.directory.set_learner_mark(false);
   const std::string promotion_key = StoreKeys(member.cluster).promotion_key;
   const std::vector<EtcdMember> members = member.make_peer_client().list_members();
   if (const EtcdMember* own_member = member.find_own_member(members);

@@ -29,7 +29,8 @@ void start_process(SupervisedMember& member, const std::vector<CoordinatorConfig
   member.set_wait_reason("");
 }
 
-void discard_directory(SupervisedMember& member) {
+void discard_directory(SupervisedMember& member, bool is_learner = false) {
+  member.directory.set_learner_mark(is_learner);
   member.directory.discard_contents();
   member.update_status([](SupervisorStatus& status) { status.member_ids.clear(); });
   member.failed_start_count = 0;
@@ -42,7 +43,7 @@ void join_with_empty_directory(SupervisedMember& member, const std::vector<EtcdM
   for (const EtcdMember& other : members) {
     coordinators.push_back(find_coordinator(member.cluster, other));
   }
-  discard_directory(member);
+  discard_directory(member, member.find_own_member(members)->is_learner);
   start_process(member, coordinators);
 }
 
@@ -226,6 +227,7 @@ SupervisorStatus begin_wait(SupervisedMember& member) {
       .is_removed = member.is_removed,
       .member_ids = member.directory.read_member_ids(),
       .has_failed_start = member.failed_start_count > 0 || member.directory.is_disk_full()};
+  status.is_learner |= status.log.is_empty() && member.directory.has_learner_mark();
   status.is_damaged = member.has_damaged_database ||
                       member.failed_start_count >= kFailedStartsOfDamagedDirectory ||
                       is_log_unreadable(member, status.log);

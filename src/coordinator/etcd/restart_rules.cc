@@ -38,7 +38,10 @@ std::optional<std::string> select_restart_source(const SupervisorStatuses& statu
   const bool has_damage =
       std::ranges::any_of(waiting, [](const auto& entry) { return entry.second.is_damaged; });
   // A failure to start may be temporary, so a damaged log is given up only if it is the single loss.
-  if (waiting.empty() || (has_damage && count_usable_logs(waiting) + 1 < waiting.size())) {
+  const auto is_loss = [](const auto& entry) {
+    return !has_usable_log(entry.second) && !entry.second.is_learner;
+  };
+  if (waiting.empty() || (has_damage && std::ranges::count_if(waiting, is_loss) > 1)) {
     return std::nullopt;
   }
   // Positions are comparable only within a cluster; a copy from an earlier cluster is outvoted. A learner's

@@ -31,17 +31,6 @@ Bytes StorePosition::format_value() const {
   return fmt::format("{} {}", fields, compute_hash(fields));
 }
 
-StorePosition verify_store_position(EtcdClient& client, const StoreKeys& keys,
-                                    const std::optional<EtcdValue>& value) {
-  if (!value && client.find_prefix_range(keys.data_prefix).key_count == 0) {
-    return {};
-  }
-  if (const auto position = StorePosition::parse_value(value.value_or(EtcdValue{}).bytes)) {
-    return *position;
-  }
-  throw_error(ErrorCode::kCorruption, "the etcd key {} is damaged or missing", keys.term_key);
-}
-
 uint64_t compute_entry_hash(const std::string& key, const Bytes& value) {
   return compute_hash(value, compute_hash(key));
 }

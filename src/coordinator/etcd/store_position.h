@@ -40,11 +40,6 @@ struct StorePosition {
   Bytes format_value() const;
 };
 
-// The position in `value`, which `client` has read from the term key. Throws kCorruption if the key is
-// damaged, or missing although the store has data.
-StorePosition verify_store_position(EtcdClient& client, const StoreKeys& keys,
-                                    const std::optional<EtcdValue>& value);
-
 uint64_t compute_entry_hash(const std::string& key, const Bytes& value);
 
 // Whether `contents`, the data as of `revision`, has the checksum that was committed with it, if any was.
