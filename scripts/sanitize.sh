@@ -38,8 +38,10 @@ check_sanitizers() {
   export TSAN_OPTIONS=log_path=$directory/report:suppressions=$PWD/tests/thread_sanitizer_suppressions.txt
   check_command generate road-sensor --nodes 2000 --output "$directory/graph"
   check_command prepare "$directory/graph" --output "$directory/dataset"
-  local train=(train "$directory/dataset" --hidden 16 --dropout 0.1 --steps 40 --checkpoint-interval 15)
-  check_command "${train[@]}" --workers 4 --threads 1 --precision int8 --quorum 0.5 --output "$directory/quorum"
+  local train=(train "$directory/dataset" --hidden 16 --dropout 0.1 --steps 40 --synchronous-steps 8
+    --checkpoint-interval 15)
+  check_command "${train[@]}" --workers 4 --threads 1 --precision int8 --quorum 0.5 --guard off \
+    --output "$directory/quorum"
   check_command train "$directory/dataset" --replay "$directory/quorum" --output "$directory/replay"
   check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened --output "$directory/whitened"
 }

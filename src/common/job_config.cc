@@ -174,10 +174,11 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
-      make_automatic({"synchronous_steps", &Config::synchronous_steps,
-                      "First steps that the guard runs as synchronous training; auto is at least 128, and "
-                      "fewer can cost accuracy",
-                      0, kMaxSteps}),
+      make_automatic(
+          {"synchronous_steps", &Config::synchronous_steps,
+           "First steps that run as synchronous training; auto is at least 128 with the guard, and "
+           "fewer can cost accuracy",
+           0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
       {"quorum", &Config::quorum, "Share of the nodes that an update waits for; 1 and auto are lockstep", 0.5,
        1},

@@ -14,8 +14,6 @@ constexpr double kFirstDecay = 0.9;
 constexpr float kEpsilon = 1e-8F;
 
 constexpr double kInitialWeightRange = 0.32;
-// A longer ramp delays jobs that would have recovered (journal/accuracy-policy.md).
-constexpr Step kRampStepCount = 4;
 
 class Adam final : public Optimizer {
  public:
@@ -24,14 +22,10 @@ class Adam final : public Optimizer {
         max_fan_in_(std::max<double>(spec.feature_count, static_cast<double>(config_.hidden))) {}
 
   // The first updates move every weight by the learning rate, and so a unit's input by about the rate times
-  // its fan-in, or times the L1 norm of sparse features.
+  // its fan-in.
   OptimizerTraits get_traits() const override {
-    const bool overshoots = config_.learning_rate * max_fan_in_ > 1;
-    const bool hidden_layers_overshoot = config_.learning_rate * static_cast<double>(config_.hidden) > 1;
     return {.time_scale = kInitialWeightRange / config_.learning_rate,
-            .overshoots_initially = overshoots,
-            .ramp_step_count = overshoots ? kRampStepCount : 1,
-            .min_ramped_feature_norm = hidden_layers_overshoot ? 0 : 1 / config_.learning_rate};
+            .overshoots_initially = config_.learning_rate * max_fan_in_ > 1};
   }
 
   void apply_update(const ReducedSums& sums, double learning_rate_factor, OptimizerState& state,

@@ -36,14 +36,8 @@ struct OptimizerTraits {
   double time_scale = 8;
   // Whether the first updates overshoot, so that repeating their gradients would deactivate units.
   bool overshoots_initially = false;
-  // The guard raises the learning rate linearly over this many first updates.
-  Step ramp_step_count = 1;
-  // It does so only if the mean L1 norm of a node's features is at least this.
-  double min_ramped_feature_norm = 0;
   // Whether the first updates normally lower the loss by a large part, so that this is no sign of harm.
   bool has_fast_start = false;
-  // Whether the rule converges before the harm of stale rows can be measured, even with few cut edges.
-  bool needs_fresh_start = false;
   // Off for a rule whose steps alternate in sign, which the compensation would amplify; see weight_update.h.
   bool needs_delay_compensation = true;
 };

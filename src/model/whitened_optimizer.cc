@@ -138,7 +138,6 @@ class WhitenedOptimizer final : public Optimizer {
             .min_averaged_step_share = kAveragedStepShare,
             .overshoots_initially = spec_.task == Task::kRegression,
             .has_fast_start = true,
-            .needs_fresh_start = true,
             .needs_delay_compensation = false};
   }
 

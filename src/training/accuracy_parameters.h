@@ -82,15 +82,12 @@ struct AccuracyParameters {
   Step min_probation_step_count = 24;
   double probation_limit_factor = 0.5;
 
-  // With more dropout than this, stale rows do harm before it can be measured. Such a job is fresh for
-  // OptimizerTraits::time_scale steps.
-  double max_dropout_without_warm_up = 0.3;
-  double max_warm_up_step_count = 128;
-  // With a larger share of cut edges, stale gradients delay the start of training, and no signal shows that.
-  // Such a job is fresh for long_warm_up_time_scales times OptimizerTraits::time_scale, and for at least
-  // max_warm_up_step_count steps (journal/high-cut-warm-up.md).
-  double max_cut_share_without_warm_up = 0.25;
-  double long_warm_up_time_scales = 4;
+  // The first phase of training decides which minimum a job reaches and when it leaves its plateau. Stale
+  // rows and damping change both, and no signal shows that. By default, a job is therefore synchronous for
+  // this multiple of OptimizerTraits::time_scale, within these limits (journal/synchronous-start.md).
+  double synchronous_time_scales = 4;
+  double min_synchronous_step_count = 128;
+  double max_synchronous_step_count = 6'400;
 };
 
 }  // namespace halograph

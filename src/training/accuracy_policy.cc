@@ -15,34 +15,43 @@ double get_max_averaging_rate(const OptimizerTraits& traits, double step_count) 
   return 1 / std::min(span, step_count);
 }
 
+Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& traits,
+                                const AccuracyParameters& parameters) {
+  if (config.synchronous_steps != kAutomatic) {
+    return config.synchronous_steps;
+  }
+  if (!is_guard_enabled(config)) {
+    return 0;
+  }
+  return config.warmup_steps + std::lround(std::clamp(parameters.synchronous_time_scales * traits.time_scale,
+                                                      parameters.min_synchronous_step_count,
+                                                      parameters.max_synchronous_step_count));
+}
+
 }  // namespace
 
-AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, ExchangeTraits exchange,
+AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                                const AccuracyParameters& parameters)
     : traits_(traits),
-      dropout_(spec.config.dropout),
       parameters_(parameters),
-      exchange_(exchange),
+      has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
+      synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
       signals_(spec, traits, parameters) {}
 
 // A trained model needs caches of mixed ages, which only a stale period that starts after step 0 has; see
 // schedule.h.
 Step AccuracyPolicy::get_warm_up_step_count(bool is_pretrained) const {
-  Step step_count = traits_.overshoots_initially ? parameters_.initial_step_count : Step{is_pretrained};
-  if (is_enabled_ && dropout_ > parameters_.max_dropout_without_warm_up) {
-    step_count = std::max<Step>(
-        step_count, std::lround(std::clamp(traits_.time_scale, 1.0, parameters_.max_warm_up_step_count)));
-  }
-  if (is_enabled_ &&
-      (traits_.needs_fresh_start || exchange_.cut_edge_share > parameters_.max_cut_share_without_warm_up)) {
-    step_count = std::lround(std::clamp(parameters_.long_warm_up_time_scales * traits_.time_scale,
-                                        parameters_.max_warm_up_step_count,
-                                        static_cast<double>(parameters_.max_backoff)));
-  }
-  return round_up_to_window(step_count, phase_count_);
+  const Step min_step_count =
+      traits_.overshoots_initially ? parameters_.initial_step_count : Step{is_pretrained};
+  return round_up_to_window(std::max(min_step_count, synchronous_step_count_), phase_count_);
+}
+
+// The warm-up is the only suspension without a backoff.
+bool AccuracyPolicy::is_warming_up() const {
+  return step_ < state_.stale_rows().end_step() && state_.stale_rows().backoff() == 0;
 }
 
 void AccuracyPolicy::restore_state(const proto::ModelState& model_state, bool is_pretrained) {
@@ -77,7 +86,7 @@ Step AccuracyPolicy::get_probation_end_step() const {
 }
 
 AccuracyLevel AccuracyPolicy::get_level() const {
-  if (!exchange_.has_stale_rows || step_ < state_.stale_rows().end_step()) {
+  if (!has_stale_rows_ || step_ < state_.stale_rows().end_step()) {
     return AccuracyLevel::kFresh;
   }
   return step_ < std::max(get_probation_end_step(), state_.quorum().end_step()) ? AccuracyLevel::kLockstep
@@ -86,6 +95,7 @@ AccuracyLevel AccuracyPolicy::get_level() const {
 
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
   const AccuracyLevel level = get_level();
+  const bool is_synchronous = is_warming_up();
   const Step step = step_++;
   signals_.add_step(step, observation);
   UpdateDecision decision = {.averaging_rate = get_max_averaging_rate(traits_, static_cast<double>(step_)),
@@ -96,11 +106,8 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   if (observation.late_share > 0) {
     state_.set_last_late_step(step_);
   }
-  const Step ramp_step_count =
-      exchange_.mean_feature_norm >= traits_.min_ramped_feature_norm ? traits_.ramp_step_count : 1;
-  decision.learning_rate_factor = std::min(update_learning_rate_factor(),
-                                           static_cast<double>(step_) / static_cast<double>(ramp_step_count));
-  if (step_ > parameters_.initial_step_count) {
+  if (!is_synchronous && step_ > parameters_.initial_step_count) {
+    decision.learning_rate_factor = update_learning_rate_factor();
     const double trend_share = compute_trend_share();
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, trend_share));
@@ -108,7 +115,7 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
       decision.extrapolation_step_count = parameters_.max_extrapolation_step_count * trend_share;
     }
   }
-  decision.description = exchange_.has_stale_rows ? update_level(level) : "";
+  decision.description = has_stale_rows_ ? update_level(level) : "";
   return decision;
 }
 

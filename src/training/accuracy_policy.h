@@ -1,6 +1,7 @@
 // Decides how much approximation each step of a job may use. Users know it as the guard.
 //
-// A job runs at the fastest level that is not suspended. When StepSignals reports an excess, the policy
+// A job starts as synchronous training: with fresh rows, and without damping or averaging. After this
+// warm-up, it runs at the fastest level that is not suspended. When StepSignals reports an excess, the policy
 // suspends the quorum if passes were recently late, and otherwise stale rows, each with its own backoff. A
 // job that returns from fresh rows is on probation: it stays in lockstep and has tighter limits. The policy
 // also damps loss spikes and controls the weight average.
@@ -33,21 +34,14 @@ struct UpdateDecision {
   std::string description;
 };
 
-struct ExchangeTraits {
-  // If false, the level is always kFresh.
-  bool has_stale_rows = true;
-  // Of the whole graph.
-  double cut_edge_share = 0;
-  double mean_feature_norm = HUGE_VAL;  // the L1 norm of a node's features
-};
-
 inline bool is_guard_enabled(const JobConfig& config) { return config.guard && config.staleness > 0; }
 
 class AccuracyPolicy {
  public:
   // With --guard off or --staleness 0, only the initial
-  // fresh steps, the delay compensation and the optimizer's own averaging remain.
-  AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, ExchangeTraits exchange,
+  // fresh steps, the delay compensation and the optimizer's own averaging remain. Without `has_stale_rows`,
+  // the level is always kFresh.
+  AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                  const AccuracyParameters& parameters = {});
 
   // Continues from `model_state`, which may be one of release 0.1.0. `is_pretrained` tells that the weights
@@ -63,6 +57,7 @@ class AccuracyPolicy {
 
  private:
   Step get_warm_up_step_count(bool is_pretrained) const;
+  bool is_warming_up() const;
   Step get_probation_end_step() const;
   double update_compensation_gain(AccuracyLevel level);
   double update_learning_rate_factor();
@@ -72,12 +67,12 @@ class AccuracyPolicy {
   void suspend_level(proto::LevelSuspension& suspension, Step min_backoff);
 
   OptimizerTraits traits_;
-  double dropout_;
   AccuracyParameters parameters_;
-  ExchangeTraits exchange_;
+  bool has_stale_rows_;
   bool is_enabled_;
   bool corrects_drift_;
   uint32_t phase_count_;
+  Step synchronous_step_count_;
 
   Step step_ = 0;  // of the next pass
   StepSignals signals_;

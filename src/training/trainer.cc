@@ -12,7 +12,6 @@
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
 #include "training/exchange_settings.h"
-#include "training/graph_traits.h"
 #include "training/int8_check.h"
 #include "training/job_quorum.h"
 #include "training/model_state.h"
@@ -44,22 +43,13 @@ bool uses_stale_rows(const JobConfig& config, const Transport& transport) {
   return has_stale_schedule(config) && config.layers > 1 && transport.get_partition_count() > 1;
 }
 
-// A collective call.
-AccuracyPolicy make_accuracy_policy(const ModelSpec& spec, const OptimizerTraits& traits,
-                                    const LocalGraph& graph, Transport& transport) {
-  ExchangeTraits exchange =
-      is_guard_enabled(spec.config) ? measure_graph_traits(graph, transport) : ExchangeTraits{};
-  exchange.has_stale_rows = uses_stale_rows(spec.config, transport);
-  return {spec, traits, exchange};
-}
-
 class PartitionTrainer final : public Trainer {
  public:
   PartitionTrainer(const TrainerOptions& options, ModelSpec spec, std::unique_ptr<Optimizer> optimizer,
-                   AccuracyPolicy policy, Partition partition, Transport& transport, ThreadPool& pool)
+                   Partition partition, Transport& transport, ThreadPool& pool)
       : spec_(std::move(spec)),
         optimizer_(std::move(optimizer)),
-        policy_(std::move(policy)),
+        policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, transport)),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         pool_(pool),
         layout_(std::move(partition.layout)),
@@ -378,9 +368,8 @@ std::unique_ptr<Trainer> make_trainer(const TrainerOptions& options, const Datas
   std::unique_ptr<Optimizer> optimizer = make_optimizer(spec, pool);
   Partition partition =
       build_partition(options.config, dataset, options.partition_map, std::move(shards), transport, pool);
-  AccuracyPolicy policy = make_accuracy_policy(spec, optimizer->get_traits(), partition.graph, transport);
-  return std::make_unique<PartitionTrainer>(options, spec, std::move(optimizer), std::move(policy),
-                                            std::move(partition), transport, pool);
+  return std::make_unique<PartitionTrainer>(options, spec, std::move(optimizer), std::move(partition),
+                                            transport, pool);
 }
 
 }  // namespace halograph

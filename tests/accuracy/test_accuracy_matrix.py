@@ -38,25 +38,18 @@ def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
 
 
 def test_job_that_staleness_does_not_harm_stays_stale(runner):
-    result = run_cell(runner, Cell("axes", "critical-bridges", {"hidden": 32, "learning_rate": 0.003}))
+    settings = {"hidden": 32, "learning_rate": 0.003, "synchronous_steps": 0}
+    result = run_cell(runner, Cell("axes", "critical-bridges", settings))
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.01
 
 
-@pytest.mark.xfail(
-    reason="stale rows delay the first steep rise of the accuracy; the gap depends on the instruction set",
-    strict=False,
-)
 def test_short_job_with_a_low_cut_is_within_the_limit(runner):
     settings = {"hidden": 32, "dropout": 0.1, "steps": 50}
     assert run_cell(runner, Cell("last-steps", "critical-bridges", settings, 16)).get_worst_gap() > -1
 
 
-@pytest.mark.xfail(
-    reason="with the guard's initial ramp, this model overfits more; the gap depends on the instruction set",
-    strict=False,
-)
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
     assert run_cell(runner, Cell("last-steps", "keyword-links", settings, 4)).get_worst_gap() > -1

@@ -9,7 +9,7 @@ import pytest
 from e2e_support import EndlessJob, RunDirectory, run_halograph, send_request, wait_until
 from e2e_support.proxy import run_proxy
 
-JOB = ("--threads", 1, "--rebalance", "off")
+JOB = ("--threads", 1, "--rebalance", "off", "--synchronous-steps", 0)
 
 
 @pytest.fixture(scope="module")

@@ -9,6 +9,7 @@ from e2e_support.proxy import run_proxy
 
 # A high learning rate makes the best step differ from the last.
 JOB = ("--steps", 40, "--hidden", 16, "--evaluation-interval", 1, "--learning-rate", 0.05, "--threads", 1)
+JOB += ("--synchronous-steps", 0)
 
 
 @pytest.fixture(scope="module")
@@ -240,7 +241,18 @@ def test_predict_imports_a_graph_with_the_reverse_edges_and_the_feature_count_of
 
 
 def test_compare_reports_what_its_runs_measured(small_dataset, tmp_path):
-    flags = ("--workers", 2, "--steps", 40, "--learning-rate", 0.001, "--threads", 1)
+    flags = (
+        "--workers",
+        2,
+        "--steps",
+        40,
+        "--synchronous-steps",
+        0,
+        "--learning-rate",
+        0.001,
+        "--threads",
+        1,
+    )
     result = run_halograph("compare", small_dataset, *flags, "--seeds", 2, "--json", "--output", tmp_path)
 
     report = json.loads(result.stdout)

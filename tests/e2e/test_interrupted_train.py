@@ -18,7 +18,7 @@ from e2e_support import (
 )
 from e2e_support.tables import GRAPH, NODE_COUNT
 
-MODEL = ("--workers", 2, "--threads", 1, "--hidden", 8)
+MODEL = ("--workers", 2, "--threads", 1, "--hidden", 8, "--synchronous-steps", 0)
 ENDLESS_JOB = (*MODEL, "--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
 
 

@@ -257,7 +257,7 @@ def test_the_learning_rate_may_change_during_the_warm_up_of_stale_rows(
     rates, datasets, shared_cluster, tmp_path
 ):
     job_id = shared_cluster.submit_job(
-        datasets["multiclass"][1], 4, "--steps", 3, "--learning-rate", rates[0]
+        datasets["multiclass"][1], 4, "--steps", 3, "--synchronous-steps", 0, "--learning-rate", rates[0]
     )
     shared_cluster.run_command("wait", job_id)
 
@@ -282,6 +282,8 @@ def test_default_training_stops_early_and_predicts_with_the_best_model(
         "mae",
         "--threads",
         2,
+        "--synchronous-steps",
+        0,
     )
     run = run_job(
         dataset, *flags, "--steps", 2000, "--evaluation-interval", 5, "--early-stopping-evaluations", 3

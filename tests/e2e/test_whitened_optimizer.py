@@ -40,10 +40,21 @@ def test_synchronous_losses_do_not_depend_on_the_worker_count(small_dataset, tmp
 
 
 def test_a_resumed_job_equals_an_uninterrupted_one(small_dataset, tmp_path):
-    expected = train_graph(small_dataset, tmp_path / "expected", 3, *WHITENED, "--steps", 30)
+    expected = train_graph(
+        small_dataset, tmp_path / "expected", 3, *WHITENED, "--synchronous-steps", 0, "--steps", 30
+    )
     archive = tmp_path / "archive"
     train_graph(
-        small_dataset, tmp_path / "first", 3, *WHITENED, "--steps", 14, "--archive-directory", archive
+        small_dataset,
+        tmp_path / "first",
+        3,
+        *WHITENED,
+        "--synchronous-steps",
+        0,
+        "--steps",
+        14,
+        "--archive-directory",
+        archive,
     )
 
     run = RunDirectory(tmp_path / "resumed")

@@ -140,14 +140,22 @@ def archive_only_a_discarded_step(evidence, job):
 
 @expect_violation(Promise.DAMPING)
 def damp_step_without_guard(evidence, job):
-    job.result["history"][10]["learning_rate_factor"] = 0.99
+    job.result["history"][200]["learning_rate_factor"] = 0.99
+    job.result["summary"]["damped_step_count"] = 1
+
+
+@expect_violation(Promise.DAMPING)
+def damp_step_of_synchronous_start(evidence, job):
+    job.submission["config"]["guard"] = True
+    job.result["summary"]["config"]["synchronous_steps"] = "auto"
+    job.result["history"][127]["learning_rate_factor"] = 0.99
     job.result["summary"]["damped_step_count"] = 1
 
 
 @expect_violation(Promise.DAMPING)
 def forget_learning_rate_factor(evidence, job):
     job.submission["config"]["guard"] = True
-    job.result["history"][10]["learning_rate_factor"] = 0.9
+    job.result["history"][200]["learning_rate_factor"] = 0.9
     job.result["summary"]["damped_step_count"] = 1
 
 

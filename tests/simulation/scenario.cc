@@ -30,6 +30,8 @@ JobConfig draw_job_config(Random& random) {
 JobScenario draw_job(Random& random, int cluster_worker_count) {
   JobScenario job{draw_job_config(random),
                   random.draw_chance(0.1) ? 1 : random.draw_integer(2, cluster_worker_count)};
+  // The default synchronous start is longer than these jobs.
+  job.config.synchronous_steps = job.config.guard && job.config.seed % 4 == 0 ? 8 : 0;
   job.submitted_step_count = job.config.steps - (random.draw_chance(0.15) ? random.draw_integer(1, 15) : 0);
   return job;
 }

@@ -23,6 +23,8 @@ const std::vector<std::string> kRequiredEvents = {
     "digest after a move or rebuild",
     "digest of the undisturbed run",
     "graph kept in memory",
+    "guard returns to stale",
+    "guard switches to fresh",
     "history continues across a recovery",
     "history piece of an earlier generation",
     "finished job extended",

@@ -83,6 +83,9 @@ void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelSt
   std::vector<std::multiset<PartitionId>> joined_passes(state.step());
   QuorumShape shape = {.phase_count = phase_count};
   for (const proto::StepRecord& record : state.history()) {
+    if (const std::string& decision = record.guard_decision(); !decision.empty()) {
+      record_event("guard " + decision.substr(0, decision.find(':')));
+    }
     shape.partition_count = record.partition_count() > 0 ? record.partition_count() : shape.partition_count;
     for (const JoinedPass& pass :
          parse_participation(record.participation(), record.step() - 1, shape).passes) {

@@ -36,12 +36,12 @@ struct PolicyRun {
 };
 
 // The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step.
-PolicyRun run_policy(Step step_count, const Scenario& observe_step, const JobConfig& config = {},
-                     const OptimizerTraits& traits = {}, ExchangeTraits exchange = {}) {
+PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, const JobConfig& config,
+                                const OptimizerTraits& traits = {}, bool has_stale_rows = true) {
   PolicyRun run;
   proto::ModelState state;
   for (Step step = 0; step < step_count; state.set_step(++step)) {
-    AccuracyPolicy policy({.config = config, .output_count = 16}, traits, exchange);
+    AccuracyPolicy policy({.config = config, .output_count = 16}, traits, has_stale_rows);
     policy.restore_state(state);
     const AccuracyLevel level = run.levels.emplace_back(policy.get_level());
     StepObservation observation = observe_step(step);
@@ -58,6 +58,13 @@ PolicyRun run_policy(Step step_count, const Scenario& observe_step, const JobCon
     policy.store_state(state);
   }
   return run;
+}
+
+// Without the synchronous start.
+PolicyRun run_policy(Step step_count, const Scenario& observe_step, JobConfig config = {},
+                     const OptimizerTraits& traits = {}, bool has_stale_rows = true) {
+  config.synchronous_steps = 0;
+  return run_configured_policy(step_count, observe_step, config, traits, has_stale_rows);
 }
 
 Scenario observe_curvatures(std::function<double(Step)> get_curvature) {
@@ -118,25 +125,35 @@ TEST(AccuracyLevelTest, ALossThatCollapsesIsAnAlarmOnlyEarlyAndOnlyIfTheOptimize
   EXPECT_THAT(run_policy(200, collapse_from(0, 0.5), {}, {.has_fast_start = true}).decisions, IsEmpty());
 }
 
-TEST(AccuracyLevelTest, StrongDropoutStartsFreshForTheOptimizersTimeScale) {
-  const Scenario scenario = observe_losses([](Step) { return 1; });
-  EXPECT_THAT(run_policy(400, scenario, {.dropout = 0.3}).decisions, IsEmpty());
-  for (const auto& [time_scale, step_count] : {std::pair{107.0, 112}, {HUGE_VAL, 128}, {1e-6, 8}}) {
-    EXPECT_THAT(run_policy(400, scenario, {.dropout = 0.5}, {.time_scale = time_scale}).decisions,
-                ElementsAre(Pair(step_count - 1, kReturnsToStale)));
-  }
+TEST(SynchronousStartTest, ItsLengthFollowsTheOptimizerUnlessTheJobSetsIt) {
+  const auto count_fresh_steps = [](const JobConfig& config, const OptimizerTraits& traits = {}) {
+    return std::ranges::count(
+        run_configured_policy(7'000, observe_losses([](Step) { return 1; }), config, traits).levels,
+        AccuracyLevel::kFresh);
+  };
+  EXPECT_EQ(count_fresh_steps({}), 128);
+  EXPECT_EQ(count_fresh_steps({}, {.time_scale = 160}), 640);
+  EXPECT_EQ(count_fresh_steps({}, {.time_scale = HUGE_VAL}), 6'400);
+  EXPECT_EQ(count_fresh_steps({.warmup_steps = 40}), 168);
+  EXPECT_EQ(count_fresh_steps({.staleness = 20}), 140);
+  EXPECT_EQ(count_fresh_steps({.synchronous_steps = 16}), 16);
+  EXPECT_EQ(count_fresh_steps({.synchronous_steps = 0}), 0);
+  EXPECT_EQ(count_fresh_steps({.guard = false}), 0);
+  EXPECT_EQ(count_fresh_steps({.guard = false, .synchronous_steps = 16}), 16);
 }
 
-TEST(AccuracyLevelTest, AHighCutOrAFastOptimizerStartsFresh) {
-  const auto list_decisions = [](const OptimizerTraits& traits, double cut_edge_share) {
-    return run_policy(700, observe_losses([](Step) { return 1; }), {}, traits,
-                      {.cut_edge_share = cut_edge_share})
-        .decisions;
-  };
-  EXPECT_THAT(list_decisions({}, 0.24), IsEmpty());
-  EXPECT_THAT(list_decisions({}, 0.26), ElementsAre(Pair(127, kReturnsToStale)));
-  EXPECT_THAT(list_decisions({.time_scale = 160}, 0.26), ElementsAre(Pair(639, kReturnsToStale)));
-  EXPECT_THAT(list_decisions({.needs_fresh_start = true}, 0), ElementsAre(Pair(127, kReturnsToStale)));
+TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFreshPeriods) {
+  const Scenario scenario = observe_losses([](Step step) { return step == 50 || step == 250 ? 1.5 : 1; });
+  for (const bool has_stale_rows : {true, false}) {
+    const PolicyRun run =
+        run_configured_policy(260, scenario, {}, {.overshoots_initially = true}, has_stale_rows);
+    EXPECT_THAT(std::span(run.factors).first(250), Each(1));
+    EXPECT_THAT(std::span(run.averaging_rates).first(128), Each(1));
+    EXPECT_THAT(std::span(run.extrapolations).first(128), Each(0));
+    EXPECT_THAT(std::span(run.levels).subspan(251), Each(AccuracyLevel::kFresh));
+    EXPECT_THAT(std::span(run.factors).subspan(250), Each(testing::Lt(1)));
+    EXPECT_THAT(std::span(run.averaging_rates).subspan(128), Each(testing::Lt(1)));
+  }
 }
 
 TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {
@@ -215,13 +232,6 @@ TEST(DampingTest, IgnoresAFallingLossSmallRisesAndTheFirstUpdates) {
   EXPECT_THAT(compute_factors([](Step step) { return step == 1 ? 9 : 3; }), Each(1));
 }
 
-TEST(DampingTest, OnlyTheGuardRampsTheFirstUpdates) {
-  const Scenario scenario = observe_losses(get_spiking_loss);
-  EXPECT_THAT(run_policy(5, scenario, {}, {.ramp_step_count = 4}).factors,
-              ElementsAre(0.25, 0.5, 0.75, 1, 1));
-  EXPECT_THAT(run_policy(5, scenario, {.staleness = 0}, {.ramp_step_count = 4}).factors, Each(1));
-}
-
 TEST(DampingTest, TheFactorFallsAtOnceAndRecoversGradually) {
   const std::vector<double> factors = compute_factors(get_spiking_loss);
   EXPECT_THAT(std::span(factors).first(100), Each(1));
@@ -243,6 +253,14 @@ TEST(DampingTest, IgnoresNoiseButNotASpike) {
   const std::vector<double> factors = compute_factors(get_noisy_loss, {.dropout = 0.1});
   EXPECT_THAT(std::span(factors).subspan(100, 150), Each(1));
   EXPECT_EQ(factors[251], 0.25);
+}
+
+TEST(DampingTest, WithoutDropoutDampsTheOnsetOfNoiseAndASpikeOfOneStep) {
+  const std::vector<double> factors = compute_factors(
+      [](Step step) { return step == 250 ? 2 : 1 + (step < 50 ? 0 : 0.2 * draw_noise(step)); });
+  EXPECT_LT(std::ranges::min(std::span(factors).subspan(50, 5)), 1);
+  EXPECT_THAT(std::span(factors).subspan(150, 100), Each(1));
+  EXPECT_EQ(factors[250], 0.25);
 }
 
 TEST(DampingTest, IgnoresTheOutlierOfASingleDropoutMask) {
@@ -275,7 +293,7 @@ TEST(AccuracyPolicyTest, OnlyCorrectedStaleStepsWithAFallingLossAreExtrapolated)
   for (const JobConfig& config : {JobConfig{.correction = false}, JobConfig{.guard = false}}) {
     EXPECT_THAT(run_policy(200, scenario, config).extrapolations, Each(0));
   }
-  EXPECT_THAT(run_policy(200, scenario, {}, {}, {.has_stale_rows = false}).extrapolations, Each(0));
+  EXPECT_THAT(run_policy(200, scenario, {}, {}, /*has_stale_rows=*/false).extrapolations, Each(0));
   EXPECT_THAT(run_policy(200, scenario, {}, {.needs_delay_compensation = false}).extrapolations, Each(0));
 }
 
@@ -322,12 +340,12 @@ TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
   state.mutable_spike_damper()->set_baseline_loss(1);
   state.mutable_spike_damper()->set_rate_reduction(0.5);
 
-  AccuracyPolicy policy({}, {}, {});
+  AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
   policy.restore_state(state);
   EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
   EXPECT_DOUBLE_EQ(policy.observe_step({1, {0, 0}, false}).learning_rate_factor, 0.5 + 1.0 / 24);
   EXPECT_EQ(policy.get_level(), AccuracyLevel::kLockstep);
-  EXPECT_THAT([&] { AccuracyPolicy({.config = {.layers = 4}}, {}, {}).restore_state(state); },
+  EXPECT_THAT([&] { AccuracyPolicy({.config = {.layers = 4}}, {}, true).restore_state(state); },
               throws_error(ErrorCode::kCorruption, "guard state"));
 }
 

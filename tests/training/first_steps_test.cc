@@ -1,4 +1,4 @@
-// The guard's choice of a job's first steps from its graph.
+// A job with the guard starts as synchronous training.
 #include <gmock/gmock.h>
 
 #include "tests/training/training_job.h"
@@ -27,36 +27,32 @@ TEST(FirstStepsTest, ADeepModelWithDropoutAndAHighCutFollowsSynchronousTraining)
   EXPECT_THAT(losses, testing::Pointwise(testing::DoubleNear(0.04), run_job(graph, config, 4).get_losses()));
 }
 
-TEST(FirstStepsTest, WithFewCutEdgesOnlyTheWhitenedOptimizerStartsFresh) {
-  JobConfig config = {.hidden = 16, .steps = 6};
-  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(), config, 4)), 1);
-  config.optimizer = "whitened";
-  config.learning_rate = kAutomatic;
-  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(), config, 4)), config.steps);
-}
-
-TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneStartsFresh) {
-  MemoryGraph graph = make_path_graph();
-  for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
-    graph.splits[node] = node % MemoryGraph::kShardNodes < 2 ? Split::kTrain : Split::kValidation;
+// The higher rate overshoots in the first updates.
+TEST(FirstStepsTest, AShortJobWithALowCutHasTheSynchronousModel) {
+  for (const double learning_rate : {0.01, 0.1}) {
+    JobConfig config = {.hidden = 16,
+                        .dropout = 0.1,
+                        .steps = 20,
+                        .learning_rate = learning_rate,
+                        .wire_bits = 32,
+                        .precision = "fp32"};
+    const JobOutcome outcome = run_job(make_path_graph(), config, 4);
+    config.staleness = 0;
+    const JobOutcome expected = run_job(make_path_graph(), config, 4);
+    EXPECT_THAT(outcome.get_losses(), testing::Pointwise(testing::DoubleNear(1e-4), expected.get_losses()));
+    EXPECT_NEAR(outcome.state.final_metrics().at("validation_loss"),
+                expected.state.final_metrics().at("validation_loss"), 1e-4);
   }
-  const JobConfig config = {.hidden = 16, .steps = 6, .learning_rate = 0.001};
-  EXPECT_EQ(count_fresh_steps(run_job(graph, config, 4)), config.steps);
 }
 
-TEST(FirstStepsTest, OnlyFeaturesWithALargeNormRampTheLearningRate) {
-  MemoryGraph graph = make_path_graph();
-  const JobConfig config = {.hidden = 4, .steps = 1, .learning_rate = 0.2};
-  EXPECT_EQ(run_job(graph, config, 2).state.history(0).rate_reduction(), 0.75);
-  for (size_t index = 0; index < graph.features.size(); ++index) {
-    graph.features[index] = index % 7 == 0 ? 1 : 0;
+TEST(FirstStepsTest, EachOptimizerReadsStaleRowsAfterTheSynchronousStart) {
+  for (const char* optimizer : {"adam", "whitened"}) {
+    const JobOutcome outcome =
+        run_job(make_path_graph(),
+                {.hidden = 16, .optimizer = optimizer, .steps = 140, .learning_rate = kAutomatic}, 4);
+    EXPECT_EQ(count_fresh_steps(outcome), 129) << optimizer;
+    EXPECT_EQ(outcome.state.history().rbegin()->max_staleness(), 8) << optimizer;
   }
-  EXPECT_EQ(run_job(graph, config, 2).state.history(0).rate_reduction(), 0);
-}
-
-TEST(WireBitsTest, StrongDropoutGetsEightBitsByDefault) {
-  EXPECT_EQ(resolve_job_config({.dropout = 0.3}, true, 1).wire_bits, 4);
-  EXPECT_EQ(resolve_job_config({.dropout = 0.5}, true, 1).wire_bits, 8);
 }
 
 }  // namespace

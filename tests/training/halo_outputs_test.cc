@@ -11,17 +11,19 @@ std::vector<float> get_first_moments(const JobOutcome& outcome) {
   return moments;
 }
 
-// A tenth of the gradient of the second pass, which is the first in int8.
-std::vector<float> compute_second_gradient(const MemoryGraph& graph, JobConfig config,
-                                           uint32_t partition_count) {
+// A tenth of the gradients of the first two passes. An int8 job computes the first in bf16.
+std::array<std::vector<float>, 2> compute_gradients(const MemoryGraph& graph, JobConfig config,
+                                                    uint32_t partition_count) {
   config.learning_rate = 1e-30;
   config.steps = 1;
   const std::vector<float> previous_moments = get_first_moments(run_job(graph, config, partition_count));
   config.steps = 2;
-  std::vector<float> moments = get_first_moments(run_job(graph, config, partition_count));
+  const JobOutcome outcome = run_job(graph, config, partition_count);
+  EXPECT_FALSE(outcome.state.has_int8_fallback());
+  std::vector<float> moments = get_first_moments(outcome);
   std::ranges::transform(moments, previous_moments, moments.begin(),
                          [](float moment, float previous) { return moment - 0.9F * previous; });
-  return moments;
+  return {previous_moments, moments};
 }
 
 TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero) {
@@ -37,21 +39,23 @@ TEST(HaloOutputsTest, Int8JobHasTheWholeGraphsGradientWithoutExchangingPointZero
   EXPECT_THAT(outcome.trace_lines, testing::Contains(testing::HasSubstr("gradients-1")));
   EXPECT_THAT(outcome.trace_lines, testing::Each(testing::Not(testing::HasSubstr("s-0"))));
 
-  const std::vector<float> moments = compute_second_gradient(graph, config, 4);
+  const auto gradients = compute_gradients(graph, config, 4);
   config.precision = "fp32";
-  const std::vector<float> expected = compute_second_gradient(graph, config, 1);
+  const auto expected = compute_gradients(graph, config, 1);
   size_t checked_tensor_count = 0;
-  for (const TensorLayout& tensor : get_tensor_layouts(make_model_spec(config, graph.get_info()))) {
-    double squared_error = 0;
-    double squared_norm = 0;
-    for (size_t index = tensor.offset; index < tensor.offset + tensor.element_count; ++index) {
-      squared_error += std::pow(moments[index] - expected[index], 2);
-      squared_norm += std::pow(expected[index], 2);
+  for (const size_t pass : {0, 1}) {
+    for (const TensorLayout& tensor : get_tensor_layouts(make_model_spec(config, graph.get_info()))) {
+      double squared_error = 0;
+      double squared_norm = 0;
+      for (size_t index = tensor.offset; index < tensor.offset + tensor.element_count; ++index) {
+        squared_error += std::pow(gradients[pass][index] - expected[pass][index], 2);
+        squared_norm += std::pow(expected[pass][index], 2);
+      }
+      EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.05) << tensor.key << " in pass " << pass;
+      ++checked_tensor_count;
     }
-    EXPECT_LT(std::sqrt(squared_error / squared_norm), 0.05) << tensor.key;
-    ++checked_tensor_count;
   }
-  EXPECT_EQ(checked_tensor_count, 9);
+  EXPECT_EQ(checked_tensor_count, 18);
 }
 
 TEST(HaloOutputsTest, StaleJobOmitsPointZeroAndIsRestoredWithoutIt) {

@@ -84,7 +84,7 @@ TEST(Int8CheckTest, RestoredJobFallsBackInTheSameStep) {
   constexpr Step kSnapshotStep = 3;
   constexpr Step kFailureStep = 110;
   const MemoryGraph graph = make_regular_graph();
-  const JobConfig config = {.hidden = 32, .steps = 120, .precision = "int8"};
+  const JobConfig config = {.hidden = 32, .steps = 120, .synchronous_steps = 0, .precision = "int8"};
   const JobOutcome expected = run_job(graph, config, 3);
   EXPECT_EQ(get_fallback_count(expected), 3);
 

@@ -26,8 +26,13 @@ TEST(LossSpikeTest, DampingPreventsTheSpikesOfRealJobsAndRecordsItsUpdates) {
   double damped_rise_sum = 0;
   double plain_rise_sum = 0;
   for (const int seed : {0, 1, 2, 3}) {
-    JobConfig config = {
-        .layers = 4, .hidden = 32, .learning_rate = 0.2, .seed = seed, .staleness = 1, .precision = "fp32"};
+    JobConfig config = {.layers = 4,
+                        .hidden = 32,
+                        .learning_rate = 0.2,
+                        .seed = seed,
+                        .staleness = 1,
+                        .synchronous_steps = 0,
+                        .precision = "fp32"};
     const JobOutcome damped = run_job(graph, config, 1);
     config.guard = false;
     const JobOutcome plain = run_job(graph, config, 1);

@@ -55,15 +55,8 @@ class QuorumTrainingTest : public testing::Test {
     return parse_model_state(get_spec(), input.model_state);
   }
 
-  // An initial state from which the guard adds no fresh steps for this graph's high cut.
-  GenerationInput make_stale_start() const {
+  GenerationInput make_replay(const proto::ModelState& original) const {
     proto::ModelState state = parse_state({});
-    state.mutable_accuracy_policy();
-    return {state.SerializeAsString()};
-  }
-
-  GenerationInput make_replay(const proto::ModelState& original, const GenerationInput& start = {}) const {
-    proto::ModelState state = parse_state(start);
     for (const proto::StepRecord& record : original.history()) {
       append_replay_step(record.participation(), record.weights_digest(), *state.mutable_replay_record());
     }
@@ -82,8 +75,13 @@ class QuorumTrainingTest : public testing::Test {
 
   MemoryGraph graph_ = make_memory_graph(1600);
   PartitionMap map_ = graph_.make_partition_map(kPartitionCount);
-  JobConfig config_ = {
-      .hidden = 16, .dropout = 0.1, .steps = 80, .guard = false, .quorum = "0.7", .evaluation_interval = 7};
+  JobConfig config_ = {.hidden = 16,
+                       .dropout = 0.1,
+                       .steps = 80,
+                       .guard = false,
+                       .synchronous_steps = 0,
+                       .quorum = "0.7",
+                       .evaluation_interval = 7};
 };
 
 TEST_F(QuorumTrainingTest, LatePassesCostLittleAccuracy) {
@@ -105,10 +103,10 @@ TEST_F(QuorumTrainingTest, TheGuardAllowsNoLatePassWhoseGradientIsUnpredictable)
   config_.guard = true;
   config_.dropout = 0.3;
   config_.learning_rate = 0.002;
-  const proto::ModelState state = parse_state(run_generation(make_stale_start(), make_timing()));
+  const proto::ModelState state = parse_state(run_generation({}, make_timing()));
   EXPECT_EQ(state.late_pass_count(), 0);
   config_.quorum = "1";
-  EXPECT_TRUE(state.weights() == parse_state(run_generation(make_stale_start(), nullptr)).weights());
+  EXPECT_TRUE(state.weights() == parse_state(run_generation({}, nullptr)).weights());
 }
 
 TEST_F(QuorumTrainingTest, TheGuardAllowsLatePassesOnceItHasMeasuredSmallPredictionErrors) {
@@ -118,11 +116,11 @@ TEST_F(QuorumTrainingTest, TheGuardAllowsLatePassesOnceItHasMeasuredSmallPredict
   config_.dropout = 0;
   config_.learning_rate = 0.001;
   config_.steps = 120;
-  const proto::ModelState state = parse_state(run_generation(make_stale_start(), make_timing()));
+  const proto::ModelState state = parse_state(run_generation({}, make_timing()));
   EXPECT_GT(state.late_pass_count(), 30);
   EXPECT_GT(std::ranges::find_if(state.history(), &proto::StepRecord::late_share) - state.history().begin(),
             30);
-  const GenerationInput checkpoint = run_generation(make_replay(state, make_stale_start()), nullptr, 39);
+  const GenerationInput checkpoint = run_generation(make_replay(state), nullptr, 39);
   EXPECT_TRUE(parse_state(run_generation(checkpoint, nullptr)).weights() == state.weights());
 }
 

@@ -19,17 +19,26 @@ void roll_back_one_step(Trainer& trainer, Transport& transport) {
 
 class SnapshotTest : public testing::TestWithParam<JobConfig> {
  protected:
+  // The default synchronous start is longer than these jobs.
+  static JobConfig get_config() {
+    JobConfig config = GetParam();
+    config.synchronous_steps = std::max<int64_t>(config.synchronous_steps, 0);
+    return config;
+  }
+
   const MemoryGraph graph_ = make_memory_graph(600);
-  const proto::ModelState expected_ = run_job(graph_, GetParam(), 3).state;
+  const proto::ModelState expected_ = run_job(graph_, get_config(), 3).state;
 };
 
 TEST_P(SnapshotTest, RestoringAtEveryStepChangesNothing) {
-  EXPECT_TRUE(serialize_message(run_job(graph_, GetParam(), 3, roll_back_one_step).state) ==
+  EXPECT_EQ(std::ranges::any_of(expected_.history(), &proto::StepRecord::max_staleness),
+            GetParam().staleness > 0);
+  EXPECT_TRUE(serialize_message(run_job(graph_, get_config(), 3, roll_back_one_step).state) ==
               serialize_message(expected_));
 }
 
 TEST_P(SnapshotTest, SnapshotsAndEvaluationsChangeNoWeight) {
-  JobConfig config = GetParam();
+  JobConfig config = get_config();
   config.evaluation_interval = 2;
   const JobOutcome outcome = run_job(graph_, config, 3, [](Trainer& trainer, Transport&) {
     if (trainer.get_model_state().step() % 3 == 0) {
@@ -42,7 +51,12 @@ TEST_P(SnapshotTest, SnapshotsAndEvaluationsChangeNoWeight) {
 INSTANTIATE_TEST_SUITE_P(
     Jobs, SnapshotTest,
     testing::Values(
-        JobConfig{.hidden = 20, .dropout = 0.1, .steps = 70},
+        JobConfig{.hidden = 20,
+                  .dropout = 0.1,
+                  .steps = 70,
+                  .wire_bits = 4,
+                  .synchronous_steps = 16,
+                  .precision = "bf16"},
         JobConfig{.layers = 4, .hidden = 16, .steps = 20, .staleness = 5, .wire_bits = 8, .threads = 2},
         JobConfig{.hidden = 16, .steps = 20, .wire_bits = 16, .correction = false},
         JobConfig{.layers = 2, .hidden = 16, .steps = 20, .wire_bits = 32, .precision = "fp32"},
@@ -63,7 +77,7 @@ std::string join_guard_decisions(const proto::ModelState& state) {
 
 TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
   const MemoryGraph graph = make_memory_graph(300);
-  const JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.5};
+  const JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.5, .synchronous_steps = 0};
   const proto::ModelState expected = run_job(graph, config, 3).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
@@ -98,22 +112,13 @@ TEST(GuardSnapshotTest, RestoringAroundTheReturnToStaleChangesNothing) {
 
 TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
   const MemoryGraph graph = make_memory_graph(300);
-  JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2};
-  // This graph's high cut would otherwise keep the job fresh for most of its steps.
-  proto::ModelState initial_state = parse_model_state(make_model_spec(config, graph.get_info()), {});
-  initial_state.mutable_accuracy_policy()->mutable_stale_rows()->set_end_step(8);
-  const auto shorten_warm_up = [&](Trainer& trainer, Transport& transport) {
-    if (trainer.get_model_state().step() == 0) {
-      trainer.start_generation(transport, 1, serialize_message(initial_state), {});
-    }
-  };
-  const proto::ModelState expected = run_job(graph, config, 3, shorten_warm_up).state;
+  JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.2, .synchronous_steps = 8};
+  const proto::ModelState expected = run_job(graph, config, 3).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::ContainsRegex("switches to fresh.*returns to stale"));
   for (const Step step_count : {30, 60, 90, 120}) {
     config.steps = step_count;
     std::vector<Snapshot> snapshots(3);
     run_job(graph, config, 3, [&](Trainer& trainer, Transport& transport) {
-      shorten_warm_up(trainer, transport);
       if (trainer.get_model_state().step() + 1 == step_count) {
         snapshots[transport.get_partition()] = trainer.take_snapshot();
       }

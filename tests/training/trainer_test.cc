@@ -60,6 +60,7 @@ TEST(TrainerTest, DegeneratePartitionsTrainLikeOnePartition) {
   EXPECT_THAT(run_job(graph, kSynchronous, map).get_losses(), Pointwise(DoubleNear(2e-5), expected));
   JobConfig stale = kSynchronous;
   stale.staleness = 8;
+  stale.synchronous_steps = 0;
   EXPECT_THAT(run_job(graph, stale, map).get_losses(), Pointwise(DoubleNear(0.03), expected));
 }
 
@@ -69,6 +70,7 @@ TEST(TrainerTest, StaleGradientOfConstantWeightsIsTheSynchronousOne) {
   JobConfig config = {.hidden = 24, .steps = 12, .learning_rate = 0, .staleness = 0, .precision = "fp32"};
   const auto expected = read_array<float>(run_job(graph, config, 1).state.first_moments());
   config.staleness = 4;
+  config.synchronous_steps = 0;
   config.wire_bits = 32;
   EXPECT_THAT(read_array<float>(run_job(graph, config, 4).state.first_moments()),
               Pointwise(testing::FloatNear(1e-6), expected));
@@ -129,8 +131,8 @@ TEST(TrainerTest, PredictionsGiveTheReportedAccuracy) {
 
 TEST(TrainerTest, EvaluationsDuringTrainingAreCloseToExactOnes) {
   const MemoryGraph graph = make_memory_graph(1000);
-  for (JobConfig config :
-       {kStale, JobConfig{.layers = 2, .steps = 30}, JobConfig{.steps = 30, .staleness = 1}}) {
+  for (JobConfig config : {kStale, JobConfig{.layers = 2, .steps = 30, .synchronous_steps = 0},
+                           JobConfig{.steps = 30, .staleness = 1}}) {
     config.evaluation_interval = 5;
     const double loss = run_job(graph, config, 4).state.history(24).metrics().at("validation_loss");
     config.steps = 25;
@@ -164,7 +166,8 @@ TEST(TrainerTest, EveryPartitionSeesTheUnionOfRequests) {
 TEST(TrainerTest, NonFiniteLossFailsEveryPartitionAndKeepsTheState) {
   for (const int64_t staleness : {0, 8}) {
     std::atomic<int> failure_count = 0;
-    const JobConfig config = {.steps = 50, .learning_rate = 1e25, .staleness = staleness};
+    const JobConfig config = {
+        .steps = 50, .learning_rate = 1e25, .staleness = staleness, .synchronous_steps = 0};
     const auto run_until_failure = [&](Trainer& trainer, Transport& transport) {
       trainer.run_step({});
       const Bytes state = trainer.serialize_model_state();

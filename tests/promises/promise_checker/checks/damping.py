@@ -9,7 +9,6 @@ from ..report import Promise, Report
 MIN_FACTOR = 0.25
 FACTOR_GROWTH_PER_STEP = 1 / 24
 INITIAL_STEP_COUNT = 9
-RAMP_STEP_COUNT = 4
 TOLERANCE = 1e-6
 
 
@@ -25,15 +24,13 @@ def count_damped_recoveries(history: list[Record]) -> int:
     )
 
 
-def list_initial_factors(summary: Record, has_guard: bool) -> list[list[float]]:
-    """The permitted sequences. Adam's first updates are ramped if they overshoot, as with dense features."""
-    config = summary["config"]
-    can_ramp = has_guard and config["optimizer"] != "whitened"
-    ramp = [min(step / RAMP_STEP_COUNT, 1) for step in range(1, INITIAL_STEP_COUNT + 1)]
-    return [
-        ramp if can_ramp and config["learning_rate"] * fan_in > 1 else [1] * INITIAL_STEP_COUNT
-        for fan_in in (config["hidden"], max(config["hidden"], summary["dataset_info"]["feature_count"]))
-    ]
+def count_undamped_steps(config: Record) -> int:
+    """The synchronous start, and the first updates of a job without one."""
+    step_count = config["synchronous_steps"]
+    if step_count == "auto":
+        rate_step_count = 0 if config["optimizer"] == "whitened" else int(1.28 / config["learning_rate"])
+        step_count = config["warmup_steps"] + min(max(rate_step_count, 128), 6400)
+    return max(int(step_count), INITIAL_STEP_COUNT)
 
 
 def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
@@ -41,13 +38,12 @@ def check_factors(job: JobEvidence, result: Record, report: Report) -> None:
     history = result["history"]
     has_guard = job.submission["config"].get("guard", True) and job.staleness_bound > 0
     damped_steps = [entry["step"] for entry in history if "learning_rate_factor" in entry]
-    initial_factors = [get_factor(entry) for entry in history[:INITIAL_STEP_COUNT]]
+    undamped_step_count = count_undamped_steps(result["summary"]["config"])
     report.check_promise(
         Promise.DAMPING,
         len(damped_steps) == result["summary"]["damped_step_count"]
         and (has_guard or not damped_steps)
-        and initial_factors
-        in [factors[: len(history)] for factors in list_initial_factors(result["summary"], has_guard)],
+        and all(step > undamped_step_count for step in damped_steps),
         f"{job.job_id} has damped_step_count {result['summary']['damped_step_count']} and the damped steps",
         damped_steps,
     )

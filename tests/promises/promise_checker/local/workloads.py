@@ -60,7 +60,7 @@ SHAPES = {
         make_low_cut_graph,
         (150,),
         config={"model": "gcn", "layers": 5, "learning_rate": 0.05, "dropout": 0.05}
-        | {"guard": True, "checkpoint_interval": 3},
+        | {"guard": True, "synchronous_steps": 0, "checkpoint_interval": 3},
     ),
     # The first updates overshoot. With --seed 41, GIN without normalization is the hardest case.
     "unstable": Shape(
