@@ -168,8 +168,7 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       {"wire_bits", &Config::wire_bits,
-       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 4, 8 with dropout above 0.3, or unquantized when "
-       "staleness is 0",
+       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 32 in fp32, otherwise 16; fewer can cost accuracy",
        0, 32},
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
@@ -184,7 +183,7 @@ std::span<const JobConfigField> get_job_config_fields() {
        1},
       {"precision",
        &Config::precision,
-       "Precision of activations; auto is fp32 when staleness is 0, otherwise the faster of fp32 and bf16",
+       "Precision of activations; auto is fp32, and the others can cost accuracy",
        0,
        0,
        {"auto", "fp32", "bf16", "int8"}},
@@ -258,15 +257,13 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
   return config;
 }
 
-JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker) {
+// Nothing is rounded by default: on some models that costs points of accuracy (journal/default-rounding.md).
+JobConfig resolve_job_config(JobConfig config, bool /*workers_support_bf16*/, int cores_per_worker) {
   if (config.precision == "auto") {
-    config.precision = config.staleness > 0 && workers_support_bf16 ? "bf16" : "fp32";
+    config.precision = "fp32";
   }
   if (config.wire_bits == 0) {
-    const int64_t unquantized_bits = config.precision == "fp32" ? 32 : 16;
-    // Strong dropout changes a row so much per step that a 4-bit difference costs accuracy.
-    const int64_t quantized_bits = config.dropout > 0.3 ? 8 : 4;
-    config.wire_bits = config.staleness > 0 ? quantized_bits : unquantized_bits;
+    config.wire_bits = config.precision == "fp32" ? 32 : 16;
   }
   if (config.threads == 0) {
     config.threads = std::max(cores_per_worker, 1);

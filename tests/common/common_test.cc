@@ -70,18 +70,20 @@ TEST(JobConfigTest, RoundTripsAndNamesInvalidSettings) {
   }
 }
 
-TEST(JobConfigTest, SynchronousJobsDefaultToExactArithmetic) {
-  const JobConfig synchronous = resolve_job_config({.staleness = 0}, true, 4);
-  EXPECT_EQ(synchronous.precision, "fp32");
-  EXPECT_EQ(synchronous.wire_bits, 32);
-  const JobConfig stale = resolve_job_config({}, true, 4);
-  EXPECT_EQ(stale.precision, "bf16");
-  EXPECT_EQ(stale.wire_bits, 4);
-  EXPECT_EQ(stale.threads, 4);
+TEST(JobConfigTest, JobsDefaultToFp32AndUnroundedRows) {
+  for (const int64_t staleness : {0, 1, 8}) {
+    const JobConfig config = resolve_job_config({.staleness = staleness}, true, 4);
+    EXPECT_EQ(config.precision, "fp32");
+    EXPECT_EQ(config.wire_bits, 32);
+    EXPECT_EQ(config.threads, 4);
+  }
+  EXPECT_EQ(resolve_job_config({.precision = "bf16"}, true, 1).wire_bits, 16);
 }
 
-TEST(JobConfigTest, StaleJobsDefaultToFp32WhereBf16IsSlower) {
-  EXPECT_EQ(resolve_job_config({}, false, 1).precision, "fp32");
+TEST(JobConfigTest, StartedJobKeepsItsPrecisionAndWireBits) {
+  const JobConfig config = resolve_job_config({.wire_bits = 4, .precision = "bf16"}, true, 1);
+  EXPECT_EQ(config.precision, "bf16");
+  EXPECT_EQ(config.wire_bits, 4);
 }
 
 TEST(ClusterConfigTest, ResolvesPathsAndRefusesAMisspelledKey) {

@@ -21,10 +21,14 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
       ++cut_edge_count;
     }
   }
-  for (const int64_t staleness : {0, 1, 8}) {
-    const JobConfig config = resolve_job_config(
-        {.hidden = 48, .steps = 3, .staleness = staleness, .guard = false, .evaluation_interval = 1}, true,
-        1);
+  for (const auto& [staleness, wire_bits] : {std::pair{0, 32}, {1, 4}, {8, 4}, {8, 32}}) {
+    const JobConfig config = resolve_job_config({.hidden = 48,
+                                                 .steps = 3,
+                                                 .staleness = staleness,
+                                                 .wire_bits = wire_bits,
+                                                 .guard = false,
+                                                 .evaluation_interval = 1},
+                                                true, 1);
     const ResourceEstimate estimate = estimate_resources(
         make_model_spec(config, graph.get_info()),
         {.node_count = 20'000, .cut_edge_count = cut_edge_count, .halo_row_count = halo_nodes.size()},
