@@ -140,7 +140,17 @@ def test_a_refused_command_leaves_the_checkpoints_and_the_dataset_of_the_run(fla
 def test_a_run_from_an_archive_continues_after_adding_to_that_archive(small_dataset, tmp_path):
     archive = tmp_path / "archive"
     train_graph(
-        small_dataset, tmp_path / "first", 2, "--hidden", 8, "--steps", 2, "--archive-directory", archive
+        small_dataset,
+        tmp_path / "first",
+        2,
+        "--hidden",
+        8,
+        "--synchronous-steps",
+        0,
+        "--steps",
+        2,
+        "--archive-directory",
+        archive,
     )
     job_id = interrupt_job(small_dataset, tmp_path / "run", "--resume-from", archive)["job_id"]
     assert list(archive.glob(f"{job_id}/step-*"))

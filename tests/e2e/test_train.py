@@ -54,9 +54,8 @@ def undisturbed_digest(small_dataset, tmp_path_factory):
 
 
 def test_reports_the_steps_whose_learning_rate_the_guard_lowered(small_dataset, tmp_path):
-    run = train_graph(
-        small_dataset, tmp_path / "run", 2, "--learning-rate", 1, "--dropout", 0.3, "--synchronous-steps", 0
-    )
+    flags = ("--model", "gcn", "--layers", 4, "--hidden", 16, "--learning-rate", 0.2)
+    run = train_graph(small_dataset, tmp_path / "run", 2, *flags, "--synchronous-steps", 0)
 
     factors = [step["learning_rate_factor"] for step in run.read_history() if "learning_rate_factor" in step]
     assert run.read_summary()["damped_step_count"] == len(factors) > 0

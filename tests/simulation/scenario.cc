@@ -16,7 +16,7 @@ JobConfig draw_job_config(Random& random) {
           .steps = random.draw_integer(20, 80),
           .seed = random.draw_integer(0, 1000),
           .staleness = random.draw_element<int>({0, 2, 4, 4, 8, 8}),
-          .wire_bits = random.draw_element<int>({0, 0, 0, 8, 32}),
+          .wire_bits = random.draw_element<int>({0, 4, 4, 8, 32}),
           .correction = random.draw_chance(0.8),
           .guard = random.draw_chance(0.5),
           .rebalance = random.draw_chance(0.5),

@@ -77,7 +77,12 @@ std::string join_guard_decisions(const proto::ModelState& state) {
 
 TEST(GuardSnapshotTest, RestoringAroundTheSwitchToFreshChangesNothing) {
   const MemoryGraph graph = make_memory_graph(300);
-  const JobConfig config = {.hidden = 16, .steps = 160, .learning_rate = 0.5, .synchronous_steps = 0};
+  const JobConfig config = {.hidden = 16,
+                            .steps = 160,
+                            .learning_rate = 0.5,
+                            .wire_bits = 4,
+                            .synchronous_steps = 0,
+                            .precision = "bf16"};
   const proto::ModelState expected = run_job(graph, config, 3).state;
   ASSERT_THAT(join_guard_decisions(expected), testing::HasSubstr("switches to fresh"));
   EXPECT_GT(std::ranges::count_if(expected.history(), &proto::StepRecord::is_fresh), 32);
