@@ -64,9 +64,6 @@ struct AccuracyParameters {
   double min_averaging_rate = 0.125;
   double max_averaging_loss = 0.001;
   double averaging_loss_per_fluctuation = 3;
-  // While the loss falls steadily, a stale job is up to this many steps ahead of or behind synchronous
-  // training (journal/training-lag.md).
-  double max_extrapolation_step_count = 4;
 
   // The number of steps for which a level is suspended. It grows with each alarm, and shrinks by one for
   // every backoff_recovery_step_count steps without one.

@@ -108,12 +108,8 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   }
   if (!is_synchronous && step_ > parameters_.initial_step_count) {
     decision.learning_rate_factor = update_learning_rate_factor();
-    const double trend_share = compute_trend_share();
     decision.averaging_rate =
-        std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, trend_share));
-    if (corrects_drift_ && observation.has_stale_rows) {
-      decision.extrapolation_step_count = parameters_.max_extrapolation_step_count * trend_share;
-    }
+        std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
   decision.description = has_stale_rows_ ? update_level(level) : "";
   return decision;

@@ -26,10 +26,9 @@ enum class AccuracyLevel : uint8_t {
 
 // Applies to the update that follows an observed pass.
 struct UpdateDecision {
-  double learning_rate_factor = 1;      // in (0, 1]
-  double averaging_rate = 1;            // in (0, 1]; see weight_update.h
-  double compensation_gain = 0;         // likewise, at least 0
-  double extrapolation_step_count = 0;  // likewise, at least 0
+  double learning_rate_factor = 1;  // in (0, 1]
+  double averaging_rate = 1;        // in (0, 1]; see weight_update.h
+  double compensation_gain = 0;     // likewise, at least 0
   // Describes a change of the next pass's level for the history, or is empty.
   std::string description;
 };

@@ -47,7 +47,7 @@ void WeightUpdater::store_state(proto::ModelState& state) const {
 }
 
 void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& decision) {
-  const bool needs_average_step = decision.compensation_gain > 0 || decision.extrapolation_step_count > 0;
+  const bool needs_average_step = decision.compensation_gain > 0;
   if (needs_average_step) {
     previous_weights_ = parameters_.weights;
   }
@@ -57,7 +57,7 @@ void WeightUpdater::apply_update(const ReducedSums& sums, const UpdateDecision& 
   } else {
     average_step_.clear();
   }
-  update_model_weights(decision.averaging_rate, decision.extrapolation_step_count);
+  update_model_weights(decision.averaging_rate);
 }
 
 // Also updates average_step_.
@@ -74,14 +74,11 @@ void WeightUpdater::compensate_delay(double gain) {
   }
 }
 
-void WeightUpdater::update_model_weights(double rate, double extrapolation_step_count) {
+void WeightUpdater::update_model_weights(double rate) {
   const auto decay = static_cast<float>(1 - rate);
   std::ranges::transform(
       parameters_.weights, model_weights_, model_weights_.begin(),
       [decay](float weight, float average) { return weight + decay * (average - weight); });
-  const auto scale = static_cast<float>(rate * extrapolation_step_count);
-  std::ranges::transform(average_step_, model_weights_, model_weights_.begin(),
-                         [scale](float step, float average) { return average + scale * step; });
 }
 
 }  // namespace halograph

@@ -7,10 +7,6 @@
 //
 // Averaging. The job's model is a running average of the optimizer's weights, so the result does not depend
 // on the phase of an oscillation in the last step.
-//
-// Extrapolation. Stale rows shift training by a few steps in either direction, which is over a point while
-// the accuracy rises quickly. The average therefore takes in the weights that the recent steps predict for a
-// few updates later (journal/training-lag.md). Training passes never read it.
 #pragma once
 
 #include <span>
@@ -42,13 +38,13 @@ class WeightUpdater {
 
  private:
   void compensate_delay(double gain);
-  void update_model_weights(double rate, double extrapolation_step_count);
+  void update_model_weights(double rate);
 
   const Optimizer& optimizer_;
   float step_averaging_rate_;
   Parameters parameters_;
   std::vector<float> model_weights_;
-  std::vector<float> average_step_;      // empty without compensation and extrapolation
+  std::vector<float> average_step_;      // empty without compensation
   std::vector<float> previous_weights_;  // scratch space
 };
 

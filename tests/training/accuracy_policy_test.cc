@@ -32,7 +32,6 @@ struct PolicyRun {
   std::vector<double> factors;
   std::vector<double> averaging_rates;
   std::vector<double> gains;
-  std::vector<double> extrapolations;
 };
 
 // The loss scale is at least 0.92. The policy is rebuilt from its stored state at every step.
@@ -54,7 +53,6 @@ PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, c
     run.factors.push_back(decision.learning_rate_factor);
     run.averaging_rates.push_back(decision.averaging_rate);
     run.gains.push_back(decision.compensation_gain);
-    run.extrapolations.push_back(decision.extrapolation_step_count);
     policy.store_state(state);
   }
   return run;
@@ -149,7 +147,6 @@ TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFres
         run_configured_policy(260, scenario, {}, {.overshoots_initially = true}, has_stale_rows);
     EXPECT_THAT(std::span(run.factors).first(250), Each(1));
     EXPECT_THAT(std::span(run.averaging_rates).first(128), Each(1));
-    EXPECT_THAT(std::span(run.extrapolations).first(128), Each(0));
     EXPECT_THAT(std::span(run.levels).subspan(251), Each(AccuracyLevel::kFresh));
     EXPECT_THAT(std::span(run.factors).subspan(250), Each(testing::Lt(1)));
     EXPECT_THAT(std::span(run.averaging_rates).subspan(128), Each(testing::Lt(1)));
@@ -284,18 +281,6 @@ TEST(AccuracyPolicyTest, TheSynchronousReferenceAndAJobWithoutGuardHaveOnlyTheOp
 
 // It is constant from step 100 on.
 double get_falling_loss(Step step) { return std::max(3 - 0.02 * static_cast<double>(step), 1.0); }
-
-TEST(AccuracyPolicyTest, OnlyCorrectedStaleStepsWithAFallingLossAreExtrapolated) {
-  const Scenario scenario = observe_losses(get_falling_loss);
-  const std::vector<double> step_counts = run_policy(200, scenario).extrapolations;
-  EXPECT_THAT(std::span(step_counts).subspan(20, 80), Each(testing::AllOf(testing::Gt(3), testing::Lt(4))));
-  EXPECT_THAT(std::span(step_counts).subspan(170), Each(testing::Lt(0.1)));
-  for (const JobConfig& config : {JobConfig{.correction = false}, JobConfig{.guard = false}}) {
-    EXPECT_THAT(run_policy(200, scenario, config).extrapolations, Each(0));
-  }
-  EXPECT_THAT(run_policy(200, scenario, {}, {}, /*has_stale_rows=*/false).extrapolations, Each(0));
-  EXPECT_THAT(run_policy(200, scenario, {}, {.needs_delay_compensation = false}).extrapolations, Each(0));
-}
 
 TEST(AccuracyPolicyTest, TheAverageLagsOnlyWhileTheLossFallsSlowly) {
   const std::vector<double> rates = run_policy(200, observe_losses(get_falling_loss)).averaging_rates;

@@ -68,18 +68,5 @@ TEST(WeightUpdaterTest, TheStoredModelIsTheAverageAndTrainingContinuesFromTheLat
               throws_error(ErrorCode::kCorruption, "training_weights"));
 }
 
-TEST(WeightUpdaterTest, ExtrapolationAdvancesTheModelButNotTheTrainingWeights) {
-  const std::unique_ptr<Optimizer> optimizer = make_adam(kSpec);
-  WeightUpdater updater(kSpec, *optimizer, parse_model_state(kSpec, {}));
-  const float initial_weight = updater.get_model_weights()[0];
-  const std::vector<float> gradient(get_weight_count(kSpec), 1);
-  for (int step = 0; step < 30; ++step) {
-    updater.apply_update({gradient}, {.averaging_rate = 0.5, .extrapolation_step_count = 4});
-  }
-  EXPECT_NEAR(updater.get_parameters().weights[0] - initial_weight, -0.30, 1e-5);
-  // The average lags by one step.
-  EXPECT_NEAR(updater.get_model_weights()[0] - initial_weight, -0.33, 1e-5);
-}
-
 }  // namespace
 }  // namespace halograph

@@ -20,17 +20,23 @@ void PredictionErrorMonitor::observe_update(std::span<const float> gradient, dou
   deviations_.resize(gradient.size());
   mean_squares_.resize(gradient.size());
   double relative_error_sum = 0;
+  double trained_weight_count = 0;
   for (size_t index = 0; index < gradient.size(); ++index) {
     const float deviation = own_gradient_[index] - training_share_ * gradient[index];
     const float error = deviation - deviations_[index];
     deviations_[index] = deviation;
     float& mean_square = mean_squares_[index];
     mean_square += kSquareAveragingRate * (gradient[index] * gradient[index] - mean_square);
+    // A weight without a gradient, as of an all-zero feature or an inactive unit, would only dilute the mean.
+    if (gradient[index] == 0) {
+      continue;
+    }
+    ++trained_weight_count;
     // The cap keeps a single weight whose gradient cancels out from deciding the mean.
     relative_error_sum +=
         std::min(1.0F, error * error / std::max(mean_square, std::numeric_limits<float>::min()));
   }
-  own_error_ = relative_error_sum / static_cast<double>(gradient.size());
+  own_error_ = relative_error_sum / std::max(trained_weight_count, 1.0);
   average_error_sum_ += kErrorAveragingRate * (error_sum - average_error_sum_);
 }
 
