@@ -82,7 +82,7 @@ def derive_dataset(
     quiet: bool = False,
     **options: object,
 ) -> Dataset:
-    """Makes a dataset with other labels, splits or features, which shares everything else with `dataset`.
+    """Makes a dataset with other labels, splits or features, which copies everything else from `dataset`.
 
     The arrays are as for `prepare_arrays`, with rows in the order of `Dataset.read_node_ids`. For files,
     pass `dataset` to `prepare_files`.
@@ -119,6 +119,7 @@ def write_layout(
     """Yields a directory with a file for each value that is not None. Errors name the key of such a file."""
     labels = arrays["labels"]
     if labels is not None and not is_tensor(labels) and np.asarray(labels).dtype.kind in "OSUT":
+        check_no_masked_values("labels", labels)
         classes, class_names = encode_text_labels(np.asarray(labels, dtype=object), names["label_names"])
         arrays, names = {**arrays, "labels": classes}, {**names, "label_names": class_names}
     with make_conversion_directory(output_directory, options) as directory:
@@ -228,6 +229,11 @@ def split_tensor(tensor: Any) -> Iterator[NDArray[Any]]:
         yield (chunk.float() if chunk.dtype == torch.bfloat16 else chunk).numpy()
 
 
+def check_no_masked_values(parameter: str, values: Any) -> None:
+    if np.ma.is_masked(values):
+        raise InputError(f"{parameter} has masked values; replace them with filled()")
+
+
 def write_array(path: Path, values: Any) -> None:
     """Makes no copy of a whole array or tensor."""
     if is_tensor(values):
@@ -236,8 +242,7 @@ def write_array(path: Path, values: Any) -> None:
         except TypeError:  # The device, the layout or the dtype has no view in NumPy.
             write_array_chunks(path, len(values), split_tensor(values))
             return
-    if np.ma.is_masked(values):
-        raise InputError(f"{path.stem} has masked values; replace them with filled()")
+    check_no_masked_values(path.stem, values)
     array = np.asarray(values)
     if array.dtype.kind not in "biuf":
         raise InputError(f"{path.stem} has dtype {array.dtype}, expected a dense array of numbers or bools")

@@ -18,7 +18,7 @@ from .binary import run_command
 from .dataset import convert_command_errors, translate_input_errors
 from .errors import InputError, UsageError
 from .parquet_table import ParquetTable, get_value_type, is_list_type, is_text_type, is_unnamed_index
-from .table_parts import TablePart, find_column_types, find_first_part
+from .table_parts import TablePart, find_column_types, find_first_part, list_index_names
 
 SAMPLE_ROW_COUNT = 256
 SEARCH_ROW_COUNT = 1 << 14
@@ -34,6 +34,8 @@ class NodeColumns:
     label_names: list[str]
     # The header under which `prepare` recognizes each column of splits.
     split_headers: dict[str, str]
+    # The quoted names of other columns that may be a split.
+    possible_split_names: list[str]
 
     def list_text_names(self) -> list[str]:
         """Returns the columns that `write_text_table` needs."""
@@ -44,6 +46,11 @@ class NodeColumns:
         labels = [flat for name in self.label_names for flat in table.get_flat_names(name)]
         if len(labels) > 1 or not any(map(table.has_text, self.label_names)):
             table.check_number_columns(self.label_names)
+        for name in self.split_headers:
+            if (width := len(table.get_flat_names(name))) != 1:
+                raise InputError(
+                    f"{table.parts[0].name}: column {name!r} holds {width} splits per node, expected one"
+                )
         table.write_csv(path, ["id", *labels, *self.split_headers.values()], id_names=[self.id_name])
         return {
             "header": "edges,nodes",
@@ -168,6 +175,26 @@ def select_columns(
     def get_names(role: str) -> list[str]:
         return [names[position - 1] for position in result["roles"].get(role, [])]
 
+    def select_without_columns(unused_names: list[str]) -> NodeColumns:
+        ignored = selections.get("ignore_columns") or []
+        ignored = [
+            item for item in ([ignored] if isinstance(ignored, str | int) else ignored) if item != "none"
+        ]
+        return select_columns(
+            parts, {**selections, "ignore_columns": [*ignored, *unused_names]}, directory, quiet
+        )
+
+    split_roles = ("split", "train_mask", "valid_mask", "test_mask")
+    split_headers = {name: role for role in split_roles for name in get_names(role)}
+    masks = selections.get("split_column")
+    if (
+        masks
+        and isinstance(masks, Mapping)
+        and (other_names := [name for name in split_headers if name not in masks.values()])
+    ):
+        if not quiet:
+            print(f"{part.name}: split_column does not select these; unused: {other_names}", file=sys.stderr)
+        return select_without_columns(other_names)
     # A directory such as bucket=3 describes the storage, so its key is a feature only if it is selected.
     partition_keys = [
         name for name in get_names("features") if any(name in item.partition_keys for item in parts)
@@ -178,18 +205,26 @@ def select_columns(
                 f"{part.name}: directory keys are features only in feature_columns; unused: {partition_keys}",
                 file=sys.stderr,
             )
-        ignored = selections.get("ignore_columns") or []
-        ignored = [
-            item for item in ([ignored] if isinstance(ignored, str | int) else ignored) if item != "none"
-        ]
-        return select_columns(
-            parts, {**selections, "ignore_columns": [*ignored, *partition_keys]}, directory, quiet
-        )
+        return select_without_columns(partition_keys)
     if not quiet:
         for note in result["notes"]:
             print(note.replace(str(path), part.name), file=sys.stderr)
     if not get_names("id"):
         raise InputError(f"{part.name} has no ID column; pass id_column, or give a DataFrame's index a name")
-    split_roles = ("split", "train_mask", "valid_mask", "test_mask")
-    split_headers = {name: role for role in split_roles for name in get_names(role)}
-    return NodeColumns(get_names("id")[0], get_names("features"), get_names("labels"), split_headers)
+    id_name = get_names("id")[0]
+    # Arrow stores the index last, so the rule for a first column that ends in "id" would never select it.
+    index_names = [name for name in list_index_names(part) if name in names]
+    is_selected_by_position = id_name == names[0] and re.fullmatch(r"(?!node_?id).+id", id_name.lower())
+    if (
+        selections.get("id_column") is None
+        and is_selected_by_position
+        and index_names
+        and id_name not in index_names
+    ):
+        raise InputError(
+            f"{part.name}: the node IDs may be column {id_name!r} or the index {index_names[0]!r}; "
+            "pass id_column"
+        )
+    return NodeColumns(
+        id_name, get_names("features"), get_names("labels"), split_headers, result["possible_split_columns"]
+    )

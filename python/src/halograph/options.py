@@ -13,7 +13,9 @@ ModelChoice: TypeAlias = Literal["final", "best"]
 def format_flags(options: Mapping[str, object]) -> list[str]:
     """Returns one `--name=value` argument per option. None and empty values select the default."""
     values = {name.replace("_", "-"): format_flag_value(value) for name, value in options.items()}
-    return [f"--{name}={value}" for name, value in values.items() if value]
+    flags = [f"--{name}={value}" for name, value in values.items() if value]
+    # The default of this flag may be a checkpoint's directory, and an empty value turns the archive off.
+    return [*flags, "--archive-directory", ""] if options.get("archive_directory") == "" else flags
 
 
 def format_flag_value(value: object) -> str:

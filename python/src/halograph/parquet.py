@@ -90,6 +90,17 @@ def prepare_parquet(
         if nodes is not None:
             parts = open_parts(nodes, "nodes")
             columns = select_columns(parts, selections, directory, quiet)
+            has_split = columns.split_headers or any(options.get(name) for name in ("splits", "train_ids"))
+            if (
+                columns.possible_split_names
+                and columns.label_names
+                and split_column is None
+                and not has_split
+            ):
+                raise InputError(
+                    f"{parts[0].name} has no recognized split, but column {columns.possible_split_names[0]} "
+                    'may be one; select it with split_column, or pass split_column="none" for a random split'
+                )
             node_table = tables[directory / "nodes.csv"] = ParquetTable(parts, columns.list_text_names())
             flags |= columns.write_text_table(node_table, directory / "nodes.csv")
             flags |= columns.write_features(parts, directory, flags["missing_features"] != "refuse")

@@ -105,6 +105,11 @@ def add_column(part: TablePart, name: str, make_values: Callable[[int, int], Any
     return TablePart(part.name, schema, part.row_count, read_batches)
 
 
+def list_index_names(part: TablePart) -> list[str]:
+    indices = (part.schema.pandas_metadata or {}).get("index_columns", [])
+    return [str(index.get("name")) if isinstance(index, dict) else index for index in indices]
+
+
 def add_range_index(part: TablePart) -> TablePart:
     """pandas stores an index of evenly spaced integers in the file's metadata."""
     indices = (part.schema.pandas_metadata or {}).get("index_columns", [])

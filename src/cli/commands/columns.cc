@@ -29,7 +29,9 @@ void print_columns(const TableOptions& options) {
   for (const auto& [column, split] : nodes.split_columns) {
     add_role(kSplitRoles[static_cast<size_t>(split)], {&column, 1});
   }
-  const nlohmann::json result = {{"roles", roles}, {"notes", context.findings.notes}};
+  const nlohmann::json result = {{"roles", roles},
+                                 {"notes", context.findings.notes},
+                                 {"possible_split_columns", context.findings.possible_split_columns}};
   fmt::print("{}\n", result.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 

@@ -80,6 +80,8 @@ struct ImportFindings {
   std::vector<std::string> notes;
   // The names of the input's files or arrays that are not used.
   std::vector<std::string> other_names;
+  // The quoted names or the positions of columns that are not used as a split, but may be one.
+  std::vector<std::string> possible_split_columns;
   // The names of the feature columns, if they have names.
   std::vector<std::string> feature_names;
   std::vector<std::string> edge_feature_names;

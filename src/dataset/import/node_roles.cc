@@ -1,6 +1,7 @@
 #include "dataset/import/node_roles.h"
 
 #include <ranges>
+#include <set>
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
@@ -199,14 +200,63 @@ void check_no_feature_counts_rows(const NodeTable& nodes) {
   }
 }
 
+// The first column without a role. After the node IDs, a name such as "index" is not that of a row index.
+std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
+  const Table& table = nodes.table;
+  const std::vector<size_t> columns = list_unused_columns(nodes);
+  for (size_t column = 0; column < (columns.empty() ? table.get_column_count() : columns[0]); ++column) {
+    if (column == nodes.id_column || !has_column_name(table, column, "index|idx") ||
+        std::ranges::count(nodes.ignored_columns, column) > 0) {
+      continue;
+    }
+    if (column > nodes.id_column) {
+      return column;
+    }
+    if (columns.size() == 1 && !describe_values(table, column).is_row_number) {
+      table.refuse_table(
+          ": column {} may hold feature indices or a row index; name it feature_index, or pass "
+          "--ignore-columns",
+          table.describe_column(column));
+    }
+  }
+  return columns.empty() ? std::nullopt : std::optional(columns[0]);
+}
+
+// Whether a column has the name of a split or mask and few values, or the names of two splits as values.
+bool may_hold_split(const Table& table, size_t column) {
+  constexpr size_t kMaxDistinctCount = 5;
+  std::set<Split> splits;
+  for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
+    splits.insert(parse_split(row[column], Split::kNone).value_or(Split::kNone));
+  }
+  splits.erase(Split::kNone);
+  return splits.size() > 1 ||
+         (has_column_name(table, column,
+                          R"(.*(train(ing)?|test)(mask|split|fold|set).*|(mask|split|fold)\d*(train|test).*)"
+                          R"(|(is|in)?train(ing)?\d+|(data(set)?|node)?split(id|idx|index|code|num)?\d*)") &&
+          describe_values(table, column).distinct_count <= kMaxDistinctCount);
+}
+
+void find_possible_split_columns(const NodeTable& nodes, const TableOptions& options,
+                                 ImportFindings& findings) {
+  std::vector<size_t> columns = list_unused_columns(nodes);
+  if (options.feature_columns.empty()) {
+    columns.insert(columns.end(), nodes.feature_columns.begin(), nodes.feature_columns.end());
+  }
+  for (const size_t column : columns) {
+    if (may_hold_split(nodes.table, column)) {
+      findings.possible_split_columns.push_back(nodes.table.describe_column(column));
+    }
+  }
+}
+
 void select_feature_columns(NodeTable& nodes, const TableOptions& options, const NodeTable* label_table) {
   const Table& table = nodes.table;
   if (table.get_role() == "features" && options.feature_format != "dense") {
     nodes.feature_index_column =
         find_column(table, {"--feature-format dense", "", "feature(id|index|idx)|featid"});
-    if (!nodes.feature_index_column && options.feature_format == "sparse" &&
-        !list_unused_columns(nodes).empty()) {
-      nodes.feature_index_column = list_unused_columns(nodes)[0];
+    if (!nodes.feature_index_column && options.feature_format == "sparse") {
+      nodes.feature_index_column = find_sparse_index_column(nodes);
     }
   }
   if (options.feature_columns.empty()) {
@@ -325,6 +375,7 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
             Split::kNone;
       }
     }
+    find_possible_split_columns(nodes, options, context.findings);
     report_roles(nodes, context.findings.notes);
   }
   // Where nothing else lists every node, the IDs of ignored labels still add the isolated ones.

@@ -1,6 +1,7 @@
 #include "dataset/import/split_import.h"
 
 #include <array>
+#include <atomic>
 #include <map>
 
 #include "common/error.h"
@@ -34,6 +35,45 @@ Split parse_row_split(const Row& row, const std::map<size_t, Split>& split_colum
   return result;
 }
 
+// Finds a column that has some, but not all, of the nodes that its table's columns give a split.
+class SplitColumnComparison {
+ public:
+  explicit SplitColumnComparison(const NodeTable& table)
+      : table_(table), outcomes_(table.table.get_column_count()) {}
+
+  // `split` is the result of parse_row_split. Thread-safe.
+  void add_row(const Row& row, Split split) {
+    if (table_.split_columns.size() < 2 || split == Split::kNone) {
+      return;
+    }
+    for (const auto& [column, mask_split] : table_.split_columns) {
+      const bool has_node = parse_split(row.fields[column], mask_split) == split;
+      if (std::atomic<bool>& has_occurred = outcomes_[column][static_cast<size_t>(split)][has_node ? 1 : 0];
+          !has_occurred) {
+        has_occurred = true;
+      }
+    }
+  }
+
+  void check_columns_agree() const {
+    for (const auto& [column, mask_split] : table_.split_columns) {
+      for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
+        if (const auto& outcome = outcomes_[column][static_cast<size_t>(split)]; outcome[0] && outcome[1]) {
+          table_.table.refuse_table(
+              ": column {} and another define different {} splits; select one with --split-column, or pass "
+              "--ignore-columns",
+              table_.table.describe_column(column), get_split_name(split));
+        }
+      }
+    }
+  }
+
+ private:
+  const NodeTable& table_;
+  // By column and split: whether the column lacked any node of the split, and whether it had any.
+  std::vector<std::array<std::array<std::atomic<bool>, 2>, 4>> outcomes_;
+};
+
 }  // namespace
 
 std::optional<Split> parse_split(std::string_view text, Split mask_split) {
@@ -56,7 +96,14 @@ SplitImporter::SplitImporter(const NodeSet& nodes, std::vector<bool> is_labeled,
       splits_(nodes.dictionary.get_node_count()) {}
 
 void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list_split) {
-  last_path_ = table.table.get_path();
+  const std::filesystem::path previous_path = std::exchange(last_path_, table.table.get_path());
+  std::array<uint64_t, 4> previous_counts{};
+  for (const Split split : splits_) {
+    ++previous_counts[static_cast<size_t>(split)];
+  }
+  std::array<uint64_t, 4> listed_counts{};
+  std::vector<bool> is_listed(splits_.size());
+  SplitColumnComparison comparison(table);
   const auto assign_split = [&](const NodeRow& row, Split split) {
     const bool is_overlap = splits_[row.node] != Split::kNone && splits_[row.node] != split;
     if (is_overlap || (!is_labeled_.empty() && !is_labeled_[row.node])) {
@@ -69,11 +116,14 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
                                  : "has no label"));
     }
     splits_[row.node] = split;
+    listed_counts[static_cast<size_t>(split)] += is_listed[row.node] ? 0 : 1;
+    is_listed[row.node] = true;
   };
   read_node_rows<Split>(
       table, nodes_, /*allows_duplicates=*/true, context_,
       [&](const Row& row, std::vector<Split>& splits) {
         splits.push_back(list_split.value_or(parse_row_split(row, table.split_columns)));
+        comparison.add_row(row, splits.back());
       },
       [&](std::span<const NodeRow> rows, std::span<const Split> splits) {
         for (size_t index = 0; index < rows.size(); ++index) {
@@ -82,6 +132,19 @@ void SplitImporter::read_table(const NodeTable& table, std::optional<Split> list
           }
         }
       });
+  comparison.check_columns_agree();
+  // A union would train on nodes that one of the files holds out.
+  for (const Split split : {Split::kTrain, Split::kValidation, Split::kTest}) {
+    const uint64_t min_count =
+        std::min(previous_counts[static_cast<size_t>(split)], listed_counts[static_cast<size_t>(split)]);
+    if (min_count > 0 && std::cmp_less(min_count, std::ranges::count(splits_, split))) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{} and the tables before it, read last from {}, define different {} splits; pass "
+          "--split-column none to use only lists of IDs, or --split-column with the column of --splits",
+          last_path_.native(), previous_path.native(), get_split_name(split));
+    }
+  }
 }
 
 void SplitImporter::write_index_files() const {

@@ -41,12 +41,22 @@ Table::Table(std::filesystem::path path, TableFormat format)
   }
 }
 
-// The first part with rows decides the layout. A later one repeats its header, or has none.
+// The first part with a header or rows decides the layout. A later one repeats its header, or has none.
 void Table::add_part(const std::filesystem::path& path) {
   if (layout_.sample_rows.empty() ||
       (layout_.is_header_ambiguous && layout_.sample_rows.size() == 1 &&
        layout_.sample_rows[0] == detect_table_layout(path, format_).column_names)) {
-    layout_ = detect_table_layout(path, format_);
+    TableLayout layout = detect_table_layout(path, format_);
+    if (has_header() && layout.column_names.empty() && layout.header_line.empty()) {
+      // The earlier parts have only the header.
+      parts_.push_back({path, layout.first_data_line});
+      layout_.sample_rows = std::move(layout.sample_rows);
+      for (std::vector<std::string>& row : layout_.sample_rows) {
+        row.resize(layout_.column_count);
+      }
+      return;
+    }
+    layout_ = std::move(layout);
     parts_ = {{path, layout_.first_data_line}};
     return;
   }
@@ -155,36 +165,38 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
   FieldSplitter splitter(layout_.delimiter);
   const uint64_t part = line_offset >> kPartShift;
   const uint64_t first_data_line = (part << kPartShift) + parts_[part].first_data_line;
-  visit_records(block, [&](std::string_view line, uint64_t line_count) {
-    const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
-    const bool is_preamble = line_number < first_data_line;
-    // Without a header, a line such as "#tag,other" may be data even above the first row.
-    if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
-      return;
-    }
-    if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {
-      throw_line_error(line_number, "a quoted field does not end at a delimiter; double its inner quotes");
-    }
-    const std::vector<std::string_view>& fields = splitter.get_fields();
-    const size_t used_count = count_used_fields(fields);
-    // Concatenated files repeat their header.
-    if (is_preamble || used_count == 0 || (has_header() && line == layout_.header_line)) {
-      return;
-    }
-    if (const size_t count = layout_.column_count; fields.size() < count || used_count > count) {
-      throw_line_error(
-          line_number,
-          fmt::format("the row that starts with {} is too {}: field count {}, expected {}",
-                      quote_text(fields[0]), used_count > count ? "long" : "short", fields.size(), count));
-    }
-    parse_row({*this, line_number, fields}, slot);
-  });
+  visit_records(
+      block, layout_.delimiter == kWhitespaceDelimiter, [&](std::string_view line, uint64_t line_count) {
+        const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
+        const bool is_preamble = line_number < first_data_line;
+        // Without a header, a line such as "#tag,other" may be data even above the first row.
+        if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
+          return;
+        }
+        if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {
+          throw_line_error(line_number,
+                           "a quoted field does not end at a delimiter; double its inner quotes");
+        }
+        const std::vector<std::string_view>& fields = splitter.get_fields();
+        const size_t used_count = count_used_fields(fields);
+        // Concatenated files repeat their header.
+        if (is_preamble || used_count == 0 || (has_header() && line == layout_.header_line)) {
+          return;
+        }
+        if (const size_t count = layout_.column_count; fields.size() < count || used_count > count) {
+          throw_line_error(line_number,
+                           fmt::format("the row that starts with {} is too {}: field count {}, expected {}",
+                                       quote_text(fields[0]), used_count > count ? "long" : "short",
+                                       fields.size(), count));
+        }
+        parse_row({*this, line_number, fields}, slot);
+      });
 }
 
 void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
                         const std::function<void(size_t slot)>& consume_slot) const {
   const size_t block_count = count_blocks_per_round(context);
-  TextFile file(parts_[part].path);
+  TextFile file(parts_[part].path, layout_.delimiter == kWhitespaceDelimiter);
   std::vector<std::string> blocks(block_count);
   std::vector<std::string> next_blocks(block_count);
   const auto read_next_blocks = [&] {

@@ -25,9 +25,9 @@ struct Sample {
   std::string last_comment;
 };
 
-Sample read_sample(const std::filesystem::path& path, bool has_comments) {
+Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is_space_delimited) {
   Sample sample;
-  TextFile file(path);
+  TextFile file(path, is_space_delimited);
   std::string block;
   uint64_t next_line_number = 1;
   size_t byte_count = 0;
@@ -51,7 +51,7 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments) {
   };
   do {
     file.read_block(block);
-    visit_records(block, add_line);
+    visit_records(block, is_space_delimited, add_line);
   } while (!block.empty() && !is_full());
   return sample;
 }
@@ -250,13 +250,16 @@ std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t colum
 }  // namespace
 
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format) {
-  const Sample sample = read_sample(path, format.has_comments);
+  Sample sample = read_sample(path, format.has_comments, format.delimiter == kWhitespaceDelimiter);
   TableLayout layout;
   if (sample.lines.empty()) {
     return layout;
   }
   layout.delimiter = format.delimiter ? *format.delimiter : detect_delimiter(path, sample, format.is_list);
   if (!format.delimiter) {
+    if (layout.delimiter == kWhitespaceDelimiter) {
+      sample = read_sample(path, format.has_comments, /*is_space_delimited=*/true);
+    }
     check_brackets_are_not_split(path, sample, layout.delimiter);
   }
   std::vector<Fields>& rows = layout.sample_rows;

@@ -13,7 +13,8 @@ constexpr size_t kBlockBytes = size_t{512} << 10;
 
 }  // namespace
 
-TextFile::TextFile(std::filesystem::path path) : path_(std::move(path)), file_(nullptr, gzclose) {
+TextFile::TextFile(std::filesystem::path path, bool is_space_delimited)
+    : path_(std::move(path)), is_space_delimited_(is_space_delimited), file_(nullptr, gzclose) {
   if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
     throw_error(ErrorCode::kInvalidArgument, "{} is a directory, pipe or device; expected a regular file",
                 path_.native());
@@ -61,7 +62,7 @@ void TextFile::read_block(std::string& block) {
     // The last record may be incomplete, so it stays with the next block.
     size_t last_begin = std::string_view(block).substr(0, block.size() - 1).find_last_of("\r\n") + 1;
     if (block.find('"') != std::string::npos || block[last_begin] == '\n') {
-      visit_records(block,
+      visit_records(block, is_space_delimited_,
                     [&](std::string_view record, uint64_t) { last_begin = record.data() - block.data(); });
     }
     if (last_begin > 0) {
@@ -101,10 +102,10 @@ bool has_comment_prefix(std::string_view line) {
          std::ranges::none_of(kErrors, [&](std::string_view error) { return line.starts_with(error); });
 }
 
-size_t skip_quoted_field(std::string_view record, size_t position) {
-  const size_t previous = record.substr(0, position).find_last_not_of(' ');
-  const auto is_delimiter = [](char byte) {
-    return byte == ',' || byte == ';' || byte == '|' || byte == '\t';
+size_t skip_quoted_field(std::string_view record, size_t position, bool is_space_delimited) {
+  const size_t previous = record.substr(0, position).find_last_not_of(is_space_delimited ? "" : " ");
+  const auto is_delimiter = [&](char byte) {
+    return std::string_view(is_space_delimited ? " \t" : ",;|\t").find(byte) != std::string_view::npos;
   };
   if (previous != std::string_view::npos && (!is_delimiter(record[previous]) || has_comment_prefix(record))) {
     return position;

@@ -20,7 +20,7 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 class TextFile {
  public:
   // Throws unless `path` is a regular file, because importers read a file more than once.
-  explicit TextFile(std::filesystem::path path);
+  explicit TextFile(std::filesystem::path path, bool is_space_delimited = false);
 
   // Replaces `block` with the next whole records, without a UTF-8 byte order mark. It is empty at the end of
   // the file. Throws kInvalidArgument for damaged gzip data, a NUL byte or a line over kMaxLineBytes.
@@ -33,6 +33,7 @@ class TextFile {
   bool append_bytes(std::string& block);
 
   std::filesystem::path path_;
+  bool is_space_delimited_;
   std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
   uint64_t file_bytes_ = 0;
   uint64_t text_offset_ = 0;
@@ -44,7 +45,7 @@ bool has_comment_prefix(std::string_view line);
 
 // If record[position] is a quote that opens a field: the position of its closing quote, or else the last one
 // of `record`. Otherwise `position`.
-size_t skip_quoted_field(std::string_view record, size_t position);
+size_t skip_quoted_field(std::string_view record, size_t position, bool is_space_delimited);
 
 uint64_t count_line_ends(std::string_view text);
 
@@ -52,13 +53,13 @@ uint64_t count_line_ends(std::string_view text);
 // with the first LF, CRLF or CR outside a quoted field, which is removed. So is a byte order mark before it,
 // as concatenated files have.
 template <typename Visitor>
-void visit_records(const std::string& block, const Visitor& visit_record) {
+void visit_records(const std::string& block, bool is_space_delimited, const Visitor& visit_record) {
   for (std::string_view text = block; !text.empty();) {
     text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
     size_t end = 0;
     uint64_t line_count = 1;
     for (; text.substr(end += std::strcspn(text.begin() + end, "\r\n\"")).starts_with('"'); ++end) {
-      const size_t begin = std::exchange(end, skip_quoted_field(text, end));
+      const size_t begin = std::exchange(end, skip_quoted_field(text, end, is_space_delimited));
       line_count += std::count(&text[begin], &text[end], '\n');
     }
     visit_record(text.substr(0, end), line_count);
