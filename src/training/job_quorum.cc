@@ -125,6 +125,7 @@ void JobQuorum::record_update(proto::ModelState& state) const {
     replay_record_.check_weights_digest(participation_.step, record.weights_digest());
     if (state.step() == replay_record_.get_step_count()) {
       state.clear_replay_record();
+      state.clear_replay_maps_json();
     }
   }
 }

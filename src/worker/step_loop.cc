@@ -1,5 +1,9 @@
 #include "worker/step_loop.h"
 
+#include <nlohmann/json.hpp>
+
+#include "dataset/partition/partition_map_json.h"
+
 #include "training/quorum/participation.h"
 #include "training/step_summary.h"
 
@@ -62,6 +66,19 @@ std::vector<PiecePayload> make_payload_list(PiecePayload payload) {
   return payloads;
 }
 
+// The value of RunReport.next_replay_maps_json. It is an empty list unless `maps_json`, a user's upload, has
+// a valid map for `step`. The leader fails the job if it needs one.
+std::string format_next_replay_maps(ByteView maps_json, Step step) {
+  constexpr size_t kMaxReportedMapBytes = size_t{1} << 20;
+  try {
+    const std::string text =
+        select_replay_maps(nlohmann::json::parse(maps_json), step, /*max_count=*/1).dump();
+    return text.size() <= kMaxReportedMapBytes ? text : "[]";
+  } catch (const std::exception&) {
+    return "[]";
+  }
+}
+
 // Whether a new generation would start from a checkpoint of `step`.
 bool is_move_checkpoint(const RunControls& controls, Step step) {
   return controls.has_leader && controls.pause_at_checkpoint && step >= controls.requested_checkpoint_step;
@@ -90,6 +107,14 @@ void StepLoop::run_to_completion() {
 void StepLoop::wait_while_paused() {
   const Step step = get_step();
   if (is_stop_step(step)) {
+    if (const Bytes& maps = context_.trainer.get_model_state().replay_maps_json();
+        context_.mesh.get_partition() == 0) {
+      const std::string next_maps = format_next_replay_maps(maps, step);
+      context_.run.update_report([&](proto::RunReport& report, StepStatistics& /*statistics*/) {
+        report.set_next_replay_maps_json(next_maps);
+      });
+      context_.notify_change();
+    }
     context_.checkpoint_writer.expedite_checkpoint();
     context_.run.wait_for_controls(kNoDeadline, [](const RunControls& /*controls*/) { return false; });
   }

@@ -9,11 +9,11 @@
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
-#include "coordinator/api/replay_segments.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
@@ -31,7 +31,7 @@ constexpr size_t kMaxLocationBytes = 4096;
 constexpr size_t kMaxIdempotencyKeyBytes = 256;
 // The job's record holds both.
 constexpr size_t kMaxConfigBytes = size_t{64} << 10;
-constexpr size_t kMaxDatasetInfoBytes = size_t{128} << 10;
+constexpr size_t kMaxDatasetInfoBytes = size_t{168} << 10;
 
 struct Submission {
   std::string dataset_location;
@@ -152,7 +152,8 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   json description = format_dataset_info(info);
   submission.dataset_info_json = description.dump(-1, ' ', false, json::error_handler_t::replace);
   if (submission.dataset_info_json.size() > kMaxDatasetInfoBytes) {
-    throw_error(ErrorCode::kInvalidArgument, "the dataset's label names have more than {} bytes; number them",
+    throw_error(ErrorCode::kInvalidArgument,
+                "with its label names, the dataset's description has more than {} bytes; number the labels",
                 kMaxDatasetInfoBytes);
   }
   if (const auto segments = plan_replay_segments(submission.partition_maps, dataset,

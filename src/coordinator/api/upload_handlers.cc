@@ -37,6 +37,7 @@ proto::Manifest parse_uploaded_manifest(const Bytes& body) {
     }
   }
   manifest.clear_job_record();
+  manifest.clear_input_description();
   manifest.clear_revision();
   manifest.set_is_final(false);
   if (manifest.generation() == 0 || manifest.generation() > kMaxGeneration ||
@@ -167,14 +168,19 @@ std::string upload_model_state(ApiCall& call) {
 }
 
 // Empty unless the query names a directory that workers may read.
-std::string resolve_source_directory(const ApiCall& call) {
+std::string resolve_source_directory(ApiCall& call) {
   const auto entry = call.get_request().query.find("directory");
+  if (entry == call.get_request().query.end() || !entry->second.starts_with('/') ||
+      entry->second.find('\0') != std::string::npos) {
+    return "";
+  }
   try {
-    return entry == call.get_request().query.end() || !entry->second.starts_with('/') ||
-                   entry->second.find('\0') != std::string::npos
-               ? ""
-               : resolve_allowed_location("directory", entry->second,
-                                          call.get_options().cluster.dataset_roots);
+    return std::any_cast<std::string>(call.run_dataset_task(
+        "directory " + entry->second,
+        [directory = entry->second,
+         roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& /*controls*/) {
+          return std::any(resolve_allowed_location("directory", directory, roots));
+        }));
   } catch (const Error&) {
     return "";
   }

@@ -108,6 +108,10 @@ struct GenerationStatus {
   uint64_t replica_plan_version = 0;
   Instant cancellation_deadline = kNoDeadline;
   std::string replay_maps_json;  // for the archive's manifests
+  // For a replay's deferred segment: when the planner may be asked again, and why it could not read the
+  // dataset.
+  Instant next_segment_plan_time = Instant::min();
+  std::string segment_plan_error;
   std::optional<Outage> outage;
   std::optional<Move> move;
   StragglerDetector straggler_detector;

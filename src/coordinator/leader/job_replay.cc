@@ -4,8 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/layout_planner.h"
+#include "coordinator/leader/replay_segments.h"
 #include "dataset/partition/partition_map_json.h"
 
 namespace halograph {
@@ -21,7 +23,9 @@ nlohmann::json format_segment_map(const proto::ReplaySegment& segment) {
 }
 
 // The last segment has no layout: its first_step is the record's end_step. Release 0.2.0 stored none such.
-bool is_end_marker(const proto::ReplaySegment& segment) { return !segment.has_layout(); }
+bool is_end_marker(const proto::ReplaySegment& segment) {
+  return !segment.has_layout() && !segment.is_deferred();
+}
 
 }  // namespace
 
@@ -37,8 +41,8 @@ std::string format_replay_maps(const Job& job) {
   nlohmann::json maps;
   maps.emplace_back(format_whole_map(job.record.layout()))["first_step"] = job.record.cache_rebuild_step();
   for (const proto::ReplaySegment& segment : job.record.replay_segments()) {
-    if (is_end_marker(segment)) {
-      maps.back()["end_step"] = segment.first_step();
+    if (!segment.has_layout()) {
+      maps.back()[segment.is_deferred() ? "next_step" : "end_step"] = segment.first_step();
     } else {
       maps.emplace_back(format_segment_map(segment))["first_step"] = segment.first_step();
     }
@@ -65,6 +69,13 @@ bool advance_replay(ClusterState& state, Job& job) {
   if (segments.empty() || is_end_marker(segments[0]) || get_saved_step(job) != segments[0].first_step()) {
     return false;
   }
+  if (segments[0].is_deferred()) {
+    if (state.now >= job.generation.next_segment_plan_time && !get_deferred_maps(job).empty()) {
+      job.generation.next_segment_plan_time = state.now + get_failure_timeout(state);
+      state.pending.layout_request_job_ids.push_back(job.record.job_id());
+    }
+    return false;
+  }
   requeue_job(state, job);
   job.record.set_cache_rebuild_step(segments[0].first_step());
   proto::Layout& layout = *job.record.mutable_layout();
@@ -80,6 +91,49 @@ bool advance_replay(ClusterState& state, Job& job) {
                 fmt::format("the replayed job rebuilt its caches at step {}, on {} workers",
                             get_saved_step(job), job.record.layout().partition_map().partition_count()));
   return true;
+}
+
+std::string get_deferred_maps(const Job& job) {
+  const auto& segments = job.record.replay_segments();
+  const bool is_due = job.record.is_generation_running() && !segments.empty() && segments[0].is_deferred() &&
+                      get_saved_step(job) == segments[0].first_step();
+  return is_due && job.generation.partitions.front().report
+             ? job.generation.partitions.front().report->next_replay_maps_json()
+             : "";
+}
+
+SegmentPlan plan_deferred_segment(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
+                                  const JobConfig& config, const std::string& maps_json,
+                                  const std::vector<std::string>& dataset_roots) {
+  const Step step = record.replay_segments(0).first_step();
+  const std::string error_prefix = fmt::format("cannot continue the replay at step {}: ", step);
+  std::unique_ptr<Dataset> dataset;
+  try {
+    dataset = environment.open_dataset(
+        record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
+    SegmentPlan plan{plan_replay_segments(nlohmann::json::parse(maps_json), *dataset, config, step)};
+    if (plan.segments.empty() || plan.segments[0].first_step() != step) {
+      throw_error(ErrorCode::kInvalidArgument, "the model state's replay_maps_json has no valid map for it");
+    }
+    return plan;
+  } catch (const Error& error) {
+    return {.error = error_prefix + error.what(),
+            .is_error_permanent = dataset && error.get_code() == ErrorCode::kInvalidArgument};
+  } catch (const std::exception& error) {
+    return {.error = error_prefix + error.what()};
+  }
+}
+
+void apply_segment_plan(ClusterState& state, Job& job, const SegmentPlan& plan) {
+  if (plan.is_error_permanent) {
+    finish_job(state, job, proto::JobRecord::FAILED, plan.error);
+    return;
+  }
+  job.generation.segment_plan_error = plan.error;
+  if (plan.error.empty()) {
+    job.record.mutable_replay_segments()->Assign(plan.segments.begin(), plan.segments.end());
+    mark_job_changed(state, job);
+  }
 }
 
 }  // namespace halograph

@@ -206,7 +206,9 @@ void continue_job(ClusterState& state, Job& job) {
       add_job_event(state, job, fmt::format("training after {:.3f} s of loading and setup", seconds));
     }
   }
-  set_stall_reason(state, job, diagnose_storage(state, job));
+  set_stall_reason(
+      state, job,
+      generation.segment_plan_error.empty() ? diagnose_storage(state, job) : generation.segment_plan_error);
   advance_move(state, job);
 }
 

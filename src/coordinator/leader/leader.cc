@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "coordinator/leader/job_moves.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/reconciler.h"
 #include "coordinator/leader/rollback_recovery.h"
@@ -234,6 +235,10 @@ void Leader::start_layout_plans() {
   const std::vector<std::string> job_ids = std::exchange(state_.pending.layout_request_job_ids, {});
   for (const std::string& job_id : std::set(job_ids.begin(), job_ids.end())) {
     const auto entry = state_.jobs.find(job_id);
+    if (entry != state_.jobs.end() && !get_deferred_maps(entry->second).empty()) {
+      start_segment_plan(entry->second);
+      continue;
+    }
     if (entry == state_.jobs.end() || !entry->second.generation.move) {
       continue;
     }
@@ -259,13 +264,40 @@ void Leader::start_layout_plans() {
   }
 }
 
-void Leader::apply_layout_result(Job& job, const LayoutResult& result) {
+void Leader::start_segment_plan(const Job& job) {
+  planners_.submit_plan(
+      job.record.job_id(),
+      [weak_leader = weak_from_this(), &environment = environment_, record = job.record, config = job.config,
+       maps = get_deferred_maps(job), roots = state_.config.dataset_roots] {
+        const SegmentPlan plan = plan_deferred_segment(environment, record, config, maps, roots);
+        if (const std::shared_ptr<Leader> leader = weak_leader.lock()) {
+          leader->post_event([self = leader.get(), job_id = record.job_id(), maps, plan] {
+            const auto entry = self->state_.jobs.find(job_id);
+            if (entry == self->state_.jobs.end() || get_deferred_maps(entry->second) != maps) {
+              return;
+            }
+            if (!plan.error.empty() && !plan.is_error_permanent) {
+              self->resign_for_unreadable_dataset(entry->second, plan.error);
+            }
+            apply_segment_plan(self->state_, entry->second, plan);
+          });
+        }
+      });
+}
+
+void Leader::resign_for_unreadable_dataset(const Job& job, const std::string& error) {
   // Each coordinator gives way once, so the leadership settles if none can read the dataset.
-  if (result.is_dataset_unreadable && state_.config.coordinators.size() > 1 &&
+  if (state_.config.coordinators.size() > 1 &&
       planners_.record_read_failure(job.record.job_id(), job.record.generation())) {
     environment_.store.suspend_campaigns(kHandoverDuration);
     throw_error(ErrorCode::kUnavailable, "another coordinator may be able to read the dataset of job {}: {}",
-                job.record.job_id(), result.error);
+                job.record.job_id(), error);
+  }
+}
+
+void Leader::apply_layout_result(Job& job, const LayoutResult& result) {
+  if (result.is_dataset_unreadable) {
+    resign_for_unreadable_dataset(job, result.error);
   }
   apply_move_layout(state_, job, result.layout, result.error);
 }

@@ -101,4 +101,32 @@ PartitionMap parse_partition_map(const json& item, const PartitionMap& previous)
   return map;
 }
 
+json select_replay_maps(const json& maps, Step first_step, size_t max_count) {
+  constexpr size_t kMaxSelectedBytes = size_t{512} << 10;
+  json selected = json::array();
+  PartitionMap map{};
+  size_t byte_count = 0;
+  for (const json& item : maps) {
+    byte_count += item.dump().size();
+    if (selected.empty()) {
+      map = parse_partition_map(item, map);
+      if (item.at("first_step") != first_step) {
+        continue;
+      }
+      json& whole_map = selected.emplace_back(format_partition_map(map, {}));
+      whole_map["first_step"] = first_step;
+      if (item.contains("end_step")) {
+        whole_map["end_step"] = item.at("end_step").get<Step>();
+      }
+      byte_count = whole_map.dump().size();
+    } else if (selected.size() < max_count && byte_count <= kMaxSelectedBytes) {
+      selected.push_back(item);
+    } else {
+      selected.back()["next_step"] = item.at("first_step").get<Step>();
+      break;
+    }
+  }
+  return selected;
+}
+
 }  // namespace halograph

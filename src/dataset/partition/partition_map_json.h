@@ -18,4 +18,9 @@ nlohmann::json format_partition_map(const PartitionMap& map, const PartitionMap&
 // wrong type.
 PartitionMap parse_partition_map(const nlohmann::json& item, const PartitionMap& previous);
 
+// `maps` is the partition_maps of a whole replay. Returns at most `max_count` of them, from the one with
+// `first_step` on, and fewer if a submission or a job's record could not hold them. If any remain, the last
+// has next_step, the first_step of the next. The result is empty if no map has `first_step`.
+nlohmann::json select_replay_maps(const nlohmann::json& maps, Step first_step, size_t max_count);
+
 }  // namespace halograph

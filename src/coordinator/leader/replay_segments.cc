@@ -1,4 +1,4 @@
-#include "coordinator/api/replay_segments.h"
+#include "coordinator/leader/replay_segments.h"
 
 #include <nlohmann/json.hpp>
 
@@ -58,10 +58,12 @@ std::vector<proto::ReplaySegment> plan_replay_segments(const nlohmann::json& par
                     partition_maps.size(), segments.size() - 1, kMaxTotalSegmentBytes);
       }
     }
-    if (!segments.empty() && partition_maps.back().contains("end_step")) {
-      const Step end_step = partition_maps.back().at("end_step");
-      validate_first_step(end_step, segments, start_step);
-      segments.emplace_back().set_first_step(end_step);  // see is_end_marker in job_replay.cc
+    const bool has_next_step = !segments.empty() && partition_maps.back().contains("next_step");
+    if (has_next_step || (!segments.empty() && partition_maps.back().contains("end_step"))) {
+      const Step step = partition_maps.back().at(has_next_step ? "next_step" : "end_step");
+      validate_first_step(step, segments, start_step);
+      segments.emplace_back().set_first_step(step);  // see is_end_marker in job_replay.cc
+      segments.back().set_is_deferred(has_next_step);
     }
   } catch (const nlohmann::json::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "partition_maps is malformed: {}", error.what());
