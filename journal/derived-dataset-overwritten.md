@@ -4,7 +4,10 @@
 
 **Cause.** They were writable hard links.
 
-**Fix.** A linked file becomes read-only, or is copied if that fails. Permissions do not stop root; the checksums then
-detect the damage. Always copying would cost a whole dataset's disk space for each set of labels.
+**First attempt.** Linked files became read-only, which does not stop root.
 
-**Test.** `test_files_shared_with_a_derived_dataset_are_read_only` in tests/e2e/test_import_completeness.py.
+**Fix.** Unchanged files are reflinks where the file system has them, and otherwise copies. Cost: without reflinks, as on
+ext4, each derived dataset takes a whole dataset's disk space, where new labels took 6%. With 5 million nodes
+they took 5 to 6 s and 1,151 MB on busy cores, against about 1 s and 62 MB in an earlier measurement. Only the copies were tested.
+
+**Test.** `test_copy_over_a_dataset_leaves_a_derived_one_unchanged` in tests/e2e/test_import_completeness.py.

@@ -6,6 +6,8 @@
 
 **Cause.** The request and the job's record held each map whole.
 
-**Fix.** Both hold a map as its difference from the previous one, with a renumbering of the partitions, since a shrink shifts their indices. The store rewrites the segments only when one starts. The limit remains, and now applies to the moved shards: about 200,000 in all, at 5 bytes each. Removing it needs the maps in a piece that the leader reads at each segment, which was not tried.
+**First attempt.** Both hold a map as its difference from the previous one, with a renumbering of the partitions, since a shrink shifts their indices. That only moved the limit, to about 200,000 moved shards.
 
-**Test.** `PartitionMapJsonTest.EachShrinkOfALargeMapTakesATenthOfItsBytes`. `test_replay_with_many_moved_shards_is_accepted` shows the limit, and is expected to fail.
+**Fix.** The uploaded model state carries all maps, so every checkpoint has them. The request and the record hold at most the first 8. At each later one, partition 0 reports the map, and the leader plans its layout from the dataset. Cost: each checkpoint of a replay has its maps, and each map after the eighth needs the leader to read the dataset.
+
+**Test.** `test_replay_with_many_moved_shards_is_accepted`. `test_replay_follows_more_maps_than_its_submission_holds` compares digests through the reported maps.

@@ -34,10 +34,8 @@ def measure_command(command: list[str], output_directory: Path) -> str:
         [*command, "--output", output_directory], cwd=output_directory.parent, check=True, capture_output=True
     )
     seconds, cpu_seconds = time.monotonic() - start_time, get_child_cpu_seconds() - start_cpu_seconds
-    new_bytes = sum(
-        status.st_size for status in map(Path.stat, output_directory.iterdir()) if status.st_nlink == 1
-    )
-    return f"{seconds:6.2f} s {cpu_seconds:6.2f} CPU s {new_bytes / 1e6:8.1f} MB"
+    byte_count = sum(path.stat().st_size for path in output_directory.iterdir())
+    return f"{seconds:6.2f} s {cpu_seconds:6.2f} CPU s {byte_count / 1e6:8.1f} MB"
 
 
 def main() -> None:

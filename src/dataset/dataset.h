@@ -17,6 +17,7 @@
 #include "common/standardization.h"
 #include "common/task.h"
 #include "dataset/feature_names.h"
+#include "dataset/missing_values.h"
 
 namespace halograph {
 
@@ -54,10 +55,14 @@ struct DatasetInfo {
   bool has_corrected_features = false;
   // --undirected was given, but some edge and its reverse differ in their values, so is_symmetric is false.
   bool has_unequal_reverse_edges = false;
+  // --undirected may have been given although both are false, because releases up to 0.2.0 did not record it.
+  bool is_direction_unknown = false;
   // "mean" or "zero" if --missing-features of the import had that value, and otherwise empty.
   std::string missing_features;
   // The missing value policy of the features that each derivation wrote, by their first column.
   std::map<uint32_t, std::string> derived_missing_features;
+  ReplacementRecord feature_replacements;
+  ReplacementRecord edge_feature_replacements;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };

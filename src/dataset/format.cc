@@ -44,7 +44,10 @@ constexpr const char* kLegacyValuesKey = "has_legacy_values";
 constexpr const char* kCorrectedFeaturesKey = "has_corrected_features";
 constexpr const char* kDerivedMissingFeaturesKey = "derived_missing_features";
 constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
+constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
 constexpr const char* kMissingFeaturesKey = "missing_features";
+constexpr const char* kFeatureReplacementsKey = "feature_replacements";
+constexpr const char* kEdgeFeatureReplacementsKey = "edge_feature_replacements";
 
 std::string compute_manifest_checksum(nlohmann::json object) {
   for (const char* key : {"checksum", kFeatureNameHashesKey, kEdgeFeatureNameHashesKey, kSplitSeedKey}) {
@@ -175,7 +178,10 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
       {kLegacyValuesKey, info.has_legacy_values},
       {kCorrectedFeaturesKey, info.has_corrected_features},
       {kUnequalReverseEdgesKey, info.has_unequal_reverse_edges},
+      {kUnknownDirectionKey, info.is_direction_unknown},
       {kMissingFeaturesKey, info.missing_features},
+      {kFeatureReplacementsKey, info.feature_replacements},
+      {kEdgeFeatureReplacementsKey, info.edge_feature_replacements},
       {kDerivedMissingFeaturesKey, info.derived_missing_features}};
   if (info.edge_feature_count > 0) {
     object[kEdgeFeatureCountKey] = info.edge_feature_count;
@@ -207,7 +213,12 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   info.has_legacy_values = preparation.value(kLegacyValuesKey, true);
   info.has_corrected_features = preparation.value(kCorrectedFeaturesKey, false);
   info.has_unequal_reverse_edges = preparation.value(kUnequalReverseEdgesKey, false);
+  // Without edge weights, --undirected always gives a symmetric graph.
+  info.is_direction_unknown =
+      preparation.value(kUnknownDirectionKey, info.has_edge_weights && !info.is_symmetric);
   info.missing_features = preparation.value(kMissingFeaturesKey, "");
+  info.feature_replacements = preparation.value(kFeatureReplacementsKey, ReplacementRecord());
+  info.edge_feature_replacements = preparation.value(kEdgeFeatureReplacementsKey, ReplacementRecord());
   info.derived_missing_features =
       preparation.value(kDerivedMissingFeaturesKey, std::map<uint32_t, std::string>());
 }

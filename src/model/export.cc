@@ -152,6 +152,8 @@ std::string decode_input_description(ByteView file) {
              : "";
 }
 
+bool has_metadata(ByteView file) { return read_header(file).contains(kMetadataKey); }
+
 bool has_tensor(ByteView file, const std::string& key) { return read_header(file).contains(key); }
 
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, OutputLayer output_layer) {

@@ -21,6 +21,9 @@ std::string decode_input_description(ByteView file);
 // Throws kInvalidArgument for an invalid header.
 bool has_tensor(ByteView file, const std::string& key);
 
+// True for the files of every release. Throws kInvalidArgument for an invalid header.
+bool has_metadata(ByteView file);
+
 enum class OutputLayer : uint8_t {
   kFromFile,
   // The linear head, and the last graph layer unless both models have a head, get make_initial_weights.

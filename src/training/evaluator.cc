@@ -117,7 +117,9 @@ Metrics Evaluator::evaluate_weights(std::span<const float> weights, NodeOutputs*
 
 Metrics Evaluator::derive_metrics(std::span<const double> sums, Step step) const {
   Metrics metrics = compute_metrics(context_.spec, sums);
-  if (const auto loss = metrics.find("train_loss"); loss != metrics.end() && !std::isfinite(loss->second)) {
+  // Without steps, labels affect only the metrics, and the scores have a check of their own.
+  if (const auto loss = metrics.find("train_loss");
+      context_.spec.config.steps > 0 && loss != metrics.end() && !std::isfinite(loss->second)) {
     throw_non_finite("evaluation loss", step, loss->second);
   }
   return metrics;

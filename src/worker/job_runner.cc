@@ -1,5 +1,7 @@
 #include "worker/job_runner.h"
 
+#include "dataset/input_description.h"
+
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -214,6 +216,7 @@ void JobRunner::load_graph(RunState& run, PeerMesh& mesh, const JobConfig& confi
   const Instant setup_start_time = record_phase(run, "load", start_time);
   run.throw_if_aborted();
 
+  graph.input_description = format_input_description(shards.dataset);
   TrainerOptions trainer_options{config, graph.partition_map};
   if (config.trace_rows) {
     trainer_options.write_trace_line = [this](std::string_view line) { trace_writer_.write_line(line); };
@@ -239,6 +242,7 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     manifest.set_generation(assignment.generation());
     *manifest.mutable_partition_map() = assignment.partition_map();
     manifest.set_replay_maps_json(assignment.replay_maps_json());
+    manifest.set_input_description(graph_->input_description);
     manifest.set_config_json(assignment.config_json());
     manifest.set_dataset_checksum(assignment.dataset_checksum());
     destination.archive_file_system = archive_file_systems_.get_file_system(

@@ -40,6 +40,7 @@ class JobRunner {
     std::unique_ptr<ThreadPool> pool;
     std::unique_ptr<Trainer> trainer;
     SetupLog setup_log;
+    std::string input_description;
   };
 
   Instant run_latest_assignment();

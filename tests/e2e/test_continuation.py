@@ -29,13 +29,17 @@ def compute_scores(run, graph):
 
 def assert_describes_its_weights(run, graph):
     summary, scores = run.read_summary(), compute_scores(run, graph)
-    if summary["is_finished"]:
+    if summary["is_finished"] or (run.path / "predictions.npy").exists():
         predicted_scores = scores[np.arange(len(scores)), run.read_array()]
         np.testing.assert_allclose(predicted_scores, scores.max(axis=1), atol=1e-3)
     if summary["is_finished"] or summary["validation_accuracy"] is not None:
-        scores, labels = scores[graph.valid_index], graph.labels[graph.valid_index]
-        losses = np.logaddexp.reduce(scores, axis=1) - scores[np.arange(len(scores)), labels]
-        assert summary["validation_loss"] == pytest.approx(losses.mean(), rel=1e-4)
+        losses = np.logaddexp.reduce(scores, axis=1) - scores[np.arange(len(scores)), graph.labels]
+        splits = {"train": graph.train_index, "validation": graph.valid_index, "test": graph.test_index}
+        for split, nodes in splits.items():
+            assert summary[f"{split}_loss"] == pytest.approx(losses[nodes].mean(), rel=1e-4)
+            assert summary[f"{split}_accuracy"] == pytest.approx(
+                (run.read_array() == graph.labels)[nodes].mean()
+            )
 
 
 def describe_result(run):
@@ -190,10 +194,11 @@ def test_random_continuations_give_consistent_exports(jobs, small_graph, optimiz
     flags = ("--optimizer", optimizer, "--seed", seed)
     limit, workers, has_changed_workers = 2, 2, False
     run = jobs.run_job(*flags, "--early-stopping-evaluations", limit, "--steps", generator.randint(1, 30))
-    for action in generator.sample(["extend", "cancel", "discard", "restore"] * 2 + ["resize"], 9):
+    actions = generator.sample(["extend", "cancel", "discard", "restore"] * 2 + ["resize"], 9)
+    for action in [*actions, "stop", "restore"]:
         summary = run.read_summary()
-        step_count = summary["steps"] + generator.randint(1, 30)
-        if action in ("restore", "resize") or summary["stopped_early"]:
+        step_count = summary["steps"] + (10_000 if action == "stop" else generator.randint(1, 30))
+        if action in ("restore", "resize", "stop") or summary["stopped_early"]:
             limit += generator.randint(1, 3)
             workers += action == "resize"
             has_changed_workers |= action == "resize"
@@ -206,6 +211,11 @@ def test_random_continuations_give_consistent_exports(jobs, small_graph, optimiz
 
         assert_describes_its_weights(run, small_graph)
         summary = run.read_summary()
+        if action == "stop":
+            assert summary["stopped_early"]
+            assert_describes_its_weights(jobs.export_job(get_job_id(run), "--model", "best"), small_graph)
+        elif not summary["is_finished"]:
+            assert_describes_its_weights(jobs.export_job(get_job_id(run), "--scores"), small_graph)
         assert summary["digest_comparable"] == (not has_changed_workers)
         if summary["digest_comparable"]:
             expected = jobs.run_job(

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from e2e_support import EndlessJob
+from e2e_support import EndlessJob, run_halograph
 from e2e_support.blocked_mount import block_directory
 
 
@@ -84,3 +84,36 @@ def test_a_blocked_root_delays_no_job_below_another(start_cluster, root, tmp_pat
 
     with block_directory(tmp_path / "blocked"):
         cluster.run_command("wait", post_job(cluster, root / "dataset").parse_json()["job_id"])
+
+
+@pytest.mark.private_namespaces
+def test_a_blocked_upload_directory_gets_a_reply(start_cluster, root):
+    (root / "blocked").mkdir()
+    cluster = start_cluster("--dataset-root", root, "--failure-timeout", 3)
+    job_id = cluster.submit_job(root / "dataset", 2, "--steps", 5)
+    cluster.run_command("wait", job_id)
+    manifest = cluster.send_request("GET", f"/v1/jobs/{job_id}/manifest").body
+    upload = cluster.send_request("POST", "/v1/uploads?kind=checkpoint", body=manifest).parse_json()
+
+    with block_directory(root / "blocked"):
+        reply = cluster.get_json(
+            f"/v1/uploads/{upload['upload_id']}/pieces/model/urls?directory={root}/blocked/checkpoint"
+        )
+
+    assert not reply["may_read_directory"]
+
+
+def test_a_repointed_root_does_not_change_the_dataset_of_a_job(start_cluster, root, tmp_path):
+    other_root, link = tmp_path / "other-root", tmp_path / "link"
+    run_halograph("prepare", root / "dataset", "--redraw-split", "--output", other_root / "dataset")
+    link.symlink_to(root)
+    cluster = start_cluster("--dataset-root", link)
+    blocking_job = EndlessJob(cluster, link / "dataset", 2)
+    job_id = cluster.submit_job(link / "dataset", 2, "--steps", 5)
+
+    link.unlink()
+    link.symlink_to(other_root)
+    cluster.run_command("cancel", blocking_job.job_id, "--no-save", exit_status=None)
+
+    progress = cluster.wait_for_progress(job_id, lambda progress: "checksum" in progress.get("reason", ""))
+    assert progress["step"] == 0

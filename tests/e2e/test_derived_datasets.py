@@ -1,4 +1,4 @@
-"""A derived dataset equals one prepared from the changed input, and shares its unchanged files."""
+"""A derived dataset equals one prepared from the changed input, and keeps its unchanged files."""
 
 import dataclasses
 import shutil
@@ -41,8 +41,9 @@ def assert_same_contents(directory, expected_directory):
     np.testing.assert_equal(actual, expected)
 
 
-def list_unshared_files(directory):
-    return {path.name for path in directory.iterdir() if path.stat().st_nlink == 1}
+def list_new_files(directory, parent):
+    parent_contents = {path.read_bytes() for path in parent.iterdir()}
+    return {path.name for path in directory.iterdir() if path.read_bytes() not in parent_contents}
 
 
 def format_table(header, *columns):
@@ -59,11 +60,7 @@ def test_a_chain_of_derivations_trains_as_a_prepared_dataset_after_its_parents_a
         ({"add_features": ALTITUDES}, {"features": wider}, {"features_0.bin"}),
         ({"labels": SPEEDS}, {"labels": SPEEDS}, {"nodes.bin", "shards.bin"}),
         ({"train_ids": ROWS[:300], "valid_ids": ROWS >= 900}, splits, {"nodes.bin", "shards.bin"}),
-        (
-            {"features": wider[:, 6:]},
-            {"features": wider[:, 6:]},
-            {"nodes.bin", "shards.bin", "features_0.bin"},
-        ),
+        ({"features": wider[:, 6:]}, {"features": wider[:, 6:]}, {"features_0.bin"}),
     ]
     for index, (files, changes, written_names) in enumerate(steps):
         derived = tmp_path / f"derived-{index}"
@@ -72,7 +69,7 @@ def test_a_chain_of_derivations_trains_as_a_prepared_dataset_after_its_parents_a
 
         run_derivation(parent, derived, **files)
 
-        assert {name for name in list_unshared_files(derived) if "hashes" not in name} == {
+        assert {name for name in list_new_files(derived, parent) if "hashes" not in name} == {
             "dataset.json",
             *written_names,
         }
@@ -162,7 +159,7 @@ def test_another_file_system_gets_copies(small_dataset, tmp_path):
         pytest.skip("needs two file systems")
     run_derivation(small_dataset, tmp_path / "linked", labels=SPEEDS)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        assert "was copied" in run_derivation(small_dataset, Path(directory, "copied"), labels=SPEEDS)
+        run_derivation(small_dataset, Path(directory, "copied"), labels=SPEEDS)
         assert_same_contents(Path(directory, "copied"), tmp_path / "linked")
 
 

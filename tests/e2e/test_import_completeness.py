@@ -1,7 +1,6 @@
 """Every file, column, row and flag of an input is used or reported, and values reach the right nodes."""
 
 import json
-import os
 import subprocess
 import sys
 
@@ -132,13 +131,9 @@ def test_edge_list_with_two_readings_is_refused(tmp_path, text, expected_message
         ("source,target\n1e+06,1.2e+07\n1.234567E7,1000000\n", "1000000 12000000 12345670"),
         ("start,end,lanes,limit\n1,2,4,50\n2,3,2,30\n", "1 2 3"),
         (" source target\n0 a b\n1 b c\n", "a b c"),
-        pytest.param(
-            'source target note\na b "one\ntwo"\nb c three\n',
-            "a b c",
-            marks=pytest.mark.xfail(
-                strict=True, reason="a quoted line break after a space delimiter is refused"
-            ),
-        ),
+        ('source target note\na b "one\ntwo"\nb c three\n', "a b c"),
+        ('source target note\na b 5,"wide\nb c "one, two\n\n# three"\n', "a b c"),
+        ('source,target,note\na,b,5 "wide\nb,c,7 "wide\n', "a b c"),
     ],
 )
 def test_ordinary_edge_list_needs_no_flag(tmp_path, text, expected_ids):
@@ -151,6 +146,55 @@ def test_row_counter_is_no_default_feature(graph):
     write_tables(graph, number=NODE_IDS + 1)
     assert '"number" counts the rows' in read_refusal(graph)
     np.testing.assert_allclose(import_graph(graph, "--ignore-columns=number").features, FEATURES)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"train_mask_0": SPLITS == 1, "test_mask_0": SPLITS == 3},
+        {"split_id": SPLITS},
+        {"part": np.array(["train", "eval", "test"])[NODE_IDS % 3]},
+    ],
+)
+def test_a_column_that_may_be_a_split_is_not_replaced_by_a_random_one(graph, columns):
+    write_tables(graph, **columns)
+    assert f'column "{next(iter(columns))}" may be one' in read_refusal(graph)
+    assert "split_seed" in import_graph(graph, "--split-column=none").manifest
+
+
+@pytest.mark.parametrize("header", ["id,index,value", "id,idx"])
+def test_a_sparse_feature_index_may_have_the_name_of_a_row_index(graph, header):
+    rows = [(node, 7 * node % 1009, 2)[: header.count(",") + 1] for node in range(NODE_COUNT)]
+    write_rows(graph / "features.csv", header, rows)
+    features = import_graph(graph, "--feature-format=sparse").features
+    assert np.flatnonzero(features.any(axis=0)).tolist() == sorted(row[1] for row in rows)
+
+    write_rows(graph / "features.csv", "index,id,value", [(row[1], row[0], 2) for row in rows])
+    assert "feature indices or a row index" in read_refusal(graph, "--feature-format=sparse")
+
+
+def test_two_definitions_of_a_split_must_agree(graph, tmp_path):
+    train_ids, split = NODE_IDS[SPLITS == 1], np.array(["", "train", "valid", "test"])[SPLITS]
+    write_tables(graph, split=split, train_mask=SPLITS == 1)
+    ids_path = write_rows(tmp_path / "ids.txt", "id", train_ids[:, None])
+    np.testing.assert_array_equal(import_graph(graph, "--train-ids", ids_path).splits, SPLITS)
+
+    for ids in (train_ids[:5], NODE_IDS[SPLITS <= 1]):
+        write_rows(ids_path, "id", ids[:, None])
+        assert "different train splits" in read_refusal(graph, "--train-ids", ids_path)
+    splits_path = write_rows(tmp_path / "subset.csv", "id,split", [(train_ids[0], "train")])
+    assert "different train splits" in read_refusal(graph, "--splits", splits_path)
+    assert import_graph(graph, "--splits", splits_path, "--split-column=split").manifest["train_count"] == 1
+    write_tables(graph, split=split, train_mask=train_ids[0] == NODE_IDS)
+    assert "different train splits" in read_refusal(graph)
+
+
+def test_a_part_with_only_the_header_names_the_columns_of_later_parts(tmp_path):
+    write_rows(tmp_path / "edges/part-0.csv", "destination,source,distance", [])
+    write_rows(tmp_path / "edges/part-1.csv", None, [])
+    write_rows(tmp_path / "edges/part-2.csv", None, [(*edge, 7.5) for edge in EDGES[:, ::-1]])
+    expected = import_graph(write_rows(tmp_path / "whole.csv", "source,target", EDGES)).manifest
+    assert import_graph(tmp_path / "edges").manifest == expected
 
 
 def test_mask_columns_may_have_missing_values(graph):
@@ -257,19 +301,11 @@ def test_checksum_is_independent_of_the_order_of_edges_with_features(graph):
     assert len(checksums) == 1
 
 
-def test_files_shared_with_a_derived_dataset_are_read_only(graph, tmp_path):
-    run_prepare(graph)
-    run_halograph("prepare", "dataset", "--redraw-split", "--output=derived")
-    shared_paths = [path for path in (tmp_path / "dataset").iterdir() if path.stat().st_nlink > 1]
-    assert {path.stat().st_mode & 0o222 for path in shared_paths} == {0}
-
-
-@pytest.mark.xfail(os.geteuid() == 0, strict=True, reason="root writes through a read-only hard link")
 def test_copy_over_a_dataset_leaves_a_derived_one_unchanged(graph, tmp_path):
     run_prepare(graph)
     run_halograph("prepare", "dataset", "--redraw-split", "--output=derived")
     contents = (tmp_path / "derived/edges.bin").read_bytes()
-    subprocess.run(["cp", graph / "edges.csv", "dataset/edges.bin"], check=False)
+    subprocess.run(["cp", graph / "edges.csv", "dataset/edges.bin"], check=True)
     assert (tmp_path / "derived/edges.bin").read_bytes() == contents
 
 

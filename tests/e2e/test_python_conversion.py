@@ -60,6 +60,40 @@ def test_split_columns_may_start_without_values(columns):
     np.testing.assert_allclose(stored.features, FEATURES)
 
 
+def test_selected_masks_exclude_other_split_columns():
+    nodes = make_nodes(split=SPLIT_NAMES[SPLITS], train_mask=SPLITS == 1, fit=NODE_IDS == 300)
+    stored = import_tables(nodes, split_column={"train": "fit"})
+    np.testing.assert_array_equal(stored.splits, NODE_IDS == 300)
+    np.testing.assert_allclose(stored.features, FEATURES)
+
+
+def test_a_column_that_may_be_a_split_is_not_replaced_by_a_random_one():
+    nodes = make_nodes(train_mask_0=SPLITS == 1)
+    with pytest.raises(halograph.InputError, match='column "train_mask_0" may be one'):
+        import_tables(nodes)
+    assert "split_seed" in import_tables(nodes, split_column="none").manifest
+
+
+def test_a_named_index_beside_another_id_column_is_ambiguous():
+    nodes = make_nodes(id=NODE_IDS ^ 2).to_pandas().rename(columns={"id": "opposite_id"})
+    nodes = nodes.set_index(NODE_IDS ^ 1)
+    nodes.index.name = "segment_id"
+    with pytest.raises(halograph.InputError, match="or the index 'segment_id'"):
+        halograph.prepare_parquet("dataset", edges=pa.table(EDGE_COLUMNS), nodes=nodes)
+    np.testing.assert_array_equal(import_tables(nodes, id_column="segment_id").labels, LABELS[NODE_IDS ^ 1])
+
+
+def test_masked_text_labels_are_refused():
+    labels = np.ma.array(np.array(list("abc"))[LABELS], mask=SPLITS == 0)
+    with pytest.raises(halograph.InputError, match="labels has masked values"):
+        halograph.prepare_arrays("dataset", edge_index=EDGES.T, features=FEATURES, labels=labels)
+
+
+def test_a_mask_column_of_several_splits_is_refused():
+    with pytest.raises(halograph.InputError, match="'train_mask' holds 2 splits"):
+        import_tables(make_nodes(train_mask=(SPLITS[:, None] == [1, 2]).tolist()))
+
+
 def test_features_and_labels_may_start_with_missing_values():
     readings = np.where(SPLITS == 0, np.nan, 2.5)
     nodes = make_nodes(
@@ -187,3 +221,11 @@ def test_an_assignment_beside_unsorted_nodes_needs_its_own_order():
         np.testing.assert_array_equal(np.load(f"{assignment_rows}/partition.npy"), parts)
     with pytest.raises(halograph.InputError, match=r"assignment.rows"):
         import_tables(nodes, assignment="parts.npy")
+
+
+def test_an_empty_archive_directory_turns_off_that_of_a_checkpoint(small_dataset):
+    halograph.train_model(small_dataset, "first", workers=1, steps=2, archive_directory="archive")
+    results = halograph.train_model(
+        small_dataset, "second", resume_from="archive", steps=4, archive_directory=""
+    )
+    assert results.read_summary()["config"]["archive_directory"] == ""

@@ -53,6 +53,23 @@ def test_predict_refuses_a_dataset_without_the_reverse_edges_of_training(tmp_pat
     run_halograph(*predict)
 
 
+def test_initial_weights_refuse_a_dataset_without_the_reverse_edges_of_training(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--undirected")
+    run_halograph("prepare", graph, "--output", tmp_path / "dataset")
+    flags = (
+        "--workers=1",
+        *JOB,
+        "--initial-weights",
+        run.path / "model.safetensors",
+        "--output",
+        tmp_path / "tuned",
+    )
+
+    assert "--undirected" in run_halograph("train", tmp_path / "dataset", *flags, exit_status=1).stderr
+    run_halograph("train", graph, *flags, "--directed")
+
+
 def test_a_fine_tuned_run_on_a_subset_of_the_classes_continues_from_its_checkpoint(tmp_path):
     graph = write_tables(tmp_path / "all", label=np.array(list("abc"))[LABELS])
     weights = train_graph(graph, tmp_path / "run", 1, *JOB).path / "model.safetensors"

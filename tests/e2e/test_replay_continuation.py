@@ -88,7 +88,22 @@ def test_job_with_an_empty_partition_is_replayed(tmp_path):
     assert replay.read_digest() == original.read_digest()
 
 
-@pytest.mark.xfail(reason="a replay's partition maps must fit in one request of 1 MiB", strict=True)
+def test_replay_follows_more_maps_than_its_submission_holds(shared_cluster, small_dataset, tmp_path):
+    cluster = shared_cluster
+    segments = [(2 + index % 2, 10 * index) for index in range(1, 11)] + [(4, 110)]
+    original = run_with_worker_counts(cluster, small_dataset, tmp_path / "original", segments)
+    # The first map that the submission omits starts at step 80.
+    replay_id = submit_job(cluster, small_dataset, "--replay", original.path, "--steps", 80)
+    cluster.finish_job(replay_id, tmp_path / "export", "--checkpoint")
+
+    cluster.run_command("resume", replay_id, "--steps", 110)
+    copy_id = submit_job(cluster, small_dataset, "--resume-from", tmp_path / "export", "--steps", 110)
+    whole_id = submit_job(cluster, small_dataset, "--replay", original.path)
+
+    for job_id in (replay_id, copy_id, whole_id):
+        assert cluster.finish_job(job_id, tmp_path / job_id).read_digest() == original.read_digest()
+
+
 def test_replay_with_many_moved_shards_is_accepted(shared_cluster, small_dataset, tmp_path):
     original = run_with_worker_counts(shared_cluster, small_dataset, tmp_path / "original", [(2, 600)])
     records = original.read_history()

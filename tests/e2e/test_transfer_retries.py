@@ -6,7 +6,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from e2e_support import make_community_graph, prepare_graph, run_halograph, wait_until
+from e2e_support import make_community_graph, prepare_graph, run_halograph, start_halograph, wait_until
 from e2e_support.proxy import run_proxy
 
 
@@ -74,12 +74,16 @@ def test_upload_starts_again_after_the_loss_of_a_target(start_cluster, small_dat
 
 
 @contextlib.contextmanager
-def serve_dataset(dataset, manifest_delay_seconds=0, stalled_response_count=0):
+def serve_dataset(
+    dataset, manifest_delay_seconds=0, stalled_response_count=0, is_unavailable=lambda path: False
+):
     """Yields the URL. The first responses for shard_graph.bin stall after half of their body."""
     remaining_stalls = threading.Semaphore(stalled_response_count)
 
     class SlowHandler(BaseHTTPRequestHandler):
         def do_GET(self):
+            if is_unavailable(self.path):
+                return
             body = (dataset / self.path.lstrip("/")).read_bytes()
             if byte_range := self.headers["Range"]:
                 first, last = map(int, byte_range.removeprefix("bytes=").split("-"))
@@ -119,3 +123,19 @@ def test_submit_retries_a_stalled_dataset_response(start_cluster, small_dataset)
     with serve_dataset(small_dataset, stalled_response_count=1) as url:
         cluster = start_cluster("--dataset-root", url)
         cluster.run_command("wait", cluster.submit_job(url, 2, "--steps", 5))
+
+
+def test_train_reports_an_unavailable_server_and_continues_after_its_return(small_dataset, tmp_path):
+    is_restored, log_path = threading.Event(), tmp_path / "log"
+    flags = ("--workers", 2, "--steps", 5, "--output", tmp_path / "run")
+
+    def is_unavailable(path):
+        return path.endswith("edges.bin") and not is_restored.is_set()
+
+    with (
+        serve_dataset(small_dataset, is_unavailable=is_unavailable) as url,
+        start_halograph("train", url, *flags, log_path=log_path) as process,
+    ):
+        wait_until(lambda: f"{url}/edges.bin" in log_path.read_text(), "the reason of the stall", 120)
+        is_restored.set()
+        assert process.wait(timeout=120) == 0

@@ -7,6 +7,7 @@
 #include "cli/export/staged_results.h"
 #include "cli/notice.h"
 #include "common/files.h"
+#include "dataset/input_description.h"
 #include "dataset/job_view.h"
 #include "model/export.h"
 #include "training/model_state.h"
@@ -24,6 +25,7 @@ void attach_replay_record(Submission& submission) {
   proto::ModelState state =
       parse_model_state(make_model_spec(submission.config, dataset), submission.initial_model_state);
   state.set_replay_record(submission.replay->record);
+  state.set_replay_maps_json(submission.replay->partition_maps.dump());
   submission.initial_model_state = serialize_message(state);
 }
 
@@ -40,10 +42,6 @@ void apply_layers_of_weights(const std::filesystem::path& path, const nlohmann::
   } catch (const Error& error) {
     throw_error(error.get_code(), "{}: {}", path.native(), error.what());
   }
-}
-
-bool is_result_file(const std::filesystem::path& path) {
-  return find_result_files(path.parent_path()).recorded_names.contains(path.filename());
 }
 
 }  // namespace
@@ -125,6 +123,10 @@ void SubmissionFlags::check_weights_are_kept(const std::filesystem::path& output
 
 PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submission,
                                                       PrepareOptions options) const {
+  if (submission.checkpoint && !submission.checkpoint->manifest.input_description().empty()) {
+    return repeat_preparation(parse_input_description(submission.checkpoint->manifest.input_description()),
+                              std::move(options));
+  }
   std::filesystem::path weights_path = initial_weights_path_;
   if (submission.checkpoint) {
     weights_path = submission.checkpoint->directory / ".." / kModelFileName;
@@ -141,17 +143,25 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   return options;
 }
 
-void SubmissionFlags::attach_dataset(Submission& submission, const std::string& dataset_location) const {
+void SubmissionFlags::check_implied_direction(const std::string& dataset_location) const {
+  if (!initial_weights_path_.empty() && !allows_mismatch_) {
+    check_direction_is_known(read_input_description(initial_weights_path_),
+                             open_dataset(dataset_location)->get_info());
+  }
+}
+
+void SubmissionFlags::attach_dataset(Submission& submission, const std::string& dataset_location,
+                                     bool is_from_input_files) const {
   submission.dataset_location = dataset_location;
   if (!initial_weights_path_.empty()) {
-    attach_initial_weights(submission);
+    attach_initial_weights(submission, is_from_input_files);
   }
   if (submission.replay) {
     attach_replay_record(submission);
   }
 }
 
-void SubmissionFlags::attach_initial_weights(Submission& submission) const {
+void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_from_input_files) const {
   const DatasetInfo graph =
       view_dataset_info(submission.config, open_dataset(submission.dataset_location)->get_info());
   const ModelSpec spec = make_model_spec(submission.config, graph);
@@ -170,6 +180,9 @@ void SubmissionFlags::attach_initial_weights(Submission& submission) const {
   }
   if (!allows_mismatch_ && (training.feature_count > 0 || is_result_file(initial_weights_path_))) {
     check_preparation_release(training, graph);
+  }
+  if (!allows_mismatch_ && !is_from_input_files) {
+    check_reverse_edges(training, graph);
   }
   if (submission.config.standardize != "auto") {
     return;

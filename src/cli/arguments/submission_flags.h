@@ -30,11 +30,15 @@ class SubmissionFlags {
   // of the RUN_DIR of --resume-from or --replay.
   PrepareOptions adapt_prepare_options(const Submission& submission, PrepareOptions options) const;
 
-  // Completes the result of read_submission.
-  void attach_dataset(Submission& submission, const std::string& dataset_location) const;
+  // check_direction_is_known for --initial-weights and a dataset that was just prepared.
+  void check_implied_direction(const std::string& dataset_location) const;
+
+  // Completes the result of read_submission. `is_from_input_files`: this command prepared the dataset.
+  void attach_dataset(Submission& submission, const std::string& dataset_location,
+                      bool is_from_input_files = false) const;
 
  private:
-  void attach_initial_weights(Submission& submission) const;
+  void attach_initial_weights(Submission& submission, bool is_from_input_files) const;
 
   JobFlags job_flags_;
   int worker_count_ = 0;

@@ -104,8 +104,8 @@ Replay read_replay(const std::filesystem::path& run_directory) {
 json list_remaining_replay_maps(const proto::Manifest& manifest) {
   const json maps =
       manifest.replay_maps_json().empty() ? json::array() : json::parse(manifest.replay_maps_json());
-  const bool is_complete =
-      maps.empty() || (manifest.is_final() && manifest.step() >= maps.back().value("end_step", Step{0}));
+  const bool is_complete = maps.empty() || (manifest.is_final() && !maps.back().contains("next_step") &&
+                                            manifest.step() >= maps.back().value("end_step", Step{0}));
   return is_complete ? json::array() : maps;
 }
 

@@ -18,7 +18,7 @@ struct Replay {
   std::string dataset_checksum;
   int worker_count = 0;  // the largest that the job had
   Bytes record;          // see training/quorum/replay_record.h
-  // The value of a submission's partition_maps.
+  // All of them, in the form of a submission's partition_maps.
   nlohmann::json partition_maps = nlohmann::json::array();
 };
 

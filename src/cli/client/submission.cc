@@ -8,6 +8,7 @@
 #include "cli/notice.h"
 #include "common/api_condition.h"
 #include "common/checksum.h"
+#include "dataset/partition/partition_map_json.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -103,7 +104,10 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
     body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);
   }
   if (submission.replay) {
-    body["partition_maps"] = submission.replay->partition_maps;
+    // The model state carries all maps, so this bounds only the job's record.
+    constexpr size_t kMaxSubmittedMapCount = 8;
+    body["partition_maps"] =
+        select_replay_maps(submission.replay->partition_maps, /*first_step=*/0, kMaxSubmittedMapCount);
   } else if (submission.checkpoint && !list_remaining_replay_maps(submission.checkpoint->manifest).empty()) {
     body["partition_maps"] = list_remaining_replay_maps(submission.checkpoint->manifest);
   }

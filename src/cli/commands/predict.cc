@@ -35,10 +35,8 @@ void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo
   check_feature_names(training, graph);
   check_preparation_release(training, graph);
   // The direction of input files follows the training graph or a flag.
-  if (is_prepared && has_reverse_edges(training) && !has_reverse_edges(graph)) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the model was trained on a symmetric graph, but this one is not; prepare it with "
-                "--undirected, or pass --allow-mismatch if its edges have a direction");
+  if (is_prepared) {
+    check_reverse_edges(training, graph);
   }
 }
 
@@ -48,6 +46,8 @@ PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo&
     return input.get_prepare_options();
   }
   PrepareOptions options = repeat_preparation(training, input.get_prepare_options());
+  options.requires_recorded_means =
+      input.get_prepare_options().import_options.missing_features.empty() && !training.has_legacy_values;
   options.task = options.task.value_or(training.task);
   options.output_count = training.output_count;
   options.draws_split = training.split_seed.has_value();
@@ -111,8 +111,8 @@ std::unique_ptr<JobEnvironment> make_environment(const PredictFlags& flags, Prep
 // In a graph without a split, every labeled node is stored as a training node.
 nlohmann::json select_metrics(const SavedJob& job, const DatasetInfo& training, const DatasetInfo& graph) {
   nlohmann::json metrics = nlohmann::json::object();
-  if ((!graph.label_names.empty() && graph.label_names != training.label_names) ||
-      has_ambiguous_class_numbers(training, graph)) {
+  if ((!graph.label_names.empty() && graph.label_names.size() != training.label_names.size()) ||
+      find_renamed_output(training, graph) || has_ambiguous_class_numbers(training, graph)) {
     print_notice("warning: no metrics are reported, because the graph's label names are not the model's");
   } else if (graph.split_seed && graph.split_seed != training.split_seed) {
     print_notice(
@@ -155,6 +155,11 @@ void run_predict_command(const PredictFlags& flags) {
   if (!flags.allows_mismatch) {
     check_edge_feature_names(make_model_spec(config, training), training, graph);
     check_graph_matches_training(training, graph, flags.input.is_prepared());
+    if (flags.input.is_prepared()) {
+      check_missing_value_replacements(make_model_spec(config, training), training, graph);
+    } else if (!flags.input.get_prepare_options().is_undirected.has_value()) {
+      check_direction_is_known(training, graph);
+    }
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);
   const SavedJob job =
@@ -186,8 +191,8 @@ void add_predict_command(CLI::App& app) {
   add_workers_flag(*command, flags->worker_count)->capture_default_str();
   add_result_flags(*command, flags->selection);
   command->add_flag("--allow-mismatch", flags->allows_mismatch,
-                    "Match feature columns by position, and accept an asymmetric dataset for a model that "
-                    "was trained on a symmetric one");
+                    "Match feature columns by position, and accept a dataset whose reverse edges or "
+                    "replacements of missing values are not those of training");
   command->add_flag("--overwrite", flags->overwrites, "Replace earlier predictions in the directory");
   flags->input.add_to_command(*command);
   add_optional_cluster_flags(*command, flags->client);

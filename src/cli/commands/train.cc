@@ -179,6 +179,9 @@ class TrainingRun {
     const PrepareOptions options =
         flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
     std::string location = flags_.input.make_dataset(directory, options);
+    if (expected_checksum.empty() && !options.is_undirected.has_value()) {
+      flags_.submission.check_implied_direction(location);
+    }
     const auto has_expected_checksum = [&] {
       return open_dataset(location)->get_info().checksum == expected_checksum;
     };
@@ -187,6 +190,11 @@ class TrainingRun {
     }
     PrepareOptions other_options = options;
     other_options.uses_legacy_values = !options.uses_legacy_values;
+    if (!submission.checkpoint && !submission.replay) {
+      // Those releases never implied --undirected for --initial-weights.
+      other_options.uses_legacy_values = true;
+      other_options.is_undirected = flags_.input.get_prepare_options().is_undirected;
+    }
     flags_.input.make_dataset(directory, other_options);
     // With another checksum, the command is refused unless it begins a new run.
     return has_expected_checksum() || !flags_.export_options.overwrites
@@ -196,7 +204,7 @@ class TrainingRun {
 
   // Completes `submission`, and returns all of its settings.
   nlohmann::json attach_dataset(Submission& submission, const std::string& dataset_location) const {
-    flags_.submission.attach_dataset(submission, dataset_location);
+    flags_.submission.attach_dataset(submission, dataset_location, !flags_.input.is_prepared());
     const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
     submission.config = make_model_spec(submission.config, dataset).config;
     nlohmann::json settings = describe_settings(submission);

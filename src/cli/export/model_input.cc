@@ -3,41 +3,56 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cli/export/result_files.h"
+#include "cli/export/saved_job.h"
+#include "cli/json_files.h"
 #include "cli/notice.h"
 #include "common/error.h"
 #include "common/files.h"
-#include "dataset/format.h"
 #include "dataset/import/fields.h"
+#include "dataset/input_description.h"
 #include "model/architecture.h"
 #include "model/export.h"
 
 namespace halograph {
+namespace {
 
-std::string format_input_description(const DatasetInfo& training) {
-  nlohmann::json object = nlohmann::json::object();
-  write_optional_dataset_keys(training, object);
-  if (training.is_symmetric) {
-    object["is_symmetric"] = true;
+void read_direction_from_summary(const std::filesystem::path& weights_path, DatasetInfo& training) {
+  training.is_direction_unknown = true;
+  if (is_result_file(weights_path)) {
+    const DatasetInfo recorded =
+        parse_dataset_info(read_json_file(weights_path.parent_path() / kSummaryFileName).at("dataset_info"));
+    training.is_symmetric = recorded.is_symmetric;
+    training.is_direction_unknown = recorded.is_direction_unknown;
   }
-  object.update({{"feature_count", training.feature_count},
-                 {"task", get_task_name(training.task)},
-                 {"output_count", training.output_count},
-                 {"label_names", training.label_names}});
-  return object.dump();
 }
+
+void compare_replacements(std::string_view subject, const ReplacementRecord& training,
+                          const ReplacementRecord& graph) {
+  for (size_t column = 0; column < graph.columns.size(); ++column) {
+    const auto [value, is_used] = graph.columns[column];
+    if (const float expected = training.find_value(column).value_or(value); is_used && value != expected) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "missing values of {} {} became {} in the dataset, but the model expects {}; pass the input "
+          "files instead of a dataset, fill in that value before prepare, or pass --allow-mismatch",
+          subject, column, value, expected);
+    }
+  }
+}
+
+}  // namespace
 
 DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);
   DatasetInfo training{.has_legacy_values = true};
   try {
-    if (const std::string text = decode_input_description(file); !text.empty()) {
-      const auto object = nlohmann::json::parse(text);
-      object.at("feature_count").get_to(training.feature_count);
-      training.task = parse_task(object.at("task").get<std::string>());
-      object.at("output_count").get_to(training.output_count);
-      object.at("label_names").get_to(training.label_names);
-      training.is_symmetric = object.value("is_symmetric", false);
-      read_optional_dataset_keys(object, training);
+    const std::string text = decode_input_description(file);
+    if (!text.empty()) {
+      training = parse_input_description(text);
+    }
+    if (text.empty() ? has_metadata(file) : !nlohmann::json::parse(text).contains("is_symmetric")) {
+      read_direction_from_summary(weights_path, training);
     }
   } catch (const std::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "{}: {}", weights_path.native(), error.what());
@@ -63,11 +78,39 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
     options.is_undirected = true;
     print_notice("Each edge of the model's training graph had a reverse, so --undirected is implied.");
   }
+  if (training.missing_features != "zero" || options.import_options.missing_features.empty()) {
+    options.feature_replacements = training.feature_replacements;
+    options.edge_feature_replacements = training.edge_feature_replacements;
+  }
   if (options.import_options.missing_features.empty()) {
     options.import_options.missing_features = training.missing_features;
     options.derived_missing_features = training.derived_missing_features;
   }
   return options;
+}
+
+void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (has_reverse_edges(training) && !has_reverse_edges(graph)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the model was trained on a symmetric graph, but this one is not; prepare it with "
+                "--undirected, or pass --allow-mismatch if its edges have a direction");
+  }
+}
+
+void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (training.is_direction_unknown && !graph.is_symmetric && graph.checksum != training.checksum) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the graph is not symmetric, and release 0.2.0 or earlier did not record whether the model's "
+                "training graph got reverse edges; pass --undirected if it did, and otherwise --directed");
+  }
+}
+
+void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
+                                      const DatasetInfo& graph) {
+  compare_replacements("feature", training.feature_replacements, graph.feature_replacements);
+  if (uses_edge_features(spec)) {
+    compare_replacements("edge feature", training.edge_feature_replacements, graph.edge_feature_replacements);
+  }
 }
 
 void check_preparation_release(const DatasetInfo& training, const DatasetInfo& graph) {
@@ -150,6 +193,20 @@ bool has_ambiguous_class_numbers(const DatasetInfo& training, const DatasetInfo&
   return false;
 }
 
+std::optional<size_t> find_renamed_output(const DatasetInfo& training, const DatasetInfo& graph) {
+  for (size_t index = 0; index < std::min(training.label_names.size(), graph.label_names.size()); ++index) {
+    const std::string& name = training.label_names[index];
+    // Releases up to 0.2.0 capitalized the classes true and false.
+    const bool is_same_boolean = training.has_legacy_values != graph.has_legacy_values &&
+                                 parse_boolean(name).has_value() &&
+                                 parse_boolean(name) == parse_boolean(graph.label_names[index]);
+    if (name != graph.label_names[index] && !is_same_boolean) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
 void check_label_names(const DatasetInfo& training, const DatasetInfo& graph) {
   if (has_ambiguous_class_numbers(training, graph)) {
     throw_error(
@@ -157,12 +214,11 @@ void check_label_names(const DatasetInfo& training, const DatasetInfo& graph) {
         "the model's class names are numbers, but the graph's labels are class indices; prepare it with "
         "--text-labels, or pass --allow-mismatch to match them by position");
   }
-  const auto [training_name, graph_name] = std::ranges::mismatch(training.label_names, graph.label_names);
-  if (training_name != training.label_names.end() && graph_name != graph.label_names.end()) {
+  if (const std::optional<size_t> index = find_renamed_output(training, graph)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "output {} is the class or label {:?} in the model, but {:?} in the graph; give the graph's "
                 "labels the model's names and order, or pass --allow-mismatch to match them by position",
-                training_name - training.label_names.begin(), *training_name, *graph_name);
+                *index, training.label_names[*index], graph.label_names[*index]);
   }
 }
 

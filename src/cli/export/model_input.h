@@ -10,12 +10,9 @@
 
 namespace halograph {
 
-// The text that a weights file carries: the names, the standardization and the preparation of `training`.
-std::string format_input_description(const DatasetInfo& training);
-
 // The inverse of format_input_description, from a safetensors file. For weights from another program, the
 // result has no names and no standardization. It has_legacy_values, as the weights of release 0.1.0 look the
-// same.
+// same. The files of releases up to 0.2.0 lack the edges' direction, so their RUN_DIR's summary supplies it.
 DatasetInfo read_input_description(const std::filesystem::path& weights_path);
 
 // Whether each edge of `dataset` is known to have a reverse, possibly with other values.
@@ -24,6 +21,17 @@ bool has_reverse_edges(const DatasetInfo& dataset);
 // Returns the options with which input files are prepared as `training` was. The user's flags in `options`
 // take precedence.
 PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions options);
+
+// Throws kInvalidArgument if only `training` has_reverse_edges.
+void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph);
+
+// For a `graph` that was prepared from input files without --undirected or --directed. Throws
+// kInvalidArgument if it may lack reverse edges that `training` got.
+void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph);
+
+// Throws kInvalidArgument if a missing feature of `graph` got another value than it would have in `training`.
+void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
+                                      const DatasetInfo& graph);
 
 // Throws kInvalidArgument if only one of them has_legacy_values, and that changes the features.
 // check_feature_names covers a model that has only generated features.
@@ -38,7 +46,10 @@ void check_edge_feature_names(const ModelSpec& spec, const DatasetInfo& training
 // Whether the class indices of `graph` may be meant as the numbers that name the classes of `training`.
 bool has_ambiguous_class_numbers(const DatasetInfo& training, const DatasetInfo& graph);
 
-// Throws kInvalidArgument in that case, or if both name their outputs, and differently.
+// The index of the first output that both name, and differently.
+std::optional<size_t> find_renamed_output(const DatasetInfo& training, const DatasetInfo& graph);
+
+// Throws kInvalidArgument for ambiguous class numbers, or if both name their outputs, and differently.
 void check_label_names(const DatasetInfo& training, const DatasetInfo& graph);
 
 }  // namespace halograph

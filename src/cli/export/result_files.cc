@@ -56,6 +56,10 @@ ResultFiles find_result_files(const fs::path& directory) {
   return files;
 }
 
+bool is_result_file(const fs::path& path) {
+  return find_result_files(path.parent_path()).recorded_names.contains(path.filename());
+}
+
 void throw_foreign_result(const fs::path& path) {
   throw_error(ErrorCode::kConflict,
               "{} exists and is not a result of this job; choose another --output, or pass --overwrite",

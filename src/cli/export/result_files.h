@@ -32,6 +32,9 @@ struct ResultFiles {
 
 ResultFiles find_result_files(const std::filesystem::path& directory);
 
+// Whether the summary.json beside `path` records it as a result.
+bool is_result_file(const std::filesystem::path& path);
+
 // Throws kConflict, which says that `path` is not a result of this job.
 [[noreturn]] void throw_foreign_result(const std::filesystem::path& path);
 

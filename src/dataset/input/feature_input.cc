@@ -10,7 +10,7 @@ namespace halograph {
 
 FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
                            const std::string& missing_value_policy, const FeatureKind& kind,
-                           bool samples_all_columns, const std::map<uint32_t, std::string>& derived_policies)
+                           const RecordedImputation& recorded)
     : reader_(directory / kind.file_name), names_(std::move(names)) {
   if (reader_.get_row_count() < kind.min_row_count || reader_.get_row_count() > kind.max_row_count ||
       reader_.get_column_count() < 1 || reader_.get_column_count() > kind.max_column_count) {
@@ -18,6 +18,7 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
                 reader_.get_path().native(), format_npy_shape(reader_.get_header().shape), kind.min_row_count,
                 kind.max_row_count, kind.max_column_count);
   }
+  const std::map<uint32_t, std::string>& derived_policies = recorded.derived_policies;
   missing_counts_ = std::vector<std::atomic<uint32_t>>(get_column_count());
   for (uint32_t column = 0; column < get_column_count(); ++column) {
     auto entry = derived_policies.upper_bound(column);
@@ -26,12 +27,13 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
                                     ? entry->second
                                     : missing_value_policy;
     uses_mean_.push_back(policy == "mean");
+    is_mean_recorded_.push_back(policy == "mean" && recorded.replacements.find_value(column));
     replacements_.push_back(policy == "refuse" ? std::numeric_limits<float>::quiet_NaN() : 0);
   }
   const uint32_t first_derived_column =
       derived_policies.empty() ? get_column_count() : derived_policies.begin()->first;
-  const uint32_t legacy_column_count = samples_all_columns ? first_derived_column : 0;
-  is_sampled_.assign(get_column_count(), kind.has_ordered_rows || samples_all_columns);
+  const uint32_t legacy_column_count = recorded.uses_legacy_values ? first_derived_column : 0;
+  is_sampled_.assign(get_column_count(), kind.has_ordered_rows || recorded.uses_legacy_values);
   if (std::ranges::count(replacements_, 0.0F) > 0 && kind.has_ordered_rows &&
       legacy_column_count < get_column_count()) {
     // The sample may miss the few nodes that have a value.
@@ -45,7 +47,9 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
     const std::vector<ColumnMoments> moments = compute_moments(/*samples_all_columns=*/false);
     for (size_t column = 0; column < moments.size(); ++column) {
       if (uses_mean_[column]) {
-        replacements_[column] = static_cast<float>(moments[column].get_mean());
+        const bool is_refused = recorded.requires_recorded_means && column >= kMaxRecordedReplacementCount;
+        replacements_[column] = recorded.replacements.find_value(column).value_or(
+            is_refused ? NAN : static_cast<float>(moments[column].get_mean()));
       }
     }
   }
@@ -53,6 +57,21 @@ FeatureInput::FeatureInput(const std::filesystem::path& directory, std::vector<s
 
 bool FeatureInput::has_missing_values() const {
   return std::ranges::any_of(missing_counts_, [](uint32_t count) { return count > 0; });
+}
+
+void FeatureInput::record_replacements(uint32_t first_column, ReplacementRecord& record) const {
+  // A later input may have missing values where this one must have none.
+  const std::vector<ColumnMoments> moments =
+      std::ranges::any_of(replacements_, [](float value) { return std::isnan(value); })
+          ? compute_moments(/*samples_all_columns=*/false)
+          : std::vector<ColumnMoments>();
+  record.columns.resize(std::min(first_column + get_column_count(), kMaxRecordedReplacementCount));
+  for (size_t column = 0; first_column + column < record.columns.size(); ++column) {
+    const float value = replacements_[column];
+    record.columns[first_column + column] = {
+        std::isnan(value) ? static_cast<float>(moments[column].get_mean()) : value,
+        missing_counts_[column] > 0};
+  }
 }
 
 bool FeatureInput::has_corrected_means() const {
@@ -118,8 +137,12 @@ std::vector<float> FeatureInput::read_rows(uint64_t first_row, uint64_t row_coun
       throw_error(ErrorCode::kInvalidArgument, "{}: row {}, column {}: the value is {}",
                   reader_.get_path().native(), first_row + index / get_column_count(),
                   describe_matrix_columns({&column, 1}, names_),
-                  std::isinf(values[index])
-                      ? "infinite as a float32; replace it with a number"
+                  std::isinf(values[index]) ? "infinite as a float32; replace it with a number"
+                  : uses_mean_[column]
+                      ? fmt::format("missing, and a model records the means of only its first {} columns; "
+                                    "replace it with a number, or pass --missing-features mean to use this "
+                                    "graph's mean",
+                                    kMaxRecordedReplacementCount)
                       : "NaN; replace it with a number, or pass --missing-features mean or zero");
     }
     values[index] = replacements_[column];
@@ -157,20 +180,21 @@ std::vector<ColumnScaling> FeatureInput::compute_scalings() const {
 }
 
 void FeatureInput::report_missing_values(std::vector<std::string>& notes) const {
-  for (const bool uses_mean : {true, false}) {
-    std::vector<uint32_t> columns;
+  std::map<std::string_view, std::vector<uint32_t>> replaced_columns;
+  for (uint32_t column = 0; column < get_column_count(); ++column) {
+    if (missing_counts_[column] > 0) {
+      const char* mean_name = is_mean_recorded_[column] ? "the training graph's mean" : "the column's mean";
+      replaced_columns[uses_mean_[column] ? mean_name : "0"].push_back(column);
+    }
+  }
+  for (const auto& [replacement_name, columns] : replaced_columns) {
     uint64_t missing_count = 0;
-    for (uint32_t column = 0; column < get_column_count(); ++column) {
-      if (missing_counts_[column] > 0 && uses_mean_[column] == uses_mean) {
-        columns.push_back(column);
-        missing_count += missing_counts_[column];
-      }
+    for (const uint32_t column : columns) {
+      missing_count += missing_counts_[column];
     }
-    if (missing_count > 0) {
-      notes.push_back(fmt::format(
-          "warning: {} replaces {} missing values of the features {}; see --missing-features",
-          uses_mean ? "the column's mean" : "0", missing_count, describe_matrix_columns(columns, names_)));
-    }
+    notes.push_back(
+        fmt::format("warning: {} replaces {} missing values of the features {}; see --missing-features",
+                    replacement_name, missing_count, describe_matrix_columns(columns, names_)));
   }
 }
 

@@ -27,15 +27,21 @@ struct FeatureKind {
 constexpr FeatureKind kNodeFeatures = {"features.npy", 1, kMaxNodeCount, kMaxFeatureCount, true};
 constexpr FeatureKind kEdgeFeatures = {"edge_features.npy", 0, kMaxEdgeCount, kMaxEdgeFeatureCount, false};
 
+// What a model's training input determines about missing values. PrepareOptions describes the fields.
+struct RecordedImputation {
+  bool uses_legacy_values = false;
+  std::map<uint32_t, std::string> derived_policies;
+  ReplacementRecord replacements;
+  bool requires_recorded_means = false;
+};
+
 class FeatureInput {
  public:
   // Opens kind.file_name. `names` is empty or has one name per column. `missing_value_policy` says what
-  // replaces NaN: "mean", "zero" or "refuse". `samples_all_columns` is PrepareOptions::uses_legacy_values.
-  // `derived_policies` is PrepareOptions::derived_missing_features.
+  // replaces NaN: "mean", "zero" or "refuse".
   FeatureInput(const std::filesystem::path& directory, std::vector<std::string> names,
                const std::string& missing_value_policy, const FeatureKind& kind = kNodeFeatures,
-               bool samples_all_columns = false,
-               const std::map<uint32_t, std::string>& derived_policies = {});
+               const RecordedImputation& recorded = {});
 
   uint64_t get_row_count() const { return reader_.get_row_count(); }
   uint32_t get_column_count() const { return reader_.get_column_count(); }
@@ -56,7 +62,10 @@ class FeatureInput {
   // Whether read_rows has replaced any value.
   bool has_missing_values() const;
 
-  // Whether read_rows has replaced a value with another mean than `samples_all_columns` gives.
+  // Records the replacements after all calls of read_rows. `first_column` is this matrix's in the dataset.
+  void record_replacements(uint32_t first_column, ReplacementRecord& record) const;
+
+  // Whether read_rows has replaced a value with another mean than uses_legacy_values gives.
   bool has_corrected_means() const;
 
  private:
@@ -69,6 +78,8 @@ class FeatureInput {
   std::vector<std::string> names_;
   // Whether a column's replacement is its mean.
   std::vector<bool> uses_mean_;
+  // Whether that mean is the one of a model's training graph.
+  std::vector<bool> is_mean_recorded_;
   // Whether a column's statistics cover only the sample, as opposed to all rows.
   std::vector<bool> is_sampled_;
   // One per column; NaN if a missing value is refused.

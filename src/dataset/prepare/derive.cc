@@ -91,7 +91,7 @@ class Derivation {
       write_features(keeps_features, writer);
     }
     for (const auto& [name, parent_name] : shared_files_) {
-      parent_.share_file(parent_name, directory_ / name, workspace_, findings_.notes);
+      parent_.copy_file(parent_name, directory_ / name, workspace_.get_progress());
     }
 
     workspace_.get_progress().begin_phase("syncing to disk", 1, 1);
@@ -207,6 +207,7 @@ class Derivation {
     append_feature_columns(features, info, findings_.notes);
     workspace_.get_progress().begin_phase("writing features", 0.9, 2 * info.node_count);
     writer.add_feature_file(features, manifest_);
+    features.record_replacements(first_column, info.feature_replacements);
     info.has_corrected_features =
         features.has_corrected_means() ||
         (info.has_corrected_features && (keeps_features || info.edge_feature_count > 0));

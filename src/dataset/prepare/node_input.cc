@@ -10,9 +10,16 @@ namespace halograph {
 namespace {
 
 // A drawn split would train on the user's test nodes.
-void check_no_split_is_ignored(std::span<const std::string> names) {
+void check_no_split_is_ignored(const ImportFindings& findings) {
+  if (!findings.possible_split_columns.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the input has no recognized split, but column {} may be one; name masks train_mask, "
+                "valid_mask and test_mask, give one column the values train, valid and test, or pass "
+                "--split-column none to get a random split",
+                findings.possible_split_columns[0]);
+  }
   const std::regex split_name("(^|[^a-z])(train(?!ed)|split|mask)", std::regex::icase);
-  for (const std::string& name : names) {
+  for (const std::string& name : findings.other_names) {
     if (std::regex_search(name, split_name)) {
       throw_error(ErrorCode::kInvalidArgument,
                   "the input has no recognized split, but {:?} may be one; name arrays train_index or "
@@ -58,7 +65,8 @@ void add_scaling_note(std::string_view subject, std::span<const ColumnScaling> s
 NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOptions& options,
                      ImportFindings& findings)
     : features(directory, findings.feature_names, findings.missing_feature_policy, kNodeFeatures,
-               options.uses_legacy_values, options.derived_missing_features),
+               {options.uses_legacy_values, options.derived_missing_features, options.feature_replacements,
+                options.requires_recorded_means}),
       labels(options.import_options.ignores_labels
                  ? LabelInput(features.get_row_count(), options.task, options.output_count)
                  : LabelInput(directory, features.get_row_count(), options.task, options.output_count)) {
@@ -76,7 +84,7 @@ NodeInput::NodeInput(const std::filesystem::path& directory, const PrepareOption
     return;
   }
   if (options.import_options.tables.split_column != "none") {
-    check_no_split_is_ignored(findings.other_names);
+    check_no_split_is_ignored(findings);
   }
   if (options.draws_split) {
     split_seed = options.seed;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
@@ -21,7 +23,7 @@ constexpr uint64_t kCopyBlockBytes = uint64_t{1} << 20;
 // Unlike std::filesystem::copy_file, this shows its progress and can be interrupted.
 void copy_blocks(const File& input, const File& output, ProgressMeter& progress) {
   const uint64_t byte_count = input.get_size();
-  progress.begin_phase("copying files that cannot be linked", 0.95, std::max<uint64_t>(byte_count, 1));
+  progress.begin_phase("copying unchanged files", 0.95, std::max<uint64_t>(byte_count, 1));
   Bytes block;
   for (uint64_t offset = 0; offset < byte_count; offset += block.size()) {
     block.resize(std::min(kCopyBlockBytes, byte_count - offset));
@@ -103,26 +105,12 @@ void ParentDataset::export_labels(const fs::path& directory, Workspace& workspac
   }
 }
 
-void ParentDataset::share_file(const std::string& name, const fs::path& path, Workspace& workspace,
-                               std::vector<std::string>& notes) const {
-  const fs::path source = fs::canonical(directory_ / name);
-  std::error_code error;
-  fs::create_hard_link(source, path, error);
-  constexpr fs::perms kWritePermissions =
-      fs::perms::owner_write | fs::perms::group_write | fs::perms::others_write;
-  if (!error && (fs::status(path).permissions() & kWritePermissions) != fs::perms::none) {
-    fs::permissions(path, kWritePermissions, fs::perm_options::remove, error);
-    if (error) {
-      fs::remove(path);
-    }
+void ParentDataset::copy_file(const std::string& name, const fs::path& path, ProgressMeter& progress) const {
+  const File input(directory_ / name, O_RDONLY);
+  const File output(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (::ioctl(output.get_descriptor(), FICLONE, input.get_descriptor()) != 0) {
+    copy_blocks(input, output, progress);
   }
-  if (!error) {
-    return;
-  }
-  const File input(source, O_RDONLY);
-  copy_blocks(input, File(path, O_WRONLY | O_CREAT | O_EXCL), workspace.get_progress());
-  notes.push_back(fmt::format("{} ({}) was copied, because a read-only hard link to it failed: {}.",
-                              source.native(), format_byte_count(input.get_size()), error.message()));
 }
 
 }  // namespace halograph

@@ -34,11 +34,9 @@ class ParentDataset {
   // Writes labels.npy and label_names.txt of the NumPy layout. Reports two units of progress per node.
   void export_labels(const std::filesystem::path& directory, Workspace& workspace) const;
 
-  // Makes `path` a hard link to the file `name`, so that deleting either dataset leaves the other whole. The
-  // file becomes read-only, because a write would change both datasets. The kernel refuses a link to another
-  // file system or another user's file. That file is copied, with a note.
-  void share_file(const std::string& name, const std::filesystem::path& path, Workspace& workspace,
-                  std::vector<std::string>& notes) const;
+  // Copies the file `name` to `path`, as a reflink where the file system has them. With a hard link, a write
+  // to either dataset would damage both.
+  void copy_file(const std::string& name, const std::filesystem::path& path, ProgressMeter& progress) const;
 
  private:
   // Calls visit_shard(first_node, targets, thread_index) in parallel.

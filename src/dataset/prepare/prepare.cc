@@ -76,14 +76,15 @@ void write_partition_files(const std::vector<ShardEntry>& shard_table, const Sha
 
 // Opens edge_features.npy, if `directory` has it, and describes it in `info`.
 std::optional<FeatureInput> open_edge_features(const fs::path& directory, const EdgeInput& edges,
-                                               bool uses_legacy_values, ImportFindings& findings,
+                                               const PrepareOptions& options, ImportFindings& findings,
                                                DatasetInfo& info) {
   const fs::path path = directory / kEdgeFeatures.file_name;
   if (!fs::exists(path)) {
     return std::nullopt;
   }
-  FeatureInput features(directory, findings.edge_feature_names, findings.missing_edge_feature_policy,
-                        kEdgeFeatures, uses_legacy_values);
+  FeatureInput features(
+      directory, findings.edge_feature_names, findings.missing_edge_feature_policy, kEdgeFeatures,
+      {.uses_legacy_values = options.uses_legacy_values, .replacements = options.edge_feature_replacements});
   if (features.get_row_count() != edges.get_edge_count()) {
     throw_error(ErrorCode::kInvalidArgument, "{} has {} rows, expected one for each of the {} edges",
                 path.native(), features.get_row_count(), edges.get_edge_count());
@@ -216,7 +217,7 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   DatasetManifest manifest{nodes.describe_nodes(findings.notes)};
   omit_last_feature_names(nodes.features.get_names(), options.unnamed_feature_count, manifest.info);
   const std::optional<FeatureInput> edge_features =
-      open_edge_features(input_directory, edges, options.uses_legacy_values, findings, manifest.info);
+      open_edge_features(input_directory, edges, options, findings, manifest.info);
   copy_node_ids(input_directory, staging.get_path(), manifest);
   write_shards(options, nodes, edges, edge_features ? &*edge_features : nullptr, staging.get_path(), manifest,
                workspace);
@@ -234,8 +235,10 @@ PrepareResult prepare_numpy_layout(PrepareOptions options, const ConvertedInput&
   }
   info.derived_missing_features = options.derived_missing_features;
   PrepareResult result{.notes = std::move(findings.notes)};
+  nodes.features.record_replacements(/*first_column=*/0, info.feature_replacements);
   nodes.features.report_missing_values(result.notes);
   if (edge_features) {
+    edge_features->record_replacements(/*first_column=*/0, info.edge_feature_replacements);
     edge_features->report_missing_values(result.notes);
   }
 

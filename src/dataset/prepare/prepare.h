@@ -48,6 +48,11 @@ struct PrepareOptions {
   bool uses_legacy_values = false;
   // As in a model's DatasetInfo. In its columns, it overrides --missing-features and uses_legacy_values.
   std::map<uint32_t, std::string> derived_missing_features;
+  // As in a model's DatasetInfo. They take precedence over the means of the input's own columns.
+  ReplacementRecord feature_replacements;
+  ReplacementRecord edge_feature_replacements;
+  // Refuses a missing value that needs a mean from column kMaxRecordedReplacementCount on.
+  bool requires_recorded_means = false;
   // Selects from masks that hold several splits.
   std::optional<uint32_t> split_index;
   // Only for a derived dataset: columns that follow the input's features, and whether to draw a new split.
