@@ -25,3 +25,17 @@ def test_export_keeps_the_archive_of_its_job(shared_cluster, small_dataset, tmp_
     )
 
     assert list(tmp_path.glob("checkpoint/*/step-*"))
+
+
+def test_export_keeps_an_archive_in_an_earlier_exported_checkpoint(shared_cluster, small_dataset, tmp_path):
+    shared_cluster.finish_job(
+        shared_cluster.submit_job(small_dataset, 2, "--steps", 3), tmp_path, "--checkpoint"
+    )
+    job_id = shared_cluster.submit_job(
+        small_dataset, 2, "--steps", 3, "--archive-directory", tmp_path / "checkpoint"
+    )
+    shared_cluster.run_command("wait", job_id)
+
+    shared_cluster.run_command("export", job_id, "--output", tmp_path, "--overwrite", exit_status=1)
+
+    assert list(tmp_path.glob("checkpoint/*/step-*"))

@@ -109,10 +109,8 @@ class TrainingRun {
     if (!state_.has_unfinished_job() && !is_finished && !overwrites) {
       check_no_other_results(run_directory_, /*job_id=*/"", flags_.export_options.has_checkpoint);
     }
-    if (flags_.export_options.has_checkpoint ||
-        find_result_files(run_directory_).recorded_names.contains(std::string(kExportedCheckpointName))) {
-      check_archive_is_kept(run_directory_, submission.config.archive_directory);
-    }
+    check_archive_is_kept(run_directory_, submission.config.archive_directory,
+                          flags_.export_options.has_checkpoint);
     // The settings are compared first by themselves, because preparing the input may take minutes.
     bool continues = !settings_.empty() && can_continue_run(describe_settings(submission));
     const nlohmann::json settings = attach_dataset(

@@ -82,14 +82,16 @@ void check_no_other_results(const fs::path& directory, const std::string& job_id
   }
 }
 
-void check_archive_is_kept(const fs::path& directory, const fs::path& archive_directory) {
+void check_archive_is_kept(const fs::path& directory, const fs::path& archive_directory,
+                           bool writes_checkpoint) {
   if (archive_directory.empty()) {
     return;
   }
   std::error_code ignored_error;
   const fs::path relative_path =
       fs::relative(fs::absolute(archive_directory), fs::absolute(directory), ignored_error);
-  if (!relative_path.empty() && *relative_path.begin() == kExportedCheckpointName) {
+  if (!relative_path.empty() && *relative_path.begin() == kExportedCheckpointName &&
+      (writes_checkpoint || is_result_file(directory / kExportedCheckpointName))) {
     throw_error(ErrorCode::kConflict,
                 "the results would replace --archive-directory {}; choose another directory for either",
                 archive_directory.native());

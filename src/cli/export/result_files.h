@@ -43,9 +43,10 @@ bool is_result_file(const std::filesystem::path& path);
 void check_no_other_results(const std::filesystem::path& directory, const std::string& job_id = "",
                             bool writes_checkpoint = false);
 
-// Throws kConflict if a checkpoint that is exported to `directory` would replace `archive_directory`.
+// Throws kConflict if new results in `directory` would replace `archive_directory`, or remove it with the
+// checkpoint of the earlier results.
 void check_archive_is_kept(const std::filesystem::path& directory,
-                           const std::filesystem::path& archive_directory);
+                           const std::filesystem::path& archive_directory, bool writes_checkpoint);
 
 // Throws kConflict if results in `directory` could replace or remove `input`, a file or directory that the
 // command reads.

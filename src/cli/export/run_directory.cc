@@ -137,8 +137,8 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   const std::vector<float> weights = select_weights(job, options.selection);
   const StagedResults staging(options.output_directory, job.job_id, options.overwrites);
   const std::filesystem::path& directory = staging.get_path();
+  check_archive_is_kept(options.output_directory, job.spec.config.archive_directory, options.has_checkpoint);
   if (options.has_checkpoint) {
-    check_archive_is_kept(options.output_directory, job.spec.config.archive_directory);
     download_checkpoint(client, job, directory / kExportedCheckpointName);
   }
   const std::string input_description = format_input_description(job.dataset);
