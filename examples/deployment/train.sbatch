@@ -168,8 +168,10 @@ wait_for_job() {
   while true; do
     halograph wait "$job_id" --timeout "$join_timeout_seconds" --quiet 2>/dev/null && status=0 || status=$?
     ((status == 6)) || break
-    worker_count=$(halograph status "$job_id" --json | sed -n 's/.* but the cluster has \([0-9]*\) usable.*/\1/p') ||
+    worker_count=$(halograph status "$job_id" --json | sed -n 's/.* but the cluster has \([0-9]*\) usable.*/\1/p') || {
+      ! has_lost_node || return 5
       continue
+    }
     if [[ -z "$worker_count" ]]; then
       break
     elif ((worker_count == 0)); then

@@ -168,3 +168,21 @@ def test_another_node_requeues_if_the_first_and_the_last_have_failed(start_alloc
         script.wait()
         (tmp_path / "live-hosts").write_text("\n".join(HOSTS[1:-1]))
         wait_until((tmp_path / "requeued").exists, "the requeue")
+
+
+def test_the_script_requeues_if_the_quorum_is_lost_soon_after_the_submission(start_allocation, tmp_path):
+    (tmp_path / "bin/halograph").unlink()
+    (tmp_path / "bin/halograph").write_text(f"""#!/bin/bash
+        case "$1 $3" in
+          "coordinator coordinator-"[12]) echo $$ >>coordinator-pids ;;
+          "status --json")
+            xargs -r kill -KILL <coordinator-pids
+            : >coordinator-pids
+            echo {HOSTS[0]} >live-hosts
+            set -- "$@" --retry-timeout 1 ;;
+        esac
+        exec {BINARY} "$@"
+        """)
+    (tmp_path / "bin/halograph").chmod(0o755)
+    with start_allocation(0, "--steps", 1_000_000):
+        wait_until((tmp_path / "requeued").exists, "the requeue")
