@@ -1,13 +1,15 @@
-# A drained machine that is off blocks a restarted sole coordinator (open)
+# A machine that was off blocked a restarted sole coordinator
 
-**Found by** an independent test of the storage fixes. It is a regression of [old-disk-counted-as-evidence.md](old-disk-counted-as-evidence.md).
+**Found by** an independent test of the storage fixes. It was a regression of [old-disk-counted-as-evidence.md](old-disk-counted-as-evidence.md).
 
-**Symptom.** A machine was drained and switched off, and the sole coordinator, which shares its machine with a worker, restarted. The API answers 503, and nothing is saved, until the machine is started or removed.
+**Symptom.** A machine was drained and switched off, and the sole coordinator, which shares its machine with a worker, restarted. The API answered 503, and nothing was saved, until the machine was started or removed.
 
-**Cause.** Such a coordinator waits for all machines, also drained ones.
+**Cause.** Any two machines could save a step, so any absent machine might hold the only copy beside the store's disk. The record of the drain is no evidence, because the store may be old and the drain undone since.
 
-**Why the wait stays.** The record of the drain is in the store that may be old. Since that copy, the drain may have been undone, and a job may have saved steps on just that machine and the coordinator's. The other workers' lists of machines do not exclude that, since those workers may have been down. Excusing the machine could thus lower `saved_step`. Also, the store records only the start of a drain, not its completion. No code change was tried.
+**Fix.** The store names witnesses, and a step is saved only once their quorum holds its manifest (leader/write_quorum.h). Replaced witnesses keep that role until they hold a later list of machines, which exposes every older copy of the store. A restarted leader asks only the witnesses, unless it finds a rollback.
 
-**Workaround.** `remove-machine`, before or after the restart.
+**Cost.** If all witnesses fail at once, or all but one of three or more, nothing is saved until one returns or is removed.
 
-**Tests.** `test_drained_machine_does_not_block_a_restarted_sole_coordinator` is expected to fail. `test_removed_machine_does_not_block_a_restarted_sole_coordinator` covers the workaround.
+**What remains.** With three machines, a restart still waits for a machine that stopped together with the coordinator. The leader sees the same after this history: the third machine crashed, the other two saved a step, the store's disk was rolled back, and the third machine returned while the second was down. Serving in the first case would forbid that save, and so stop a cluster of three at any single crash.
+
+**Tests.** `test_drained_machine_does_not_block_a_restarted_sole_coordinator`, its neighbors in test_store_rollback.py, and `WriteQuorumTest`.

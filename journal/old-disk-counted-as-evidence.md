@@ -4,6 +4,8 @@ The outside check of 0.2.0 (storage) restarted the machine of a sole coordinator
 
 **Cause.** "All machines but one" assumes that the loss of the store takes no manifest with it.
 
-**Fix.** The machine of a sole supervised store counts as the one that is missing, so all others must reply. The cost is availability: after its restart, a sole coordinator with a worker beside it answers 503 until a dead machine is started or removed. Terms and generations on the other workers cannot replace that wait, since a job may have run on just the two machines.
+**Fix.** The machine of a sole supervised store counts as the one that is missing, so all others must reply. That blocked ordinary restarts, until [witnesses](drained-machine-blocks-sole-coordinator.md) narrowed the wait.
+
+A tester suspected, rightly, that workers whose `--machine` names a rack bypassed the fix if the coordinator kept its default, the host name. The leader now compares that name with the workers' host names too: `test_worker_that_names_a_rack_may_share_the_old_disk_of_the_store`.
 
 **Test.** `test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback` gets 404 from 0.2.0.

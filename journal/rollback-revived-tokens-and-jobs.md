@@ -6,6 +6,8 @@ The documents of 0.2.0 admitted that users and drains return to the old state. T
 
 **Fix.** The list of machines, which every worker keeps, now carries the users' token hashes, the drains and the latest 1,000 deletions. It is signed with the hash of the administrator's token, which workers lack, so a worker cannot add a user. Each such change costs one small file on every worker, at most ten times per failure timeout.
 
-Two gaps remain. A reply does not wait for the list, so the changes of about the last second before a crash can still be lost. A job without a saved step is lost too, since its record is too large to send to every worker.
+That left two gaps: a reply did not wait for the list, and a job without a saved step was only in the store. A reply now waits until a write quorum has synced the change. A job's record is too large for the list, so it travels to three machines as a manifest without pieces, which reuses their repair, adoption and deletion. Cancellations and resumptions wait for the manifest's new revision.
 
-**Test.** `test_users_drains_and_deletions_survive_a_rollback`, which with 0.2.0 fails already at the wait for a list with the user. `test_job_without_a_saved_step_survives_a_rollback` is expected to fail.
+The cost is one sync on two workers per change, and that submissions get 503 while fewer than two machines are up. Other changes are then confirmed by the workers that remain, since a deletion must be able to free full disks, and a cancellation to stop a stalled job. A rollback in that state can still undo them.
+
+**Test.** `test_users_drains_and_deletions_survive_a_rollback`, which with 0.2.0 fails already at the wait for a list with the user. `test_job_without_a_saved_step_survives_a_rollback` and `test_last_confirmed_change_of_users_survives_a_rollback` cover the gaps, and the simulation no longer lets any accepted job vanish.

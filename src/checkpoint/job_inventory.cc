@@ -105,8 +105,9 @@ bool JobInventory::is_superseded_metadata(const proto::Piece& piece) const {
 }
 
 bool JobInventory::is_released_by(const proto::Piece& piece, const proto::Retention& retention) const {
-  return (!manifest_.value || manifest_.value->step() <= retention.saved_step()) && !is_metadata(piece) &&
-         is_deletable(piece, retention);
+  return (!manifest_.value || is_record_manifest(*manifest_.value) ||
+          manifest_.value->step() <= retention.saved_step()) &&
+         !is_metadata(piece) && is_deletable(piece, retention);
 }
 
 proto::StoredJob JobInventory::describe_job(const std::string& job_id) const {

@@ -40,13 +40,29 @@ EncodedPiece encode_manifest(const proto::Manifest& manifest) {
                       manifest.SerializeAsString());
 }
 
-proto::Manifest parse_manifest(ByteView payload, std::string_view subject) {
+proto::Manifest parse_stored_manifest(ByteView payload, std::string_view subject) {
   proto::Manifest manifest;
   if (!manifest.ParseFromString(Bytes(payload))) {
     throw_error(ErrorCode::kCorruption, "{} is not a serialized manifest", subject);
   }
+  validate_stored_manifest(manifest, subject);
+  return manifest;
+}
+
+proto::Manifest parse_manifest(ByteView payload, std::string_view subject) {
+  proto::Manifest manifest = parse_stored_manifest(payload, subject);
   validate_manifest(manifest, subject);
   return manifest;
+}
+
+bool is_record_manifest(const proto::Manifest& manifest) {
+  return manifest.step() == 0 && manifest.generation() == 0 && manifest.pieces().empty();
+}
+
+void validate_stored_manifest(const proto::Manifest& manifest, std::string_view subject) {
+  if (!is_record_manifest(manifest)) {
+    validate_manifest(manifest, subject);
+  }
 }
 
 void validate_manifest(const proto::Manifest& manifest, std::string_view subject) {

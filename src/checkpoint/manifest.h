@@ -18,6 +18,16 @@ proto::Manifest parse_manifest(ByteView payload, std::string_view subject);
 // and of its step, and its partition map is consistent.
 void validate_manifest(const proto::Manifest& manifest, std::string_view subject);
 
+// A record manifest carries only the record of a job that has no checkpoint. It has step 0, generation 0 and
+// no pieces, so every other manifest of the job supersedes it.
+bool is_record_manifest(const proto::Manifest& manifest);
+
+// Like validate_manifest, but also accepts a record manifest.
+void validate_stored_manifest(const proto::Manifest& manifest, std::string_view subject);
+
+// Like parse_manifest, but also accepts a record manifest.
+proto::Manifest parse_stored_manifest(ByteView payload, std::string_view subject);
+
 // Whether `left` supersedes `right`, a manifest of the same job.
 bool is_newer_manifest(const proto::Manifest& left, const proto::Manifest& right);
 

@@ -99,7 +99,8 @@ void ReplicaStore::sync_files(const std::string& job_id) {
 
 void ReplicaStore::load_manifest(const std::string& job_id, const proto::Piece& piece) {
   try {
-    const proto::Manifest manifest = parse_manifest(read_payload(job_id, piece), get_piece_file_name(piece));
+    const proto::Manifest manifest =
+        parse_stored_manifest(read_payload(job_id, piece), get_piece_file_name(piece));
     if (manifest.job_id() == job_id) {
       raise_manifest(manifest);
     }
@@ -425,7 +426,7 @@ Generation ReplicaStore::get_highest_generation(const std::string& job_id) const
 
 Step ReplicaStore::get_highest_manifest_step(const std::string& job_id) const {
   const std::optional<proto::Manifest> manifest = get_manifest(job_id);
-  return manifest ? manifest->step() : -1;
+  return manifest && !is_record_manifest(*manifest) ? manifest->step() : -1;
 }
 
 std::optional<proto::Manifest> ReplicaStore::get_manifest(const std::string& job_id) const {

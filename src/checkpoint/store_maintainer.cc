@@ -35,7 +35,7 @@ StoreMaintainer::StoreMaintainer(Network& network, Runtime& runtime, ReplicaStor
 
 void StoreMaintainer::apply_directive(const proto::Directive& directive) {
   for (const proto::Manifest& manifest : directive.manifests()) {
-    validate_manifest(manifest, "the leader's manifest");
+    validate_stored_manifest(manifest, "the leader's manifest");
     store_.raise_manifest(manifest);
   }
   for (const proto::CopyOrder& order : directive.copy_orders()) {

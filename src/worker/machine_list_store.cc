@@ -29,10 +29,13 @@ proto::MachineList read_latest_list(FileSystem& file_system, const std::filesyst
   return latest_list;
 }
 
-MachineListStore::MachineListStore(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory)
+MachineListStore::MachineListStore(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory,
+                                   std::function<void()> notify_write)
     : file_system_(file_system),
       directory_(std::move(directory)),
+      notify_write_(std::move(notify_write)),
       list_(read_latest_list(file_system, directory_)),
+      written_version_(list_.version()),
       loop_(runtime, "machine-list") {
   if (list_.version() == 0) {
     for (const proto::Piece& piece : list_piece_files(file_system_, directory_)) {
@@ -51,6 +54,9 @@ MachineListStore::MachineListStore(Runtime& runtime, FileSystem& file_system, st
 void MachineListStore::set_list(const proto::MachineList& list) {
   const std::lock_guard lock(mutex_);
   if (is_unreadable_ || list.version() != list_.version() || list.cluster_id() != list_.cluster_id()) {
+    if (list.cluster_id() != list_.cluster_id() || list.version() < written_version_) {
+      written_version_ = 0;
+    }
     list_ = list;
     is_unreadable_ = false;
     ++change_count_;
@@ -60,10 +66,8 @@ void MachineListStore::set_list(const proto::MachineList& list) {
 
 proto::MachineList MachineListStore::get_list(bool includes_machines) const {
   const std::lock_guard lock(mutex_);
-  if (includes_machines) {
-    return list_;
-  }
-  proto::MachineList list;
+  proto::MachineList list = includes_machines ? list_ : proto::MachineList();
+  list.set_written_version(written_version_);
   list.set_cluster_id(list_.cluster_id());
   list.set_version(list_.version());
   return list;
@@ -85,6 +89,7 @@ void MachineListStore::retry_failed_read() {
                 directory_.native());
   }
   list_ = std::move(list);
+  written_version_ = list_.version();
   is_unreadable_ = false;
 }
 
@@ -94,6 +99,7 @@ Instant MachineListStore::write_list() {
     return kNoDeadline;
   }
   const uint64_t change_count = change_count_;
+  const std::string cluster_id = list_.cluster_id();
   const EncodedPiece encoded = encode_piece(kPieceName, 0, list_.version(), list_.SerializeAsString());
   lock.unlock();
   create_durable_directory(file_system_, directory_);
@@ -107,6 +113,12 @@ Instant MachineListStore::write_list() {
     }
   }
   written_change_count_ = change_count;
+  lock.lock();
+  if (cluster_id == list_.cluster_id() && encoded.piece.generation() <= list_.version()) {
+    written_version_ = encoded.piece.generation();
+  }
+  lock.unlock();
+  notify_write_();
   return kNoDeadline;
 }
 

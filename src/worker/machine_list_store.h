@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 
 #include "checkpoint/file_system.h"
@@ -17,10 +18,12 @@ constexpr std::string_view kMachineListDirectoryName = "cluster";
 proto::MachineList read_latest_list(FileSystem& file_system, const std::filesystem::path& directory);
 
 // Thread-safe; only the constructor blocks. The list is a piece file in `directory`, which is written in the
-// background until that succeeds. The references must outlive the store.
+// background until that succeeds, and `notify_write` is then called. The references must outlive the store.
 class MachineListStore {
  public:
-  MachineListStore(Runtime& runtime, FileSystem& file_system, std::filesystem::path directory);
+  MachineListStore(
+      Runtime& runtime, FileSystem& file_system, std::filesystem::path directory,
+      std::function<void()> notify_write = [] {});
 
   void set_list(const proto::MachineList& list);
 
@@ -34,8 +37,10 @@ class MachineListStore {
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;
+  const std::function<void()> notify_write_;
   mutable std::mutex mutex_;
   proto::MachineList list_;
+  uint64_t written_version_ = 0;  // as in proto::MachineList
   bool is_unreadable_ = false;
   uint64_t change_count_ = 0;
   uint64_t written_change_count_ = 0;  // used by loop_ only

@@ -162,20 +162,9 @@ TEST(EtcdIntegrityTest, ClientPassesOverAnUntrustedMemberAndOneWithoutTheGateway
 TEST(EtcdIntegrityTest, RunningCoordinatorNoticesARollbackOfAnExternalStore) {
   EtcdTestCluster external(1);
   external.start_store(0);
-  const std::filesystem::path& directory = external.get_config().credentials_directory;
-  const CredentialPaths credentials = get_credential_paths(directory);
-  for (const auto& [path, name] : {std::pair(credentials.authority_certificate, "etcd-ca.pem"),
-                                   std::pair(credentials.node_certificate, "etcd-client.pem"),
-                                   std::pair(credentials.node_key, "etcd-client-key.pem")}) {
-    std::filesystem::copy(path, directory / name);
-  }
-  const std::unique_ptr<EtcdStore> store =
-      start_etcd_store({.cluster = {.cluster_id = "other",
-                                    .credentials_directory = directory,
-                                    .coordinators = {{"a"}},
-                                    .failure_timeout_seconds = 600},
-                        .coordinator_name = "a",
-                        .external_urls = {get_etcd_client_url(external.get_config().coordinators[0])}});
+  EtcdStoreOptions options = external.prepare_external_store_options("a");
+  options.cluster.failure_timeout_seconds = 600;
+  const std::unique_ptr<EtcdStore> store = start_etcd_store(options);
   Leadership leadership;
   // Returns whether the new term continues the previous one.
   const auto start_next_term = [&] {

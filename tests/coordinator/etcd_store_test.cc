@@ -250,18 +250,10 @@ TEST(EtcdStoreTest, LeaderWithoutAQuorumStepsDown) {
 TEST(EtcdStoreTest, ElectsOneLeaderOnAnExternalCluster) {
   EtcdTestCluster external(1);
   external.start_store(0);
-  const CredentialPaths credentials = get_credential_paths(external.get_config().credentials_directory);
-  const std::filesystem::path& directory = external.get_config().credentials_directory;
-  std::filesystem::copy(credentials.authority_certificate, directory / "etcd-ca.pem");
-  std::filesystem::copy(credentials.node_certificate, directory / "etcd-client.pem");
-  std::filesystem::copy(credentials.node_key, directory / "etcd-client-key.pem");
   const auto start_store = [&](const std::string& name) {
-    return start_etcd_store(
-        {.cluster = {.cluster_id = "other",
-                     .credentials_directory = directory,
-                     .coordinators = {{"a"}, {"b"}}},
-         .coordinator_name = name,
-         .external_urls = {get_etcd_client_url(external.get_config().coordinators[0]) + "/"}});
+    EtcdStoreOptions options = external.prepare_external_store_options(name);
+    options.external_urls.front() += "/";
+    return start_etcd_store(options);
   };
   const auto wait_for_leader = [](EtcdStore& store, const std::string& name) {
     wait_until(name, [&] { return store.get_leadership().value_or(Leadership{}).leader_name == name; });

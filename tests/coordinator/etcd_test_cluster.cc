@@ -50,6 +50,18 @@ EtcdStoreOptions EtcdTestCluster::make_store_options(int index) const {
   return {config_, config_.coordinators.at(index).name, get_directory(index), {}, member_removal_timeout_};
 }
 
+EtcdStoreOptions EtcdTestCluster::prepare_external_store_options(const std::string& name) const {
+  const fs::path& directory = config_.credentials_directory;
+  const CredentialPaths credentials = get_credential_paths(directory);
+  fs::copy(credentials.authority_certificate, directory / "etcd-ca.pem", fs::copy_options::skip_existing);
+  fs::copy(credentials.node_certificate, directory / "etcd-client.pem", fs::copy_options::skip_existing);
+  fs::copy(credentials.node_key, directory / "etcd-client-key.pem", fs::copy_options::skip_existing);
+  return {
+      .cluster = {.cluster_id = "other", .credentials_directory = directory, .coordinators = {{"a"}, {"b"}}},
+      .coordinator_name = name,
+      .external_urls = {get_etcd_client_url(config_.coordinators[0])}};
+}
+
 void EtcdTestCluster::start_store(int index) {
   stores_.at(index) = start_etcd_store(make_store_options(index));
 }

@@ -23,6 +23,8 @@ class EtcdTestCluster {
   const ClusterConfig& get_config() const { return config_; }
   std::filesystem::path get_directory(int index) const;
   EtcdStoreOptions make_store_options(int index) const;
+  // Of coordinator `name`, "a" or "b", of another cluster that uses member 0 as its external etcd.
+  EtcdStoreOptions prepare_external_store_options(const std::string& name) const;
   EtcdStore& get_store(int index) { return *stores_.at(index); }
 
   void start_store(int index);

@@ -63,6 +63,20 @@ TEST_F(JobRecoveryTest, OnlyWorkersOfTheLeadersBuildGetPartitions) {
   EXPECT_EQ(get_directive("b").job_id(), "other");
 }
 
+TEST_F(JobRecoveryTest, DrainDoesNotShrinkAJobToTheUpgradedSpares) {
+  start_workers({"c"});
+  for (const char* name : {"a", "b"}) {
+    state_.workers.at(name).info.set_build_commit("0123abcd");
+  }
+  state_.record.add_draining_machines("a");
+  advance_seconds(1);
+  EXPECT_FALSE(get_job().generation.move);
+  EXPECT_THAT(get_job().drain_error, HasSubstr("another build"));
+  start_workers({"d"});
+  advance_seconds(1);
+  EXPECT_THAT(get_job().generation.move.value().workers, testing::UnorderedElementsAre("c", "d"));
+}
+
 TEST_F(JobRecoveryTest, SpareOnAnotherMachineRepeatsAFailedRun) {
   start_workers({"c"});
   report_unavailable_input(1);

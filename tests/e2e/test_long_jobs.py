@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
+from e2e_support.store_faults import get_directory, kill_processes, restart_processes
 
 # WorkerOptions::history_piece_record_count
 PIECE_RECORD_COUNT = 8192
@@ -82,6 +83,26 @@ def test_the_loss_of_a_history_piece_stops_neither_the_job_nor_its_export(
     assert "--recent-history" in failure.stderr
     run = cluster.export_job(job.job_id, tmp_path / "run", "--recent-history")
     assert run.read_history()[-1]["step"] == run.read_summary()["steps"]
+
+
+def test_the_history_has_no_gap_after_the_holder_of_a_piece_returns(start_cluster, tiny_dataset):
+    cluster = start_cluster()
+    job = EndlessJob(cluster, tiny_dataset, 2, *JOB_FLAGS, "--checkpoint-interval", 500)
+    piece = wait_for_history_piece(job)
+    cluster.run_command("cancel", job.job_id)
+    # The restart discards the points that the leader has from heartbeats.
+    kill_processes(cluster, cluster.processes)
+    (get_directory(cluster, "worker-0") / piece["replicas"][0]["path"]).unlink()
+    restart_processes(cluster, cluster.processes.keys() - {"worker-1"})
+    cluster.run_command("remove-machine", "machine-1")
+
+    def get_first_step():
+        points = cluster.get_json(f"/v1/jobs/{job.job_id}/history")["history"]
+        return points and points[0]["step"]
+
+    assert wait_until(get_first_step, "the latest steps") > 1
+    cluster.restart_process("worker-1")
+    wait_until(lambda: get_first_step() == 1, "the first steps", 20)
 
 
 def replace_with_file(directory):

@@ -1,7 +1,9 @@
 """The metadata store returns to an old state, or a worker's directory comes from another cluster."""
 
 import contextlib
+import re
 import shutil
+import socket
 import time
 
 import pytest
@@ -42,7 +44,15 @@ def assert_unavailable_beyond_failure_timeout(cluster, path):
     assert get_first_reply(cluster, path).status == 503
 
 
-def wait_for_machine_lists(cluster, text):
+def wait_for_witnesses(cluster, machine_count):
+    def has_witnesses():
+        log = cluster.get_log_path("coordinator-0").read_text()
+        return re.findall(r"witnesses are on (\d+) machines", log)[-1:] == [str(machine_count)]
+
+    wait_until(has_witnesses, f"witnesses on {machine_count} machines", 30)
+
+
+def wait_for_machine_lists(cluster, text, worker_names=None):
     def has_text(name):
         try:
             return any(
@@ -52,7 +62,8 @@ def wait_for_machine_lists(cluster, text):
         except FileNotFoundError:
             return False
 
-    wait_until(lambda: all(map(has_text, cluster.get_process_names("worker"))), f"{text} in every list", 30)
+    worker_names = worker_names or cluster.get_process_names("worker")
+    wait_until(lambda: all(map(has_text, worker_names)), f"{text} in every list", 30)
 
 
 def test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback(cluster, small_dataset):
@@ -120,12 +131,59 @@ def test_users_drains_and_deletions_survive_a_rollback(cluster, small_dataset):
     assert [worker["state"] for worker in cluster.get_json("/v1/workers")["workers"]] == expected_states
 
 
-@pytest.mark.xfail(strict=True, reason="only the store holds a job until it has saved a step")
 def test_job_without_a_saved_step_survives_a_rollback(cluster, small_dataset):
     back_up_directories(cluster, COORDINATOR)
     job_id = cluster.submit_job(small_dataset, 3)
     roll_back_store(cluster)
     assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 200
+
+
+def test_job_without_a_saved_step_keeps_its_worker_count_and_its_cancellation(cluster, small_dataset):
+    cancelled_id = cluster.submit_job(small_dataset, 3)
+    back_up_directories(cluster, COORDINATOR)
+    waiting_id = cluster.submit_job(small_dataset, 3)
+    cluster.run_command("cancel", cancelled_id)
+    roll_back_store(cluster)
+    assert cluster.get_progress(cancelled_id)["state"] == "cancelled"
+    # A job that has run would shrink after three failure timeouts.
+    time.sleep(4 * FAILURE_TIMEOUT)
+    assert "needs 3 workers" in cluster.get_progress(waiting_id)["reason"]
+
+
+def test_last_confirmed_change_of_users_survives_a_rollback(start_cluster):
+    cluster = start_cluster("--failure-timeout", 5)
+    back_up_directories(cluster, COORDINATOR)
+    tokens = [
+        cluster.send_request("POST", "/v1/users", body={"name": "ada"}).parse_json()["token"]
+        for _ in range(5)
+    ]
+    kill_processes(cluster, cluster.processes)
+    restore_directories(cluster, COORDINATOR)
+    restart_processes(cluster, cluster.processes)
+    statuses = [cluster.send_request("GET", "/v1/user", token=token).status for token in tokens]
+    assert statuses == [401, 401, 401, 401, 200]
+
+
+def test_revoked_administrator_cannot_end_the_guard_after_a_rollback(cluster):
+    body = {"name": "ada", "is_administrator": True}
+    token = cluster.send_request("POST", "/v1/users", body=body).parse_json()["token"]
+    back_up_directories(cluster, COORDINATOR)
+    cluster.run_command("user", "remove", "ada")
+    kill_processes(cluster, cluster.get_process_names("worker"))
+    roll_back_store(cluster)
+    wait_until(lambda: b"waits for machines" in get_first_reply(cluster, "/v1/jobs").body, "the guard")
+    url = cluster.config["coordinator_urls"][0]
+    assert send_request(url, "DELETE", "/v1/machines/machine-1", token=token).status == 503
+
+
+def test_submission_is_refused_while_one_machine_is_live(cluster, small_dataset):
+    cluster.kill_process("worker-1")
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 1, "the worker's loss")
+    failure = cluster.run_command(
+        "submit", small_dataset, "--workers", 1, "--retry-timeout", 1, exit_status=5
+    )
+    assert "two machines" in failure.stderr
+    assert cluster.get_json("/v1/jobs")["jobs"] == []
 
 
 def test_event_index_is_not_reused_after_a_rollback(cluster, small_dataset):
@@ -212,6 +270,18 @@ def test_emptied_store_denies_no_user_and_lists_no_job_before_workers_connect(cl
     assert cluster.send_request("GET", "/v1/user", token=token).status == 200
 
 
+def test_user_that_an_emptied_store_added_outlives_the_restored_list(cluster):
+    cluster.run_command("user", "add", "restored-user")
+    wait_for_machine_lists(cluster, "restored-user")
+    empty_store(cluster)
+    cluster.run_command("user", "add", "added-user")
+    restart_processes(cluster, cluster.get_process_names("worker"))
+    assert [user["name"] for user in cluster.get_json("/v1/users")["users"]] == [
+        "added-user",
+        "restored-user",
+    ]
+
+
 def test_workers_with_unreadable_machine_lists_do_not_count_as_new(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     cluster.run_command("user", "add", "restored-user")
@@ -228,13 +298,93 @@ def test_workers_with_unreadable_machine_lists_do_not_count_as_new(start_cluster
     wait_for_machine_lists(cluster, "restored-user")
 
 
-@pytest.mark.xfail(reason="a sole coordinator waits for a drained machine", strict=True, raises=TimeoutError)
 def test_drained_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     cluster.run_command("drain", "machine-2")
     kill_processes(cluster, [*COORDINATOR, "worker-2"])
     restart_processes(cluster, COORDINATOR)
     wait_until(lambda: get_first_reply(cluster, "/v1/jobs").status == 200, "the guard to end", 15)
+
+
+def wait_for_service(cluster):
+    wait_until(lambda: get_first_reply(cluster, "/v1/jobs").status == 200, "the guard to end", 30)
+
+
+def test_sole_coordinator_restarts_without_one_of_four_machines(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4)
+    run_job(cluster, small_dataset)
+    wait_for_witnesses(cluster, 3)
+    kill_processes(cluster, cluster.processes)
+    restart_processes(cluster, cluster.processes.keys() - {"worker-3"})
+    wait_for_service(cluster)
+    run_job(cluster, small_dataset)
+
+
+def test_sole_coordinator_restarts_without_a_machine_that_had_crashed(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    wait_for_witnesses(cluster, 2)
+    cluster.kill_process("worker-2")
+    wait_for_witnesses(cluster, 1)
+    kill_processes(cluster, COORDINATOR)
+    restart_processes(cluster, COORDINATOR)
+    wait_for_service(cluster)
+    run_job(cluster, small_dataset)
+
+
+def test_old_disk_with_a_drain_that_was_undone_hides_no_job(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    machine_processes = cluster.get_process_names(machine="machine-0")
+    cluster.run_command("drain", "machine-2")
+    back_up_directories(cluster, machine_processes)
+    cluster.run_command("drain", "machine-2", "--undo")
+    wait_for_witnesses(cluster, 2)
+    cluster.kill_process("worker-1")
+    job_id = run_job(cluster, small_dataset)
+    kill_processes(cluster, [*machine_processes, "worker-2"])
+    restore_directories(cluster, machine_processes)
+    restart_processes(cluster, [*machine_processes, "worker-1"])
+    assert_unavailable_beyond_failure_timeout(cluster, "/v1/jobs")
+    cluster.restart_process("worker-2")
+    assert cluster.get_progress(job_id)["saved_step"] == 5
+
+
+def test_worker_that_names_a_rack_may_share_the_old_disk_of_the_store(cluster, small_dataset):
+    command = cluster.processes["coordinator-0"]["command"]
+    command[command.index("--machine") + 1] = socket.gethostname()
+    test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback(cluster, small_dataset)
+
+
+def test_rollback_does_not_wait_for_a_machine_that_was_removed_since(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    back_up_directories(cluster, COORDINATOR)
+    wait_for_service(cluster)
+    cluster.kill_process("worker-2")
+    wait_until(lambda: cluster.send_request("DELETE", "/v1/machines/machine-2").status == 200, "the removal")
+    cluster.run_command("user", "add", "later-user")
+    wait_for_machine_lists(cluster, "later-user", ["worker-0", "worker-1"])
+    roll_back_store(cluster)
+    wait_for_service(cluster)
+    assert len(cluster.get_json("/v1/workers")["workers"]) == 2
+
+
+@pytest.mark.xfail(reason="the third machine may hold a later step", strict=True, raises=TimeoutError)
+def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    kill_processes(cluster, [*COORDINATOR, "worker-2"])
+    restart_processes(cluster, COORDINATOR)
+    wait_for_service(cluster)
+
+
+@pytest.mark.xfail(reason="only the store holds the change", strict=True, raises=AssertionError)
+def test_revocation_without_workers_survives_a_rollback(cluster):
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    back_up_directories(cluster, COORDINATOR)
+    wait_for_service(cluster)
+    kill_processes(cluster, cluster.get_process_names("worker"))
+    cluster.run_command("user", "remove", "ada")
+    roll_back_store(cluster)
+    restart_processes(cluster, cluster.get_process_names("worker"))
+    assert cluster.send_request("GET", "/v1/user", token=token).status == 401
 
 
 def test_removed_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):
@@ -247,9 +397,6 @@ def test_removed_machine_does_not_block_a_restarted_sole_coordinator(start_clust
     assert cluster.get_json("/v1/jobs")["jobs"] == []
 
 
-@pytest.mark.xfail(
-    reason="the guard counts an emptied worker as evidence", strict=True, raises=AssertionError
-)
 def test_rollback_of_three_stores_with_a_lost_disk_repeats_no_saved_job(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3, coordinators=3)
     coordinators = cluster.get_process_names("coordinator")

@@ -63,6 +63,7 @@ class FaultInjector {
   void cut_temporarily(const Nodes& sources, const Nodes& destinations, bool is_two_way);
   bool permit_loss_of_directories(const Nodes& workers);
   bool damage_piece(const Nodes& workers, const StoredPiece& stored);
+  bool replace_store(bool may_be_emptied);
 
   bool kill_worker(Node& worker);
   bool kill_coordinator(Node& worker);
@@ -106,6 +107,7 @@ class FaultInjector {
   bool drain_stopped_machine(Node& worker);
   bool would_resemble_new_cluster(const Nodes& restored_workers, const std::string& stopped_machine);
   bool roll_back_shared_disk(Node& worker);
+  bool damage_every_cache(Node& worker);
 
   const Scenario& scenario_;
   Scheduler& scheduler_;

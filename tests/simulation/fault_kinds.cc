@@ -75,6 +75,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
        30,
        {},
        kFirstSharedDiskSeed},
+      // Only for a scenario that names it.
+      {"loss of every cache", &FaultInjector::damage_every_cache, 1, {}, UINT64_MAX},
   };
   return kinds;
 }
@@ -362,6 +364,21 @@ bool FaultInjector::damage_all_cache_replicas(Node& worker) {
          damage_piece(cluster_.get_workers(), random_.draw_element(pieces)) && kill_worker(worker);
 }
 
+// The crash precedes the next checkpoint, so the job recovers from a damaged one.
+bool FaultInjector::damage_every_cache(Node& /*worker*/) {
+  if (!workload_.have_all_jobs_saved()) {
+    return false;
+  }
+  const Nodes workers = cluster_.get_workers();
+  for (Node* worker : workers) {
+    for (const StoredPiece& stored : worker->disk.list_durable_pieces("cache-")) {
+      damage_piece({worker}, stored);
+    }
+  }
+  stop_temporarily(workers, /*loses_power=*/false);
+  return true;
+}
+
 bool FaultInjector::fill_disk(Node& worker) {
   MemoryFileSystem& files = worker.disk.get_files();
   files.set_capacity(
@@ -429,12 +446,14 @@ bool FaultInjector::make_commit_ambiguous(Node& /*worker*/) {
   return true;
 }
 
-bool FaultInjector::roll_back_store(Node& /*worker*/) {
+bool FaultInjector::roll_back_store(Node& /*worker*/) { return replace_store(/*may_be_emptied=*/true); }
+
+bool FaultInjector::replace_store(bool may_be_emptied) {
   if (!durability_checker_.are_manifests_replicated()) {
     return false;
   }
   stop_temporarily(cluster_.select_nodes(&Node::is_coordinator), /*loses_power=*/false);
-  const bool is_emptied = random_.draw_chance(0.3);
+  const bool is_emptied = random_.draw_chance(0.3) && may_be_emptied;
   cluster_.get_etcd().roll_back(is_emptied, /*keeps_terms_rising=*/random_.draw_chance(0.7));
   workload_.handle_store_rollback();
   if (scenario_.defect == Defect::kLostManifests) {
@@ -512,10 +531,16 @@ bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
 // The machine of `worker` may hold the only other copy of the latest manifest, and returns late.
 bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const Nodes workers = select_workers(get_machine_nodes(draw_coordinator().machine));
-  if (would_resemble_new_cluster(workers, worker.machine) ||
-      std::ranges::any_of(workers, &Node::power_loss_count) ||
-      !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
-      !roll_back_store(worker)) {
+  if (scenario_.coordinator_count > 1) {
+    for (const Node* node : workers) {
+      backups_.erase(node->name);
+    }
+  }
+  const bool may_be_emptied = !would_resemble_new_cluster(workers, worker.machine);
+  if (std::ranges::any_of(workers, &Node::power_loss_count) ||
+      !durability_checker_.are_manifests_replicated() ||
+      (!may_be_emptied && !cluster_.get_etcd().discard_uninitialized_backups()) ||
+      !permit_loss_of_directories(workers) || !replace_store(may_be_emptied)) {
     return false;
   }
   stop_temporarily(workers, /*loses_power=*/false);

@@ -23,9 +23,12 @@ void RetentionChecker::handle_new_file(Node& worker, const StoredPiece& stored) 
   }
   MemoryFileSystem& files = worker.disk.get_files();
   const std::filesystem::path path = SimulatedDisk::get_path(stored);
-  const proto::Manifest manifest = parse_manifest(
+  const proto::Manifest manifest = parse_stored_manifest(
       files.read_range(path, kPieceHeaderBytes, files.get_file_size(path).value() - kPieceHeaderBytes),
       path.native());
+  if (is_record_manifest(manifest)) {
+    return;
+  }
   Job& job = jobs_[stored.job_id];
   const auto [entry, is_new] = job.checkpoints.try_emplace({manifest.step(), manifest.generation()});
   entry->second.pieces.assign(manifest.pieces().begin(), manifest.pieces().end());
@@ -44,7 +47,8 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
   }
   const std::string file_name = get_piece_file_name(stored.piece);
   if (is_retained(stored)) {
-    if (durability_checker_.count_presumed_machines(stored, {&worker}) < 2) {
+    if (durability_checker_.count_presumed_machines(stored, {&worker}) < 2 ||
+        durability_checker_.list_holding_machines(stored, {&worker}).empty()) {
       report_violation("retention", "{} deletes the intact, retained {}, which is not on two other machines",
                        worker.name, file_name);
     }

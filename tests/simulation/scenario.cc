@@ -109,8 +109,9 @@ void aim_faults_at_storage(Scenario& scenario, Random& random) {
   scenario.fault_count = random.draw_integer(3, 16);
   scenario.machine_count = std::max(scenario.machine_count, 3);
   scenario.worker_count = std::max(scenario.worker_count, scenario.machine_count);
-  // A replicated store is not rolled back by the loss of one disk.
-  scenario.coordinator_count = scenario.seed >= kFirstSharedDiskSeed ? 1 : scenario.coordinator_count;
+  if (scenario.seed >= kFirstSharedDiskSeed) {
+    scenario.coordinator_count = scenario.seed >= kFirstReplicatedRollbackSeed ? 3 : 1;
+  }
   scenario.delays_reports = random.draw_chance(0.4);
   for (JobScenario& job : scenario.jobs) {
     job.config.keep_checkpoints = random.draw_integer(1, 3);

@@ -50,6 +50,9 @@ constexpr uint64_t kFirstMissingLinkSeed = 4'000'000;
 constexpr uint64_t kFirstStorageSeed = 26'000'000;
 // From this seed on, a coordinator's machine may also lose its whole disk: the store and its workers' files.
 constexpr uint64_t kFirstSharedDiskSeed = 27'000'000;
+// From this seed on, three coordinators lose their stores together, and the workers of one machine their
+// files.
+constexpr uint64_t kFirstReplicatedRollbackSeed = 28'000'000;
 
 struct JobScenario {
   JobConfig config;

@@ -30,13 +30,13 @@ const std::vector<std::string> kRequiredEvents = {
     "finished job extended",
     "job grew",
     "job shrank",
-    "lost caches were rebuilt",
     "shards moved",
     "replica re-created",
     "row used at the bound",
     "saved step survived a rollback",
     "stall during a lasting fault",
     "success despite a lasting fault",
+    "surplus replica deleted",
     "cancelled job resumed",
     "state recovering",
     "state stalled",
@@ -144,6 +144,11 @@ TEST(SimulationTest, RetainedCheckpointsSurviveARollbackWithALostDisk) {
                               {"fault: store rollback with a lost disk", "saved step survived a rollback"});
 }
 
+TEST(SimulationTest, RetainedCheckpointsSurviveARollbackOfThreeStoresWithALostDisk) {
+  expect_retained_checkpoints(kFirstReplicatedRollbackSeed,
+                              {"fault: store rollback with a lost disk", "saved step survived a rollback"});
+}
+
 // One job on three of four machines.
 std::vector<Scenario> draw_scenarios_with_spare(uint64_t seed_count) {
   std::vector<Scenario> scenarios = draw_scenarios(1, seed_count);
@@ -167,6 +172,28 @@ TEST(SimulationTest, JobFinishesWhileATrainingThreadHangs) {
     scenario.jobs[0].config.staleness = 4;
   }
   expect_events(expect_no_violation(scenarios), {"success despite a lasting fault", "state recovering"});
+}
+
+TEST(SimulationTest, LostCachesAreRebuilt) {
+  std::vector<Scenario> scenarios = draw_scenarios_with_spare(8);
+  for (Scenario& scenario : scenarios) {
+    JobScenario& job = scenario.jobs[0];
+    job.config.checkpoint_interval = 5;
+    // A job without stale rows saves no caches.
+    job.config.staleness = 4;
+    job.config.guard = false;
+    // A new partition map would rebuild the caches in any case.
+    job.config.rebalance = false;
+    job.config.steps = job.submitted_step_count = 60;
+    scenario.step_time = 3s;
+    scenario.may_lose_caches = true;
+    scenario.fault_mix = FaultMix::kAny;
+    scenario.fault_kind = "loss of every cache";
+    // The attempts are at most 20 steps apart, so one falls between the first checkpoint and the last step.
+    scenario.fault_count = 10;
+    scenario.max_fault_interval = 10s;
+  }
+  EXPECT_EQ(expect_no_violation(scenarios)["lost caches were rebuilt"], scenarios.size());
 }
 
 TEST(SimulationTest, StepsOfTenFailureTimeoutsExcludeNoWorker) {

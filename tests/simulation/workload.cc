@@ -50,17 +50,17 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
       } else if (job.id.empty()) {
         submit_job(coordinator, job);
       } else {
-        if (job.is_unseen_since_rollback && job.progress_checker.get_reported().saved_step >= 0) {
+        if (job.is_unseen_since_rollback) {
           submit_job(coordinator, job);  // The idempotency key must still give this job.
         }
         poll_job(process, coordinator, job);
       }
     }
     send_drain_requests(coordinator);
-    // A sole coordinator that shares its disk with workers waits for every machine, and tells the operator
-    // so.
-    if (scenario_.seed >= kFirstSharedDiskSeed && !destroyed_machine_.empty() &&
-        last_refusal_.find(fmt::format("waits for machines [{}]", destroyed_machine_)) != std::string::npos) {
+    // A leader that needs a machine to exclude or to detect a rollback tells the operator so.
+    if (!destroyed_machine_.empty() &&
+        describe_jobs().find(fmt::format("waits for machines [{}]", destroyed_machine_)) !=
+            std::string::npos) {
       send_request(coordinator, {"DELETE", "/v1/machines/" + destroyed_machine_});
     }
     if (scenario_.fault_count == 0) {
@@ -94,7 +94,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   const ReportedProgress before = job.progress_checker.get_reported();
   const auto [status, progress] = send_request(coordinator, {"GET", get_job_path(job.id, "/progress")});
   if (status == 404 && !is_deleting_) {
-    handle_missing_job(job);
+    report_violation("progress", "job {} vanished after saved_step={}", job.id, before.saved_step);
   }
   if (status != 200) {
     last_refusal_ =
@@ -165,17 +165,6 @@ bool Workload::poll_checkpoint(Coordinator& coordinator, Job& job) {
   retention_checker_.record_saved_checkpoint(job.id, checkpoint, job.scenario.config.keep_checkpoints);
   job.checkpoint = checkpoint;
   return true;
-}
-
-// A store that is rolled back may lose a job for good, but only one that has not saved a step.
-void Workload::handle_missing_job(Job& job) {
-  const Step saved_step = job.progress_checker.get_reported().saved_step;
-  if (!job.is_unseen_since_rollback || saved_step >= 0) {
-    report_violation("progress", "job {} vanished after saved_step={}", job.id, saved_step);
-  }
-  record_event("unsaved job submitted again");
-  job.id.clear();
-  job.is_unseen_since_rollback = false;
 }
 
 void Workload::send_drain_requests(Coordinator& coordinator) {

@@ -72,7 +72,6 @@ class Workload {
   void send_job_action(Process& process, Coordinator& coordinator, Job& job, const nlohmann::json& progress);
   // Returns whether the coordinator reported one.
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
-  void handle_missing_job(Job& job);
   void send_drain_requests(Coordinator& coordinator);
   // For a scenario without random faults.
   void check_exclusions(Coordinator& coordinator) const;

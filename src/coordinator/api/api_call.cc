@@ -7,8 +7,11 @@
 
 #include "common/checksum.h"
 #include "coordinator/api/tokens.h"
+#include "coordinator/leader/machine_list.h"
+#include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -21,7 +24,8 @@ void throw_if_guard_is_active(const ClusterState& state) {
     throw_error(
         ErrorCode::kUnavailable,
         "the leader is checking its metadata against the workers and waits for {}; start them, or give up "
-        "a machine's workers that are gone for good with `halograph remove-machine`",
+        "a machine's workers that are gone for good with `halograph remove-machine` and the token of "
+        "`cluster init`",
         describe_missing_workers(state));
   }
 }
@@ -57,6 +61,46 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
     register_attempt(state);
     function(state);
   });
+}
+
+void ApiCall::wait_for_machine_list_replicas() {
+  uint64_t version = 0;
+  leader_.call_with_state([&](ClusterState& state) {
+    throw_if_guard_is_active(state);
+    version = request_current_machine_list(state);
+  });
+  wait_for_replicas([&](const ClusterState& state) {
+    return is_change_replicated(state, list_machine_list_holders(state, version),
+                                list_writable_workers(state));
+  });
+}
+
+void ApiCall::wait_for_job_replicas(const std::string& job_id) {
+  leader_.call_with_state([&](ClusterState& state) {
+    // After a failover, a finished job may be far back in the repair_backlog.
+    if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
+      plan_manifest_copies(state, job->second);
+    }
+  });
+  wait_for_replicas([&](const ClusterState& state) {
+    const auto job = state.jobs.find(job_id);
+    return job == state.jobs.end() || is_job_record_replicated(state, job->second);
+  });
+}
+
+// The change may have revoked the caller's own token, so this does not authorize the caller again.
+void ApiCall::wait_for_replicas(const Leader::StatePredicate& is_replicated) {
+  constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
+  leader_.call_with_state(
+      [&](ClusterState& state) {
+        throw_if_guard_is_active(state);
+        if (!is_replicated(state)) {
+          throw_error(ErrorCode::kUnavailable,
+                      "the change is in effect, but too few workers have stored it yet; retry the request");
+        }
+      },
+      [&](const ClusterState& state) { return state.guard.is_active || is_replicated(state); },
+      environment_.runtime.get_time() + kReplicationTimeout);
 }
 
 std::any ApiCall::run_dataset_task(std::string subject,
@@ -115,12 +159,12 @@ void ApiCall::authorize_caller(const ClusterState& state) {
     caller_.set_is_administrator(true);
     return;
   }
+  // The store may have lost the user, or the revocation of this token.
+  throw_if_guard_is_active(state);
   const Bytes token_hash = compute_sha256(request_.token);
   const auto user = std::ranges::find_if(
       state.users, [&](const auto& item) { return is_equal_secret(item.second.token_hash(), token_hash); });
   if (user == state.users.end()) {
-    // The store may have lost the user.
-    throw_if_guard_is_active(state);
     require_initialized_store(state);
     throw AuthenticationError("the token is revoked; ask an administrator for a new one");
   }

@@ -45,6 +45,12 @@ class ApiCall {
   // Like access_state, but also during the rollback guard.
   void access_unverified_state(const Leader::StateFunction& function);
 
+  // Each returns once the changes so far would survive a rollback of the store, as is_change_replicated
+  // defines it: those of users, drains and deletions, and those of the job. Each throws kUnavailable after a
+  // timeout.
+  void wait_for_machine_list_replicas();
+  void wait_for_job_replicas(const std::string& job_id);
+
   // As DatasetTasks::run_task, after access_state. A client that numbers its attempts is soon asked for
   // another, so that it does not mistake a slow dataset for a dead coordinator.
   std::any run_dataset_task(std::string subject,
@@ -73,6 +79,7 @@ class ApiCall {
   Job& get_owned_job(ClusterState& state) const;
 
  private:
+  void wait_for_replicas(const Leader::StatePredicate& is_replicated);
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
   void register_attempt(ClusterState& state);

@@ -80,17 +80,25 @@ PieceSources locate_requested_piece(ApiCall& call) {
   return sources;
 }
 
-// The pieces that hold the records of the saved steps after job.history_step, in order.
-std::vector<PieceSources> locate_unread_history(const ClusterState& state, const Job& job) {
+// The pieces that hold the records of the saved steps after job.history_step, in order. That step is reset
+// once a skipped piece has a holder again.
+std::vector<PieceSources> locate_unread_history(const ClusterState& state, Job& job) {
+  const auto has_holder = [&](const proto::Piece& piece) {
+    return !state.replicas.get_piece_holders(job.record.job_id(), piece).empty();
+  };
+  if (std::erase_if(job.skipped_history_pieces, [&](const auto& item) { return has_holder(item.second); }) >
+      0) {
+    job.history_step = -1;
+  }
   std::vector<PieceSources> sources;
   if (get_saved_step(job) <= job.history_step) {
     return sources;
   }
   const proto::Manifest& manifest = *get_saved_manifest(job);
   for (const proto::Piece& piece : list_history_pieces(manifest.pieces())) {
-    // A piece without a live holder leaves a gap in the chart.
-    if (piece.step() > job.history_step &&
-        !state.replicas.get_piece_holders(job.record.job_id(), piece).empty()) {
+    if (!has_holder(piece) && piece.step() > job.history_step) {
+      job.skipped_history_pieces[piece.step()] = piece;
+    } else if (piece.step() > job.history_step) {
       sources.push_back(locate_piece(state, job, piece));
     }
   }
@@ -198,7 +206,7 @@ ApiResponse handle_get_history(ApiCall& call) {
   std::vector<PieceSources> sources;
   Step known_step = 0;
   call.access_state([&](ClusterState& state) {
-    const Job& job = call.get_job(state);
+    Job& job = call.get_job(state);
     require_confirmed_progress(state, job);
     sources = locate_unread_history(state, job);
     known_step = job.history_step;

@@ -12,6 +12,7 @@
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
 #include "coordinator/leader/worker_registry.h"
+#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -20,6 +21,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxUserNameBytes = 64;
 constexpr size_t kMaxUserCount = 10'000;
+constexpr Duration kWitnessChangeTimeout = std::chrono::seconds(2);
 
 std::vector<const Worker*> list_machine_workers(const ClusterState& state, const std::string& machine) {
   std::vector<const Worker*> workers;
@@ -82,7 +84,12 @@ std::string describe_drain_dependency(const ClusterState& state, const std::stri
       return fmt::format("job {} {}", job_id, dependency);
     }
   }
-  return describe_replica_dependency(state, machine);
+  std::string dependency = describe_replica_dependency(state, machine);
+  if (dependency.empty() && is_witness_machine(state, machine)) {
+    dependency = describe_missing_witnesses(state);
+    return dependency.empty() ? "the other machines have not stored the drain yet" : dependency;
+  }
+  return dependency;
 }
 
 void remove_absent_workers(ClusterState& state, const std::string& machine) {
@@ -97,7 +104,8 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
                 machine);
   }
   const bool was_awaited = (!has_live_worker || is_guard_blocked) && forget_awaited_workers(state, machine);
-  if (has_live_worker && (!is_guard_blocked || (workers.empty() && !was_awaited))) {
+  const bool is_blocked = is_guard_blocked || !describe_missing_witnesses(state).empty();
+  if (has_live_worker && (!is_blocked || (workers.empty() && !was_awaited))) {
     throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
   }
   if (!has_live_worker && (!was_awaited || is_machine_draining(state, machine))) {
@@ -165,7 +173,10 @@ ApiResponse handle_drain_machine(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
   std::string dependency;
   call.access_state([&](ClusterState& state) { set_machine_draining(state, machine, true); });
-  call.access_state([&](ClusterState& state) { dependency = describe_drain_dependency(state, machine); });
+  call.wait_for_machine_list_replicas();
+  call.access_state([&](ClusterState& state) { dependency = describe_drain_dependency(state, machine); },
+                    [&](const ClusterState& state) { return !is_witness_machine(state, machine); },
+                    call.get_environment().runtime.get_time() + kWitnessChangeTimeout);
   return make_json_response(
       {{"machine", machine}, {"is_drained", dependency.empty()}, {"reason", dependency}});
 }
@@ -178,6 +189,7 @@ ApiResponse handle_undrain_machine(ApiCall& call) {
       clear_worker_faults(state, state.workers.at(worker->info.name()));
     }
   });
+  call.wait_for_machine_list_replicas();
   return make_json_response({{"machine", machine}, {"is_drained", false}, {"reason", ""}});
 }
 
@@ -231,9 +243,11 @@ ApiResponse handle_create_user(ApiCall& call) {
     if (call.is_request_applied() && !call.is_new_attempt()) {
       throw_error(ErrorCode::kUnavailable, "this attempt has issued a token already; send the next attempt");
     }
+    user.set_leader_term(state.record.leader_term());
     put_user(state, user);
     call.mark_request_applied(state);
   });
+  call.wait_for_machine_list_replicas();
   return make_json_response({{"name", user.name()}, {"token", token}});
 }
 
@@ -250,6 +264,7 @@ ApiResponse handle_delete_user(ApiCall& call) {
     delete_user(state, name);
     call.mark_request_applied(state);
   });
+  call.wait_for_machine_list_replicas();
   return make_json_response({{"name", name}, {"is_deleted", true}});
 }
 

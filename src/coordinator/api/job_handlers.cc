@@ -83,6 +83,7 @@ ApiResponse handle_cancel_job(ApiCall& call) {
                   get_job_state_name(job));
     }
   });
+  call.wait_for_job_replicas(call.get_path_parameter(0));
   return wait_for_progress(call, wait_seconds);
 }
 
@@ -98,6 +99,7 @@ ApiResponse handle_delete_job(ApiCall& call) {
     }
     delete_job(state, job_id);
   });
+  call.wait_for_machine_list_replicas();
   return make_json_response({{"job_id", job_id}, {"is_deleted", true}});
 }
 

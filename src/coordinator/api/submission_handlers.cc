@@ -15,6 +15,7 @@
 #include "coordinator/leader/layout_planner.h"
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_recovery.h"
+#include "coordinator/leader/write_quorum.h"
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
@@ -204,6 +205,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
                               Instant request_time) {
   require_known_machines(state);
   require_memory_for_layout(state, submission.layout);
+  require_write_quorum(state);
   const std::string& owner = call.get_caller().name();
   if (!is_upload_replicated(state, submission.upload)) {
     throw ApiConditionError(
@@ -218,6 +220,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_idempotency_key(call.get_request().idempotency_key);
   record.set_request_checksum(submission.request_checksum);
   record.set_submission_time(state.wall_time);
+  record.set_submission_leader_term(state.record.leader_term());
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
   record.set_dataset_info_json(submission.dataset_info_json);
@@ -239,6 +242,8 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
     manifest.set_dataset_checksum(submission.dataset_checksum);
     record.clear_upload_manifest();
     commit_uploaded_manifest(state, job, std::move(manifest));
+  } else {
+    revise_manifest(state, job);
   }
   return record.job_id();
 }
@@ -329,6 +334,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
     submission.predicted_config = predict_resolved_config(state, submission.config);
   });
   if (!job_id.empty()) {
+    call.wait_for_job_replicas(job_id);
     return make_json_response({{"job_id", job_id}});
   }
   submission = examine_locations(call, submission);
@@ -340,6 +346,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
       runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
+  call.wait_for_job_replicas(job_id);
   json reply = {{"job_id", job_id}};
   if (!submission.notes.empty()) {
     reply["notes"] = submission.notes;
@@ -379,6 +386,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
   });
   ApiResponse response = make_json_response({{"job_id", call.get_path_parameter(0)}});
   if (call.is_request_applied()) {
+    call.wait_for_job_replicas(call.get_path_parameter(0));
     return response;
   }
   const proto::JobRecord record = plan_resumption(call, resumption);
@@ -406,6 +414,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     revise_manifest(state, job);
     call.mark_request_applied(state);
   });
+  call.wait_for_job_replicas(record.job_id());
   return response;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_lifecycle.h"
 
 namespace halograph {
@@ -36,7 +37,7 @@ void cancel_job(ClusterState& state, Job& job, const std::string& user, bool sav
         is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
     job.record.mutable_cancellation()->set_user(user);
     job.record.mutable_cancellation()->set_step(step);
-    mark_job_changed(state, job);
+    revise_manifest(state, job);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/write_quorum.h"
 #include "training/model_state.h"
 
 namespace halograph {
@@ -16,7 +17,7 @@ Bytes serialize_job_record(const Job& job) {
   proto::JobRecord record = job.record;
   record.clear_members();
   record.clear_events();
-  if (is_same_partition_map(record.layout().partition_map(), job.manifest->partition_map())) {
+  if (job.manifest && is_same_partition_map(record.layout().partition_map(), job.manifest->partition_map())) {
     record.mutable_layout()->clear_partition_map();
   }
   return serialize_message(record);
@@ -100,7 +101,7 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
 
 void advance_checkpoints(ClusterState& state, Job& job) {
   if (job.manifest && !is_manifest_saved(job)) {
-    if (!spans_two_machines(state.replicas.get_manifest_holders(*job.manifest))) {
+    if (!has_write_quorum(state, state.replicas.get_manifest_holders(*job.manifest))) {
       plan_manifest_copies(state, job);
       return;
     }
@@ -156,14 +157,23 @@ void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest man
 }
 
 void revise_manifest(ClusterState& state, Job& job) {
-  if (!job.manifest) {
-    return;
+  if (job.manifest) {
+    job.manifest->set_revision(job.manifest->revision() + 1);
+    job.manifest->set_job_record(serialize_job_record(job));
+    job.is_manifest_changed = true;
+  } else {
+    job.record.set_record_revision(job.record.record_revision() + 1);
   }
-  job.manifest->set_revision(job.manifest->revision() + 1);
-  job.manifest->set_job_record(serialize_job_record(job));
-  job.is_manifest_changed = true;
   mark_job_changed(state, job);
   plan_manifest_copies(state, job);
+}
+
+proto::Manifest make_record_manifest(const Job& job) {
+  proto::Manifest manifest;
+  manifest.set_job_id(job.record.job_id());
+  manifest.set_revision(job.record.record_revision());
+  manifest.set_job_record(serialize_job_record(job));
+  return manifest;
 }
 
 bool shows_archived_step(const proto::RunReport& report, Step step) {

@@ -6,7 +6,7 @@
 namespace halograph {
 
 // Commits the job's complete checkpoint once every piece is on two machines. Marks the committed manifest as
-// saved once workers on two machines have stored it, which ends the job if the manifest is final.
+// saved once a write quorum has stored it, which ends the job if the manifest is final.
 void advance_checkpoints(ClusterState& state, Job& job);
 
 // The checkpoint whose receipts are all in but which is neither committed nor released for deletion, or null.
@@ -18,9 +18,12 @@ void commit_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
 // The same for the upload from which a job starts, which no worker archives.
 void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest manifest);
 
-// Raises the revision of the job's manifest, if it has one, so that workers store its replica lists and the
-// job's record again.
+// Raises the revision of the job's manifest or record manifest, so that workers store its replica lists and
+// the job's record again.
 void revise_manifest(ClusterState& state, Job& job);
+
+// What workers store of a job that has no manifest; see is_record_manifest.
+proto::Manifest make_record_manifest(const Job& job);
 
 void set_replicas(proto::Piece& piece, const Holders& holders);
 

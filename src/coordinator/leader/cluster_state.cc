@@ -83,6 +83,13 @@ proto::Member make_member(const Worker& worker) {
   return member;
 }
 
+void add_worker_location(google::protobuf::RepeatedPtrField<proto::Member>& members,
+                         const WorkerLocation& location) {
+  proto::Member& member = *members.Add();
+  member.set_machine(location.first);
+  member.set_worker(location.second);
+}
+
 std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,
                                                size_t rotation) {
   std::vector<proto::Member> members;

@@ -46,6 +46,7 @@ struct Worker {
   WorkerStatus status = WorkerStatus::kUnconfirmed;
   Instant status_time;
   bool was_lost_in_term = false;
+  bool is_inherited = false;  // from the store, at the start of the term
   WorkerFaults faults;
   std::vector<uint64_t> cached_partition_hashes;  // as in proto::WorkerRecord, the latest first
 
@@ -65,6 +66,7 @@ struct Worker {
   // The jobs of which its inventory shows a manifest that is later than the leader's.
   std::set<std::string> unknown_manifest_job_ids;
   uint64_t machine_list_version = 0;
+  uint64_t written_machine_list_version = 0;
 
   // The jobs of which it may hold obsolete files. Its directive considers no other job but its own.
   std::set<std::string> cleanup_job_ids;
@@ -88,8 +90,19 @@ struct RollbackGuard {
   uint64_t adopted_machine_list_version = 0;
 };
 
+// See write_quorum.h.
+struct Witnesses {
+  Holders current;
+  Holders previous;
+  // Not stored. Lists of machines from `min_list_version` on are later than the latest change of `current`
+  // and of `proposed`.
+  std::optional<Holders> proposed;
+  uint64_t min_list_version = 0;
+};
+
 struct PendingChanges {
   bool is_cluster_record_changed = false;
+  bool are_witnesses_changed = false;
   std::set<std::string> changed_job_ids;
   std::set<std::string> changed_workers;
   // Further writes. Each element is atomic.
@@ -121,9 +134,11 @@ struct ClusterState {
   std::map<std::string, proto::RequestRecord> requests;
   ReplicaIndex replicas;
   RollbackGuard guard;
-  // The latest one of this term, and when it may be replaced.
+  Witnesses witnesses;
+  // The latest one of this term, and when it was issued.
   proto::MachineList machine_list;
-  Instant next_machine_list_time = Instant::min();
+  Instant machine_list_time = Instant::min();
+  bool is_machine_list_requested = false;
   // The sequence number and membership_version at which it was last compared with the state.
   std::pair<uint64_t, uint64_t> machine_list_source_version;
 
@@ -178,6 +193,9 @@ using CoreSet = std::pair<std::string, uint64_t>;
 CoreSet get_core_set(const Worker& worker);
 
 proto::Member make_member(const Worker& worker);
+
+void add_worker_location(google::protobuf::RepeatedPtrField<proto::Member>& members,
+                         const WorkerLocation& location);
 
 // At most a few of `holders`, starting at an index that depends on `rotation`, which spreads the readers.
 std::vector<proto::Member> list_source_members(const ClusterState& state, const Holders& holders,

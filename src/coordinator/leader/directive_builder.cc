@@ -6,6 +6,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/retention.h"
 #include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
@@ -128,7 +129,7 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
                  proto::Directive& directive) {
   if (job.repair.manifest_targets.contains(worker.info.name()) &&
       directive.manifests_size() < kMaxManifestCount) {
-    *directive.add_manifests() = *job.manifest;
+    *directive.add_manifests() = job.manifest ? *job.manifest : make_record_manifest(job);
   }
   const auto copies = job.repair.piece_copies.find(worker.info.name());
   // A new copy must not meet the order to delete the earlier one.

@@ -164,6 +164,8 @@ struct Job {
   // A bounded sample of the steps, from heartbeats and from the checkpoint of history_step.
   HistorySample history;
   Step history_step = -1;
+  // The pieces up to history_step that had no live holder when it was read.
+  std::map<Step, proto::Piece> skipped_history_pieces;
 };
 
 void set_job_config(Job& job, const JobConfig& config);

@@ -115,6 +115,8 @@ bool consider_drain(ClusterState& state, Job& job) {
   const std::string cause = fmt::format("machine {} is draining", machine);
   if (fill_vacancies(state, job, workers)) {
     begin_move(state, job, {.cause = cause, .workers = workers, .layout = job.record.layout()});
+  } else if (has_member_of_another_build(state, job)) {
+    job.drain_error = "its workers run another build than the leader, and too few upgraded ones are idle";
   } else if (Move move = make_shrinking_move(job, workers); job.config.rebalance && !move.workers.empty()) {
     move.cause = cause;
     begin_move(state, job, std::move(move));

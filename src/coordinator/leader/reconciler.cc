@@ -4,6 +4,7 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_supervisor.h"
+#include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/rebalancer.h"
 #include "coordinator/leader/replica_repair.h"
 #include "coordinator/leader/rollback_recovery.h"
@@ -12,6 +13,7 @@
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
+#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -67,6 +69,8 @@ void delete_expired_uploads(ClusterState& state) {
 void reconcile_cluster(ClusterState& state) {
   if (state.guard.is_active) {
     update_rollback_guard(state);
+  } else if (state.is_machine_list_requested) {
+    update_machine_list(state);
   }
   if (state.guard.is_active ||
       (state.pending.outdated_job_ids.empty() && !state.pending.is_schedule_outdated)) {
@@ -101,6 +105,7 @@ void run_periodic_checks(ClusterState& state) {
   repair_replicas(state);
   forget_expired_workers(state);
   update_unverified_workers(state);
+  update_witnesses(state);
   update_machine_list(state);
   delete_expired_uploads(state);
   remove_expired_download_leases(state);

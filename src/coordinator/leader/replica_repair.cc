@@ -8,6 +8,8 @@
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/surplus_replicas.h"
+#include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -39,13 +41,22 @@ StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Wo
   return worker.job_id.empty() || worker.job_id == job.record.job_id() ? kOwnOrIdle : kOtherJob;
 }
 
-Holders list_current_manifest_holders(const ClusterState& state, const proto::Manifest& manifest) {
+Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {
+  proto::Manifest record_manifest;
+  record_manifest.set_job_id(job.record.job_id());
+  record_manifest.set_revision(job.record.record_revision());
+  const proto::Manifest& manifest = job.manifest ? *job.manifest : record_manifest;
   Holders holders = state.replicas.get_manifest_holders(manifest);
   std::erase_if(holders, [&](const auto& holder) {
     return state.replicas.get_inventory(holder.first).at(manifest.job_id()).manifest_revision() <
            manifest.revision();
   });
   return holders;
+}
+
+// Up to release 0.2.0, workers refuse a record manifest.
+bool can_store_manifest(const ClusterState& state, const Job& job, const std::string& worker) {
+  return job.manifest || has_leader_build(state.workers.at(worker));
 }
 
 Duration get_copy_timeout(const ClusterState& state, uint64_t byte_count) {
@@ -189,14 +200,15 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   bool is_complete = status.is_safe();
   if (job.manifest) {
     update_replica_lists(state, job);
-    plan_manifest_copies(state, job);
-    is_complete &= job.repair.manifest_targets.empty() &&
+    is_complete &= plan_manifest_copies(state, job) &&
                    std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
                      return has_unconfirmed_replica(state, piece);
                    });
     if (job.record.is_generation_running()) {
       is_complete &= plan_history_copies(state, job, copies);
     }
+  } else if (job.record.state() != proto::JobRecord::UPLOADING) {
+    is_complete &= plan_manifest_copies(state, job);
   }
   if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
     is_complete = false;
@@ -256,21 +268,44 @@ void update_replica_targets(ClusterState& state, Job& job) {
   mark_members_outdated(state, job);
 }
 
-void plan_manifest_copies(ClusterState& state, Job& job) {
-  const Holders holders = select_staying_holders(state, list_current_manifest_holders(state, *job.manifest));
+bool plan_manifest_copies(ClusterState& state, Job& job) {
+  const Holders holders = list_current_manifest_holders(state, job);
   job.repair.manifest_targets.clear();
-  if (spans_two_machines(holders)) {
-    return;
+  if (is_file_safe(state, holders) && has_write_quorum(state, holders)) {
+    return true;
   }
   if (state.repair_job_ids.insert(job.record.job_id()).second) {
     job.repair.start_time = state.now;
   }
-  for (const std::string& target :
-       select_copy_targets(job.record.job_id(), compute_copy_attempt(state, job), holders,
-                           kManifestMachineCount, list_storage_candidates(state, job))) {
-    job.repair.manifest_targets.insert(target);
-    state.pending.outdated_workers.insert(target);
+  const auto order_copies = [&](const Holders& counted_holders, size_t machine_count,
+                                std::span<const StorageCandidate> targets) {
+    for (const std::string& target :
+         select_copy_targets(job.record.job_id(), compute_copy_attempt(state, job), counted_holders,
+                             machine_count, targets)) {
+      job.repair.manifest_targets.insert(target);
+      state.pending.outdated_workers.insert(target);
+    }
+  };
+  std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
+  std::erase_if(candidates, [&](const auto& item) { return !can_store_manifest(state, job, item.worker); });
+  order_copies(select_staying_holders(state, holders), kManifestMachineCount, candidates);
+  // Those targets usually include the witnesses' quorum, but may include no further witness.
+  const bool is_overdue = has_lasted(state, job.repair.start_time, get_failure_timeout(state) / 10);
+  for (const Holders* witnesses : {&state.witnesses.current, &state.witnesses.previous}) {
+    if (!has_witness_quorum(*witnesses, holders)) {
+      std::vector<StorageCandidate> targets = candidates;
+      std::erase_if(targets, [&](const auto& item) { return !witnesses->contains(item.worker); });
+      order_copies(select_witness_holders(*witnesses, holders),
+                   compute_quorum_size(*witnesses) + (is_overdue ? 1 : 0), targets);
+    }
   }
+  return false;
+}
+
+bool is_job_record_replicated(const ClusterState& state, const Job& job) {
+  Holders candidates = list_writable_workers(state);
+  std::erase_if(candidates, [&](const auto& item) { return !can_store_manifest(state, job, item.first); });
+  return is_change_replicated(state, list_current_manifest_holders(state, job), candidates);
 }
 
 void repair_replicas(ClusterState& state) {

@@ -14,8 +14,12 @@ std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state,
 // Gives every member a replica target on another machine, if the membership or a target has changed.
 void update_replica_targets(ClusterState& state, Job& job);
 
-// Orders copies of the committed manifest until its latest revision is on two machines.
-void plan_manifest_copies(ClusterState& state, Job& job);
+// Orders copies of the committed manifest, or else of the record manifest, until a write quorum holds its
+// latest revision, with two machines that are not draining. Returns whether they do.
+bool plan_manifest_copies(ClusterState& state, Job& job);
+
+// As is_change_replicated, for that revision.
+bool is_job_record_replicated(const ClusterState& state, const Job& job);
 
 // Orders copies of the pieces and manifests that are not safe (see replica_status.h), and
 // updates the manifest's replica lists. It covers ClusterState::repair_job_ids and a bounded part of the

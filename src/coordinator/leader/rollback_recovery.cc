@@ -7,10 +7,14 @@
 #include <regex>
 #include <tuple>
 
+#include "checkpoint/manifest.h"
 #include "common/error.h"
 #include "coordinator/leader/administrative_state.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/state_persistence.h"
+#include "coordinator/leader/worker_registry.h"
+#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -24,23 +28,14 @@ bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
     return false;
   }
   const auto entry = state.jobs.find(job_id);
-  if (entry == state.jobs.end() || !entry->second.manifest) {
+  if (entry == state.jobs.end()) {
     return true;
+  }
+  if (!entry->second.manifest) {
+    return version > ManifestVersion(0, 0, entry->second.record.record_revision());
   }
   const proto::Manifest& manifest = *entry->second.manifest;
   return version > ManifestVersion(manifest.step(), manifest.generation(), manifest.revision());
-}
-
-uint64_t get_known_machine_list_version(const ClusterState& state) {
-  return std::max(state.record.machine_list_version(), state.guard.adopted_machine_list_version);
-}
-
-std::set<std::string> list_machines(const ClusterState& state) {
-  std::set<std::string> machines;
-  for (const auto& [name, worker] : state.workers) {
-    machines.insert(worker.info.machine());
-  }
-  return machines;
 }
 
 std::string describe_worker(const Worker& worker) { return "worker " + worker.info.name(); }
@@ -123,9 +118,11 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   job.record = std::move(record);
   // The last reports describe members that the stored record does not list.
   job.generation = {};
-  job.manifest = manifest;
-  job.previous_manifest.reset();
-  job.is_manifest_changed = true;
+  if (!is_record_manifest(manifest)) {
+    job.manifest = manifest;
+    job.previous_manifest.reset();
+    job.is_manifest_changed = true;
+  }
   initialize_job_from_record(state, job);
   distrust_saved_step(state, job);
   std::set<WorkerLocation> holders;
@@ -135,28 +132,37 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
     }
   }
   set_referenced_workers(state, manifest.job_id(), holders);
+  const bool has_run = std::max(job.record.generation(), known_generation) >= job.record.first_generation();
   restart_job(state, job, known_generation);
-  add_job_event(
-      state, job,
-      fmt::format("the metadata store was rolled back; restored the manifest of step {} from a worker",
-                  manifest.step()));
+  // Otherwise the raised generation would let the job start on fewer workers than it asked for.
+  if (!has_run) {
+    job.record.set_first_generation(job.record.generation() + 1);
+  }
+  add_job_event(state, job,
+                fmt::format("the metadata store was rolled back; restored the {} from a worker",
+                            job.manifest ? fmt::format("manifest of step {}", manifest.step()) : "job"));
 }
 
-// One rollback may lose a job that has saved nothing, and a second one may bring it back after its submission
-// was repeated.
+// A rollback may lose a job whose submission was not confirmed, and a late worker or a second rollback may
+// bring it back after the submission was repeated.
 void cancel_repeated_submissions(ClusterState& state) {
-  std::map<std::pair<std::string, std::string>, std::string> saved_job_ids;
-  for (const auto& [job_id, job] : state.jobs) {
-    if (job.manifest && !job.record.idempotency_key().empty()) {
-      saved_job_ids[{job.record.owner(), job.record.idempotency_key()}] = job_id;
+  const auto get_priority = [](const Job* job) {
+    return std::pair(job->manifest.has_value(), job->record.submission_leader_term());
+  };
+  std::map<std::pair<std::string, std::string>, std::vector<Job*>> jobs_by_key;
+  for (auto& [job_id, job] : state.jobs) {
+    if (!job.record.idempotency_key().empty()) {
+      jobs_by_key[{job.record.owner(), job.record.idempotency_key()}].push_back(&job);
     }
   }
-  for (auto& [job_id, job] : state.jobs) {
-    const auto saved_job_id = saved_job_ids.find({job.record.owner(), job.record.idempotency_key()});
-    if (!job.manifest && saved_job_id != saved_job_ids.end()) {
-      job.record.clear_idempotency_key();
-      finish_job(state, job, proto::JobRecord::CANCELLED,
-                 fmt::format("job {} has the same Idempotency-Key", saved_job_id->second));
+  for (const auto& [key, jobs] : jobs_by_key) {
+    const Job* kept_job = std::ranges::max(jobs, {}, get_priority);
+    for (Job* job : jobs) {
+      if (job != kept_job && !job->manifest) {
+        job->record.clear_idempotency_key();
+        finish_job(state, *job, proto::JobRecord::CANCELLED,
+                   fmt::format("job {} has the same Idempotency-Key", kept_job->record.job_id()));
+      }
     }
   }
 }
@@ -168,26 +174,6 @@ bool was_tombstone_evicted(const ClusterState& state, const proto::Manifest& man
          record.ParseFromString(manifest.job_record()) &&
          record.store_epoch() == state.record.store_epoch() && record.submission_sequence_number() > 0 &&
          record.submission_sequence_number() < state.record.evicted_sequence_number();
-}
-
-void add_worker_location(google::protobuf::RepeatedPtrField<proto::Member>& members,
-                         const WorkerLocation& location) {
-  proto::Member& member = *members.Add();
-  member.set_machine(location.first);
-  member.set_worker(location.second);
-}
-
-proto::MachineList make_machine_list(const ClusterState& state, uint64_t version) {
-  const std::set<std::string> machines = list_machines(state);
-  proto::MachineList list;
-  list.set_cluster_id(state.config.cluster_id);
-  list.set_version(version);
-  list.mutable_machines()->Assign(machines.begin(), machines.end());
-  for (const auto& [name, worker] : state.workers) {
-    add_worker_location(*list.mutable_workers(), {worker.info.machine(), name});
-  }
-  add_administrative_state(state, list);
-  return list;
 }
 
 bool has_replied(const ClusterState& state, const Worker& worker) {
@@ -204,13 +190,30 @@ const Worker* find_worker_at(const ClusterState& state, const WorkerLocation& lo
   return entry == state.workers.end() ? nullptr : &entry->second;
 }
 
+// Whether only the rolled-back store names the worker, and the later metadata does not.
+bool was_worker_removed(const ClusterState& state, const Worker& worker) {
+  const auto& references = state.guard.referenced_workers;
+  return state.guard.adopted_machine_list_version > state.record.machine_list_version() &&
+         worker.is_inherited && worker.status != WorkerStatus::kLive &&
+         !references.contains({worker.info.machine(), worker.info.name()}) &&
+         !references.contains({worker.info.machine(), ""});
+}
+
+void forget_removed_workers(ClusterState& state) {
+  for (auto entry = state.workers.begin(); entry != state.workers.end();) {
+    if (const Worker& worker = (entry++)->second; was_worker_removed(state, worker)) {
+      forget_worker(state, std::string(worker.info.name()));
+    }
+  }
+}
+
 std::set<WorkerLocation> list_missing_workers(const ClusterState& state) {
   std::set<WorkerLocation> locations;
   for (const auto& [name, worker] : state.workers) {
     // An earlier leader re-created the replicas of a worker that it had lost, if the store is right.
     const bool is_excused = state.guard.trust == StoreTrust::kContinuous &&
                             worker.status == WorkerStatus::kLost && !worker.was_lost_in_term;
-    if (!has_replied(state, worker) && !is_excused) {
+    if (!has_replied(state, worker) && !is_excused && !was_worker_removed(state, worker)) {
       locations.emplace(worker.info.machine(), name);
     }
   }
@@ -222,12 +225,46 @@ std::set<WorkerLocation> list_missing_workers(const ClusterState& state) {
   return locations;
 }
 
-std::set<std::string> list_machines(const std::set<WorkerLocation>& locations) {
+std::set<std::string> list_location_machines(const std::set<WorkerLocation>& locations) {
   std::set<std::string> machines;
   for (const auto& [machine, name] : locations) {
     machines.insert(machine);
   }
   return machines;
+}
+
+// Whether the cluster knows the worker, but the worker has no readable list of machines.
+bool has_lost_directory(const ClusterState& state, const Worker& worker) {
+  return worker.status == WorkerStatus::kLive && worker.machine_list_version == 0 &&
+         get_known_machine_list_version(state) > 0 &&
+         (worker.is_inherited ||
+          state.guard.referenced_workers.contains({worker.info.machine(), worker.info.name()}));
+}
+
+GuardStatus compute_guard_status(const ClusterState& state, std::set<WorkerLocation> missing_workers) {
+  GuardStatus status{.trust = state.guard.trust,
+                     .missing_machine_count = list_location_machines(missing_workers).size(),
+                     .has_timeout_elapsed = state.now - state.guard.start_time >= get_failure_timeout(state)};
+  if (status.trust == StoreTrust::kContinuous || missing_workers.empty() || !status.has_timeout_elapsed) {
+    return status;
+  }
+  // A missing worker may hold the only other copy of what an emptied one has lost.
+  for (const auto& [name, worker] : state.workers) {
+    if (has_lost_directory(state, worker)) {
+      missing_workers.emplace(worker.info.machine(), name);
+    }
+  }
+  // If the store is old, so may be the workers on its machine.
+  std::set<std::string> missing_machines = list_store_machines(state);
+  Holders possible_holders;
+  for (const auto& [machine, name] : missing_workers) {
+    missing_machines.insert(machine);
+    possible_holders.emplace(name, machine);
+  }
+  status.missing_machine_count = missing_machines.size();
+  status.have_witnesses_replied =
+      state.record.verified_term() > 0 && !has_witness_quorum(state.witnesses.current, possible_holders);
+  return status;
 }
 
 bool is_later_than_manifest(const Job& job, Step step, Generation generation) {
@@ -321,6 +358,10 @@ void compare_machine_list_with_store(ClusterState& state, Worker& worker, const 
   const bool is_evidence = list.cluster_id() == state.config.cluster_id ||
                            (list.cluster_id().empty() && get_known_machine_list_version(state) == 0);
   worker.machine_list_version = is_evidence ? list.version() : 0;
+  // Up to release 0.2.0, a worker names its build but no version, and does not report its writes.
+  const bool reports_writes = !worker.info.version().empty() || worker.info.build_commit().empty();
+  worker.written_machine_list_version =
+      std::min(worker.machine_list_version, reports_writes ? list.written_version() : list.version());
   if (worker.machine_list_version > get_known_machine_list_version(state)) {
     adopt_machine_list(state, describe_worker(worker), list);
     state.pending.outdated_workers.insert(worker.info.name());
@@ -336,26 +377,6 @@ void compare_own_machine_list_with_store(ClusterState& state, const proto::Machi
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker) {
   return !worker.unknown_manifest_job_ids.empty() ||
          worker.machine_list_version > get_known_machine_list_version(state);
-}
-
-void update_machine_list(ClusterState& state) {
-  const std::pair source_version(state.record.sequence_number(), state.membership_version);
-  if (state.now < state.next_machine_list_time ||
-      std::exchange(state.machine_list_source_version, source_version) == source_version) {
-    return;
-  }
-  const uint64_t version = get_known_machine_list_version(state);
-  const proto::MachineList list = make_machine_list(state, version);
-  if (list.machines_size() < 2 || list.SerializeAsString() == state.machine_list.SerializeAsString()) {
-    return;
-  }
-  state.next_machine_list_time = state.now + get_failure_timeout(state) / 10;
-  // Terms follow the wall clock, so the version usually rises even if every earlier one is lost.
-  state.machine_list = make_machine_list(state, std::max(version + 1, state.record.leader_term()));
-  put_machine_list(state);
-  for (const auto& [name, worker] : state.workers) {
-    state.pending.outdated_workers.insert(name);
-  }
 }
 
 void adopt_stored_manifests(ClusterState& state, Worker& worker,
@@ -388,7 +409,7 @@ std::string describe_missing_workers(const ClusterState& state) {
       names.push_back(names.size() < kMaxNameCount ? name : "...");
     }
   }
-  return fmt::format("machines [{}] (workers [{}])", fmt::join(list_machines(locations), ", "),
+  return fmt::format("machines [{}] (workers [{}])", fmt::join(list_location_machines(locations), ", "),
                      fmt::join(names, ", "));
 }
 
@@ -424,28 +445,20 @@ void update_rollback_guard(ClusterState& state) {
     return item.second.status == WorkerStatus::kLive && has_unknown_metadata(state, item.second);
   });
   const std::set<WorkerLocation> missing_workers = list_missing_workers(state);
-  std::set<std::string> missing_machines = list_machines(missing_workers);
-  // If the store is old, so may be the workers on its machine, and a manifest's other holder may be missing.
-  if (state.guard.trust != StoreTrust::kContinuous && !missing_machines.empty() &&
-      list_machines(state).contains(state.store_machine)) {
-    missing_machines.insert(state.store_machine);
-  }
-  const GuardStatus status{
-      .trust = state.guard.trust,
-      .missing_machine_count = missing_machines.size(),
-      .has_timeout_elapsed = state.now - state.guard.start_time >= get_failure_timeout(state)};
-  if (is_manifest_outstanding || !is_rollback_excluded(status)) {
+  if (is_manifest_outstanding || !is_rollback_excluded(compute_guard_status(state, missing_workers))) {
     return;
   }
   spdlog::info("leader of term {} is ready after {:.3f} s", state.record.leader_term(),
                convert_to_seconds(state.now - state.guard.start_time));
   state.guard.is_active = false;
   if (state.guard.trust == StoreTrust::kRolledBack) {
+    forget_removed_workers(state);
     cancel_repeated_submissions(state);
   }
   state.record.set_verified_term(state.guard.store_term);
   state.pending.is_cluster_record_changed = true;
   state.guard.referenced_workers.clear();
+  state.record.set_machine_list_version(get_known_machine_list_version(state));
   if (state.guard.trust != StoreTrust::kContinuous && !missing_workers.empty()) {
     remove_unverified_workers(state, [&](const proto::Member& member) {
       return missing_workers.contains({member.machine(), member.worker()});

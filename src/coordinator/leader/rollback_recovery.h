@@ -18,9 +18,6 @@ void compare_own_machine_list_with_store(ClusterState& state, const proto::Machi
 // Whether the worker has a manifest or a list of machines that the leader must ask for.
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker);
 
-// Issues a MachineList if its contents have changed. A burst of changes gives few lists.
-void update_machine_list(ClusterState& state);
-
 // Replaces the record and the manifest of every job of which `manifests` has a later one.
 void adopt_stored_manifests(ClusterState& state, Worker& worker,
                             const google::protobuf::RepeatedPtrField<proto::Manifest>& manifests);

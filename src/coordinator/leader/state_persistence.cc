@@ -19,6 +19,7 @@ const std::string kRequestPrefix = "requests/";
 const std::string kSegmentPrefix = "segments/";
 const std::string kTombstonePrefix = "tombstones/";
 const std::string kUserPrefix = "users/";
+const std::string kWitnessKey = "witnesses";
 const std::string kWorkerPrefix = "workers/";
 
 constexpr size_t kMaxTransactionWrites = 100;
@@ -44,6 +45,7 @@ std::string get_manifest_key(const proto::Manifest& manifest) {
 void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
   Worker& worker = state.workers[record.info().name()];
   worker.info = record.info();
+  worker.is_inherited = true;
   worker.cached_partition_hashes.assign(record.cached_partition_hashes().begin(),
                                         record.cached_partition_hashes().end());
   worker.status = record.is_lost() ? WorkerStatus::kLost : WorkerStatus::kUnconfirmed;
@@ -55,6 +57,26 @@ void load_worker(ClusterState& state, const proto::WorkerRecord& record) {
                      .is_excluded = record.is_excluded(),
                      .cause = record.fault_cause()};
   }
+}
+
+void load_witnesses(Witnesses& witnesses, const proto::WitnessRecord& record) {
+  for (const proto::Member& member : record.current()) {
+    witnesses.current.emplace(member.worker(), member.machine());
+  }
+  for (const proto::Member& member : record.previous()) {
+    witnesses.previous.emplace(member.worker(), member.machine());
+  }
+}
+
+proto::WitnessRecord make_witness_record(const Witnesses& witnesses) {
+  proto::WitnessRecord record;
+  for (const auto& [name, machine] : witnesses.current) {
+    add_worker_location(*record.mutable_current(), {machine, name});
+  }
+  for (const auto& [name, machine] : witnesses.previous) {
+    add_worker_location(*record.mutable_previous(), {machine, name});
+  }
+  return record;
 }
 
 proto::FailureRecord make_failure_record(const ClusterState& state, const FailureSeries& failures) {
@@ -227,6 +249,8 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
       state.requests[key.substr(kRequestPrefix.size())] = parse_record<proto::RequestRecord>(key, value);
     } else if (key.starts_with(kUserPrefix)) {
       state.users[key.substr(kUserPrefix.size())] = parse_record<proto::UserRecord>(key, value);
+    } else if (key == kWitnessKey) {
+      load_witnesses(state.witnesses, parse_record<proto::WitnessRecord>(key, value));
     } else if (key.starts_with(kWorkerPrefix)) {
       load_worker(state, parse_record<proto::WorkerRecord>(key, value));
     }
@@ -255,6 +279,10 @@ void initialize_job_from_record(const ClusterState& state, Job& job) {
 
 std::vector<Transaction> take_pending_writes(ClusterState& state) {
   std::vector<Transaction> transactions;
+  // No copy of the store may combine earlier witnesses with the version of a later list of machines.
+  if (std::exchange(state.pending.are_witnesses_changed, false)) {
+    transactions.push_back({{kWitnessKey, make_witness_record(state.witnesses).SerializeAsString()}});
+  }
   if (std::exchange(state.pending.is_cluster_record_changed, false)) {
     transactions.push_back({{kClusterKey, state.record.SerializeAsString()}});
   }

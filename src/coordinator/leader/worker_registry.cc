@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "common/worker_name.h"
+#include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/run_reports.h"
+#include "coordinator/leader/write_quorum.h"
 #include "net/address.h"
 
 namespace halograph {
@@ -28,6 +30,10 @@ void register_worker(ClusterState& state, Worker& worker, const proto::WorkerInf
   }
   if (worker.was_lost_in_term || worker.faults.is_excluded) {
     worker.faults.last_fault_time = state.now;
+  }
+  // If the witness has lost manifests, only a later list shows that an earlier copy of the store is old.
+  if (!is_same_process && is_witness(state, info.name())) {
+    request_new_machine_list(state);
   }
   worker.info = info;
   worker.status = WorkerStatus::kLive;
@@ -124,6 +130,7 @@ void mark_worker_lost(ClusterState& state, Worker& worker, const std::string& ca
 
 void forget_worker(ClusterState& state, const std::string& name) {
   state.pending.changed_workers.insert(name);
+  remove_witness(state, name);
   state.workers.erase(name);
   mark_membership_changed(state);
 }
@@ -131,7 +138,7 @@ void forget_worker(ClusterState& state, const std::string& name) {
 void forget_expired_workers(ClusterState& state) {
   std::vector<std::string> names;
   for (const auto& [name, worker] : state.workers) {
-    if (worker.status == WorkerStatus::kLost && worker.job_id.empty() &&
+    if (worker.status == WorkerStatus::kLost && worker.job_id.empty() && !is_witness(state, name) &&
         state.now - worker.status_time > kLostWorkerExpiryTimeouts * get_failure_timeout(state)) {
       names.push_back(name);
     }

@@ -25,6 +25,8 @@ struct GuardStatus {
   size_t missing_machine_count = 0;
   // Whether the guard has lasted one failure timeout, in which every reachable worker has connected.
   bool has_timeout_elapsed = false;
+  // Whether every write quorum of the store's witnesses has a member that has replied.
+  bool have_witnesses_replied = false;
 };
 
 inline bool is_rollback_excluded(const GuardStatus& status) {
@@ -33,7 +35,8 @@ inline bool is_rollback_excluded(const GuardStatus& status) {
     case StoreTrust::kContinuous:
       return is_one_missing_at_most || status.has_timeout_elapsed;
     case StoreTrust::kUnknown:
-      return status.missing_machine_count == 0 || (status.has_timeout_elapsed && is_one_missing_at_most);
+      return status.missing_machine_count == 0 ||
+             (status.has_timeout_elapsed && (is_one_missing_at_most || status.have_witnesses_replied));
     case StoreTrust::kRolledBack:
       // A worker that has yet to connect may know further machines.
       return status.has_timeout_elapsed && is_one_missing_at_most;

@@ -1,0 +1,174 @@
+#include "coordinator/leader/write_quorum.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "coordinator/leader/machine_list.h"
+
+namespace halograph {
+namespace {
+
+std::set<std::string> list_holder_machines(const Holders& holders) {
+  std::set<std::string> machines;
+  for (const auto& [name, machine] : holders) {
+    machines.insert(machine);
+  }
+  return machines;
+}
+
+template <typename Predicate>
+Holders select_workers(const ClusterState& state, Predicate is_selected) {
+  Holders workers;
+  for (const auto& [name, worker] : state.workers) {
+    if (is_selected(worker)) {
+      workers.emplace_hint(workers.end(), name, worker.info.machine());
+    }
+  }
+  return workers;
+}
+
+Holders propose_witnesses(const ClusterState& state) {
+  const std::set<std::string> store_machines = list_store_machines(state);
+  // Of two machines, the leader needs both anyway, and without witnesses a new one can replace a dead one.
+  if (store_machines.empty() || (state.witnesses.current.empty() && list_machines(state).size() <= 2)) {
+    return {};
+  }
+  return select_workers(state, [&](const Worker& worker) {
+    return worker.status != WorkerStatus::kLost && !worker.has_storage_failed &&
+           !store_machines.contains(worker.info.machine()) &&
+           !is_machine_draining(state, worker.info.machine());
+  });
+}
+
+}  // namespace
+
+std::set<std::string> list_store_machines(const ClusterState& state) {
+  if (state.store_machine.empty()) {
+    return {};
+  }
+  // A coordinator's machine defaults to its host name, while the workers of that host may name a rack.
+  const std::string host_id_prefix = state.store_machine + "/";
+  return list_holder_machines(select_workers(state, [&](const Worker& worker) {
+    return worker.info.machine() == state.store_machine || worker.info.host_id().starts_with(host_id_prefix);
+  }));
+}
+
+size_t compute_quorum_size(const Holders& witnesses) {
+  const size_t machine_count = list_holder_machines(witnesses).size();
+  return machine_count >= 3 ? 2 : std::min<size_t>(machine_count, 1);
+}
+
+Holders select_witness_holders(const Holders& witnesses, const Holders& holders) {
+  Holders witness_holders;
+  for (const auto& [name, machine] : holders) {
+    if (const auto witness = witnesses.find(name); witness != witnesses.end()) {
+      witness_holders.insert(*witness);
+    }
+  }
+  return witness_holders;
+}
+
+bool has_witness_quorum(const Holders& witnesses, const Holders& holders) {
+  return list_holder_machines(select_witness_holders(witnesses, holders)).size() >=
+         compute_quorum_size(witnesses);
+}
+
+bool has_write_quorum(const ClusterState& state, const Holders& holders) {
+  return spans_two_machines(holders) && has_witness_quorum(state.witnesses.current, holders) &&
+         has_witness_quorum(state.witnesses.previous, holders);
+}
+
+Holders list_writable_workers(const ClusterState& state) {
+  return select_workers(state, [](const Worker& worker) {
+    return worker.status != WorkerStatus::kLost && worker.storage_error.empty();
+  });
+}
+
+Holders list_machine_list_holders(const ClusterState& state, uint64_t min_version) {
+  return select_workers(state, [&](const Worker& worker) {
+    return worker.status == WorkerStatus::kLive && worker.written_machine_list_version >= min_version;
+  });
+}
+
+bool is_change_replicated(const ClusterState& state, const Holders& holders, const Holders& candidates) {
+  if (has_write_quorum(state, candidates)) {
+    return has_write_quorum(state, holders);
+  }
+  return spans_two_machines(holders) ||
+         list_holder_machines(holders).size() >= list_holder_machines(candidates).size();
+}
+
+std::string describe_missing_witnesses(const ClusterState& state) {
+  for (const Holders* witnesses : {&state.witnesses.current, &state.witnesses.previous}) {
+    if (witnesses->empty()) {
+      continue;
+    }
+    if (const Holders writable = list_writable_workers(state); !has_witness_quorum(*witnesses, writable)) {
+      Holders missing_witnesses = *witnesses;
+      std::erase_if(missing_witnesses, [&](const auto& item) { return writable.contains(item.first); });
+      return fmt::format(
+          "the sole coordinator waits for machines [{}], one of which must store its metadata; start or "
+          "repair "
+          "one, or give up those that are gone for good with `halograph remove-machine`",
+          fmt::join(list_holder_machines(missing_witnesses), ", "));
+    }
+  }
+  return "";
+}
+
+void require_write_quorum(const ClusterState& state) {
+  if (!spans_two_machines(list_writable_workers(state))) {
+    throw_error(
+        ErrorCode::kUnavailable,
+        "a new job needs live workers on two machines whose disks accept writes; see `halograph workers`");
+  }
+  if (const std::string error = describe_missing_witnesses(state); !error.empty()) {
+    throw Error(ErrorCode::kUnavailable, error);
+  }
+}
+
+bool is_witness(const ClusterState& state, const std::string& worker) {
+  return state.witnesses.current.contains(worker) || state.witnesses.previous.contains(worker);
+}
+
+bool is_witness_machine(const ClusterState& state, const std::string& machine) {
+  return list_holder_machines(state.witnesses.current).contains(machine) ||
+         list_holder_machines(state.witnesses.previous).contains(machine) ||
+         (state.witnesses.current.empty() && !propose_witnesses(state).empty());
+}
+
+void remove_witness(ClusterState& state, const std::string& worker) {
+  state.pending.are_witnesses_changed |=
+      state.witnesses.current.erase(worker) + state.witnesses.previous.erase(worker) > 0;
+}
+
+void update_witnesses(ClusterState& state) {
+  Witnesses& witnesses = state.witnesses;
+  const Holders proposed = propose_witnesses(state);
+  const bool is_new_proposal = std::exchange(witnesses.proposed, proposed) != proposed;
+  if (proposed == witnesses.current && witnesses.previous.empty()) {
+    return;
+  }
+  if (is_new_proposal) {
+    witnesses.min_list_version = request_new_machine_list(state);
+  }
+  const Holders holders = list_machine_list_holders(state, witnesses.min_list_version);
+  if (!has_witness_quorum(witnesses.previous, holders)) {
+    return;
+  }
+  state.pending.are_witnesses_changed |= !std::exchange(witnesses.previous, {}).empty();
+  // Proposed witnesses may have failed together with those that they replace, and would then block writes.
+  if (proposed != witnesses.current && has_witness_quorum(witnesses.current, holders) &&
+      has_witness_quorum(proposed, holders)) {
+    witnesses.previous = std::exchange(witnesses.current, proposed);
+    witnesses.min_list_version = request_new_machine_list(state);
+    state.pending.are_witnesses_changed = true;
+  }
+  if (state.pending.are_witnesses_changed && witnesses.previous.empty()) {
+    spdlog::info("the store's witnesses are on {} machines", list_holder_machines(witnesses.current).size());
+  }
+}
+
+}  // namespace halograph

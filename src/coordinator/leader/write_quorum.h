@@ -1,0 +1,55 @@
+// Which workers must hold a manifest or a list of machines before the leader confirms what it records.
+//
+// Any two machines suffice unless one disk may hold both the only store and a worker's files. Then the store
+// names witnesses, which are the available workers of the other machines, and the holders must also include
+// their quorum: two of their machines, or one if they have fewer than three. A restarted leader thus
+// excludes a rollback without the other workers, and without fewer witnesses than a quorum.
+//
+// Old copies of the store name earlier witnesses. So replaced witnesses keep their role until their quorum
+// holds a list of machines that is later than each such copy.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/leader/cluster_state.h"
+
+namespace halograph {
+
+// The machines with a worker that may share its disk with the only copy of the store.
+std::set<std::string> list_store_machines(const ClusterState& state);
+
+// In machines; 0 without witnesses.
+size_t compute_quorum_size(const Holders& witnesses);
+Holders select_witness_holders(const Holders& witnesses, const Holders& holders);
+bool has_witness_quorum(const Holders& witnesses, const Holders& holders);
+
+bool has_write_quorum(const ClusterState& state, const Holders& holders);
+
+// The workers that are not lost and report no storage error.
+Holders list_writable_workers(const ClusterState& state);
+
+// The live workers that have written a list of machines of `min_version` or later.
+Holders list_machine_list_holders(const ClusterState& state, uint64_t min_version);
+
+// Whether `holders` are a write quorum or, if `candidates` have none, span as many machines as those allow.
+bool is_change_replicated(const ClusterState& state, const Holders& holders, const Holders& candidates);
+
+// What the writable workers lack for the witnesses' quorum, and the remedy; empty if they have it.
+std::string describe_missing_witnesses(const ClusterState& state);
+
+// Throws kUnavailable unless the writable workers are a write quorum.
+void require_write_quorum(const ClusterState& state);
+
+bool is_witness(const ClusterState& state, const std::string& worker);
+
+// Whether a sole coordinator would wait for `machine` after a restart, or may need it for a write quorum.
+bool is_witness_machine(const ClusterState& state, const std::string& machine);
+
+void remove_witness(ClusterState& state, const std::string& worker);
+
+// Takes the next step of replacing the witnesses with the available workers. Call it periodically.
+void update_witnesses(ClusterState& state);
+
+}  // namespace halograph

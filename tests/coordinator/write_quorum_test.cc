@@ -1,0 +1,109 @@
+#include "coordinator/leader/write_quorum.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/coordinator/leader_fixture.h"
+
+namespace halograph {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Key;
+
+// The store is on machine "a".
+class WriteQuorumTest : public RunningJobTest {
+ protected:
+  WriteQuorumTest() {
+    state_.store_machine = "a";
+    start_workers({"c", "d"});
+    write_machine_lists({"a", "b", "c", "d"});
+  }
+
+  // Long enough to replace the witnesses.
+  void write_machine_lists(std::initializer_list<std::string> names) {
+    for (int second = 0; second < 5; ++second) {
+      advance_seconds(1);
+      for (const std::string& name : names) {
+        proto::MachineList& list = *heartbeats_.at(name).mutable_machine_list();
+        list = state_.machine_list;
+        list.set_written_version(list.version());
+      }
+    }
+  }
+
+  bool is_ready_after_restart(std::initializer_list<std::string> live_workers) {
+    start_term();
+    state_.store_machine = "a";
+    state_.guard.trust = StoreTrust::kUnknown;
+    state_.record.set_verified_term(1);
+    for (const std::string& name : live_workers) {
+      send_heartbeat(name);
+    }
+    advance_seconds(11);
+    return !state_.guard.is_active;
+  }
+};
+
+TEST_F(WriteQuorumTest, StepIsSavedOnceTwoWitnessesHoldItsManifest) {
+  lose_worker("d");
+  store_piece("b", take_checkpoint("a", 10));
+  store_piece("a", take_checkpoint("b", 10));
+  store_ordered_manifest("a");
+  store_ordered_manifest("b");
+  EXPECT_EQ(get_saved_step(get_job()), -1);
+  store_ordered_manifest("c");
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+}
+
+TEST_F(WriteQuorumTest, WitnessesThatFailInTurnAreReplaced) {
+  lose_worker("d");
+  write_machine_lists({"a", "b", "c"});
+  lose_worker("c");
+  write_machine_lists({"a", "b"});
+  save_checkpoint(10);
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+  EXPECT_FALSE(is_ready_after_restart({"a", "c", "d"}));
+  EXPECT_TRUE(is_ready_after_restart({"a", "b"}));
+}
+
+TEST_F(WriteQuorumTest, WitnessesThatFailTogetherBlockSavingUntilOneIsGivenUp) {
+  lose_worker("c");
+  lose_worker("d");
+  save_checkpoint(10);
+  advance_seconds(1000);
+  write_machine_lists({"a", "b"});
+  EXPECT_EQ(get_saved_step(get_job()), -1);
+  EXPECT_THAT(get_reason(), HasSubstr("waits for machines [c, d]"));
+  forget_worker(state_, "d");
+  advance_seconds(1);
+  EXPECT_EQ(get_saved_step(get_job()), 10);
+}
+
+TEST_F(WriteQuorumTest, ListThatIsReceivedButNotWrittenReplacesNoWitness) {
+  lose_worker("d");
+  write_machine_lists({"a", "b"});
+  heartbeats_.at("c").mutable_machine_list()->set_version(state_.machine_list.version());
+  advance_seconds(5);
+  EXPECT_THAT(state_.witnesses.current, ElementsAre(Key("b"), Key("c"), Key("d")));
+}
+
+TEST_F(WriteQuorumTest, EmptiedWitnessCountsAsMissing) {
+  const proto::MachineList list = std::exchange(*heartbeats_.at("c").mutable_machine_list(), {});
+  EXPECT_FALSE(is_ready_after_restart({"a", "b", "c"}));
+  *heartbeats_.at("c").mutable_machine_list() = list;
+  EXPECT_TRUE(is_ready_after_restart({"a", "b", "c"}));
+}
+
+TEST_F(WriteQuorumTest, ReplacedWitnessesRevealAnOldStore) {
+  const auto old_store = store_;
+  lose_worker("d");
+  write_machine_lists({"b", "c"});
+  lose_worker("c");
+  write_machine_lists({"b"});
+  store_ = old_store;
+  EXPECT_FALSE(is_ready_after_restart({"a", "c", "d"}));
+}
+
+}  // namespace
+}  // namespace halograph
