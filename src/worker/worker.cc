@@ -128,6 +128,7 @@ class Worker::Implementation {
   }
 
   void apply_directive(proto::Directive directive) {
+    leader_term_ = directive.leader_term();
     if (directive.request_stored_manifests()) {
       requested_manifest_job_ids_ = directive.requested_manifest_job_ids();
       has_unreported_change_ = true;
@@ -257,7 +258,9 @@ class Worker::Implementation {
     if (runtime_.get_time() >= shutdown_deadline) {
       return true;
     }
-    if (link_.has_leader() || leader_wait_deadline_ == kNoDeadline) {
+    // A leader that has not verified its store sends no full directive, and commits nothing.
+    if ((link_.has_leader() && directive_.leader_term() == leader_term_) ||
+        leader_wait_deadline_ == kNoDeadline) {
       leader_wait_deadline_ =
           runtime_.get_time() + std::max(kShutdownStallTimeout, 2 * options_.failure_timeout);
     }
@@ -269,7 +272,7 @@ class Worker::Implementation {
       return true;
     }
     if (!run_ || run_->get_phase() == proto::RunReport::FAILED) {
-      return !link_.has_leader();
+      return !link_.has_leader() || runtime_.get_time() >= leader_wait_deadline_;
     }
     if (!link_.are_all_coordinators_down() && runtime_.get_time() < leader_wait_deadline_) {
       return false;
@@ -311,6 +314,7 @@ class Worker::Implementation {
   // Only the control thread uses these.
   LeaderLink link_;
   proto::Directive directive_;  // the latest full one
+  uint64_t leader_term_ = 0;    // of the latest directive of any kind
   std::shared_ptr<RunState> run_;
   Instant last_heartbeat_time_{};
   uint64_t history_term_ = 0;  // of the latest leader that was sent the history

@@ -215,6 +215,17 @@ TEST_F(RunningJobTest, FailedReplicaTargetIsTriedAgainOnceADrainingOneHasStoredT
   EXPECT_EQ(get_directive("a").replica_target().worker(), "b");
 }
 
+TEST_F(RunningJobTest, MembersAheadOfASavedShutdownCheckpointMayExit) {
+  save_checkpoint(10);
+  heartbeats_.at("a").set_is_shutting_down(true);
+  report_step("a", 12);
+  advance_seconds(1);
+  EXPECT_FALSE(get_directive("a").may_exit());
+  heartbeats_.at("b").set_is_shutting_down(true);
+  advance_seconds(2);
+  EXPECT_TRUE(get_directive("a").may_exit());
+}
+
 TEST_F(RunningJobTest, FullDiskStallsTheJobAndThenGivesWayToASpare) {
   start_workers({"c"});
   edit_run("a").set_checkpoint_error("disk full");

@@ -46,3 +46,22 @@ def test_sigterm_ends_a_worker_whose_leader_is_silent(start_cluster, small_datas
     wait_until(lambda: not is_process_running(pid), f"{worker} to end", 120)
     cluster.resume_process(coordinator)
     assert "exiting" in cluster.get_log_path(worker).read_text()
+
+
+def test_sigterm_ends_a_worker_whose_leader_waits_for_other_machines(start_cluster, small_dataset):
+    cluster = start_cluster(machines=3)
+    cluster.run_command("wait", cluster.submit_job(small_dataset, 3, "--steps", 1, "--threads", 1))
+    (coordinator,) = cluster.get_process_names("coordinator")
+    worker, *other_workers = cluster.get_process_names("worker")
+    for name in [coordinator, *other_workers]:
+        cluster.kill_process(name)
+
+    def count_connections():
+        return cluster.get_log_path(worker).read_text().count("following the leader")
+
+    connection_count = count_connections()
+    cluster.restart_process(coordinator)
+    wait_until(lambda: count_connections() > connection_count, f"{worker} to reconnect")
+    pid = cluster.processes[worker]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(pid), f"{worker} to end", 120)

@@ -52,6 +52,7 @@ struct Submission {
   std::string dataset_info_json;
   SelectionMetric selection_metric;
   proto::Layout layout;
+  bool has_custom_map = false;
   Step first_segment_step = 0;
   std::vector<proto::ReplaySegment> later_segments;
   std::vector<std::string> notes;
@@ -157,22 +158,23 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
                 "with its label names, the dataset's description has more than {} bytes; number the labels",
                 kMaxDatasetInfoBytes);
   }
+  const PartitionMap default_map =
+      compute_partition_map(dataset, submission.worker_count, can_split_hubs(submission.predicted_config));
   if (const auto segments = plan_replay_segments(submission.partition_maps, dataset,
                                                  submission.predicted_config, manifest.step());
       !segments.empty()) {
     submission.layout = segments.front().layout();
     submission.first_segment_step = segments.front().first_step();
     submission.later_segments.assign(segments.begin() + 1, segments.end());
-    return;
+  } else {
+    const bool keeps_map =
+        manifest.partition_map().partition_count() == submission.worker_count &&
+        std::cmp_equal(manifest.partition_map().shard_partitions_size() + 1, info.shard_offsets.size());
+    submission.layout = make_layout(dataset, submission.predicted_config,
+                                    keeps_map ? decode_partition_map(manifest.partition_map()) : default_map);
   }
-  const bool keeps_map =
-      manifest.partition_map().partition_count() == submission.worker_count &&
-      std::cmp_equal(manifest.partition_map().shard_partitions_size() + 1, info.shard_offsets.size());
-  submission.layout =
-      make_layout(dataset, submission.predicted_config,
-                  keeps_map ? decode_partition_map(manifest.partition_map())
-                            : compute_partition_map(dataset, submission.worker_count,
-                                                    can_split_hubs(submission.predicted_config)));
+  submission.has_custom_map =
+      !std::ranges::equal(submission.layout.partition_map().shard_partitions(), default_map.shard_partitions);
 }
 
 Submission examine_locations(ApiCall& call, const Submission& request) {
@@ -228,6 +230,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_is_higher_metric_better(submission.selection_metric.is_higher_better);
   record.set_requested_worker_count(submission.worker_count);
   *record.mutable_layout() = submission.layout;
+  record.mutable_totals()->set_has_numerical_change(submission.has_custom_map);
   record.set_is_replay(!submission.partition_maps.empty());
   record.set_cache_rebuild_step(submission.first_segment_step);
   record.mutable_replay_segments()->Add(submission.later_segments.begin(), submission.later_segments.end());

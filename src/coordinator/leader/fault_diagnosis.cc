@@ -156,16 +156,21 @@ std::string diagnose_storage(const ClusterState& state, const Job& job) {
 }
 
 bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {
+  bool is_pending = false;
   for (PartitionId partition = 0; partition < get_running_partition_count(job); ++partition) {
     const Worker* worker = find_member_process(state, job, partition);
     const std::optional<proto::RunReport>& report = job.generation.partitions[partition].report;
-    if (worker != nullptr && worker->is_shutting_down && report &&
-        (report->phase() == proto::RunReport::FINISHED ||
-         (report->phase() == proto::RunReport::TRAINING && report->step() > get_saved_step(job)))) {
-      return true;
+    if (worker == nullptr || !worker->is_shutting_down || !report) {
+      continue;
     }
+    const bool is_training = report->phase() == proto::RunReport::TRAINING;
+    // A quorum may be ahead of this member, but can take no further checkpoint without it.
+    if (is_training && report->step() <= get_saved_step(job)) {
+      return false;
+    }
+    is_pending |= is_training || report->phase() == proto::RunReport::FINISHED;
   }
-  return false;
+  return is_pending;
 }
 
 }  // namespace halograph
