@@ -2,6 +2,9 @@
 // bench/accuracy.sh calls it for every cell of the accuracy matrix. A job is in lockstep unless its settings
 // have a `quorum`, whose timing is then emulated, so every outcome is reproducible. Bytes and times cover the
 // steps after the last move.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <iostream>
@@ -226,6 +229,7 @@ int main(int argument_count, char** arguments) {
       ->type_size(2)
       ->type_name("STEP WORKERS");
   CLI11_PARSE(application, argument_count, arguments);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("training_accuracy"));
   try {
     const auto dataset = open_dataset(location);
     nlohmann::json settings = {{"rebalance", false}};

@@ -168,8 +168,8 @@ std::span<const JobConfigField> get_job_config_fields() {
       {"staleness", &Config::staleness, "Largest age of a halo row in steps; 0 is synchronous training", 0,
        64},
       {"wire_bits", &Config::wire_bits,
-       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 32 in fp32, otherwise 16; fewer can cost accuracy",
-       0, 32},
+       "Bits per exchanged value: 4, 8, 16 or 32; 0 means 32, or 16 with bf16; fewer can cost accuracy", 0,
+       32},
       {"correction", &Config::correction, "Predict the drift of cached halo rows"},
       {"guard", &Config::guard,
        "Switch to fresh exchange when staleness costs accuracy, and damp loss spikes"},
@@ -263,7 +263,7 @@ JobConfig resolve_job_config(JobConfig config, bool /*workers_support_bf16*/, in
     config.precision = "fp32";
   }
   if (config.wire_bits == 0) {
-    config.wire_bits = config.precision == "fp32" ? 32 : 16;
+    config.wire_bits = config.precision == "bf16" ? 16 : 32;
   }
   if (config.threads == 0) {
     config.threads = std::max(cores_per_worker, 1);

@@ -24,7 +24,7 @@ constexpr std::array<std::pair<Split, const char*>, 3> kSplitPrefixes = {
 // gives every node the validation nodes' most frequent class or labels, or their mean targets.
 constexpr std::string_view kConstantMetricPrefix = "constant_";
 
-// The number of an int8 job's partitions that train in bf16. Only the final evaluation has it, unless it is
+// The number of an int8 job's partitions that have left int8. Only the final evaluation has it, unless it is
 // 0.
 constexpr const char* kFallbackCountKey = "bf16_partition_count";
 

@@ -14,6 +14,7 @@
 #include "model/layer_stack.h"
 #include "model/loss.h"
 #include "model/metric_sums.h"
+#include "model/precision.h"
 #include "model/recorded_exchange.h"
 
 namespace halograph {
@@ -25,9 +26,7 @@ constexpr ElementType kFloat32 = ElementType::kFloat32;
 bool has_training_passes(const JobConfig& config) { return config.steps != 0; }
 
 ElementType choose_training_type(const JobConfig& config) {
-  return has_training_passes(config) && (config.precision == "bf16" || config.precision == "int8")
-             ? ElementType::kBfloat16
-             : kFloat32;
+  return has_training_passes(config) ? get_floating_point_type(config) : kFloat32;
 }
 
 std::vector<LocalRowId> find_training_rows(const NodeTargets& targets) {
@@ -83,10 +82,10 @@ class TiledModel final : public Model {
     }
     first_exchange_point_ = select_layers(training_type_, is_int8_enabled_).get_first_exchange_point();
     has_int8_layers_ = layers_->is_quantized();
-    if (uses_bf16_fallback()) {
+    if (uses_fallback()) {
       spdlog::warn(
-          "partition {} computes in bf16, because precision int8 does not suit its features, its edges or "
-          "the model",
+          "partition {} computes in floating point, because precision int8 does not suit its features, its "
+          "edges or the model",
           rows_.position.partition);
     }
   }
@@ -154,7 +153,7 @@ class TiledModel final : public Model {
     for (size_t chunk_index = 1; chunk_index < sums.size(); ++chunk_index) {
       std::ranges::transform(sums[0], sums[chunk_index], sums[0].begin(), std::plus());
     }
-    sums[0][MetricLayout(spec_).get_fallback_offset()] = uses_bf16_fallback() && outputs != nullptr ? 1 : 0;
+    sums[0][MetricLayout(spec_).get_fallback_offset()] = uses_fallback() && outputs != nullptr ? 1 : 0;
     return std::move(sums[0]);
   }
 
@@ -163,7 +162,7 @@ class TiledModel final : public Model {
   }
 
  private:
-  bool uses_bf16_fallback() const {
+  bool uses_fallback() const {
     return has_training_passes(spec_.config) && spec_.config.precision == "int8" &&
            !(has_int8_layers_ && is_int8_enabled_);
   }

@@ -38,7 +38,7 @@ class Model {
   // Whether config.precision is int8 and this partition's features, edges and layers support it.
   virtual bool has_int8_layers() const = 0;
 
-  // Whether compute_gradient uses those layers, as it does initially, or bf16. No other pass uses them.
+  // Whether compute_gradient uses those layers, as it does initially. No other pass uses them.
   virtual void set_int8_enabled(bool is_enabled) = 0;
 
   // Runs the forward and backward pass with the dropout masks of `step`. Overwrites `gradient` with this

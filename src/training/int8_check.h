@@ -1,4 +1,4 @@
-// Measures the rounding error of an int8 job against bf16 (docs/kernels.md#int8).
+// Measures the rounding error of an int8 job against floating point (docs/kernels.md#int8).
 #pragma once
 
 #include <span>
@@ -10,7 +10,7 @@ namespace halograph {
 
 // Of the whole graph's training pass. Every partition has the same bits.
 struct Int8Error {
-  // Relative to the loss in bf16.
+  // Relative to the loss in floating point.
   double loss_error = 0;
   // The largest over the weight matrices; see compute_gradient_error.
   double gradient_error = 0;
@@ -19,14 +19,14 @@ struct Int8Error {
   bool is_tolerable() const;
 };
 
-// Whether an int8 job computes the pass of `step` in bf16 and calls measure_int8_error.
+// Whether an int8 job computes the pass of `step` in floating point and calls measure_int8_error.
 bool is_int8_check_scheduled(Step step);
 
 // The relative error of `actual`, with equal influence of every element whatever its magnitude, because the
 // optimizers rescale the elements. For Gaussian values and errors it is the ratio of their deviations.
 double compute_gradient_error(std::span<const float> actual, std::span<const float> expected);
 
-// A finished call of Model::compute_gradient in bf16.
+// A finished call of Model::compute_gradient in floating point.
 struct ReferencePass {
   std::span<const float> weights;
   Step step = 0;

@@ -14,6 +14,7 @@
 #include "model/halo_inputs.h"
 #include "model/metric_sums.h"
 #include "model/optimizer.h"
+#include "model/precision.h"
 #include "model/roc_auc.h"
 #include "model/tile_scheduler.h"
 #include "model/whitening_layout.h"
@@ -62,7 +63,7 @@ struct JobShape {
         message_width(std::min<double>(spec.config.hidden, spec.output_count)),
         points(static_cast<double>(spec.config.layers - 1)),
         exchanged_points(points - (can_compute_halo_outputs(spec) ? 1 : 0)),
-        value_bytes(spec.config.precision == "bf16" || spec.config.precision == "int8" ? 2 : 4),
+        value_bytes(static_cast<double>(get_element_size(get_floating_point_type(spec.config)))),
         computed_value_bytes(spec.config.precision == "int8" && spec.config.model == "sage" ? 1
                                                                                             : value_bytes),
         is_stale(has_stale_schedule(spec.config) && layout.partition_count > 1),
@@ -115,7 +116,7 @@ struct JobShape {
   double message_width;  // of the last point in a fresh pass, without padding
   double points;
   double exchanged_points;
-  double value_bytes;           // for memory, where an int8 job needs room to use bf16
+  double value_bytes;           // for memory, where an int8 job needs room to fall back
   double computed_value_bytes;  // for time
   bool is_stale;
   double phases;
@@ -230,7 +231,7 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
                              kIndexBytesPerSlot * job.get_slot_count() + kept_edge_bytes;
   const double edge_list_bytes =
       kBytesPerListedEdge * ((job.points > 1 ? 2 : 1) + 2 * job.training_share) * job.edges;
-  // An int8 job also runs bf16 passes, during which it keeps its 8-bit features and their aggregate.
+  // An int8 job keeps its 8-bit features and their aggregate during its floating-point passes.
   const double quantized_input_bytes = spec.config.precision == "int8" ? 2 * rows * job.features : 0;
   const double activation_bytes =
       quantized_input_bytes +
@@ -239,11 +240,13 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double setup_bytes = std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
                              (job.is_stale ? 4 : 8) * job.edges * spec.edge_feature_count;
 
-  // The references, the caches and their snapshot, the predictors, and a step's frames.
+  // The references, the caches and their snapshot, the predictors, the rows of a pass that sends every phase,
+  // and a stale step's frames.
   const double exchange_bytes =
       job.get_cache_bytes() + 2 * job.get_saved_cache_bytes() +
       kPredictorBytesPerSavedByte * estimate_predictor_state_bytes(spec.config, job) +
-      job.get_slot_count() * job.get_step_bytes_per_slot() * (job.is_stale ? kFrameCopyCount : 1);
+      job.get_slot_count() * job.get_step_bytes_per_slot() *
+          (job.phases + (job.is_stale ? kFrameCopyCount : 0));
   const double training_bytes = edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job) +
                                 exchange_bytes + estimate_evaluation_bytes(job);
 

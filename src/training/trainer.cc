@@ -220,9 +220,8 @@ class PartitionTrainer final : public Trainer {
     has_int8_fallback_ = !error.is_tolerable();
     if (has_int8_fallback_) {
       spdlog::warn(
-          "the job computes in bf16 from step {} on, because int8 has relative errors of {:.3g} in the loss "
-          "and "
-          "{:.3g} in the gradient",
+          "the job computes in floating point from step {} on, because int8 has relative errors of "
+          "{:.3g} in the loss and {:.3g} in the gradient",
           state_.step() + 1, error.loss_error, error.gradient_error);
     }
   }

@@ -55,6 +55,11 @@ def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     assert run_cell(runner, Cell("last-steps", "keyword-links", settings, 4)).get_worst_gap() > -1
 
 
+def test_int8_job_that_logs_its_fallback_is_within_the_limit(runner):
+    settings = {"hidden": 32, "steps": 10, "precision": "int8"}
+    assert run_cell(runner, Cell("last-steps", "heavy-tailed-counts", settings, 2)).get_worst_gap() > -1
+
+
 def test_limit_applies_to_each_run_against_both_references_unless_they_disagree():
     def make_result(guarded_gaps, synchronous_scores):
         pairs = zip(guarded_gaps, synchronous_scores, strict=True)

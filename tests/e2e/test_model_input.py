@@ -78,7 +78,7 @@ def test_partitions_that_fall_back_from_int8_are_reported(tmp_path):
     graph = tmp_path / "graph"
     run_halograph("generate", "road-sensor", "--nodes", 1000, "--output", graph)
     train = ("train", graph, "--workers", 2, "--steps", 2, "--precision", "int8", "--standardize", "off")
-    assert "bf16" not in run_halograph(*train, "--output", tmp_path / "plain").stderr
+    assert "floating point" not in run_halograph(*train, "--output", tmp_path / "plain").stderr
     assert "bf16_partition_count" not in RunDirectory(tmp_path / "plain").read_summary()
 
     features = np.load(graph / "features.npy")

@@ -76,10 +76,12 @@ class NetworkTest : public testing::TestWithParam<NetworkCase> {
     }
   }
 
-  void expect_reference_results(const std::string& precision, const PartitioningOptions& options) {
+  void expect_reference_results(const std::string& precision, const PartitioningOptions& options,
+                                int64_t wire_bits = 32) {
     SCOPED_TRACE(precision);
     ModelSpec spec = spec_;
     spec.config.precision = precision;
+    spec.config.wire_bits = wire_bits;
     const double loss_tolerance = (precision == "fp32" ? 1e-5 : 0.02) * training_.loss;
     PartitionedModel model(spec, graph_, options);
 
@@ -110,13 +112,16 @@ TEST_P(NetworkTest, MatchesReferenceInEveryConfiguration) {
     expect_reference_results("fp32", {});
     expect_reference_results("bf16", {});
     expect_reference_results("int8", {});
+    expect_reference_results("int8", {}, /*wire_bits=*/4);
   });
   // Includes an empty partition and one with a single isolated node.
   const std::vector<uint32_t> first_nodes = {0, 16, 17, 17, 130, 320};
   for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
     expect_reference_results("fp32", {.first_nodes = first_nodes, .thread_count = 3, .row_form = form});
     expect_reference_results("bf16", {.first_nodes = first_nodes, .row_form = form});
-    expect_reference_results("int8", {.first_nodes = first_nodes, .row_form = form});
+    for (const int64_t wire_bits : {4, 32}) {
+      expect_reference_results("int8", {.first_nodes = first_nodes, .row_form = form}, wire_bits);
+    }
   }
   expect_reference_results("fp32", {.first_nodes = first_nodes, .gradient_phase_count = 3});
 }

@@ -40,8 +40,10 @@ class SageTest : public testing::TestWithParam<SageCase> {
 
   // bf16 changes the sign of a few values near 0, and ReLU turns each into a large error of the gradient. The
   // noise of int8 is larger still on so few nodes.
-  void expect_reference_results(const std::string& precision, const PartitioningOptions& options) {
-    const ModelSpec spec = make_spec(GetParam(), precision);
+  void expect_reference_results(const std::string& precision, const PartitioningOptions& options,
+                                int64_t wire_bits = 32) {
+    ModelSpec spec = make_spec(GetParam(), precision);
+    spec.config.wire_bits = wire_bits;
     const double value_tolerance = precision == "fp32" ? kFloat32Tolerance : 0.01;
     const double gradient_tolerance = precision == "fp32" ? 1e-5 : precision == "bf16" ? 0.15 : 0.5;
     PartitionedModel model(spec, graph_, options);
@@ -84,6 +86,7 @@ TEST_P(SageTest, MatchesReferenceOnEachInstructionSet) {
     expect_reference_results("fp32", {});
     expect_reference_results("bf16", {});
     expect_reference_results("int8", {});
+    expect_reference_results("int8", {}, /*wire_bits=*/4);
   });
 }
 
@@ -97,7 +100,10 @@ TEST_P(SageTest, MatchesReferenceAcrossPartitionsInBothRowForms) {
   for (const RowForm form : {RowForm::kHidden, RowForm::kTransformed}) {
     expect_reference_results("fp32", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form});
     expect_reference_results("bf16", {.first_nodes = get_first_nodes(), .row_form = form});
-    expect_reference_results("int8", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form});
+    for (const int64_t wire_bits : {4, 32}) {
+      expect_reference_results(
+          "int8", {.first_nodes = get_first_nodes(), .thread_count = 2, .row_form = form}, wire_bits);
+    }
   }
 }
 

@@ -45,14 +45,14 @@ TEST(Int8CheckTest, GradientErrorIgnoresTheMagnitudesOfTheElements) {
   EXPECT_FALSE(Int8Error{.gradient_error = compute_gradient_error(overflow, expected)}.is_tolerable());
 }
 
-TEST(Int8CheckTest, JobWithSmallErrorsTrainsInInt8AndEvaluatesInBf16) {
+TEST(Int8CheckTest, JobWithSmallErrorsTrainsInInt8AndEvaluatesInFp32) {
   const MemoryGraph graph = make_regular_graph();
   for (const char* model : {"sage", "gcn", "gin"}) {
     SCOPED_TRACE(model);
     JobConfig config = {.model = model, .hidden = 32, .steps = 7, .precision = "int8"};
     config.evaluation_interval = 1;
     const JobOutcome outcome = run_job(graph, config, 1);
-    config.precision = "bf16";
+    config.precision = "fp32";
     const JobOutcome reference = run_job(graph, config, 1);
     EXPECT_EQ(get_fallback_count(outcome), 0);
     EXPECT_FALSE(outcome.state.weights() == reference.state.weights());
@@ -61,14 +61,18 @@ TEST(Int8CheckTest, JobWithSmallErrorsTrainsInInt8AndEvaluatesInBf16) {
   }
 }
 
-TEST(Int8CheckTest, JobWithOneLargeValueHasTheWeightsOfBf16InEveryPartition) {
+TEST(Int8CheckTest, JobWithOneLargeValueHasTheWeightsOfItsFallbackInEveryPartition) {
   const MemoryGraph graph =
       make_graph_with_last_column([](GlobalNodeId node) { return node == 3 ? 1500.0F : 0; });
-  JobConfig config = {.layers = 2, .hidden = 32, .steps = 7, .staleness = 0, .precision = "int8"};
-  const JobOutcome outcome = run_job(graph, config, 2);
-  EXPECT_EQ(get_fallback_count(outcome), 2);
-  config.precision = "bf16";
-  EXPECT_TRUE(outcome.state.weights() == run_job(graph, config, 2).state.weights());
+  for (const auto& [wire_bits, fallback_precision] : {std::pair{0, "fp32"}, {16, "bf16"}}) {
+    SCOPED_TRACE(fallback_precision);
+    JobConfig config = {
+        .layers = 2, .hidden = 32, .steps = 7, .staleness = 0, .wire_bits = wire_bits, .precision = "int8"};
+    const JobOutcome outcome = run_job(graph, config, 2);
+    EXPECT_EQ(get_fallback_count(outcome), 2);
+    config.precision = fallback_precision;
+    EXPECT_TRUE(outcome.state.weights() == run_job(graph, config, 2).state.weights());
+  }
 }
 
 TEST(Int8CheckTest, JobWithAHeavyTailedColumnFallsBackEarly) {

@@ -132,7 +132,7 @@ void print_model_warnings(const nlohmann::json& summary) {
   }
   if (const int count = summary.value(kFallbackCountKey, 0); count > 0) {
     print_notice(
-        "note: {} of {} partitions trained in the slower bf16 from some step on, because int8 was too "
+        "note: {} of {} partitions trained in floating point from some step on, because int8 was too "
         "inaccurate or does not support the data or the model; see docs/kernels.md",
         count, summary.at("workers").get<int>());
   }
