@@ -36,15 +36,25 @@ def prepare_tree(directory):
     return directory / "dataset"
 
 
-@pytest.mark.xfail(
-    reason="rounding delays the end of this model's plateau; the gap depends on the instruction set",
-    strict=False,
+@pytest.mark.parametrize(
+    "format_flags",
+    [
+        pytest.param((), id="default"),
+        pytest.param(
+            ("--precision", "bf16", "--wire-bits", 4),
+            id="rounded",
+            marks=pytest.mark.xfail(
+                reason="rounding delays the end of the plateau; the gap depends on the instruction set",
+                strict=False,
+            ),
+        ),
+    ],
 )
-def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path):
+def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path, format_flags):
     dataset = prepare_tree(tmp_path)
 
     def measure_accuracy(name, *flags):
         run_halograph("train", dataset, *JOB, *flags, "--output", tmp_path / name)
         return json.loads((tmp_path / name / "summary.json").read_text())["validation_accuracy"]
 
-    assert measure_accuracy("default") > measure_accuracy("synchronous", "--staleness", 0) - 0.01
+    assert measure_accuracy("job", *format_flags) > measure_accuracy("synchronous", "--staleness", 0) - 0.01

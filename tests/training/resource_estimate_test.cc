@@ -50,5 +50,18 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
   }
 }
 
+TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
+  const auto estimate_job = [](int64_t staleness) {
+    const ModelSpec spec = {.config = resolve_job_config({.hidden = 32, .staleness = staleness}, true, 1),
+                            .feature_count = 32,
+                            .output_count = 32};
+    return estimate_resources(spec, {.node_count = 100'000, .halo_row_count = 300'000},
+                              {.partition_count = 4, .training_share = 1});
+  };
+  const ResourceEstimate stale = estimate_job(64);
+  // A start-up pass is a synchronous one, beside the senders' references and the last snapshot.
+  EXPECT_GE(stale.memory_bytes, estimate_job(0).memory_bytes + 2 * stale.checkpoint_bytes);
+}
+
 }  // namespace
 }  // namespace halograph

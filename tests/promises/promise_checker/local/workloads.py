@@ -13,6 +13,8 @@ from ..recorder import Workload
 MODELS = ("sage", "gcn", "gat", "gin")
 # With a cosine schedule the last step's accuracy is stable, so one run on each side can be compared.
 COMMON_CONFIG = {"hidden": 32, "threads": 1, "learning_rate_schedule": "cosine"}
+# One job of each pair has these, and the other the defaults.
+ROUNDED_FORMATS = {"precision": "bf16", "wire_bits": 4}
 SLOW_WORKER_INDEXES = (0, 3)
 
 
@@ -66,7 +68,7 @@ SHAPES = {
     "unstable": Shape(
         make_low_cut_graph,
         (300,),
-        config={"learning_rate": 0.05, "dropout": 0.5, "layer_norm": False}
+        config={"learning_rate": 0.05, "dropout": 0.5, "layer_norm": False, "wire_bits": 8}
         | {"guard": True, "checkpoint_interval": 11},
     ),
     # All-reduces along a tree, and relayed rows, which need more than 100 neighbors.
@@ -93,9 +95,12 @@ def make_workloads(
         }
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
+    fixed_formats, elastic_formats = ({}, ROUNDED_FORMATS) if seed % 2 else (ROUNDED_FORMATS, {})
     # The guard allows no late pass on graphs this small.
-    fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2 and "quorum" not in shape.config)
+    fixed_config = draw_config(
+        seed, rebalance=False, guard=seed % 3 == 2 and "quorum" not in shape.config, **fixed_formats
+    )
     return [
         Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config),
-        Workload("elastic", str(dataset), shape.worker_counts[1], draw_config(seed + 2)),
+        Workload("elastic", str(dataset), shape.worker_counts[1], draw_config(seed + 2, **elastic_formats)),
     ]
