@@ -1,0 +1,34 @@
+# Rounding cost default jobs 1 to 7 points
+
+**Found by** the outside check of 0.2.0, whose case with a count column beside embeddings still failed in bf16, and by independent tests of training.
+
+**Symptom.** That case ended 1.15 points behind, where synchronous runs on other worker counts differ by 0.2. Single runs of chameleon-regression lost up to 6.8.
+
+**Cause.** The defaults rounded products to bf16 and exchanged rows to 4 bits. Mean and worst gap, before jobs had a synchronous start:
+
+| Products, bits per exchanged value | chameleon-regression, 10 seeds | A count beside embeddings, 3 seeds | 5-layer GCN with dropout on a random tree, 10 seeds |
+|---|---|---|---|
+| bf16, 4 | -0.5, -6.8 | -0.7, -1.2 | -0.9, -4.2 |
+| bf16, 16 | +0.2, -0.7 | | -0.6, -4.4 |
+| fp32, 4 | +0.3, -0.5 | 0.0, -0.2 | -0.8, -3.2 |
+| fp32, 8 | | | -0.2, -2.9 |
+| fp32, 16 | | | -1.2, -8.8 |
+| fp32, 32 | +0.2, -0.2 | -0.1, -0.2 | -0.3, -2.0 |
+| Synchronous on other worker counts | 0.0, -0.1 | -0.1, -0.2 | -0.2, -2.3 |
+
+**Fix.** The defaults are fp32 and 32 bits, the only pair that stayed within the synchronous runs' own spread on the tree. They depend on neither the staleness, the dropout nor the processor. A started job keeps its formats.
+
+**Tried.** Computing point 0 locally in fp32 made no consistent difference on the count column: -0.8 against -0.1 over three seeds without the synchronous start, and -0.1 against -0.4 over six with it. It was not adopted.
+
+**Cost.** By `plan`, for 300 million nodes with 256 features on 64 workers:
+
+| Per worker | Hidden 64 | Hidden 256 |
+|---|---|---|
+| Memory | From 16 to 27 GB | From 33 to 71 GB |
+| Checkpoint | From 1.0 to 2.0 GB | From 3.9 to 7.8 GB |
+| Rows sent in a stale step | From 32 to 245 MB | From 123 to 980 MB |
+| Stale step | From 0.06 to 0.20 s | From 0.40 to 0.86 s |
+
+**Still open.** Nothing checks `--precision bf16` or fewer `--wire-bits` where a user asks for them.
+
+**Tests.** `test_defaults.py` and `JobConfigTest.JobsDefaultToFp32AndUnroundedRows`. `test_rounding_sensitivity.py` passes with the defaults, and is expected to fail with the former ones. One job of each pair in the promise checker keeps those.
