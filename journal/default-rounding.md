@@ -18,13 +18,13 @@
 
 **Fix.** The defaults are fp32 and 32 bits, the only pair that stayed within the synchronous runs' own spread on the tree. They depend on neither the staleness, the dropout nor the processor. A started job keeps its formats.
 
-**Tried.** Computing point 0 locally in fp32 made no consistent difference on the count column: -0.8 against -0.1 over three seeds without the synchronous start, and -0.1 against -0.4 over six with it. It was not adopted.
+**Tried.** Computing point 0 locally in fp32, as an int8 job does after its fallback, made no consistent difference on the count column: -0.8 against -0.1 over three seeds without the synchronous start, and -0.1 against -0.4 over six with it. It was not adopted.
 
 **Cost.** By `plan`, for 300 million nodes with 256 features on 64 workers:
 
 | Per worker | Hidden 64 | Hidden 256 |
 |---|---|---|
-| Memory | From 16 to 27 GB | From 33 to 71 GB |
+| Memory | From 16 to 27 GB | From 33 to 72 GB |
 | Checkpoint | From 1.0 to 2.0 GB | From 3.9 to 7.8 GB |
 | Rows sent in a stale step | From 32 to 245 MB | From 123 to 980 MB |
 | Stale step | From 0.06 to 0.20 s | From 0.40 to 0.86 s |

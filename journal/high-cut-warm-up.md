@@ -15,7 +15,7 @@
 | payments, dropout 0.1: worst step, mean of 2 seeds | -4.0 | -0.8 | -0.3 |
 | class-regions, likewise | -2.2 | -0.4 | -0.1 |
 
-Single runs of that GCN still end up to 5 points behind, also with fresh rows throughout. Over 12 seeds its mean gap is -0.7, and +0.3 in fp32 with 32-bit rows; neither of those settings suffices alone. That rounding sensitivity is open, and `test_rounding_sensitivity.py` shows it.
+Single runs of that GCN still end up to 5 points behind, also with fresh rows throughout. Over 12 seeds its mean gap is -0.7, and +0.3 in fp32 with 32-bit rows; neither of those settings suffices alone. Those two [became the defaults](default-rounding.md).
 
 **Tried.** Computing point 0 locally in bf16 gave -1.3 and -1.8 in the last two rows, and a tighter limit on the curvature -4.0 and -1.4.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `--precision auto` chose int8 for GraphSAGE from 100,000 nodes, and `--quorum auto` was 0.7 from 16 workers. Both approximations had been checked only on benign data.
 
-**Fix.** `auto` is bf16 or fp32, and lockstep. The rules that made exceptions to the automatic quorum are deleted. A started job keeps its precision, and one with an automatic quorum continues in lockstep. docs/benchmarks.md has the cost.
+**Fix.** `auto` is lockstep, and was bf16 until [that proved too coarse as well](default-rounding.md). The rules that made exceptions to the automatic quorum are deleted. A started job keeps its precision, and one with an automatic quorum continues in lockstep. docs/benchmarks.md has the cost.
 
 **Test.** `tests/e2e/test_defaults.py`, which fails on 0.2.0, and `QuorumShareTest`, whose earlier version asserted the opposite.
