@@ -30,7 +30,7 @@ class QuorumStragglerTest : public LeaderTest {
 
   std::vector<bool> list_straggler_flags() {
     std::vector<bool> flags;
-    for (const nlohmann::json progress = get_progress(); const auto& partition : progress.at("partitions")) {
+    for (const nlohmann::json& partition : format_partitions(state_, get_job())) {
       flags.push_back(partition.at("straggler"));
     }
     return flags;
