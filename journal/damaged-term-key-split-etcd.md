@@ -8,6 +8,6 @@
 
 **Fix.** The term key has a checksum of its own. A member whose key fails it counts as damaged, and no campaign starts from such a key, or from a missing one that another member has. The damaged value thus stays until its member is replaced. The first version refused every store with data but no term key, which an existing test of restarts showed to be a permanent outage.
 
-Confirming each campaign on a majority of members would also cover the leader key's name and lease ID, which are on disk only after a crash and for one lease. It was not built, because it adds a round of requests to every failover, within the lease.
+This left out the leader key, on the wrong assumption that it is on disk only after a crash. It is also there after a clean stop of all coordinators, and [its damage split the store too](damaged-leader-key-split-etcd.md).
 
 **Test.** `DamagedDatabaseTest.WithADamagedTermKeyReceivesLaterCommits`, which failed without the fix.

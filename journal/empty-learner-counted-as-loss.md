@@ -6,6 +6,6 @@
 
 **Cause.** A damaged log is given up only if it is the single loss, and the learner's empty directory looked like a second one.
 
-**Fix.** A file beside the member's directory marks a learner until its promotion is proposed. A learner's log is never a loss, since both voters hold every committed entry.
+**Fix.** A file beside the member's directory marks a learner until it has been promoted. A learner's log is never a loss, since both voters hold every committed entry.
 
 **Test.** `EtcdRestartTest.ALearnerWithoutALogIsNoSecondLossBesideADamagedDatabase`, which failed without the fix.

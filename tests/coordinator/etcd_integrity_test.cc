@@ -1,10 +1,13 @@
 // Damaged databases, unusable members, promotions, and rollbacks under a running coordinator.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <csignal>
 #include <thread>
 
+#include "coordinator/etcd/leader_election.h"
 #include "coordinator/etcd/member_directory.h"
 #include "coordinator/etcd/member_startup.h"
 #include "net/credentials.h"
@@ -21,6 +24,7 @@ using testing::Pair;
 
 constexpr auto& wait_until = EtcdTestCluster::wait_until;
 const std::string kStoredKey = "halograph/test/data/saved";
+const std::string kLeaderKey = "halograph/test/election/leader";
 const std::string kTermKey = "halograph/test/election/term";
 const std::string kPromotionKey = "halograph/test/election/promotion";
 
@@ -44,6 +48,15 @@ void flip_stored_bit(const EtcdTestCluster& cluster, int index, const Bytes& byt
   write_file_atomically(get_database_path(cluster, index), database);
 }
 
+// The end of the stored record of `value`: its bytes, the tag of the lease ID and the ID's first three bytes.
+Bytes encode_record_suffix(const EtcdValue& value) {
+  Bytes bytes = value.bytes + '0';
+  for (const int shift : {0, 7, 14}) {
+    bytes.push_back(static_cast<char>((value.lease_id >> shift) | 0x80));
+  }
+  return bytes;
+}
+
 // Only two members remain, so the damaged one is the source of the restart or its partner.
 class DamagedDatabaseTest : public testing::TestWithParam<int> {
  protected:
@@ -61,6 +74,34 @@ class DamagedDatabaseTest : public testing::TestWithParam<int> {
     cluster_.kill_all_stores();
     flip_stored_bit(cluster_, GetParam(), bytes);
     cluster_.start_all_stores();
+  }
+
+  // The member keeps the leader key when its lease ends, so it misses the next term. Its data still matches
+  // its checksum.
+  void stop_with_diverged_member(bool misses_commit) {
+    cluster_.commit_value("saved", "20");
+    const EtcdValue leader{cluster_.make_client(0).read_value(kLeaderKey).value().bytes,
+                           cluster_.make_client(0).grant_lease(600s)};
+    cluster_.make_client(0).run_transaction({}, {{{kLeaderKey, leader.bytes}, leader.lease_id}});
+    flush_database(cluster_, GetParam());
+    cluster_.kill_all_stores();
+    flip_stored_bit(cluster_, GetParam(), encode_record_suffix(leader));
+    {
+      const std::array members{cluster_.start_plain_member(0, false), cluster_.start_plain_member(1, false)};
+      EtcdClient client = cluster_.make_client(1 - GetParam());
+      client.revoke_lease(leader.lease_id);
+      StorePosition position = StorePosition::parse_value(client.read_value(kTermKey).value().bytes).value();
+      position.commit = {position.commit.term + 1, 0};
+      std::vector<EtcdWrite> writes;
+      if (misses_commit) {
+        position = {{position.commit.term, 1}, compute_entry_hash(kStoredKey, "25")};
+        writes = {{{kStoredKey, "25"}},
+                  {{StoreKeys(cluster_.get_config()).commit_key, position.format_value()}}};
+      }
+      writes.push_back({{kTermKey, position.format_value()}});
+      ASSERT_TRUE(client.run_transaction({{kLeaderKey, std::nullopt}}, writes));
+      ASSERT_NE(cluster_.make_client(GetParam()).read_value(kTermKey).value().bytes, position.format_value());
+    }
   }
 
   void wait_for_key_on_each_member(const std::string& key) {
@@ -92,6 +133,30 @@ TEST_P(DamagedDatabaseTest, WithADamagedTermKeyReceivesLaterCommits) {
   wait_for_key_on_each_member("halograph/test/data/later");
 }
 
+TEST_P(DamagedDatabaseTest, DivergenceOfTwoMembersEndsBeforeTheNextCommitIsConfirmed) {
+  stop_with_diverged_member(/*misses_commit=*/false);
+  cluster_.start_store(0);
+  cluster_.start_store(1);
+
+  cluster_.commit_value("later", "30");
+  for (const int index : {0, 1}) {
+    EXPECT_TRUE(cluster_.make_client(index).read_value(kStoredKey));
+    EXPECT_TRUE(cluster_.make_client(index).read_value("halograph/test/data/later"));
+  }
+}
+
+TEST_P(DamagedDatabaseTest, ThatMissedACommitIsNeitherTrustedNorCopied) {
+  stop_with_diverged_member(/*misses_commit=*/true);
+  cluster_.start_all_stores();
+
+  cluster_.commit_value("later", "30");
+  cluster_.wait_for_voters({0, 1, 2});
+  for (const int index : {0, 1, 2}) {
+    EXPECT_EQ(cluster_.make_client(index).read_value(kStoredKey).value().bytes, "25");
+    EXPECT_TRUE(cluster_.make_client(index).read_value("halograph/test/data/later"));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Members, DamagedDatabaseTest, testing::Values(0, 1));
 
 TEST(EtcdIntegrityTest, SoleMemberWithADamagedDatabaseStopsAndSaysWhy) {
@@ -107,6 +172,86 @@ TEST(EtcdIntegrityTest, SoleMemberWithADamagedDatabaseStopsAndSaysWhy) {
     return cluster.get_store(0).get_unavailability_reason().find("fails its checksum") != std::string::npos;
   });
   EXPECT_EQ(cluster.find_member_pid(0), 0);
+}
+
+TEST(EtcdIntegrityTest, OnlyTheMemberThatDiffersFromBothOthersIsReplaced) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.commit_value("saved", "20");
+  flush_database(cluster, 2);
+  const std::pair pids(cluster.find_member_pid(0), cluster.find_member_pid(1));
+  const uint64_t member_id = cluster.make_client(2).get_member_status().member_id;
+  // etcd maps the file, so the running member sees the damage. No checksum verification reads this key.
+  const std::string commit_key = StoreKeys(cluster.get_config()).commit_key;
+  const Bytes value = cluster.make_client(2).read_value(commit_key).value().bytes;
+  const Bytes database = read_file(get_database_path(cluster, 2));
+  File(get_database_path(cluster, 2), O_WRONLY)
+      .write_at(database.find(value, database.find(commit_key)), "x");
+
+  wait_until("the replacement",
+             [&] { return cluster.make_client(2, 10s).get_member_status().member_id != member_id; });
+  EXPECT_EQ(std::pair(cluster.find_member_pid(0), cluster.find_member_pid(1)), pids);
+}
+
+TEST(EtcdIntegrityTest, ValueThatOnlyOneMemberHasIsNotConfirmed) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  cluster.commit_value("saved", "20");
+  const std::unique_ptr<HttpServer> empty_member =
+      start_http_server({}, [](const HttpServerRequest&) { return HttpResponse{.body = "{}"}; });
+  EtcdClient client(cluster.get_http_client(),
+                    {get_etcd_client_url(cluster.get_config().coordinators[0]),
+                     fmt::format("http://127.0.0.1:{}", empty_member->get_port())},
+                    1s);
+  EXPECT_THROW(client.confirm_on_two_members(kStoredKey, "20"), Error);
+}
+
+TEST(EtcdIntegrityTest, SoleCoordinatorDeletesADamagedLeaderKey) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  cluster.commit_value("saved", "20");
+  for (const char* record : {R"({"commit_count":0,"name":"coordinator-0","term":1|)",
+                             R"({"commit_count":0,"name":"coordinator-1","term":1})",
+                             R"({"commit_count":0,"name":"coordinator-0","term":1})"}) {
+    cluster.make_client(0).run_transaction({}, {{{kLeaderKey, record}}});
+    cluster.stop_store(0);
+    cluster.start_store(0);
+    EXPECT_EQ(cluster.read_value("saved"), "20");
+  }
+}
+
+TEST(EtcdIntegrityTest, LeaderKeyWithoutALeaseIsDeletedAlthoughItsCandidateIsUnreachable) {
+  EtcdTestCluster cluster(1);
+  cluster.start_store(0);
+  const StoreKeys keys({.cluster_id = "other"});
+  cluster.make_client(0).run_transaction({},
+                                         {{{keys.leader_key, R"({"commit_count":0,"name":"b","term":1})"}}});
+  LeaderElection election({.client_options = make_member_client_options(cluster.get_config()),
+                           .urls = {get_etcd_client_url(cluster.get_config().coordinators[0])},
+                           .keys = keys,
+                           .candidate_name = "a",
+                           .lease_duration = 4s,
+                           .has_candidate_exited = [](const std::string&) { return false; },
+                           .get_restart_count = [] { return 0; }});
+  wait_until("the term of a", [&] { return election.get_leadership().value_or(Leadership{}).is_self; });
+  EXPECT_TRUE(cluster.make_client(0).has_lease(cluster.make_client(0).grant_lease(600s)));
+}
+
+TEST(EtcdIntegrityTest, CoordinatorThatCannotWriteItsDirectoryAddsNoLearner) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  // Unlike permissions, a file at the directory's path also makes the writes of root fail.
+  cluster.signal_member(2, SIGSTOP);
+  std::filesystem::rename(cluster.get_directory(2), cluster.get_directory(2) += ".moved");
+  write_file_atomically(cluster.get_directory(2), "");
+  cluster.signal_member(2, SIGKILL);
+
+  wait_until("the reason", [&] {
+    return cluster.get_store(2).get_unavailability_reason().find("Not a directory") != std::string::npos;
+  });
+  EXPECT_EQ(std::ranges::count(cluster.make_client(0).list_members(), true, &EtcdMember::is_learner), 0);
 }
 
 // Members verify themselves every 10 s. The paused one delays each comparison with the others by 6 s.

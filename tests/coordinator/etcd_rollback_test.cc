@@ -291,6 +291,35 @@ TEST(EtcdRestartTest, ALearnerWithoutALogIsNoSecondLossBesideADamagedDatabase) {
   cluster.wait_for_voters({0, 1, 2});
 }
 
+TEST(EtcdRestartTest, AnOldCopyOfTwoMembersAndANewLearnerWaitForTheThird) {
+  EtcdTestCluster cluster(3);
+  cluster.start_all_stores();
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.stop_store(2);
+  cluster.wait_for_voters({0, 1});
+  cluster.commit_value("saved", "10");
+  cluster.back_up_directory(0);
+  cluster.start_store(2);
+  cluster.wait_for_voters({0, 1, 2});
+  cluster.stop_store(1);
+  cluster.wait_for_voters({0, 2});
+  cluster.commit_value("saved", "20");
+  {
+    SupervisedMember learner(cluster.get_config(), cluster.get_config().coordinators[1],
+                             cluster.get_directory(1), 30s);
+    wait_until("the learner to start", [&] { return start_member_safely(learner); });
+    learner.process.reset();
+    cluster.kill_all_stores();
+  }
+  cluster.restore_directory(0);
+  cluster.start_store(0);
+  cluster.start_store(1);
+  EXPECT_THROW(cluster.make_client(0, 10s).read_value(kStoredKey), Error);
+
+  cluster.start_store(2);
+  EXPECT_EQ(cluster.read_value("saved"), "20");
+}
+
 // etcd does not flush a commit index alone, so each restart commits the removal again, and forgets it again.
 TEST(EtcdRestartTest, RegainsAQuorumAfterACrashDuringARemoval) {
   for (const int removed_index : {0, 1}) {
@@ -407,6 +436,17 @@ TEST(EtcdRestartRulesTest, OmitsTheThirdOnlyIfTheMostAdvancedLogDoes) {
   EXPECT_EQ(select_source(three_members, two_members), std::nullopt);
   EXPECT_EQ(select_source({{"a", 1}, {"c", 3}}, two_members), std::nullopt);
   EXPECT_EQ(select_source({}, two_members), std::nullopt);
+}
+
+TEST(EtcdRestartRulesTest, OmitsTheThirdBesideAnotherMemberIdOnlyIfThatMemberHasVoted) {
+  SupervisorStatuses statuses = {{"a", make_waiting_status({2, 20}, {{"a", 1}, {"b", 2}})},
+                                 {"b", make_waiting_status({2, 10})}};
+  statuses["b"].log.member_id = 2;
+  EXPECT_EQ(select_restart_source(statuses), "a");
+  statuses["b"].log.member_id = 4;
+  EXPECT_EQ(select_restart_source(statuses), std::nullopt);
+  statuses["b"].member_ids = {{"a", 1}, {"b", 4}, {"c", 3}};
+  EXPECT_EQ(select_restart_source(statuses), "a");
 }
 
 TEST(EtcdRestartRulesTest, WaitsForARunningMemberAndForASecondLoss) {

@@ -126,7 +126,8 @@ json parse_response(const std::string& url, const HttpResponse& response) {
 EtcdClient::EtcdClient(HttpClient& http_client, std::vector<std::string> urls, Duration timeout)
     : http_client_(http_client), urls_(std::move(urls)), timeout_(timeout) {}
 
-json EtcdClient::call_method(const std::string& method, const json& request, Duration extra_time) {
+json EtcdClient::call_method(const std::string& method, const json& request, Duration extra_time,
+                             const std::function<bool(size_t, const json&)>& is_final) {
   Runtime& runtime = get_system_runtime();
   HttpRequest http_request{.method = "POST", .body = request.dump(), .max_response_bytes = kMaxResponseBytes};
   const Duration transfer_time =
@@ -135,9 +136,14 @@ json EtcdClient::call_method(const std::string& method, const json& request, Dur
   for (Duration attempt_timeout = (urls_.size() > 1 ? kFirstAttemptTimeout : timeout_) + transfer_time;;) {
     size_t url_index = url_index_;
     http_request.url = fmt::format("{}/v3/{}", urls_[url_index], method);
-    http_request.timeout = std::min(attempt_timeout, deadline - runtime.get_time());
+    http_request.timeout = std::min(attempt_timeout, std::max(deadline - runtime.get_time(), kRetryInterval));
     try {
-      return parse_response(http_request.url, http_client_.send_request(http_request));
+      json response = parse_response(http_request.url, http_client_.send_request(http_request));
+      if (!is_final || is_final(url_index, response)) {
+        return response;
+      }
+      url_index_.compare_exchange_strong(url_index, (url_index + 1) % urls_.size());
+      continue;
     } catch (const Error& error) {
       // A certificate that fails its verification is the fault of one member.
       const ErrorCode code =
@@ -174,6 +180,25 @@ std::optional<EtcdValue> EtcdClient::read_value(const std::string& key, uint64_t
   }
   const json& entry = response["kvs"].at(0);
   return EtcdValue{get_bytes(entry, "value"), get_integer(entry, "lease")};
+}
+
+void EtcdClient::confirm_on_two_members(const std::string& key, const Bytes& value_prefix) {
+  std::optional<size_t> first_index;
+  call_method("kv/range", {{"key", encode_base64(key)}}, {}, [&](size_t url_index, const json& response) {
+    if (url_index == first_index || !response.contains("kvs") ||
+        !get_bytes(response["kvs"].at(0), "value").starts_with(value_prefix)) {
+      throw_error(ErrorCode::kUnavailable, "fewer than two etcd members confirm the latest write of {}", key);
+    }
+    if (!first_index) {
+      first_index = url_index;
+      return false;
+    }
+    // The next call starts with the same two members, so a paused third one delays only one call.
+    if ((*first_index + 1) % urls_.size() == url_index) {
+      url_index_ = *first_index;
+    }
+    return true;
+  });
 }
 
 EtcdRange EtcdClient::find_prefix_range(const std::string& prefix) {
@@ -243,6 +268,10 @@ uint64_t EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
 
 bool EtcdClient::renew_lease(uint64_t lease_id) {
   return call_method("lease/keepalive", format_id(lease_id)).at("result").contains("TTL");
+}
+
+bool EtcdClient::has_lease(uint64_t lease_id) {
+  return call_method("lease/timetolive", format_id(lease_id)).contains("grantedTTL");
 }
 
 void EtcdClient::revoke_lease(uint64_t lease_id) {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -17,6 +18,8 @@ namespace halograph {
 struct EtcdValue {
   Bytes bytes;
   uint64_t lease_id = 0;
+
+  bool operator==(const EtcdValue&) const = default;
 };
 
 struct EtcdWrite : MetadataWrite {
@@ -64,6 +67,8 @@ class EtcdClient {
 
   // Linearizable reads.
   std::optional<EtcdValue> read_value(const std::string& key, uint64_t revision = 0);
+  // Returns once two members have a value of `key` that starts with `value_prefix`.
+  void confirm_on_two_members(const std::string& key, const Bytes& value_prefix);
   // The keys with `prefix` at the current revision.
   EtcdRange find_prefix_range(const std::string& prefix);
   // Returns `range` with its key_count, and with the current revision in place of 0.
@@ -82,6 +87,7 @@ class EtcdClient {
   uint64_t grant_lease(std::chrono::seconds time_to_live);
   // Returns false if the lease has expired.
   bool renew_lease(uint64_t lease_id);
+  bool has_lease(uint64_t lease_id);
   void revoke_lease(uint64_t lease_id);
 
   // Includes every change that was committed before the call, so it needs a quorum.
@@ -97,8 +103,10 @@ class EtcdClient {
   void reclaim_space(const EtcdMemberStatus& status);
 
  private:
-  nlohmann::json call_method(const std::string& method, const nlohmann::json& request,
-                             Duration extra_time = {});
+  // A response for which `is_final` returns false is followed by a request to the next URL.
+  nlohmann::json call_method(
+      const std::string& method, const nlohmann::json& request, Duration extra_time = {},
+      const std::function<bool(size_t url_index, const nlohmann::json&)>& is_final = {});
   // Ignores an error with `code`, which means that the call has already taken effect.
   void call_method_ignoring(ErrorCode code, const std::string& method, const nlohmann::json& request);
 

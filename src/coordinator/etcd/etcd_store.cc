@@ -24,6 +24,8 @@ constexpr auto kLeaseDuration = 4s;
 // Nobody could take over from a sole coordinator, so an expiry would only interrupt it.
 constexpr auto kSoleCoordinatorLeaseDuration = 600s;
 constexpr Duration kReadTimeout = 6s;
+// Includes a TLS handshake with another member, which takes seconds on an overloaded machine.
+constexpr Duration kReplicaConfirmationTimeout = 15s;
 constexpr Duration kMirrorInterval = 30s;
 constexpr Duration kMirrorCheckInterval = 1s;
 
@@ -89,6 +91,7 @@ class GatewayStore final : public EtcdStore {
         supervisor_(start_supervisor(options)),
         http_client_(make_client_options(options)),
         read_client_(http_client_, get_client_urls(options), kReadTimeout),
+        replica_client_(http_client_, get_client_urls(options), kReplicaConfirmationTimeout),
         election_({.client_options = make_client_options(options),
                    .urls = get_client_urls(options),
                    .keys = keys_,
@@ -98,7 +101,8 @@ class GatewayStore final : public EtcdStore {
                    .has_candidate_exited = [this](const std::string& name) { return has_exited(name); },
                    .max_observation_gap = convert_to_duration(cluster_.failure_timeout_seconds),
                    .get_restart_count =
-                       [this] { return supervisor_ ? supervisor_->get_cluster_restart_count() : 0; }}),
+                       [this] { return supervisor_ ? supervisor_->get_cluster_restart_count() : 0; },
+                   .confirm_position = [this](const Bytes& position) { confirm_position(position); }}),
         mirror_(read_client_, keys_.data_prefix, keys_.leader_key),
         mirror_loop_(get_system_runtime(), "store-mirror") {
     if (cluster_.coordinators.size() > 1) {
@@ -173,9 +177,20 @@ class GatewayStore final : public EtcdStore {
   }
 
  private:
+  // One member's response proves no write, because a damaged member may be the only one that applied it.
+  void confirm_position(const Bytes& position_prefix) {
+    if (supervisor_ && cluster_.coordinators.size() > 1) {
+      replica_client_.confirm_on_two_members(keys_.term_key, position_prefix);
+    }
+  }
+
   // Returns all data. Nobody else changes it during `own_term`, which is 0 for a follower.
   std::map<std::string, Bytes> load_data(uint64_t own_term) {
-    std::map<std::string, Bytes> data = read_verified_data();
+    // The campaign is confirmed here, where a slow member does not delay the renewal of the lease.
+    if (own_term != 0) {
+      confirm_position(fmt::format("{} ", own_term));
+    }
+    std::map<std::string, Bytes> data = read_verified_data(own_term);
     entry_hashes_.clear();
     data_checksum_ = 0;
     for (const auto& [key, value] : data) {
@@ -194,16 +209,20 @@ class GatewayStore final : public EtcdStore {
     }
   }
 
-  std::map<std::string, Bytes> read_verified_data() {
+  // A member that has not applied the campaign of `min_term` has diverged, and its data may be outdated.
+  std::map<std::string, Bytes> read_verified_data(uint64_t min_term) {
     const std::lock_guard lock(mirror_mutex_);
     const std::map<std::string, Bytes>& contents = mirror_.read_contents();
-    if (!supervisor_ || matches_data_checksum(read_client_, keys_, contents, mirror_.get_revision())) {
+    if (!supervisor_ ||
+        (matches_data_checksum(read_client_, keys_, contents, mirror_.get_revision()) &&
+         read_store_position(read_client_, keys_.term_key, mirror_.get_revision()).commit.term >= min_term)) {
       return remove_data_prefix(contents);
     }
     mirror_.discard_copy();
     std::vector<std::map<std::string, Bytes>> copies;
     for (const CoordinatorConfig& coordinator : cluster_.coordinators) {
-      if (std::optional<MemberData> data = read_member_data(http_client_, cluster_, coordinator)) {
+      if (std::optional<MemberData> data = read_member_data(http_client_, cluster_, coordinator);
+          data && data->term >= min_term) {
         if (data->is_intact) {
           return remove_data_prefix(data->contents);
         }
@@ -243,7 +262,8 @@ class GatewayStore final : public EtcdStore {
 
   bool has_exited(const std::string& name) {
     return supervisor_ &&
-           probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused;
+           (cluster_.coordinators.size() == 1 ||
+            probe_supervisor(http_client_, get_coordinator_config(cluster_, name)) == Reachability::kRefused);
   }
 
   const ClusterConfig cluster_;
@@ -251,6 +271,7 @@ class GatewayStore final : public EtcdStore {
   const std::unique_ptr<EtcdSupervisor> supervisor_;
   HttpClient http_client_;
   EtcdClient read_client_;
+  EtcdClient replica_client_;
   LeaderElection election_;
   std::mutex mirror_mutex_;
   PrefixMirror mirror_;

@@ -26,13 +26,19 @@ uint64_t select_next_term(uint64_t previous_term) {
 
 }  // namespace
 
-LeaderElection::LeaderRecord LeaderElection::LeaderRecord::parse_value(const EtcdValue& value) {
-  const auto record = nlohmann::json::parse(value.bytes);
-  return {record.at("name"),
-          record.at("term"),
-          record.at("commit_count"),
-          value.lease_id,
-          {record.value("previous_term", uint64_t{0}), record.value("previous_commit_count", uint64_t{0})}};
+std::optional<LeaderElection::LeaderRecord> LeaderElection::LeaderRecord::parse_value(
+    const EtcdValue& value) {
+  try {
+    const auto record = nlohmann::json::parse(value.bytes);
+    return LeaderRecord{
+        record.at("name"),
+        record.at("term"),
+        record.at("commit_count"),
+        value.lease_id,
+        {record.value("previous_term", uint64_t{0}), record.value("previous_commit_count", uint64_t{0})}};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
 }
 
 Bytes LeaderElection::LeaderRecord::format_value() const {
@@ -106,7 +112,7 @@ void LeaderElection::suspend_campaigns(Duration duration) {
 
 std::optional<LeaderElection::LeaderRecord> LeaderElection::read_leader_record(EtcdClient& client) {
   const std::optional<EtcdValue> value = client.read_value(options_.keys.leader_key);
-  return value ? std::optional(LeaderRecord::parse_value(*value)) : std::nullopt;
+  return value ? LeaderRecord::parse_value(*value) : std::nullopt;
 }
 
 bool LeaderElection::confirm_leadership(uint64_t term) {
@@ -131,8 +137,9 @@ bool LeaderElection::commit_writes(uint64_t term, std::vector<EtcdWrite> writes,
   const EtcdCondition condition{options_.keys.leader_key, record->format_value()};
   ++record->commit_count;
   writes.push_back({{options_.keys.leader_key, record->format_value()}, record->lease_id});
-  writes.push_back(
-      {{options_.keys.term_key, StorePosition{{term, record->commit_count}, data_checksum}.format_value()}});
+  const Bytes position = StorePosition{{term, record->commit_count}, data_checksum}.format_value();
+  writes.push_back({{options_.keys.term_key, position}});
+  writes.push_back({{options_.keys.commit_key, position}});
   try {
     const std::optional<bool> is_promotion_pending =
         data_client_.run_transaction_and_find_key({condition}, writes, options_.keys.promotion_key);
@@ -147,6 +154,7 @@ bool LeaderElection::commit_writes(uint64_t term, std::vector<EtcdWrite> writes,
     if (is_promotion_pending.value_or(true)) {
       data_client_.run_transaction({}, {{{options_.keys.promotion_key + "-barrier", ""}}});
     }
+    options_.confirm_position(position);
   } catch (const Error&) {
     resign_leadership(term);
     throw;
@@ -202,16 +210,28 @@ void LeaderElection::renew_lease(const LeaderRecord& record) {
   }
 }
 
+bool LeaderElection::is_lease_missing(uint64_t lease_id) {
+  if (get_time() < next_lease_check_time_) {
+    return false;
+  }
+  next_lease_check_time_ = get_time() + options_.lease_duration;
+  return !election_client_.has_lease(lease_id);
+}
+
 void LeaderElection::observe_leader() {
-  if (const std::optional<LeaderRecord> record = read_leader_record(election_client_)) {
+  const std::string& leader_key = options_.keys.leader_key;
+  if (const std::optional<EtcdValue> value = election_client_.read_value(leader_key)) {
+    const std::optional<LeaderRecord> record = LeaderRecord::parse_value(*value);
     // A record with this candidate's name is left from an ended term, perhaps of an earlier process.
-    if (record->name != options_.candidate_name) {
+    if (record && record->name != options_.candidate_name) {
       set_leader(record);
-      if (!options_.has_candidate_exited(record->name)) {
+      if (!options_.has_candidate_exited(record->name) && !is_lease_missing(value->lease_id)) {
         return;
       }
     }
-    election_client_.revoke_lease(record->lease_id);
+    election_client_.revoke_lease(value->lease_id);
+    // A key with a damaged lease ID outlasts the revocation.
+    election_client_.run_transaction({{leader_key, value->bytes}}, {{{leader_key, std::nullopt}}});
   }
   set_leader(std::nullopt);
   if (std::unique_lock lock(mutex_); get_time() >= next_campaign_time_) {

@@ -25,6 +25,8 @@ struct ElectionOptions {
   // Both as in ContinuityTracker.
   Duration max_observation_gap{};
   std::function<uint64_t()> get_restart_count;
+  // Receives the value of the term key after each commit, and throws if the commit must not be confirmed.
+  std::function<void(const Bytes&)> confirm_position = [](const Bytes&) {};
 };
 
 // The methods are those of MetadataStore. The destructor resigns.
@@ -53,13 +55,16 @@ class LeaderElection {
     uint64_t lease_id = 0;
     CommitId previous_commit;  // the store's latest one when the term began
 
-    static LeaderRecord parse_value(const EtcdValue& value);
+    // Returns nothing if `value` is not a record.
+    static std::optional<LeaderRecord> parse_value(const EtcdValue& value);
     Bytes format_value() const;
   };
 
   void run_election();
   void renew_lease(const LeaderRecord& record);
   void observe_leader();
+  // Whether the lease of a leader key is found not to exist. Asks etcd once per lease_duration.
+  bool is_lease_missing(uint64_t lease_id);
   void start_campaign();
   // Parses `value` of the term key. Throws kCorruption if it is damaged, or missing on only some members.
   StorePosition verify_position(const std::optional<EtcdValue>& value);
@@ -76,6 +81,7 @@ class LeaderElection {
   EtcdClient data_client_;
   StopSignal stop_signal_;
   std::mutex commit_mutex_;
+  Instant next_lease_check_time_ = Instant::min();  // used only by thread_
 
   std::mutex mutex_;
   Instant next_campaign_time_ = Instant::min();

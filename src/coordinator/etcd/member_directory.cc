@@ -166,6 +166,16 @@ bool MemberDirectory::has_space_for_new_member() const {
   return fs::space(current_path_, error).available >= 2 * kMinFreeBytes + log_bytes;
 }
 
+std::error_code MemberDirectory::probe_write_access() const {
+  const fs::path path = current_path_.parent_path() / "probe";
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (!error) {
+    fs::remove(path, error);
+  }
+  return error;
+}
+
 bool MemberDirectory::has_learner_mark() const {
   return fs::exists(current_path_.parent_path() / kLearnerFileName);
 }
@@ -174,7 +184,7 @@ void MemberDirectory::set_learner_mark(bool is_learner) const {
   const fs::path path = current_path_.parent_path() / kLearnerFileName;
   if (is_learner) {
     write_file_atomically(path, "");
-  } else if (fs::remove(path)) {
+  } else if (has_learner_mark() && fs::remove(path)) {
     sync_directory(path.parent_path());
   }
 }

@@ -50,8 +50,10 @@ class MemberDirectory {
   // Whether etcd is about to fail for lack of space, and whether a new member would be well clear of that.
   bool is_disk_full() const;
   bool has_space_for_new_member() const;
+  // The error of creating and removing an entry in the directory, if any.
+  std::error_code probe_write_access() const;
 
-  // Set from before a learner's contents are discarded until before its promotion. It outlasts
+  // Set from before a learner's contents are discarded until after its promotion. It outlasts
   // discard_contents.
   bool has_learner_mark() const;
   void set_learner_mark(bool is_learner) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/etcd/member_divergence.h"
 #include "coordinator/etcd/member_maintenance.h"
 #include "coordinator/etcd/store_position.h"
 
@@ -16,6 +17,7 @@ constexpr Duration kMonitorInterval = 200ms;
 // A member without a quorum stops, so that logs can be compared: soon if another supervisor waits for that.
 constexpr Duration kQuorumTimeoutWithWaitingPeer = 3s;
 constexpr Duration kQuorumTimeout = 30s;
+constexpr Duration kComparisonInterval = 5s;
 constexpr Duration kMinVerificationInterval = 10s;
 constexpr Duration kMaxVerificationInterval = 300s;
 // A large database is verified less often, so that this takes a hundredth of the time.
@@ -30,7 +32,6 @@ bool promote_learner(SupervisedMember& member) {
   if (std::ranges::count_if(member.fetch_statuses(), has_recorded_learner) < 2) {
     return false;
   }
-  member.directory.set_learner_mark(false);
   const std::string promotion_key = StoreKeys(member.cluster).promotion_key;
   const std::vector<EtcdMember> members = member.make_peer_client().list_members();
   if (const EtcdMember* own_member = member.find_own_member(members);
@@ -50,6 +51,7 @@ void record_members(SupervisedMember& member, const std::vector<EtcdMember>& mem
     member_ids[find_coordinator(member.cluster, other).name] = other.id;
   }
   if (member_ids != member.get_status().member_ids) {
+    member.directory.set_learner_mark(false);
     member.directory.write_member_ids(member_ids);
     member.update_status([&](SupervisorStatus& status) { status.member_ids = member_ids; });
   }
@@ -138,6 +140,7 @@ void monitor_member(SupervisedMember& member) {
   Runtime& runtime = get_system_runtime();
   MemberMaintenance maintenance(member.cluster, member.self, member.http_client, member.removal_timeout);
   Instant verification_time = Instant::min();
+  Instant comparison_time = runtime.get_time() + kComparisonInterval;
   Instant quorum_loss_time = kNoDeadline;
   bool has_had_quorum = false;
   while (member.process->is_running() &&
@@ -162,6 +165,14 @@ void monitor_member(SupervisedMember& member) {
         verification_time =
             start_time + std::clamp(kVerificationIntervalFactor * (runtime.get_time() - start_time),
                                     kMinVerificationInterval, kMaxVerificationInterval);
+      }
+      if (runtime.get_time() >= comparison_time) {
+        member.has_diverged = should_replace_diverged_member(member);
+        if (member.has_diverged) {
+          spdlog::error("stopping the etcd member, whose database has diverged from that of another member");
+          return;
+        }
+        comparison_time = runtime.get_time() + kComparisonInterval;
       }
       continue;
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/etcd/member_divergence.h"
 #include "coordinator/etcd/member_maintenance.h"
 
 namespace halograph {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr int kFailedStartsOfDamagedDirectory = 3;
 constexpr Duration kDamagedDirectoryRetryInterval = std::chrono::seconds(30);
+constexpr Duration kWriteProbeInterval = std::chrono::seconds(5);
 
 uint64_t generate_nonzero_id() { return get_system_runtime().generate_random_number() | 1; }
 
@@ -32,9 +34,12 @@ void start_process(SupervisedMember& member, const std::vector<CoordinatorConfig
 void discard_directory(SupervisedMember& member, bool is_learner = false) {
   member.directory.set_learner_mark(is_learner);
   member.directory.discard_contents();
-  member.update_status([](SupervisorStatus& status) { status.member_ids.clear(); });
+  member.update_status([&](SupervisorStatus& status) {
+    status.member_ids.clear();
+    status.is_rebuilt = member.has_diverged;
+  });
   member.failed_start_count = 0;
-  member.is_learner = member.is_removed = member.has_damaged_database = false;
+  member.is_learner = member.is_removed = member.has_damaged_database = member.has_diverged = false;
 }
 
 void join_with_empty_directory(SupervisedMember& member, const std::vector<EtcdMember>& members) {
@@ -109,7 +114,7 @@ const CoordinatorConfig* find_inviting_coordinator(const ClusterConfig& cluster,
   return nullptr;
 }
 
-// Nothing unless the other two members have a quorum. While just one of them has a damaged database, this
+// Nothing unless the other two members have a quorum. While their databases differ, this
 // directory may be the second intact copy, and a learner could receive the damage in a snapshot.
 std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMember& member,
                                                                  const SupervisorStatuses& statuses) {
@@ -119,7 +124,10 @@ std::optional<std::vector<EtcdMember>> list_members_without_self(SupervisedMembe
   try {
     const std::vector<EtcdMember> members = member.make_peer_client().list_members();
     const std::vector<bool> are_intact = member.verify_other_databases();
-    return are_intact.size() == 2 && are_intact[0] == are_intact[1] ? std::optional(members) : std::nullopt;
+    const std::vector<std::string> urls = member.get_other_client_urls();
+    const bool are_equal = are_intact.size() == 2 && are_intact[0] == are_intact[1] &&
+                           !have_members_diverged(member, urls[0], urls[1]);
+    return are_equal ? std::optional(members) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -228,7 +236,7 @@ SupervisorStatus begin_wait(SupervisedMember& member) {
       .member_ids = member.directory.read_member_ids(),
       .has_failed_start = member.failed_start_count > 0 || member.directory.is_disk_full()};
   status.is_learner |= status.log.is_empty() && member.directory.has_learner_mark();
-  status.is_damaged = member.has_damaged_database ||
+  status.is_damaged = member.has_damaged_database || member.has_diverged ||
                       member.failed_start_count >= kFailedStartsOfDamagedDirectory ||
                       is_log_unreadable(member, status.log);
   member.update_status([&](SupervisorStatus& published_status) { published_status = status; });
@@ -261,12 +269,20 @@ bool start_member_safely(SupervisedMember& member) {
       continue;
     }
     if (const auto members = list_members_without_self(member, statuses)) {
+      // etcd stores the ID of every member that was ever added.
+      if (const std::error_code error = member.directory.probe_write_access()) {
+        member.set_wait_reason(fmt::format("the etcd member of {} cannot write {}: {}", member.self.name,
+                                           member.directory.get_data_path().native(), error.message()));
+        member.stop_signal.sleep_for(kWriteProbeInterval);
+        continue;
+      }
       join_as_learner(member, *members);
       return true;
     }
     member.set_wait_reason(describe_wait(member.cluster, statuses));
   } while (runtime.get_time() < deadline && member.stop_signal.sleep_for(kSupervisorWaitInterval));
   member.failed_start_count = 0;
+  member.has_diverged = false;
   return false;
 }
 

@@ -22,9 +22,18 @@ LogPosition get_useful_position(const SupervisorStatus& status) {
   return status.is_removed ? LogPosition{status.log.position.term, 0} : status.log.position;
 }
 
+// Whether `status` may be that of a learner that replaced the member `recorded_id` and has not caught up. The
+// third coordinator is then a voter. Only a voter records members.
+bool may_be_later_learner(const SupervisorStatus& status, uint64_t recorded_id) {
+  return status.log.member_id != recorded_id && status.member_ids.empty() &&
+         (status.is_learner || status.log.member_id != 0);
+}
+
 // With two voters every committed entry is in both logs, so the third coordinator is not needed.
 bool has_both_of_two_members(const SupervisorStatuses& waiting, const SupervisorStatus& source) {
-  const auto is_waiting = [&](const auto& entry) { return waiting.contains(entry.first); };
+  const auto is_waiting = [&](const auto& entry) {
+    return waiting.contains(entry.first) && !may_be_later_learner(waiting.at(entry.first), entry.second);
+  };
   return has_usable_log(source) && source.member_ids.size() == 2 &&
          std::ranges::all_of(source.member_ids, is_waiting) &&
          count_usable_logs(waiting, source.log.cluster_id) == count_usable_logs(waiting);

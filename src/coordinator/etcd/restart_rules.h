@@ -35,6 +35,8 @@ struct SupervisorStatus {
   MemberIds member_ids;
   // etcd has ended during a start since it last had a quorum, or its disk is full.
   bool has_failed_start = false;
+  // The member's directory was emptied after a divergence, and it has not agreed with another member since.
+  bool is_rebuilt = false;
 };
 
 // By coordinator name, of the supervisors that answered.

@@ -13,6 +13,7 @@ StoreKeys::StoreKeys(const ClusterConfig& cluster)
     : data_prefix(fmt::format("halograph/{}/data/", cluster.cluster_id)),
       leader_key(fmt::format("halograph/{}/election/leader", cluster.cluster_id)),
       term_key(fmt::format("halograph/{}/election/term", cluster.cluster_id)),
+      commit_key(fmt::format("halograph/{}/election/commit", cluster.cluster_id)),
       promotion_key(fmt::format("halograph/{}/election/promotion", cluster.cluster_id)) {}
 
 std::optional<StorePosition> StorePosition::parse_value(const Bytes& value) {
@@ -29,6 +30,11 @@ Bytes StorePosition::format_value() const {
   const std::string fields = fmt::format("{} {} {}", commit.term, commit.commit_count,
                                          data_checksum ? std::to_string(*data_checksum) : "none");
   return fmt::format("{} {}", fields, compute_hash(fields));
+}
+
+StorePosition read_store_position(EtcdClient& client, const std::string& key, uint64_t revision) {
+  return StorePosition::parse_value(client.read_value(key, revision).value_or(EtcdValue{}).bytes)
+      .value_or(StorePosition{});
 }
 
 uint64_t compute_entry_hash(const std::string& key, const Bytes& value) {
@@ -58,6 +64,7 @@ std::optional<MemberData> read_member_data(HttpClient& http_client, const Cluste
     const EtcdRange range = client.find_prefix_range(keys.data_prefix);
     MemberData data{client.read_range(range)};
     data.is_intact = matches_data_checksum(client, keys, data.contents, range.revision);
+    data.term = read_store_position(client, keys.term_key, range.revision).commit.term;
     return data;
   } catch (const Error& error) {
     spdlog::debug("cannot read the etcd member of {}: {}", coordinator.name, error.what());

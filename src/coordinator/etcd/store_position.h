@@ -19,6 +19,8 @@ struct StoreKeys {
   // Its value names the leader's lease and counts its commits.
   std::string leader_key;
   std::string term_key;
+  // The value of term_key as of the latest commit. A campaign does not change it.
+  std::string commit_key;
   // Present from before a learner's promotion is proposed until after it is committed.
   std::string promotion_key;
 };
@@ -40,6 +42,9 @@ struct StorePosition {
   Bytes format_value() const;
 };
 
+// The position in `key` as of `revision`, or zero if the key is missing or damaged.
+StorePosition read_store_position(EtcdClient& client, const std::string& key, uint64_t revision = 0);
+
 uint64_t compute_entry_hash(const std::string& key, const Bytes& value);
 
 // Whether `contents`, the data as of `revision`, has the checksum that was committed with it, if any was.
@@ -49,6 +54,7 @@ bool matches_data_checksum(EtcdClient& client, const StoreKeys& keys,
 struct MemberData {
   std::map<std::string, Bytes> contents;
   bool is_intact = false;
+  uint64_t term = 0;
 };
 
 // All data in the database of the member of `coordinator`, or nothing if it does not answer. etcd has no

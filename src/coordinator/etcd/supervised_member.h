@@ -73,6 +73,7 @@ class SupervisedMember {
   bool is_learner = false;
   bool is_removed = false;
   bool has_damaged_database = false;
+  bool has_diverged = false;
 
  private:
   std::mutex mutex_;
