@@ -3,6 +3,7 @@
 import json
 import re
 
+from promise_checker.evidence import TraceLog
 from promise_checker.report import Promise
 
 FALSIFICATIONS = {"small": [], "quorum": []}
@@ -20,12 +21,13 @@ def append_progress(job, **fields):
 
 
 def edit_trace_events(job, event_name, edit_event):
-    for chunks in job.traces.values():
-        events = [json.loads(line) for line in "".join(chunks).splitlines()]
+    for key, trace in job.traces.items():
+        events = [json.loads(line) for line in trace.read_lines()]
         for event in events:
             if event["event"] == event_name:
                 edit_event(event)
-        chunks[:] = ["\n".join(map(json.dumps, events))]
+        job.traces[key] = TraceLog()
+        job.traces[key].append_lines("\n".join(map(json.dumps, events)))
 
 
 def list_audited_pieces(evidence, job, name):

@@ -1,17 +1,32 @@
 """Groups the records of one run by what they describe."""
 
 import math
+import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
 from .records import Record
 
 
+class TraceLog:
+    """The text of one row trace. It stays compressed, because a wide job writes gigabytes."""
+
+    def __init__(self) -> None:
+        self._chunks: list[bytes] = []
+
+    def append_lines(self, text: str) -> None:
+        self._chunks.append(zlib.compress(text.encode(), 1))
+
+    def read_lines(self) -> Iterator[str]:
+        for chunk in self._chunks:
+            yield from zlib.decompress(chunk).decode().splitlines()
+
+
 @dataclass
 class JobEvidence:
-    """`submission` is the recorder's "job" record, and `traces` the chunks of each log by worker and path."""
+    """`submission` is the recorder's "job" record, and `traces` has each log by worker and path."""
 
     job_id: str
     submission: Record
@@ -21,7 +36,7 @@ class JobEvidence:
     best_model_summary: Record = field(default_factory=dict)
     requests: list[Record] = field(default_factory=list)
     archive_listings: list[Record] = field(default_factory=list)
-    traces: dict[tuple[str, str], list[str]] = field(default_factory=lambda: defaultdict(list))
+    traces: dict[tuple[str, str], TraceLog] = field(default_factory=lambda: defaultdict(TraceLog))
 
     @property
     def staleness_bound(self) -> int:
@@ -53,8 +68,12 @@ class Evidence:
     def __init__(self, records: Iterable[Record], clock_tolerance: float) -> None:
         self.clock_tolerance = clock_tolerance
         self.records: dict[str, list[Record]] = defaultdict(list)
+        traces: dict[tuple[str, str], TraceLog] = defaultdict(TraceLog)
         for record in records:
-            self.records[record["type"]].append(record)
+            if record["type"] == "trace":
+                traces[record["worker"], record["path"]].append_lines(record["text"])
+            else:
+                self.records[record["type"]].append(record)
         self.jobs = {
             record["job_id"]: JobEvidence(record["job_id"], record) for record in self.records["job"]
         }
@@ -69,9 +88,9 @@ class Evidence:
         for record in self.records["request"]:
             if job := self.jobs.get(record["path"].removeprefix("/v1/jobs/").split("/")[0]):
                 job.requests.append(record)
-        for record in self.records["trace"]:
-            if job := self.jobs.get(record["path"].split("/")[0]):
-                job.traces[record["worker"], record["path"]].append(record["text"])
+        for (worker, path), trace in traces.items():
+            if job := self.jobs.get(path.split("/")[0]):
+                job.traces[worker, path] = trace
 
     def find_result(self, label: str, role: str) -> Record | None:
         for job in self.jobs.values():

@@ -141,9 +141,9 @@ def check_passes(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary
 def check_job_traces(job: JobEvidence) -> Report:
     report = Report()
     summaries = {}
-    for (worker, path), chunks in job.traces.items():
+    for (worker, path), trace in job.traces.items():
         if match := TRACE_NAME.search(path):
-            events = [json.loads(line) for line in "".join(chunks).splitlines()]
+            events = [json.loads(line) for line in trace.read_lines()]
             summaries[int(match[1]), int(match[2])] = check_reader(job, f"{worker} {path}", events, report)
     check_frames(job, summaries, report)
     check_history_staleness(job, summaries, report)
