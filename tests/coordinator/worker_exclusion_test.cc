@@ -95,6 +95,16 @@ class ExclusionTest : public RunningJobTest {
   Generation crashed_generation_ = 0;
 };
 
+TEST_F(ExclusionTest, CrashesOfTheWholeClusterAreNoFaultsOfAWorker) {
+  for (Step step = 10; step <= 60; step += 10) {
+    save_checkpoint(step);
+    start_term();
+    start_workers({"a", "b"});
+    ASSERT_EQ(state_.workers.at("a").faults.fault_count, 0);
+    ASSERT_TRUE(get_directive("a").has_assignment());
+  }
+}
+
 TEST_F(ExclusionTest, SpareReplacesAMemberWithFailedStorageAndTheJobSaysSo) {
   start_workers({"c"});
   set_storage_error("b", "sync: blocked");

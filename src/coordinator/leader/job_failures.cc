@@ -24,6 +24,17 @@ bool is_common_cause(const ClusterState& state, const std::set<std::string>& mac
                              [&](const auto& item) { return machines.contains(item.second.info.machine()); });
 }
 
+// False if all members may have ended together with the previous leader. No worker is the suspect then.
+bool has_observed_generation(const ClusterState& state, const Job& job) {
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    const Worker* worker = find_member_process(state, job, partition);
+    if (worker != nullptr && worker->status == WorkerStatus::kLive) {
+      return true;
+    }
+  }
+  return compute_job_step(job).has_value();
+}
+
 // A job that kills its workers looks the same as a series of machine faults, so it does not fail. Its backoff
 // keeps doubling, which bounds the workers that it can kill.
 void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
@@ -54,7 +65,7 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
       is_crash ? proto::RunReport() : *job.generation.partitions[fault.partition].report;
   // A worker waits for its cache only after it has reached all its peers, so the holders are the suspects.
   if (Worker* worker = find_worker(state, get_member_name(job, fault.partition));
-      worker != nullptr && !report.is_cache_undelivered()) {
+      worker != nullptr && has_observed_generation(state, job) && !report.is_cache_undelivered()) {
     record_worker_fault(
         state, *worker,
         is_crash ? fmt::format("worker {} was lost repeatedly", worker->info.name()) : fault.cause);

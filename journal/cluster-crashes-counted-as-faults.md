@@ -1,0 +1,13 @@
+# Crashes of the whole cluster counted as faults of one worker
+
+**Found by** following up the fix for [orderly restarts](orderly-restarts-counted-as-crashes.md).
+
+**Symptom.** All nodes of a cluster were killed and restarted five times, with saved steps in between. From the third time on, worker 0 was excluded. The job waited 13 and 23 s, and then continued on two of its three workers.
+
+**Cause.** The new leader blamed the first member that it found restarted, which is always that of partition 0.
+
+**Fix.** A leader that has seen no process of a generation blames no worker. The crash still counts towards the job's backoff, because a job that takes whole machines down looks the same. The same run now continues within 5 s each time.
+
+A leader that survives the crash of all members still blames the first one that it loses.
+
+**Test.** `ExclusionTest.CrashesOfTheWholeClusterAreNoFaultsOfAWorker`.
