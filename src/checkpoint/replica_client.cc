@@ -145,6 +145,7 @@ class ReplicaClient::Session {
   }
 
   proto::ReplicaResponse receive_response() {
+    uint64_t byte_count = connection_->get_received_byte_count();
     // Counts intervals instead of reading a deadline, so a pause of this process does not expire the timeout.
     for (Duration waited{}; waited < client_.response_timeout_; waited += kCancellationInterval) {
       const Instant deadline = client_.runtime_.get_time() + kCancellationInterval;
@@ -157,6 +158,11 @@ class ReplicaClient::Session {
         return response;
       }
       transfer_.get_priority();
+      // A retry would discard the progress of the handshake or the response.
+      if (const uint64_t count = connection_->get_received_byte_count();
+          std::exchange(byte_count, count) != count) {
+        waited = {};
+      }
     }
     throw_error(ErrorCode::kTimeout, "the worker at {} did not answer a request for piece {} within {} s",
                 transfer_.address, transfer_.piece.name(), convert_to_seconds(client_.response_timeout_));

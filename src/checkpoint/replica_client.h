@@ -32,7 +32,7 @@ struct PieceTransfer {
 };
 
 // Thread-safe. Each call blocks and uses its own connection. Calls throw kNotFound if the worker has no
-// intact copy, kUnavailable if the connection fails, kTimeout if one response takes longer than
+// intact copy, kUnavailable if the connection fails, kTimeout if no byte arrives for
 // `response_timeout`, and kIo if the worker reports another failure, such as a full disk.
 class ReplicaClient {
  public:

@@ -108,6 +108,10 @@ void ReachabilityMonitor::probe_leader(const Leadership& leadership) {
 }
 
 std::string ReachabilityMonitor::diagnose_control_port() {
+  // Heartbeats that wait in this process's sockets have reached its port, but are not counted yet.
+  if (environment_.network.measure_input_delay() > failure_timeout_ / 10) {
+    return "";
+  }
   const proto::FollowerStatus own_status = contacts_.get_status();
   // Workers are still joining, so the port is reachable, and a follower is merely faster.
   if (own_status.worker_count() > highest_worker_count_) {

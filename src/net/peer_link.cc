@@ -19,7 +19,8 @@ constexpr size_t kChunkBookkeepingBytes = 4 << 10;
 
 // TCP doubles its retransmission timeout, so after a cut a new connection is faster than the old one.
 constexpr int kReconnectProbeIntervals = 3;
-// An attempt that the peer's host has accepted waits for a busy process, so it is repeated this much later.
+// An attempt that the peer's host has accepted waits for a busy process, so it is repeated only once, and
+// this much later.
 constexpr int kAcceptedAttemptProbeIntervals = 4;
 constexpr Duration kFirstRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 500ms;
@@ -229,18 +230,28 @@ void PeerLink::probe_if_silent(Instant now) {
 }
 
 Instant PeerLink::get_connect_time() const {
-  const bool has_accepted_attempt =
-      is_awaited_ && std::ranges::any_of(connections_, [&](const ConnectionState& state) {
-        return !state.has_answered && state.connection->is_host_responsive(probe_interval_);
-      });
+  const auto accepted_attempt_count = std::ranges::count_if(connections_, [&](const ConnectionState& state) {
+    return is_awaited_ && !state.has_answered && state.connection->is_host_responsive(probe_interval_);
+  });
+  if (accepted_attempt_count > 1) {
+    return kNoDeadline;
+  }
   const Instant attempt_time =
-      next_connect_time_ + (has_accepted_attempt ? kAcceptedAttemptProbeIntervals : 0) * probe_interval_;
+      next_connect_time_ + accepted_attempt_count * kAcceptedAttemptProbeIntervals * probe_interval_;
   if (current_connection_) {
     return is_awaited_ ? std::max(attempt_time, inactivity_start_ + get_reconnect_silence()) : kNoDeadline;
   }
   // Only the awaited link repeats an attempt that is still pending. If every link did, the handshakes of an
   // overloaded machine would multiply until none finished.
   return is_awaited_ || (is_connecting() && connections_.empty()) ? attempt_time : kNoDeadline;
+}
+
+bool PeerLink::is_attempt_optional() const {
+  if (connections_.empty()) {
+    return !connects_first_;
+  }
+  const Connection& connection = current_connection_ ? *current_connection_ : *connections_.back().connection;
+  return connection.is_host_responsive(2 * probe_interval_);
 }
 
 bool PeerLink::is_connecting() const {

@@ -59,10 +59,12 @@ class PeerLink {
   Instant get_connect_time() const;
   // Whether the link has something to send or receive, and no connection.
   bool is_connecting() const;
+  bool is_connected() const { return current_connection_ != nullptr; }
   // Whether it has no connection, and a handshake of its own in progress.
   bool has_pending_handshake() const;
-  // Whether an attempt would only stand in for that of the other end, while nothing waits for the link.
-  bool is_attempt_optional() const { return !connects_first_ && !is_awaited_; }
+  // Whether an attempt would be needless if the two processes are merely busy: it would stand in for that of
+  // the other end, or duplicate a connection on which the peer's host responds.
+  bool is_attempt_optional() const;
   // For how long the link has been awaited without progress. A new connection or a repeated chunk is none.
   Duration get_silence(Instant now) const;
   // Does not count `pause`, during which this process did not run, as silence of the peer.

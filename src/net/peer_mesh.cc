@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kMinProbesPerTimeout = 4;
 constexpr int kMaintenanceRoundsPerProbe = 4;
-// With this many handshakes in progress, a mesh leaves the opening of a link to the end that connects first.
+// With this many handshakes in progress, a mesh makes no optional attempt.
 constexpr size_t kBusyHandshakeCount = 8;
 constexpr size_t kRoundTripSampleCount = 32;
 
@@ -51,6 +51,7 @@ class LinkTable final : public ConnectionPool::User {
         runtime_(runtime),
         membership_(std::move(membership)),
         probe_interval_(std::min(kDefaultProbeInterval, membership_.failure_timeout / kMinProbesPerTimeout)),
+        max_optional_attempt_delay_(membership_.failure_timeout * 3 / 4),
         mailboxes_(runtime),
         maintenance_condition_(runtime.make_condition_variable()),
         last_maintenance_time_(runtime.get_time()) {}
@@ -122,11 +123,17 @@ class LinkTable final : public ConnectionPool::User {
       connection->close_connection();
       return false;
     }
+    const Instant now = runtime_.get_time();
+    Link& link = get_link(id, now);
     if (entry == connection_links_.end()) {
       send_mesh_header(id, *connection);
     }
-    const Instant now = runtime_.get_time();
-    get_link(id, now).stream.add_answered_connection(connection, now);
+    // A slow answer shows that handshakes queue, here or at the peers.
+    if (const std::optional<Instant> request_time = std::exchange(link.request_time, std::nullopt)) {
+      const Duration delay = std::min(2 * (now - *request_time), max_optional_attempt_delay_);
+      next_optional_attempt_time_ = std::max(next_optional_attempt_time_, now + delay);
+    }
+    link.stream.add_answered_connection(connection, now);
     return true;
   }
 
@@ -177,7 +184,7 @@ class LinkTable final : public ConnectionPool::User {
       for (auto& [id, link] : links_) {
         link.stream.probe_if_silent(now);
         connect_if_due(id, link, now);
-        deadline = std::min(deadline, get_connect_time(link));
+        deadline = std::min(deadline, get_connect_time(link, now));
       }
       maintenance_condition_->wait_for_notification(lock, deadline);
     }
@@ -230,6 +237,7 @@ class LinkTable final : public ConnectionPool::User {
   struct Link {
     PeerLink stream;
     bool uses_tls;
+    std::optional<Instant> request_time;  // of the link's creation or latest attempt, until the peer answers
     int waiter_count = 0;
   };
 
@@ -246,10 +254,13 @@ class LinkTable final : public ConnectionPool::User {
     blocked_time_ = is_blocked ? blocked_time_ + (now - last_maintenance_time_) : Duration{};
   }
 
-  Instant get_connect_time(const Link& link) const {
-    return link.stream.is_attempt_optional() && pending_handshake_count_ >= kBusyHandshakeCount
-               ? kNoDeadline
-               : link.stream.get_connect_time();
+  Instant get_connect_time(const Link& link, Instant now) const {
+    const Instant connect_time = link.stream.get_connect_time();
+    const bool is_busy = pending_handshake_count_ >= kBusyHandshakeCount || now < next_optional_attempt_time_;
+    const bool may_answer =
+        link.stream.is_connected() && link.stream.get_silence(now) < max_optional_attempt_delay_;
+    return (is_busy || may_answer) && connect_time <= now && link.stream.is_attempt_optional() ? kNoDeadline
+                                                                                               : connect_time;
   }
 
   // Maintenance that is late by a whole probe interval means that the process itself was paused.
@@ -270,7 +281,7 @@ class LinkTable final : public ConnectionPool::User {
       // The parity spreads the client side of the handshakes evenly over the partitions.
       const bool connects_first = (membership_.partition < peer) == ((membership_.partition + peer) % 2 == 0);
       const bool uses_tls = !is_loopback_address(membership_.addresses[peer]);
-      entry = links_.emplace(id, Link{PeerLink(connects_first, now, probe_interval_), uses_tls}).first;
+      entry = links_.emplace(id, Link{PeerLink(connects_first, now, probe_interval_), uses_tls, now}).first;
     }
     return entry->second;
   }
@@ -282,8 +293,9 @@ class LinkTable final : public ConnectionPool::User {
   }
 
   void connect_if_due(LinkId id, Link& link, Instant now) {
-    if (get_connect_time(link) <= now) {
+    if (get_connect_time(link, now) <= now) {
       ++pending_handshake_count_;
+      link.request_time = now;
       std::shared_ptr<Connection> connection = pool_.open_connection(membership_.addresses[id.first]);
       send_mesh_header(id, *connection);
       link.stream.add_unanswered_connection(std::move(connection), now);
@@ -294,6 +306,7 @@ class LinkTable final : public ConnectionPool::User {
   Runtime& runtime_;
   const MeshMembership membership_;
   const Duration probe_interval_;
+  const Duration max_optional_attempt_delay_;
   mutable LaneMailboxes mailboxes_;
   TrafficCounter traffic_;
 
@@ -303,6 +316,7 @@ class LinkTable final : public ConnectionPool::User {
   bool is_stopped_ = false;
   std::map<LinkId, Link> links_;
   std::unordered_map<const Connection*, LinkId> connection_links_;
+  Instant next_optional_attempt_time_ = Instant::min();
   std::optional<Instant> wait_start_;
   Duration finished_wait_time_{};
   std::array<Duration, kRoundTripSampleCount> round_trip_times_{};

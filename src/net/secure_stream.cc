@@ -47,6 +47,7 @@ StreamCredentials::StreamCredentials(std::filesystem::path directory)
 }
 
 asio::ssl::context& StreamCredentials::get_tls_context() {
+  const std::lock_guard lock(mutex_);
   if (!tls_context_) {
     const CredentialPaths paths = get_credential_paths(directory_);
     asio::ssl::context context(asio::ssl::context::tlsv13);
@@ -129,7 +130,7 @@ uint64_t SecureStream::get_sent_byte_count() const {
 }
 
 uint64_t SecureStream::get_received_byte_count() const {
-  return tls_stream_ ? tls_stream_->get_received_byte_count() : plain_received_byte_count_.load();
+  return has_tls_stream_ ? tls_stream_->get_received_byte_count() : plain_received_byte_count_.load();
 }
 
 asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials,
@@ -145,6 +146,7 @@ asio::awaitable<void> SecureStream::start_session(StreamCredentials& credentials
     co_return;
   }
   tls_stream_.emplace(socket_, credentials.get_tls_context());
+  has_tls_stream_ = true;
   co_await tls_stream_->perform_handshake(role);
 }
 

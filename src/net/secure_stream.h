@@ -4,6 +4,7 @@
 #include "net/tls_stream.h"
 
 #include <filesystem>
+#include <mutex>
 #include <optional>
 #include <span>
 
@@ -11,7 +12,7 @@
 
 namespace halograph {
 
-// The cluster secret and the TLS settings. Used on one thread.
+// The cluster secret and the TLS settings. Thread-safe.
 class StreamCredentials {
  public:
   explicit StreamCredentials(std::filesystem::path directory);
@@ -24,6 +25,7 @@ class StreamCredentials {
  private:
   std::filesystem::path directory_;
   Bytes secret_;
+  std::mutex mutex_;
   std::optional<asio::ssl::context> tls_context_;
 };
 
@@ -49,7 +51,7 @@ class SecureStream {
   asio::awaitable<void> write_bytes(ByteView bytes);
 
   uint64_t get_sent_byte_count() const;
-  // Thread-safe after the authentication.
+  // Thread-safe.
   uint64_t get_received_byte_count() const;
 
  private:
@@ -63,6 +65,7 @@ class SecureStream {
   std::optional<TlsStream> tls_stream_;
   // Without TLS the proofs cover the server's port, so that a process on another port cannot relay them.
   uint16_t bound_server_port_ = 0;
+  std::atomic<bool> has_tls_stream_ = false;  // for other threads
   uint64_t plain_sent_byte_count_ = 0;
   std::atomic<uint64_t> plain_received_byte_count_ = 0;
 };

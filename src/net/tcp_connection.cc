@@ -40,9 +40,7 @@ void TcpConnection::close_connection() {
   });
 }
 
-uint64_t TcpConnection::get_received_byte_count() const {
-  return phase_ == ConnectionPhase::kOpen ? stream_.get_received_byte_count() : 0;
-}
+uint64_t TcpConnection::get_received_byte_count() const { return stream_.get_received_byte_count(); }
 
 bool TcpConnection::is_host_responsive(Duration timeout) const {
   const std::lock_guard lock(mutex_);

@@ -65,19 +65,23 @@ void configure_socket(int descriptor) {
   shorten_retransmission_timeout(descriptor);
 }
 
-// Closes a connection whose handshake makes no progress, until it is destroyed. Used on the connection's
-// thread.
+// Closes a connection whose handshake makes no progress, until it is destroyed. The completion of another
+// handshake is progress too, because they queue for the CPU, and a repetition would join the end of the
+// queue. Used on the connection's thread.
 class HandshakeTimer {
  public:
-  explicit HandshakeTimer(TcpConnection& connection)
-      : connection_(connection), timer_(std::make_shared<asio::steady_timer>(connection.get_context())) {
+  HandshakeTimer(TcpConnection& connection, const std::atomic<uint64_t>& completed_handshake_count)
+      : connection_(connection),
+        completed_handshake_count_(completed_handshake_count),
+        timer_(std::make_shared<asio::steady_timer>(connection.get_context())) {
     start_timeout(kMaxHandshakeExtensionCount);
   }
 
  private:
   std::pair<ConnectionPhase, uint64_t> get_progress() const {
     const SecureStream& stream = connection_.get_stream();
-    return {connection_.get_phase(), stream.get_received_byte_count() + stream.get_sent_byte_count()};
+    return {connection_.get_phase(),
+            stream.get_received_byte_count() + stream.get_sent_byte_count() + completed_handshake_count_};
   }
 
   void start_timeout(int extension_count) {
@@ -96,6 +100,7 @@ class HandshakeTimer {
   }
 
   TcpConnection& connection_;
+  const std::atomic<uint64_t>& completed_handshake_count_;
   std::shared_ptr<asio::steady_timer> timer_;
 };
 
@@ -103,11 +108,11 @@ class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(const TcpNetworkOptions& options)
       : credentials_(options.credentials_directory),
-        threads_(options.thread_count),
+        threads_(options.thread_count + 1),
         acceptor_(*threads_.at(0).context) {
     const HostPort listen_address = parse_address(options.listen_address);
-    if (!is_loopback_host(listen_address.host) || options.thread_count > 1) {
-      credentials_.get_tls_context();  // Reports invalid files at start-up, and precedes the threads.
+    if (!is_loopback_host(listen_address.host)) {
+      credentials_.get_tls_context();  // Reports invalid files at start-up.
     }
     try {
       const tcp::endpoint endpoint =
@@ -154,7 +159,8 @@ class TcpNetwork final : public Network {
 
   std::shared_ptr<Connection> open_connection(const std::string& address, Service service,
                                               std::shared_ptr<ConnectionHandler> handler) override {
-    const std::shared_ptr<asio::io_context>& context = select_context();
+    const std::shared_ptr<asio::io_context>& context =
+        service == Service::kControl ? threads_.back().context : select_context();
     auto connection = std::make_shared<TcpConnection>(context, tcp::socket(*context));
     start_connection(connection, Target{address, service}, handler);
     return connection;
@@ -187,7 +193,7 @@ class TcpNetwork final : public Network {
   };
 
   const std::shared_ptr<asio::io_context>& select_context() {
-    return threads_[next_thread_index_++ % threads_.size()].context;
+    return threads_[next_thread_index_++ % (threads_.size() - 1)].context;
   }
 
   void start_connection(const std::shared_ptr<TcpConnection>& connection, const std::optional<Target>& target,
@@ -289,7 +295,9 @@ class TcpNetwork final : public Network {
   asio::awaitable<void> run_connection(std::shared_ptr<TcpConnection> connection,
                                        std::optional<Target> target,
                                        std::shared_ptr<ConnectionHandler> handler) {
-    std::optional<HandshakeTimer> handshake_timer(std::in_place, *connection);
+    std::optional<HandshakeTimer> handshake_timer(std::in_place, *connection, completed_handshake_count_);
+    std::mutex& handler_mutex =
+        target && target->service == Service::kControl ? control_handler_mutex_ : handler_mutex_;
     CloseReason reason = CloseReason::kBroken;
     try {
       if (target) {
@@ -304,8 +312,9 @@ class TcpNetwork final : public Network {
         handler = co_await authenticate_peer(connection);
       }
       handshake_timer.reset();
+      ++completed_handshake_count_;
       if (handler) {
-        co_await connection->transfer_messages(*handler, handler_mutex_);
+        co_await connection->transfer_messages(*handler, handler_mutex);
       }
     } catch (const boost::system::system_error& error) {
       if (error.code() == asio::error::connection_refused) {
@@ -326,7 +335,7 @@ class TcpNetwork final : public Network {
     }
     connection->close_connection();
     if (handler) {
-      const std::lock_guard handler_lock(handler_mutex_);
+      const std::lock_guard handler_lock(handler_mutex);
       handler->handle_close(connection, reason);
     }
     const std::lock_guard lock(mutex_);
@@ -335,11 +344,14 @@ class TcpNetwork final : public Network {
   }
 
   StreamCredentials credentials_;
-  std::vector<NetworkThread> threads_;
+  std::vector<NetworkThread> threads_;  // the last one is for outgoing control connections
   std::atomic<size_t> next_thread_index_ = 0;
+  std::atomic<uint64_t> completed_handshake_count_ = 0;
   tcp::acceptor acceptor_;  // used on the first thread only
   std::string address_;
-  std::mutex handler_mutex_;  // held during every call of a handler
+  // One of these is held during every call of a handler.
+  std::mutex handler_mutex_;
+  std::mutex control_handler_mutex_;
 
   std::mutex mutex_;
   std::condition_variable idle_condition_;

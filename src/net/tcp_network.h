@@ -15,7 +15,9 @@ struct TcpNetworkOptions {
   std::string listen_address = "127.0.0.1:0";
   // The host in get_address(). Empty means the host of listen_address.
   std::string advertised_host;
-  // The connections are divided among this many threads. Handlers still run one at a time.
+  // The connections are divided among this many threads. Handlers still run one at a time. Outgoing
+  // connections of Service::kControl have a further thread, whose handlers run beside the others, so that a
+  // backlog of rows and handshakes delays no heartbeat.
   int thread_count = 1;
 };
 

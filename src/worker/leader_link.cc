@@ -93,6 +93,7 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
     highest_term_ = directive.leader_term();
     needs_heartbeat_ = true;
   }
+  needs_heartbeat_ |= !has_leader();
   last_directive_time_ = coordinator.last_activity_time;
   return directive;
 }
@@ -100,6 +101,12 @@ std::optional<proto::Directive> LeaderLink::handle_event(Coordinator& coordinato
 void LeaderLink::maintain_connections() {
   const Instant now = runtime_.get_time();
   for (Coordinator& coordinator : coordinators_) {
+    // A former leader needs no heartbeats. A new one has this long to send its first directive.
+    if (has_leader() && &coordinator != leader_ && coordinator.inventory_time &&
+        last_directive_time_ - *coordinator.inventory_time > failure_timeout_ / 4) {
+      coordinator.inventory_time.reset();
+      coordinator.has_outdated_inventory = true;
+    }
     if (coordinator.connection && should_disconnect(coordinator, now)) {
       disconnect_coordinator(coordinator);
     }
@@ -113,9 +120,13 @@ void LeaderLink::maintain_connections() {
 
 bool LeaderLink::should_disconnect(const Coordinator& coordinator, Instant now) const {
   if (has_leader()) {
-    // A former leader would need every heartbeat. A new one has this long to send its first directive.
-    return &coordinator != leader_ && coordinator.inventory_time &&
-           last_directive_time_ - *coordinator.inventory_time > failure_timeout_ / 4;
+    return false;
+  }
+  // A firewall may have dropped a follower's connection while it was idle.
+  if (&coordinator != leader_ && coordinator.is_connected() &&
+      now - coordinator.heartbeat_time.value_or(now) >= failure_timeout_ / 10 &&
+      !coordinator.connection->is_host_responsive(failure_timeout_ / 4)) {
+    return true;
   }
   // After a network cut, a new connection succeeds sooner than the retransmissions of an old one.
   return now - std::max(coordinator.last_activity_time, last_directive_time_) > failure_timeout_ / 2 &&
@@ -126,7 +137,8 @@ void LeaderLink::disconnect_coordinator(Coordinator& coordinator) {
   if (coordinator.connection) {
     std::exchange(coordinator.connection, nullptr)->close_connection();
   }
-  coordinator.has_heartbeat = coordinator.has_requested_inventory = false;
+  coordinator.has_requested_inventory = coordinator.has_outdated_inventory = false;
+  coordinator.heartbeat_time.reset();
   coordinator.inventory_time.reset();
   if (leader_ == &coordinator) {
     spdlog::info("disconnected from the leader at {}", coordinator.address);
@@ -139,20 +151,30 @@ void LeaderLink::send_heartbeat(proto::Heartbeat heartbeat,
   needs_heartbeat_ = false;
   heartbeat.set_highest_leader_term(highest_term_);
   const Bytes message = heartbeat.SerializeAsString();
+  const Instant now = runtime_.get_time();
+  // No later heartbeat repeats these.
+  const bool has_changes = !heartbeat.stored_jobs().empty() || !heartbeat.removed_job_ids().empty() ||
+                           !heartbeat.stored_manifests().empty() ||
+                           !heartbeat.machine_list().machines().empty() || !heartbeat.run().history().empty();
   for (Coordinator& coordinator : coordinators_) {
     if (!coordinator.connection) {
       continue;
     }
-    // Heartbeats would accumulate during a slow handshake. After the inventory, none may be left out, because
-    // each has the changes since the previous one.
-    const bool is_needed = !std::exchange(coordinator.has_heartbeat, true) || coordinator.inventory_time ||
-                           &coordinator == leader_ ||
-                           (!has_leader() && coordinator.connection->get_phase() == ConnectionPhase::kOpen);
-    if (std::exchange(coordinator.has_requested_inventory, false)) {
+    // Heartbeats would accumulate during a slow handshake.
+    const bool is_due = !coordinator.heartbeat_time ||
+                        (has_leader() ? &coordinator == leader_ || coordinator.inventory_time
+                                      : coordinator.is_connected() &&
+                                            now - *coordinator.heartbeat_time >= failure_timeout_ / 5);
+    if (!is_due && !coordinator.has_requested_inventory && !(has_changes && coordinator.inventory_time)) {
+      continue;
+    }
+    coordinator.heartbeat_time = now;
+    if (coordinator.has_requested_inventory || coordinator.has_outdated_inventory) {
+      coordinator.has_requested_inventory = coordinator.has_outdated_inventory = false;
       add_inventory(heartbeat);
-      coordinator.inventory_time = runtime_.get_time();
+      coordinator.inventory_time = now;
       send_fragments(*coordinator.connection, heartbeat.SerializeAsString());
-    } else if (is_needed) {
+    } else {
       send_fragments(*coordinator.connection, message);
     }
   }

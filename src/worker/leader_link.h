@@ -26,7 +26,8 @@ class LeaderLink {
   std::vector<proto::Directive> receive_directives();
 
   // Sends `heartbeat` to the leader or, without one, to every coordinator. `add_inventory` is applied for a
-  // coordinator that has requested the inventory.
+  // coordinator that has requested the inventory. A silent coordinator may be overloaded, so it gets only
+  // five heartbeats per failure timeout, and those with changes that it needs.
   void send_heartbeat(proto::Heartbeat heartbeat,
                       const std::function<void(proto::Heartbeat&)>& add_inventory);
 
@@ -47,9 +48,11 @@ class LeaderLink {
     std::string address;
     std::shared_ptr<Connection> connection;
     Instant last_activity_time{};           // of opening, closing or receiving
-    bool has_heartbeat = false;             // on this connection
+    std::optional<Instant> heartbeat_time;  // of the latest one on this connection
     std::optional<Instant> inventory_time;  // when this connection carried the inventory
     bool has_requested_inventory = false;
+    // It was sent the inventory and not all later changes, so its next heartbeat repeats the inventory.
+    bool has_outdated_inventory = false;
     bool has_refused = false;
 
     bool is_connected() const { return connection && connection->get_phase() == ConnectionPhase::kOpen; }

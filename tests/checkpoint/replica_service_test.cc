@@ -1,5 +1,6 @@
 #include "checkpoint/store_maintainer.h"
 #include "tests/checkpoint/storage_fixture.h"
+#include "tests/support/fake_network.h"
 
 namespace halograph {
 namespace {
@@ -80,6 +81,18 @@ TEST_F(ReplicaServiceTest, TimesOutOnASilentWorkerAndCanBeCancelled) {
     return ++call_count < 3 ? TransferPriority::kUrgent : throw Error(ErrorCode::kAborted, "cancelled");
   };
   EXPECT_THAT([&] { client_.read_range(transfer_, 0, 10); }, throws_error(ErrorCode::kAborted, "cancelled"));
+}
+
+TEST_F(ReplicaServiceTest, ReceivedBytesExtendTheResponseTimeout) {
+  FakeNetwork network;
+  ReplicaClient client(network, runtime_, /*response_timeout=*/std::chrono::milliseconds(100));
+  uint64_t poll_count = 0;
+  transfer_.get_priority = [&] {
+    network.connections.at(0)->received_byte_count = std::min<uint64_t>(++poll_count, 6);
+    return TransferPriority::kUrgent;
+  };
+  EXPECT_THAT([&] { client.read_range(transfer_, 0, 10); }, throws_error(ErrorCode::kTimeout, "cache-0"));
+  EXPECT_GT(poll_count, 6);
 }
 
 TEST_F(ReplicaServiceTest, ABackgroundTransferHasOneSmallChunkInFlight) {

@@ -96,6 +96,64 @@ TEST_F(SlowLeaderTest, ProbesOfAListeningWorkerBackOff) {
   EXPECT_THAT(probe_counts_.at("a"), testing::AllOf(testing::Ge(5), testing::Le(10)));
 }
 
+// Returns how many of the directives on `connection` have the field.
+int count_directives(const Connection& connection, bool (proto::Directive::*has_field)() const) {
+  int count = 0;
+  for (const Bytes& message : dynamic_cast<const FakeConnection&>(connection).messages) {
+    proto::Directive directive;
+    count += directive.ParseFromString(message) && (directive.*has_field)() ? 1 : 0;
+  }
+  return count;
+}
+
+TEST_F(SlowLeaderTest, AConnectionCarriesEachAssignmentAndListOfMachinesOnce) {
+  for (const auto& [name, heartbeat] : heartbeats_) {
+    send_heartbeat(name);
+    join_worker(name);
+  }
+  submit_job(6);
+  advance_seconds(1);
+  for (int connection_index = 0; connection_index < 2; ++connection_index) {
+    join_worker("a");
+    for (int change = 0; change < 3; ++change) {
+      ++get_job().checkpoint_cost_seconds;
+      mark_members_outdated(state_, get_job());
+      sessions_->send_changed_directives();
+    }
+    EXPECT_EQ(count_directives(*connections_.at("a"), &proto::Directive::has_assignment), 1);
+    EXPECT_EQ(count_directives(*connections_.at("a"), &proto::Directive::has_machine_list), 1);
+  }
+}
+
+TEST_F(SlowLeaderTest, LargeAssignmentsAreSentInSeveralIterations) {
+  state_.config.dataset_roots = {std::string(3 << 20, 'x')};
+  for (const auto& [name, heartbeat] : heartbeats_) {
+    send_heartbeat(name);
+    join_worker(name);
+  }
+  submit_job(6);
+  for (const int expected_count : {2, 4, 6}) {
+    sessions_->send_changed_directives();
+    sessions_->send_periodic_directives();
+    int count = 0;
+    for (const auto& [name, connection] : connections_) {
+      count += count_directives(*connection, &proto::Directive::has_assignment);
+    }
+    EXPECT_EQ(count, expected_count);
+  }
+}
+
+TEST_F(SlowLeaderTest, TheEndOfATermClosesNoConnection) {
+  join_worker("a");
+  sessions_->send_changed_directives();
+  sessions_.reset();
+  const auto& connection = dynamic_cast<const FakeConnection&>(*connections_.at("a"));
+  EXPECT_FALSE(connection.is_closed);
+  proto::Directive directive;
+  ASSERT_TRUE(directive.ParseFromString(connection.messages.back()));
+  EXPECT_EQ(directive.leader_term(), 0);
+}
+
 proto::FollowerStatus make_status(int first_worker_index, int worker_count) {
   ContactRecord contacts(get_system_runtime(), /*failure_timeout=*/1h);
   for (int index = first_worker_index; index < first_worker_index + worker_count; ++index) {

@@ -84,6 +84,14 @@ TEST_F(LinkProgressTest, AnAttemptThatWaitsForABusyPeerIsRepeatedLater) {
   EXPECT_EQ(link.get_connect_time(), now_ + 1s);
 }
 
+TEST_F(LinkProgressTest, AnAttemptThatWaitsForABusyPeerIsRepeatedOnlyOnce) {
+  PeerLink link(/*connects_first=*/true, now_);
+  link.add_unanswered_connection(std::make_shared<FakeConnection>(), now_);
+  link.add_unanswered_connection(connection_, now_);
+  link.set_awaited(true, now_);
+  EXPECT_EQ(link.get_connect_time(), kNoDeadline);
+}
+
 // Runs no thread by itself. A wait advances the time to its deadline, and throws beyond `end_time`.
 struct SingleThreadRuntime final : Runtime {
   struct Condition final : ConditionVariable {
@@ -134,6 +142,51 @@ TEST(MeshProbeTest, AShortFailureTimeoutShortensTheProbeInterval) {
   runtime.end_time += 250ms;
   EXPECT_THROW(runtime.run_thread(), Error);
   EXPECT_EQ(connection->messages.size(), 1);
+}
+
+// Partition 0 connects first to partition 2, and waits for the attempt of partition 1.
+class BusyMeshTest : public testing::Test {
+ protected:
+  void request_link(PartitionId peer) {
+    mesh_->post_receive({.peer = peer}, [](const Bytes& /*message*/) {});
+  }
+
+  void answer_first_attempt() {
+    network_.last_handler->handle_message(network_.connections.at(0),
+                                          encode_mesh_header({"job", 1, /*sender=*/2, /*receiver=*/0}));
+  }
+
+  void run_maintenance(Duration duration) {
+    runtime_.end_time += duration;
+    EXPECT_THROW(runtime_.run_thread(), Error);
+  }
+
+  SingleThreadRuntime runtime_;
+  FakeNetwork network_;
+  ConnectionPool pool_{network_};
+  std::unique_ptr<PeerMesh> mesh_ = make_peer_mesh(
+      pool_, runtime_, {"job", 1, 0, {"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, /*failure_timeout=*/10s});
+};
+
+TEST_F(BusyMeshTest, DoesNotDuplicateThePeersAttemptWhileHandshakesAreSlow) {
+  request_link(2);
+  run_maintenance(2s);
+  answer_first_attempt();
+  request_link(1);
+  run_maintenance(4s);
+  EXPECT_EQ(network_.connections.size(), 1);
+  run_maintenance(2s);
+  EXPECT_EQ(network_.connections.size(), 2);
+}
+
+TEST_F(BusyMeshTest, ReplacesTheConnectionToARespondingHostOnlyShortlyBeforeTheTimeout) {
+  request_link(2);
+  answer_first_attempt();
+  EXPECT_THROW(mesh_->wait_for_receives({.peer = 2}, [] { return false; }, runtime_.now + 1ms), Error);
+  run_maintenance(7s);
+  EXPECT_EQ(network_.connections.size(), 1);
+  run_maintenance(1s);
+  EXPECT_EQ(network_.connections.size(), 2);
 }
 
 class MeshWaitTest : public NetworkFixture {

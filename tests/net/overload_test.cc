@@ -68,6 +68,19 @@ TEST_F(OverloadTest, AProbeSendsNoHandshakeAndTellsWhetherAProcessListens) {
   EXPECT_EQ(send_probe(), CloseReason::kRefused);
 }
 
+TEST_F(OverloadTest, AControlConnectionDoesNotWaitForOtherConnections) {
+  const std::string closed_address = make_network()->get_address();
+  const std::unique_ptr<Network> network = make_network();
+  const auto mesh_handler = std::make_shared<BlockingHandler>();
+  network->open_connection(closed_address, Service::kMesh, mesh_handler);
+  mesh_handler->close_reason.get_future().wait();
+  const auto control_handler = std::make_shared<BlockingHandler>();
+  control_handler->release.set_value();
+  network->open_connection(closed_address, Service::kControl, control_handler);
+  EXPECT_EQ(control_handler->close_reason.get_future().wait_for(30s), std::future_status::ready);
+  mesh_handler->release.set_value();
+}
+
 TEST_F(OverloadTest, TheInputDelayCoversTheTimeForWhichAThreadIsBlocked) {
   const std::unique_ptr<Network> network = make_network();
   const auto handler = std::make_shared<BlockingHandler>();

@@ -97,6 +97,74 @@ TEST_F(LeaderLinkTest, AFailoverUsesAConnectionThatWasIdleUntilThen) {
   EXPECT_EQ(network_.connections[1]->messages.size(), 2);
 }
 
+// Follows the first of two coordinators.
+class FailoverLinkTest : public testing::Test {
+ protected:
+  FailoverLinkTest() {
+    link_.receive_directives();
+    proto::Directive request;
+    request.set_request_inventory(true);
+    network_.last_handler->handle_message(network_.connections.at(0), request.SerializeAsString());
+    receive_directive(0, /*term=*/1);
+    run_link(500ms);
+  }
+
+  void receive_directive(size_t coordinator_index, uint64_t term) {
+    proto::Directive directive;
+    directive.set_leader_term(term);
+    network_.last_handler->handle_message(network_.connections.at(coordinator_index),
+                                          directive.SerializeAsString());
+  }
+
+  void run_link(Duration duration, const proto::Heartbeat& heartbeat = {}) {
+    for (; duration > 0s; duration -= 500ms) {
+      link_.receive_directives();
+      link_.send_heartbeat(heartbeat, [](proto::Heartbeat& message) { message.set_has_inventory(true); });
+      runtime_.sleep_for(500ms);
+    }
+  }
+
+  ManualRuntime runtime_;
+  FakeNetwork network_;
+  LeaderLink link_{network_, runtime_, {"leader:1", "follower:1"}, /*failure_timeout=*/10s, [] {}};
+};
+
+TEST_F(FailoverLinkTest, ASilentLeaderGetsFewHeartbeatsButEveryChangeOfTheInventory) {
+  run_link(3s);
+  std::vector<Bytes>& messages = network_.connections[0]->messages;
+  messages.clear();
+  run_link(10s);
+  EXPECT_EQ(messages.size(), 5);
+  messages.clear();
+  proto::Heartbeat change;
+  change.add_removed_job_ids("job");
+  run_link(10s, change);
+  EXPECT_EQ(messages.size(), 20);
+}
+
+TEST_F(FailoverLinkTest, AFormerLeaderKeepsItsConnectionAndNextGetsTheWholeInventory) {
+  FakeConnection& connection = *network_.connections[0];
+  for (int second = 0; second < 10; ++second) {
+    connection.messages.clear();
+    receive_directive(1, /*term=*/2);
+    run_link(1s);
+  }
+  ASSERT_FALSE(connection.is_closed);
+  EXPECT_TRUE(connection.messages.empty());
+  receive_directive(0, /*term=*/3);
+  run_link(500ms);
+  proto::Heartbeat heartbeat;
+  ASSERT_TRUE(heartbeat.ParseFromString(connection.messages.at(0)));
+  EXPECT_TRUE(heartbeat.has_inventory());
+}
+
+TEST_F(FailoverLinkTest, ReplacesAnIdleConnectionThatAFirewallHasDropped) {
+  network_.connections[1]->is_responsive = false;
+  network_.last_handler->handle_close(network_.connections[0], CloseReason::kBroken);
+  run_link(1500ms);
+  EXPECT_TRUE(network_.connections[1]->is_closed);
+}
+
 using ErrorReportTest = WorkerFixture;
 
 TEST_F(ErrorReportTest, AnErrorThatIsLongAndNotUtf8ReachesTheLeader) {

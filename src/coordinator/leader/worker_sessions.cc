@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxReplacedIncarnationCount = 16;
 // Longer than the heartbeat interval of the largest job.
 constexpr Duration kMemberSilenceDelay = std::chrono::milliseconds(450);
+// The assignments of a wide job take seconds in all, during which heartbeats and requests must be handled.
+constexpr size_t kMaxDirectiveBatchBytes = size_t{4} << 20;
 
 void close_and_reset(std::shared_ptr<Connection>& connection) {
   if (connection) {
@@ -36,8 +38,13 @@ WorkerSessions::WorkerSessions(ClusterState& state, OpenProbe open_probe)
 }
 
 WorkerSessions::~WorkerSessions() {
+  // Term 0 makes a worker search for the leader. Its connection stays open for this coordinator's next term.
+  proto::Directive resignation;
+  resignation.set_keep_previous(true);
   for (auto& [name, session] : sessions_) {
-    close_and_reset(session.connection);
+    if (session.connection && session.directive_hash != 0) {
+      session.connection->send_message(resignation.SerializeAsString());
+    }
     close_and_reset(session.probe);
   }
 }
@@ -95,6 +102,8 @@ void WorkerSessions::detach_connection(Session& session) {
   close_and_reset(session.connection);
   close_and_reset(session.probe);
   session.directive_hash = 0;
+  session.sent_run.reset();
+  session.sent_machine_list_version = 0;
   session.probe_count = 0;
 }
 
@@ -167,10 +176,14 @@ void WorkerSessions::evict_worker(const std::string& name, const std::string& ca
 }
 
 void WorkerSessions::send_changed_directives() {
-  for (const std::string& name : std::exchange(state_.pending.outdated_workers, {})) {
-    const auto session = sessions_.find(name);
+  std::set<std::string>& names = state_.pending.outdated_workers;
+  for (size_t byte_count = 0; !names.empty() && byte_count < kMaxDirectiveBatchBytes;) {
+    const auto next = names.upper_bound(directive_cursor_);
+    directive_cursor_ = std::move(names.extract(next == names.end() ? names.begin() : next).value());
+    const auto session = sessions_.find(directive_cursor_);
     if (session != sessions_.end() && session->second.connection) {
-      send_directive(state_.workers.at(name), session->second, /*needs_keep_alive=*/false);
+      byte_count +=
+          send_directive(state_.workers.at(session->first), session->second, /*needs_keep_alive=*/false);
     }
   }
 }
@@ -191,8 +204,28 @@ void WorkerSessions::send_periodic_directives() {
   }
 }
 
-void WorkerSessions::send_directive(Worker& worker, Session& session, bool needs_keep_alive) {
-  const proto::Directive directive = build_directive(state_, worker);
+proto::Directive WorkerSessions::take_next_directive(const Worker& worker, Session& session) {
+  // A marked directive waits for its batch.
+  if (state_.pending.outdated_workers.contains(worker.info.name())) {
+    return build_keep_alive_directive(state_, worker);
+  }
+  // The worker's state once it has read the earlier directives.
+  Worker expected_worker = worker;
+  expected_worker.current_run = session.sent_run.value_or(worker.current_run);
+  expected_worker.machine_list_version =
+      std::max(worker.machine_list_version, session.sent_machine_list_version);
+  proto::Directive directive = build_directive(state_, expected_worker);
+  if (directive.has_assignment()) {
+    session.sent_run.emplace(directive.job_id(), directive.generation());
+  }
+  if (directive.has_machine_list()) {
+    session.sent_machine_list_version = directive.machine_list().version();
+  }
+  return directive;
+}
+
+size_t WorkerSessions::send_directive(Worker& worker, Session& session, bool needs_keep_alive) {
+  const proto::Directive directive = take_next_directive(worker, session);
   if (!directive.keep_previous()) {
     worker.cleanup_job_ids.clear();
     for (const proto::Retention& retention : directive.retentions()) {
@@ -200,15 +233,17 @@ void WorkerSessions::send_directive(Worker& worker, Session& session, bool needs
     }
   }
   Bytes message = directive.SerializeAsString();
+  const size_t byte_count = message.size();
   const uint64_t hash = compute_hash(message);
   if (std::exchange(session.directive_hash, hash) == hash) {
     if (!needs_keep_alive) {
-      return;
+      return byte_count;
     }
     message = build_keep_alive_directive(state_, worker).SerializeAsString();
   }
   session.directive_time = state_.now;
   session.connection->send_message(std::move(message));
+  return byte_count;
 }
 
 }  // namespace halograph

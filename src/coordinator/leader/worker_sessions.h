@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -36,6 +37,7 @@ class WorkerSessions {
   void check_failures(Duration input_delay);
 
   // Sends the directives that are marked and have changed. Call it only when the state is committed.
+  // The work of one call is bounded, and the other directives stay marked for the next one.
   void send_changed_directives();
 
   // Sends every worker that has had none for a while its directive, or a keep-alive if that is unchanged.
@@ -48,6 +50,9 @@ class WorkerSessions {
     int probe_count = 0;  // since the connection closed
     Instant next_probe_time;
     uint64_t directive_hash = 0;
+    // An assignment and a list of machines grow with the cluster, so a connection carries each only once.
+    std::optional<std::pair<std::string, Generation>> sent_run;
+    uint64_t sent_machine_list_version = 0;
     Instant directive_time;
     Instant heartbeat_time;
     // Earlier processes with this name. One that wakes up must not displace its live successor.
@@ -58,12 +63,15 @@ class WorkerSessions {
   void detach_connection(Session& session);
   void probe_worker(const Worker& worker, Session& session);
   void evict_worker(const std::string& name, const std::string& cause);
-  void send_directive(Worker& worker, Session& session, bool needs_keep_alive);
+  proto::Directive take_next_directive(const Worker& worker, Session& session);
+  // Returns the size of the full directive.
+  size_t send_directive(Worker& worker, Session& session, bool needs_keep_alive);
 
   ClusterState& state_;
   OpenProbe open_probe_;
   FailureDetector failure_detector_;
   std::map<std::string, Session> sessions_;
+  std::string directive_cursor_;  // the worker after which send_changed_directives continues
   std::map<const Connection*, std::string> connection_workers_;  // never iterated
   // When each connection that has no session yet was asked for its inventory. The order never matters.
   std::map<std::weak_ptr<Connection>, Instant, std::owner_less<>> inventory_request_times_;
