@@ -8,4 +8,6 @@
 
 **Fix.** The script waits while the job has an `archive_error`, within its 8 minutes, and repeats a failed export of unarchived results. `checkpoint` itself is unchanged, since a broken archive must not block an upgrade.
 
-**Tests.** `test_the_replicas_stay_until_the_saved_step_is_archived` and `test_the_export_of_unarchived_results_is_repeated`, which failed without the fix.
+A second tester put Slurm's log on the full file system too. A failed `echo` then ended the retries under `set -e`, and the replicas were deleted. All output now passes through a copier that ignores write errors.
+
+**Tests.** `test_the_script_saves_and_requeues_although_its_log_is_full`, `test_the_replicas_stay_until_the_saved_step_is_archived` and `test_the_export_of_unarchived_results_is_repeated`, which failed without the fix.

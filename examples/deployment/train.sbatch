@@ -210,9 +210,18 @@ archive_checkpoint() {
   return 1
 }
 
+# The log may be on a full file system, and a failed write must not fail a command.
+copy_output() {
+  local line
+  while IFS= read -r line; do
+    printf '%s\n' "$line" 2>/dev/null || true
+  done
+}
+
 split_flags "$@"
 prune_archives
 select_initial_state
+exec > >(copy_output) 2> >(copy_output >&2)
 start_cluster
 
 submit_job && exit_status=0 || exit_status=$?

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from e2e_support import BINARY, REPOSITORY, RunDirectory, train_graph, wait_until
@@ -98,23 +99,22 @@ def test_a_requeued_job_continues_from_its_archive_and_from_no_other_weights(
     assert list(tmp_path.glob("tmp/*")) == []
 
 
-def read_matching_line(stream, text):
-    return next(line for line in stream if text in line)
+def wait_for_match(log, pattern):
+    return wait_until(lambda: re.search(pattern, Path(log.name).read_text()), f"{pattern!r} in the log")
 
 
 def test_the_replicas_stay_until_the_saved_step_is_archived(start_allocation, tmp_path):
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
-    with start_allocation(0, *flags, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as script:
-        line = read_matching_line(script.stdout, "generation 1")
-        job_id = re.search(r"job-[0-9a-f]+", line)[0]
+    with (tmp_path / "log").open("w") as log, start_allocation(0, *flags, stdout=log, stderr=log) as script:
+        job_id = wait_for_match(log, r"(job-[0-9a-f]+).*generation 1")[1]
         conflicting_file = tmp_path / "work/archive-1-0" / job_id
         conflicting_file.parent.mkdir(exist_ok=True)
-        conflicting_file.touch()
+        conflicting_file.touch(exist_ok=False)
         script.send_signal(signal.SIGUSR1)
-        saved_step = int(read_matching_line(script.stdout, f"of job {job_id} is saved").split()[1])
-        read_matching_line(script.stdout, "Waiting for the archive")
+        saved_step = int(wait_for_match(log, rf"Step (\d+) of job {job_id} is saved")[1])
+        wait_for_match(log, "Waiting for the archive")
         conflicting_file.unlink()
-        script.communicate()
+        assert script.wait() == 0
     assert max(list_archived_steps(tmp_path)) >= saved_step
 
 
@@ -123,11 +123,20 @@ def test_the_export_of_unarchived_results_is_repeated(start_allocation, tmp_path
     archive.mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
     (tmp_path / "work/run").touch()
-    with start_allocation(0, "--steps", 2, stderr=subprocess.PIPE, text=True) as script:
-        read_matching_line(script.stderr, "Repeating the export")
+    with (tmp_path / "log").open("w") as log, start_allocation(0, "--steps", 2, stderr=log) as script:
+        wait_for_match(log, "Repeating the export")
         (tmp_path / "work/run").unlink()
-        script.communicate()
+        assert script.wait() == 0
     assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 2
+
+
+def test_the_script_saves_and_requeues_although_its_log_is_full(start_allocation, tmp_path):
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 10)
+    with Path("/dev/full").open("w") as log, start_allocation(0, *flags, stdout=log, stderr=log) as script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait() == 0
+    assert (tmp_path / "requeued").exists()
 
 
 def test_the_highest_step_is_kept_whatever_the_times_of_the_files(start_allocation, tmp_path):
