@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Three leaders lost their terms within 45 s of the submission | One iteration built all 1,000 assignments, which outlasted the watchdog. Every later directive repeated the assignment and the list of machines until a heartbeat confirmed them. | An iteration sends at most 4 MiB of directives, and a connection carries each assignment and list once. |
+| Three leaders lost their terms within 45 s of the submission | One iteration built all 1,000 assignments, which took longer than the watchdog allows. Every later directive repeated the assignment and the list of machines until a heartbeat confirmed them. | An iteration sends at most 4 MiB of directives, and a connection carries each assignment and list once. |
 | About 70,000 handshakes for 37,000 links, without an end of the set-up | Both ends connected, an awaited link tried again every 5 s, and a connection was replaced after 3 s of silence. | While answers are slow, a mesh makes no attempt that a busy peer would make needless. An accepted attempt is repeated once. A connection whose host acknowledges is replaced after three quarters of the failure timeout. |
 | 7,000 of those had been closed in the queue | A handshake ended after 10 s without a byte. | The completion of another handshake counts as progress, within the same bound of 70 s. |
 | Three healthy workers were lost as silent, and one needed 36 s to join again | Heartbeats shared a thread with rows and handshakes. | Outgoing control connections have their own thread. |
@@ -21,4 +21,4 @@ The mesh now opens 45,000 connections, of which under 400 repeat an attempt. The
 
 ## Tests
 
-`BusyMeshTest`, `FailoverLinkTest`, the last three of `SlowLeaderTest`, `LinkProgressTest.AnAttemptThatWaitsForABusyPeerIsRepeatedOnlyOnce`, `OverloadTest.AControlConnectionDoesNotWaitForOtherConnections` and `ReplicaServiceTest.ReceivedBytesExtendTheResponseTimeout`.
+`BusyMeshTest`, `FailoverLinkTest`, the last three of `SlowLeaderTest`, `LinkProgressTest.AnAttemptThatWaitsForABusyPeerIsRepeatedOnlyOnce`, `OverloadTest.AControlConnectionDoesNotWaitForOtherConnections`, `OverloadTest.AHandshakeOutlastsItsTimeoutIfOthersComplete`, `ReachabilityTest.ALeaderWithUnreadInputDoesNotJudgeItsControlPort` and `ReplicaServiceTest.ReceivedBytesExtendTheResponseTimeout`.

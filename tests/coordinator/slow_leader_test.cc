@@ -4,6 +4,7 @@
 #include "coordinator/reachability_monitor.h"
 #include "tests/coordinator/leader_fixture.h"
 #include "tests/support/fake_network.h"
+#include "tests/support/wait_until.h"
 
 namespace halograph {
 namespace {
@@ -169,6 +170,48 @@ TEST(ReachabilityTest, OnlyWorkersThatMissTheLeaderCountForAFollower) {
   EXPECT_FALSE(is_more_reachable(make_status(0, 1000), /*leader=*/make_status(0, 999)));
   EXPECT_TRUE(is_more_reachable(make_status(0, 1000), /*leader=*/make_status(0, 499)));
   EXPECT_TRUE(is_more_reachable(make_status(2, 3), /*leader=*/make_status(0, 2)));
+}
+
+struct LeadingStore final : MetadataStore {
+  std::optional<Leadership> get_leadership() override {
+    handle_poll();
+    return Leadership{.term = 1, .leader_name = "leader", .is_self = true};
+  }
+  void resign_leadership(uint64_t /*term*/) override { has_resigned = true; }
+  void suspend_campaigns(Duration /*duration*/) override {}
+  bool confirm_leadership(uint64_t /*term*/) override { return true; }
+  std::map<std::string, Bytes> read_prefix(const std::string& /*prefix*/) override { return {}; }
+  bool commit_writes(uint64_t /*term*/, const std::vector<MetadataWrite>& /*writes*/) override {
+    return true;
+  }
+
+  std::function<void()> handle_poll;
+  std::atomic<bool> has_resigned = false;
+};
+
+TEST(ReachabilityTest, ALeaderWithUnreadInputDoesNotJudgeItsControlPort) {
+  ClusterConfig cluster;
+  cluster.failure_timeout_seconds = 0.2;
+  cluster.coordinators.emplace_back().name = "follower";
+  std::atomic<Duration> input_delay{1s};
+  std::atomic<int> check_count = 0;
+  FakeNetwork network;
+  network.get_input_delay = [&] { return input_delay.load(); };
+  LeadingStore store;
+  store.handle_poll = [&] {
+    if (check_count++ > 0) {
+      network.last_handler->handle_message(network.connections.back(),
+                                           make_status(0, 10).SerializeAsString());
+    }
+  };
+  const CoordinatorEnvironment environment{get_system_runtime(), network, store};
+  ContactRecord contacts(get_system_runtime(), /*failure_timeout=*/1h);
+  const ReachabilityMonitor monitor(cluster, environment, contacts);
+  // These checks span two failure timeouts.
+  ASSERT_TRUE(wait_until([&] { return check_count > 40; }));
+  EXPECT_FALSE(store.has_resigned);
+  input_delay = Duration{};
+  EXPECT_TRUE(wait_until([&] { return store.has_resigned.load(); }));
 }
 
 }  // namespace

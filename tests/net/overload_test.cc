@@ -6,6 +6,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
 
+#include "net/address.h"
+#include "net/connection_inbox.h"
 #include "tests/net/network_fixture.h"
 #include "tests/support/wait_until.h"
 
@@ -79,6 +81,30 @@ TEST_F(OverloadTest, AControlConnectionDoesNotWaitForOtherConnections) {
   network->open_connection(closed_address, Service::kControl, control_handler);
   EXPECT_EQ(control_handler->close_reason.get_future().wait_for(30s), std::future_status::ready);
   mesh_handler->release.set_value();
+}
+
+TEST_F(OverloadTest, AHandshakeOutlastsItsTimeoutIfOthersComplete) {
+  asio::io_context context;
+  const std::unique_ptr<Network> busy_network = make_network();
+  const std::unique_ptr<Network> idle_network = make_network();
+  const auto connect_socket = [&](const Network& network) {
+    asio::ip::tcp::socket socket(context);
+    socket.connect({asio::ip::address_v4::loopback(), parse_address(network.get_address()).port});
+    return socket;
+  };
+  asio::ip::tcp::socket waiting_socket = connect_socket(*busy_network);
+  const auto inbox = std::make_shared<ConnectionInbox>([] {});
+  const auto is_closed = [](asio::ip::tcp::socket& socket) {
+    char byte = 0;
+    return ::recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT) == 0;
+  };
+  // The idle network's timeout starts later, and so ends after that of waiting_socket.
+  get_system_runtime().sleep_for(1s);
+  for (asio::ip::tcp::socket socket = connect_socket(*idle_network); !is_closed(socket);) {
+    busy_network->open_connection(busy_network->get_address(), Service::kMesh, inbox);
+    get_system_runtime().sleep_for(500ms);
+  }
+  EXPECT_FALSE(is_closed(waiting_socket));
 }
 
 TEST_F(OverloadTest, TheInputDelayCoversTheTimeForWhichAThreadIsBlocked) {

@@ -30,7 +30,9 @@ struct FakeNetwork final : Network {
     last_handler = std::move(handler);
     return connections.emplace_back(std::make_shared<FakeConnection>());
   }
+  Duration measure_input_delay() override { return get_input_delay(); }
 
+  std::function<Duration()> get_input_delay = [] { return Duration{}; };
   std::vector<std::shared_ptr<FakeConnection>> connections;
   std::shared_ptr<ConnectionHandler> last_handler;
 };
