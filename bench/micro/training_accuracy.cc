@@ -234,7 +234,7 @@ int main(int argument_count, char** arguments) {
     const auto dataset = open_dataset(location);
     nlohmann::json settings = {{"rebalance", false}};
     settings.update(nlohmann::json::parse(config));
-    GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), is_bf16_faster(), 1)}};
+    GenerationPlan plan = {{resolve_job_config(parse_job_config(settings), 1)}};
     moves.insert(moves.begin(), partition_count);
     moves.push_back(std::numeric_limits<Step>::max());
     JobOutcome outcome;

@@ -258,7 +258,7 @@ JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values) {
 }
 
 // Nothing is rounded by default: on some models that costs points of accuracy (journal/default-rounding.md).
-JobConfig resolve_job_config(JobConfig config, bool /*workers_support_bf16*/, int cores_per_worker) {
+JobConfig resolve_job_config(JobConfig config, int cores_per_worker) {
   if (config.precision == "auto") {
     config.precision = "fp32";
   }

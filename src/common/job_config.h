@@ -95,7 +95,7 @@ nlohmann::json format_job_config(const JobConfig& config);
 JobConfig replace_automatic_numbers(JobConfig config, const JobConfig& values);
 
 // Replaces the automatic values of wire_bits, precision and threads. A job does this once, at its first
-// start, from what all of its workers support.
-JobConfig resolve_job_config(JobConfig config, bool workers_support_bf16, int cores_per_worker);
+// start.
+JobConfig resolve_job_config(JobConfig config, int cores_per_worker);
 
 }  // namespace halograph

@@ -6,7 +6,6 @@
 #include "common/checksum.h"
 #include "common/error.h"
 #include "common/random.h"
-#include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/class_weights.h"
 #include "model/loss_function.h"
@@ -75,7 +74,5 @@ std::vector<float> make_initial_weights(const ModelSpec& spec) {
 }
 
 Bytes compute_weights_digest(std::span<const float> weights) { return compute_sha256(view_bytes(weights)); }
-
-bool is_bf16_faster() { return get_instruction_set() >= InstructionSet::kAvx2; }
 
 }  // namespace halograph

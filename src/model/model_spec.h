@@ -53,8 +53,4 @@ std::vector<float> make_initial_weights(const ModelSpec& spec);
 // The 32 raw bytes of the SHA-256 of `weights`.
 Bytes compute_weights_digest(std::span<const float> weights);
 
-// Whether bf16 is faster than fp32 on this processor. Even without bf16 instructions it halves the memory
-// traffic, which limits a machine whose cores are all busy (journal/kernels.md).
-bool is_bf16_faster();
-
 }  // namespace halograph

@@ -19,7 +19,6 @@
 #include "common/parallel.h"
 #include "common/random.h"
 #include "kernels/instruction_set.h"
-#include "model/model_spec.h"
 
 namespace halograph {
 namespace {
@@ -56,7 +55,6 @@ proto::WorkerInfo describe_host() {
   proto::WorkerInfo info;
   info.set_core_count(get_core_count());
   info.set_memory_bytes(static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE));
-  info.set_is_bf16_faster(is_bf16_faster());
   info.set_instruction_set(std::string(format_instruction_set(get_instruction_set())));
   info.set_version(std::string(get_version()));
   info.set_build_commit(std::string(get_build_commit()));

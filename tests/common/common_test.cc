@@ -72,16 +72,16 @@ TEST(JobConfigTest, RoundTripsAndNamesInvalidSettings) {
 
 TEST(JobConfigTest, JobsDefaultToFp32AndUnroundedRows) {
   for (const int64_t staleness : {0, 1, 8}) {
-    const JobConfig config = resolve_job_config({.staleness = staleness}, true, 4);
+    const JobConfig config = resolve_job_config({.staleness = staleness}, 4);
     EXPECT_EQ(config.precision, "fp32");
     EXPECT_EQ(config.wire_bits, 32);
     EXPECT_EQ(config.threads, 4);
   }
-  EXPECT_EQ(resolve_job_config({.precision = "bf16"}, true, 1).wire_bits, 16);
+  EXPECT_EQ(resolve_job_config({.precision = "bf16"}, 1).wire_bits, 16);
 }
 
 TEST(JobConfigTest, StartedJobKeepsItsPrecisionAndWireBits) {
-  const JobConfig config = resolve_job_config({.wire_bits = 4, .precision = "bf16"}, true, 1);
+  const JobConfig config = resolve_job_config({.wire_bits = 4, .precision = "bf16"}, 1);
   EXPECT_EQ(config.precision, "bf16");
   EXPECT_EQ(config.wire_bits, 4);
 }

@@ -31,7 +31,7 @@ class QuorumTrainingTest : public testing::Test {
       const PartitionId partition = transport.get_partition();
       ThreadPool pool(1);
       const auto trainer =
-          make_trainer({resolve_job_config(config_, true, 1), map_, nullptr, source}, graph_.get_info(),
+          make_trainer({resolve_job_config(config_, 1), map_, nullptr, source}, graph_.get_info(),
                        graph_.read_partition(map_, partition), transport, pool);
       EXPECT_TRUE(trainer->start_generation(transport, 1, input.model_state, input.cache_states[partition]));
       for (bool is_stopped = false; !is_stopped && !trainer->is_finished();) {
@@ -48,9 +48,7 @@ class QuorumTrainingTest : public testing::Test {
     return output;
   }
 
-  ModelSpec get_spec() const {
-    return make_model_spec(resolve_job_config(config_, true, 1), graph_.get_info());
-  }
+  ModelSpec get_spec() const { return make_model_spec(resolve_job_config(config_, 1), graph_.get_info()); }
   proto::ModelState parse_state(const GenerationInput& input) const {
     return parse_model_state(get_spec(), input.model_state);
   }

@@ -28,7 +28,7 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
                                                  .wire_bits = wire_bits,
                                                  .guard = false,
                                                  .evaluation_interval = 1},
-                                                true, 1);
+                                                1);
     const ResourceEstimate estimate = estimate_resources(
         make_model_spec(config, graph.get_info()),
         {.node_count = 20'000, .cut_edge_count = cut_edge_count, .halo_row_count = halo_nodes.size()},
@@ -52,7 +52,7 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
 
 TEST(ResourceEstimateTest, StaleJobHasMemoryForTheFramesOfItsStartUpPasses) {
   const auto estimate_job = [](int64_t staleness) {
-    const ModelSpec spec = {.config = resolve_job_config({.hidden = 32, .staleness = staleness}, true, 1),
+    const ModelSpec spec = {.config = resolve_job_config({.hidden = 32, .staleness = staleness}, 1),
                             .feature_count = 32,
                             .output_count = 32};
     return estimate_resources(spec, {.node_count = 100'000, .halo_row_count = 300'000},

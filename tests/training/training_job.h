@@ -33,7 +33,7 @@ inline JobOutcome run_job(const MemoryGraph& graph, const JobConfig& config, con
                           const StepHook& before_step = nullptr) {
   JobOutcome outcome = {.results = std::vector<proto::NodeResults>(map.partition_count)};
   std::mutex mutex;
-  const TrainerOptions options = {resolve_job_config(config, true, 1), map, [&](std::string_view line) {
+  const TrainerOptions options = {resolve_job_config(config, 1), map, [&](std::string_view line) {
                                     const std::scoped_lock lock(mutex);
                                     outcome.trace_lines.emplace_back(line);
                                   }};

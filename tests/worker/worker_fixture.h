@@ -41,8 +41,8 @@ class WorkerFixture : public NetworkFixture {
     leader_ = leaders_[1].get();
     leader_->set_term(1);
     options_.directory = kDirectory;
-    config_ = resolve_job_config({.hidden = 8, .dropout = 0.1, .steps = 40, .wire_bits = 4, .guard = false},
-                                 false, 1);
+    config_ =
+        resolve_job_config({.hidden = 8, .dropout = 0.1, .steps = 40, .wire_bits = 4, .guard = false}, 1);
   }
 
   void start_workers() {

@@ -165,10 +165,8 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
   return config;
 }
 
-JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config) {
-  const bool supports_bf16 =
-      std::ranges::all_of(state.workers, [](const auto& item) { return item.second.info.is_bf16_faster(); });
-  return resolve_job_config(config, supports_bf16, /*cores_per_worker=*/1);
+JobConfig predict_resolved_config(const ClusterState& /*state*/, const JobConfig& config) {
+  return resolve_job_config(config, /*cores_per_worker=*/1);
 }
 
 void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout) {

@@ -54,14 +54,12 @@ void resolve_automatic_settings(const ClusterState& state, Job& job,
   for (const auto& [name, worker] : state.workers) {
     ++worker_counts[get_core_set(worker)];
   }
-  bool supports_bf16 = true;
   uint32_t core_count = UINT32_MAX;
   for (const std::string& name : workers) {
     const Worker& worker = state.workers.at(name);
-    supports_bf16 &= worker.info.is_bf16_faster();
     core_count = std::min(core_count, worker.info.core_count() / worker_counts[get_core_set(worker)]);
   }
-  set_job_config(job, resolve_job_config(job.config, supports_bf16, static_cast<int>(core_count)));
+  set_job_config(job, resolve_job_config(job.config, static_cast<int>(core_count)));
 }
 
 void record_numerical_changes(ClusterState& state, Job& job, const std::vector<std::string>& workers,
