@@ -8,6 +8,6 @@ The documents of 0.2.0 admitted that users and drains return to the old state. T
 
 That left two gaps: a reply did not wait for the list, and a job without a saved step was only in the store. A reply now waits until a write quorum has synced the change. A job's record is too large for the list, so it travels to three machines as a manifest without pieces, which reuses their repair, adoption and deletion. Cancellations and resumptions wait for the manifest's new revision.
 
-The cost is one sync on two workers per change, and that submissions get 503 while fewer than two machines are up. Other changes are then confirmed by the workers that remain, since a deletion must be able to free full disks, and a cancellation to stop a stalled job. A rollback in that state can still undo them.
+The cost is one sync on two workers per change, and that submissions and changes of users get 503 while fewer than two machines are up. Other changes are then confirmed by the workers that remain, since a deletion must be able to free full disks, and a cancellation to stop a stalled job. A rollback in that state can still undo them: `test_deletion_without_workers_survives_a_rollback` is expected to fail.
 
 **Test.** `test_users_drains_and_deletions_survive_a_rollback`, which with 0.2.0 fails already at the wait for a list with the user. `test_job_without_a_saved_step_survives_a_rollback` and `test_last_confirmed_change_of_users_survives_a_rollback` cover the gaps, and the simulation no longer lets any accepted job vanish.

@@ -98,6 +98,15 @@ TEST_F(RollbackRecoveryTest, GuardDoesNotWaitForMachinesThatOnlyAnOutdatedManife
   EXPECT_FALSE(state_.guard.is_active);
 }
 
+TEST_F(RollbackRecoveryTest, EmptiedStoreAcceptsNoJobBeforeLiveWorkersCanConnect) {
+  restart_on_store({});
+  start_workers({"c", "d"});
+  ASSERT_FALSE(state_.guard.is_active);
+  EXPECT_THROW(require_known_machines(state_), Error);
+  advance_seconds(3);
+  EXPECT_NO_THROW(require_known_machines(state_));
+}
+
 TEST_F(RollbackRecoveryTest, OnlyAMachineListWithAValidSignatureRestoresUsers) {
   proto::UserRecord user;
   user.set_name("ada");

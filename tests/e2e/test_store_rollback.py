@@ -46,7 +46,9 @@ def assert_unavailable_beyond_failure_timeout(cluster, path):
 
 def wait_for_witnesses(cluster, machine_count):
     def has_witnesses():
-        log = cluster.get_log_path("coordinator-0").read_text()
+        log = "".join(
+            cluster.get_log_path(name).read_text() for name in cluster.get_process_names("coordinator")
+        )
         return re.findall(r"witnesses are on (\d+) machines", log)[-1:] == [str(machine_count)]
 
     wait_until(has_witnesses, f"witnesses on {machine_count} machines", 30)
@@ -376,15 +378,31 @@ def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
 
 
 @pytest.mark.xfail(reason="only the store holds the change", strict=True, raises=AssertionError)
-def test_revocation_without_workers_survives_a_rollback(cluster):
-    token = cluster.run_command("user", "add", "ada").stdout.strip()
+def test_deletion_without_workers_survives_a_rollback(cluster, small_dataset):
+    job_id = run_job(cluster, small_dataset)
     back_up_directories(cluster, COORDINATOR)
     wait_for_service(cluster)
     kill_processes(cluster, cluster.get_process_names("worker"))
-    cluster.run_command("user", "remove", "ada")
+    cluster.run_command("delete", job_id)
     roll_back_store(cluster)
     restart_processes(cluster, cluster.get_process_names("worker"))
+    assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 404
+
+
+def test_revocation_without_workers_takes_effect_but_is_not_confirmed(cluster):
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    kill_processes(cluster, cluster.get_process_names("worker"))
+    cluster.run_command("user", "remove", "ada", "--retry-timeout", 1, exit_status=5)
     assert cluster.send_request("GET", "/v1/user", token=token).status == 401
+
+
+def test_three_coordinators_restart_while_two_machines_are_off(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4, coordinators=3)
+    kill_processes(cluster, ["worker-2", "worker-3"])
+    wait_for_witnesses(cluster, 2)
+    kill_processes(cluster, cluster.get_process_names("coordinator"))
+    restart_processes(cluster, cluster.get_process_names("coordinator"))
+    run_job(cluster, small_dataset)
 
 
 def test_removed_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):

@@ -153,6 +153,12 @@ void FaultInjector::handle_event(const std::string& name) {
 }
 
 void FaultInjector::inject_fault(Node* suggested_node) {
+  // With too few machines a submission is refused, which would leave a lasting fault without a job to check.
+  if ((scenario_.fault_mix == FaultMix::kLasting && !workload_.are_all_jobs_accepted()) ||
+      (scenario_.delays_faults_until_saved && !workload_.have_all_jobs_saved())) {
+    scheduler_.schedule_action(100ms, nullptr, [=, this] { inject_fault(suggested_node); });
+    return;
+  }
   const Nodes workers = cluster_.get_workers();
   for (Node* worker : workers) {
     if (random_.draw_chance(0.3)) {

@@ -366,9 +366,6 @@ bool FaultInjector::damage_all_cache_replicas(Node& worker) {
 
 // The crash precedes the next checkpoint, so the job recovers from a damaged one.
 bool FaultInjector::damage_every_cache(Node& /*worker*/) {
-  if (!workload_.have_all_jobs_saved()) {
-    return false;
-  }
   const Nodes workers = cluster_.get_workers();
   for (Node* worker : workers) {
     for (const StoredPiece& stored : worker->disk.list_durable_pieces("cache-")) {

@@ -86,6 +86,7 @@ struct Scenario {
   // Unless it is empty, the name of the only kind of fault.
   std::string fault_kind;
   int fault_count = 0;
+  bool delays_faults_until_saved = false;
   Duration max_fault_interval{};
   // Whether faults may destroy the last replica of a cache piece.
   bool may_lose_caches = false;

@@ -179,7 +179,8 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
   for (Scenario& scenario : scenarios) {
     JobScenario& job = scenario.jobs[0];
     job.config.checkpoint_interval = 5;
-    // A job without stale rows saves no caches.
+    // Only a stale step needs the saved caches.
+    job.config.synchronous_steps = 0;
     job.config.staleness = 4;
     job.config.guard = false;
     // A new partition map would rebuild the caches in any case.
@@ -189,8 +190,8 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
     scenario.may_lose_caches = true;
     scenario.fault_mix = FaultMix::kAny;
     scenario.fault_kind = "loss of every cache";
-    // The attempts are at most 20 steps apart, so one falls between the first checkpoint and the last step.
-    scenario.fault_count = 10;
+    scenario.fault_count = 1;
+    scenario.delays_faults_until_saved = true;
     scenario.max_fault_interval = 10s;
   }
   EXPECT_EQ(expect_no_violation(scenarios)["lost caches were rebuilt"], scenarios.size());

@@ -200,6 +200,10 @@ bool Workload::has_recovered_from_rollback() const {
   return std::ranges::none_of(jobs_, &Job::is_unseen_since_rollback);
 }
 
+bool Workload::are_all_jobs_accepted() const {
+  return std::ranges::none_of(jobs_, [](const Job& job) { return job.id.empty(); });
+}
+
 bool Workload::have_all_jobs_started() const {
   return std::ranges::all_of(
       jobs_, [](const Job& job) { return job.progress_checker.get_reported().generation > 0; });

@@ -35,6 +35,7 @@ class Workload {
   bool has_recovered_from_rollback() const;
 
   bool is_any_job_stalled() const;
+  bool are_all_jobs_accepted() const;
   bool have_all_jobs_started() const;
   bool have_all_jobs_saved() const;
   bool have_all_jobs_succeeded() const;

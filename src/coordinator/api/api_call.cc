@@ -63,33 +63,38 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
   });
 }
 
-void ApiCall::wait_for_machine_list_replicas() {
+void ApiCall::wait_for_machine_list_replicas(const Leader::StateFunction& validate_state) {
   uint64_t version = 0;
   leader_.call_with_state([&](ClusterState& state) {
     throw_if_guard_is_active(state);
     version = request_current_machine_list(state);
   });
-  wait_for_replicas([&](const ClusterState& state) {
-    return is_change_replicated(state, list_machine_list_holders(state, version),
-                                list_writable_workers(state));
-  });
+  wait_for_replicas(
+      [&](const ClusterState& state) {
+        return is_change_replicated(state, list_machine_list_holders(state, version),
+                                    list_writable_workers(state));
+      },
+      validate_state);
 }
 
-void ApiCall::wait_for_job_replicas(const std::string& job_id) {
+void ApiCall::wait_for_job_replicas(const std::string& job_id, const Leader::StateFunction& validate_state) {
   leader_.call_with_state([&](ClusterState& state) {
     // After a failover, a finished job may be far back in the repair_backlog.
     if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
       plan_manifest_copies(state, job->second);
     }
   });
-  wait_for_replicas([&](const ClusterState& state) {
-    const auto job = state.jobs.find(job_id);
-    return job == state.jobs.end() || is_job_record_replicated(state, job->second);
-  });
+  wait_for_replicas(
+      [&](const ClusterState& state) {
+        const auto job = state.jobs.find(job_id);
+        return job == state.jobs.end() || is_job_record_replicated(state, job->second);
+      },
+      validate_state);
 }
 
 // The change may have revoked the caller's own token, so this does not authorize the caller again.
-void ApiCall::wait_for_replicas(const Leader::StatePredicate& is_replicated) {
+void ApiCall::wait_for_replicas(const Leader::StatePredicate& is_replicated,
+                                const Leader::StateFunction& validate_state) {
   constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
   leader_.call_with_state(
       [&](ClusterState& state) {
@@ -97,6 +102,9 @@ void ApiCall::wait_for_replicas(const Leader::StatePredicate& is_replicated) {
         if (!is_replicated(state)) {
           throw_error(ErrorCode::kUnavailable,
                       "the change is in effect, but too few workers have stored it yet; retry the request");
+        }
+        if (validate_state) {
+          validate_state(state);
         }
       },
       [&](const ClusterState& state) { return state.guard.is_active || is_replicated(state); },

@@ -48,8 +48,10 @@ class ApiCall {
   // Each returns once the changes so far would survive a rollback of the store, as is_change_replicated
   // defines it: those of users, drains and deletions, and those of the job. Each throws kUnavailable after a
   // timeout.
-  void wait_for_machine_list_replicas();
-  void wait_for_job_replicas(const std::string& job_id);
+  // `validate_state` runs after the wait, and may throw to withhold the confirmation.
+  void wait_for_machine_list_replicas(const Leader::StateFunction& validate_state = nullptr);
+  void wait_for_job_replicas(const std::string& job_id,
+                             const Leader::StateFunction& validate_state = nullptr);
 
   // As DatasetTasks::run_task, after access_state. A client that numbers its attempts is soon asked for
   // another, so that it does not mistake a slow dataset for a dead coordinator.
@@ -79,7 +81,8 @@ class ApiCall {
   Job& get_owned_job(ClusterState& state) const;
 
  private:
-  void wait_for_replicas(const Leader::StatePredicate& is_replicated);
+  void wait_for_replicas(const Leader::StatePredicate& is_replicated,
+                         const Leader::StateFunction& validate_state);
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
   void register_attempt(ClusterState& state);

@@ -6,6 +6,7 @@
 #include "coordinator/api/cluster_views.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/tokens.h"
+#include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
@@ -113,6 +114,13 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
   }
   for (const Worker* worker : workers) {
     forget_worker(state, std::string(worker->info.name()));
+  }
+}
+
+// A rollback must not revive a revoked or replaced token. A new cluster may get its users before its workers.
+void require_quorum_for_users(const ClusterState& state) {
+  if (get_known_machine_list_version(state) > 0) {
+    require_write_quorum(state);
   }
 }
 
@@ -243,11 +251,12 @@ ApiResponse handle_create_user(ApiCall& call) {
     if (call.is_request_applied() && !call.is_new_attempt()) {
       throw_error(ErrorCode::kUnavailable, "this attempt has issued a token already; send the next attempt");
     }
+    require_quorum_for_users(state);
     user.set_leader_term(state.record.leader_term());
     put_user(state, user);
     call.mark_request_applied(state);
   });
-  call.wait_for_machine_list_replicas();
+  call.wait_for_machine_list_replicas(require_quorum_for_users);
   return make_json_response({{"name", user.name()}, {"token", token}});
 }
 
@@ -264,7 +273,7 @@ ApiResponse handle_delete_user(ApiCall& call) {
     delete_user(state, name);
     call.mark_request_applied(state);
   });
-  call.wait_for_machine_list_replicas();
+  call.wait_for_machine_list_replicas(require_quorum_for_users);
   return make_json_response({{"name", name}, {"is_deleted", true}});
 }
 

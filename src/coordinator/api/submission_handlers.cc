@@ -337,7 +337,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
     submission.predicted_config = predict_resolved_config(state, submission.config);
   });
   if (!job_id.empty()) {
-    call.wait_for_job_replicas(job_id);
+    call.wait_for_job_replicas(job_id, require_write_quorum);
     return make_json_response({{"job_id", job_id}});
   }
   submission = examine_locations(call, submission);
@@ -349,7 +349,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
       runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
-  call.wait_for_job_replicas(job_id);
+  call.wait_for_job_replicas(job_id, require_write_quorum);
   json reply = {{"job_id", job_id}};
   if (!submission.notes.empty()) {
     reply["notes"] = submission.notes;

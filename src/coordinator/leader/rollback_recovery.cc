@@ -487,6 +487,12 @@ void require_known_machines(const ClusterState& state) {
                 "hold jobs that the metadata store lacks",
                 machine_count);
   }
+  // Two emptied machines may connect before one that knows the cluster. Simulated machines share one disk.
+  if (state.guard.previous_leader_term == 0 && !state.config.is_simulated &&
+      !has_lasted(state, state.guard.start_time, get_failure_timeout(state) / 4)) {
+    throw_error(ErrorCode::kUnavailable,
+                "the metadata store is new, and workers that hold jobs may still be connecting");
+  }
 }
 
 void require_initialized_store(const ClusterState& state) {

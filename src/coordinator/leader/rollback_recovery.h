@@ -43,7 +43,8 @@ void distrust_saved_step(ClusterState& state, Job& job);
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job);
 
 // Throws kUnavailable unless the store lists workers on two machines. Until then it looks like a new
-// cluster's, for which the guard ends at once, but it may have lost jobs whose workers are down.
+// cluster's, for which the guard ends at once, but it may have lost jobs whose workers are down. A new store
+// also waits until the workers that are up have had time to connect.
 void require_known_machines(const ClusterState& state);
 
 // Throws kUnavailable while the store may have been emptied, so that its lack of a user or job proves

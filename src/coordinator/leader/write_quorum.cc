@@ -29,15 +29,25 @@ Holders select_workers(const ClusterState& state, Predicate is_selected) {
   return workers;
 }
 
+bool can_be_witness(const Worker& worker) {
+  return worker.status != WorkerStatus::kLost && !worker.has_storage_failed;
+}
+
 Holders propose_witnesses(const ClusterState& state) {
   const std::set<std::string> store_machines = list_store_machines(state);
+  if (store_machines.empty()) {
+    const Holders available_workers = select_workers(state, can_be_witness);
+    const Holders lost_workers =
+        select_workers(state, [](const Worker& worker) { return worker.status == WorkerStatus::kLost; });
+    return spans_two_machines(lost_workers) && spans_two_machines(available_workers) ? available_workers
+                                                                                     : Holders();
+  }
   // Of two machines, the leader needs both anyway, and without witnesses a new one can replace a dead one.
-  if (store_machines.empty() || (state.witnesses.current.empty() && list_machines(state).size() <= 2)) {
+  if (state.witnesses.current.empty() && list_machines(state).size() <= 2) {
     return {};
   }
   return select_workers(state, [&](const Worker& worker) {
-    return worker.status != WorkerStatus::kLost && !worker.has_storage_failed &&
-           !store_machines.contains(worker.info.machine()) &&
+    return can_be_witness(worker) && !store_machines.contains(worker.info.machine()) &&
            !is_machine_draining(state, worker.info.machine());
   });
 }
@@ -122,7 +132,7 @@ void require_write_quorum(const ClusterState& state) {
   if (!spans_two_machines(list_writable_workers(state))) {
     throw_error(
         ErrorCode::kUnavailable,
-        "a new job needs live workers on two machines whose disks accept writes; see `halograph workers`");
+        "this request needs live workers on two machines whose disks accept writes; see `halograph workers`");
   }
   if (const std::string error = describe_missing_witnesses(state); !error.empty()) {
     throw Error(ErrorCode::kUnavailable, error);
@@ -134,6 +144,9 @@ bool is_witness(const ClusterState& state, const std::string& worker) {
 }
 
 bool is_witness_machine(const ClusterState& state, const std::string& machine) {
+  if (list_store_machines(state).empty()) {
+    return false;
+  }
   return list_holder_machines(state.witnesses.current).contains(machine) ||
          list_holder_machines(state.witnesses.previous).contains(machine) ||
          (state.witnesses.current.empty() && !propose_witnesses(state).empty());

@@ -4,6 +4,7 @@
 // names witnesses, which are the available workers of the other machines, and the holders must also include
 // their quorum: two of their machines, or one if they have fewer than three. A restarted leader thus
 // excludes a rollback without the other workers, and without fewer witnesses than a quorum.
+// Any other store names witnesses only while two machines are lost, since its leader may omit one anyway.
 //
 // Old copies of the store name earlier witnesses. So replaced witnesses keep their role until their quorum
 // holds a list of machines that is later than each such copy.
