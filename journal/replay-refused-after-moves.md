@@ -10,4 +10,6 @@
 
 **Fix.** The uploaded model state carries all maps, so every checkpoint has them. The request and the record hold at most the first 8. At each later one, partition 0 reports the map, and the leader plans its layout from the dataset. Cost: each checkpoint of a replay has its maps, and each map after the eighth needs the leader to read the dataset.
 
+**A regression.** An independent test of inputs found that `train --resume-from` started too few workers for a later map, and stalled. It now counts those of the model state's maps.
+
 **Test.** `test_replay_with_many_moved_shards_is_accepted`. `test_replay_follows_more_maps_than_its_submission_holds` compares digests through the reported maps.

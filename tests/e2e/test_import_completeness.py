@@ -171,6 +171,8 @@ def test_a_sparse_feature_index_may_have_the_name_of_a_row_index(graph, header):
 
     write_rows(graph / "features.csv", "index,id,value", [(row[1], row[0], 2) for row in rows])
     assert "feature indices or a row index" in read_refusal(graph, "--feature-format=sparse")
+    write_rows(graph / "features.csv", "id,index,word", [(node, node, node % 7) for node in NODE_IDS])
+    assert "feature indices or a row index" in read_refusal(graph, "--feature-format=sparse")
 
 
 def test_two_definitions_of_a_split_must_agree(graph, tmp_path):

@@ -83,6 +83,8 @@ def test_predict_refuses_a_dataset_with_other_replacements(policy, tmp_path):
 
     run_halograph("prepare", write_graph_with_outliers(graph, PARTIAL_FEATURES[:, 0]), "--output", dataset)
     assert "missing values of feature 0 became" in run_halograph(*predict, exit_status=1).stderr
+    train = ("train", dataset, "--workers=1", *JOB, "--initial-weights", run.path / "model.safetensors")
+    assert "feature 0 became" in run_halograph(*train, "--output", tmp_path / "tuned", exit_status=1).stderr
 
     run_halograph("prepare", write_graph_with_outliers(graph, FEATURES[:, 0]), "--output", dataset)
     run_halograph(*predict)
@@ -98,6 +100,17 @@ def test_predict_refuses_a_missing_value_beyond_the_recorded_means(tmp_path):
 
     assert "only its first 4096 columns" in run_halograph(*predict, exit_status=1).stderr
     run_halograph(*predict, "--missing-features=mean")
+
+
+def test_initial_weights_with_a_mismatch_use_the_means_of_their_input(tmp_path):
+    run = train_graph(write_tables(tmp_path / "graph"), tmp_path / "run", 1, *JOB)
+    graph = write_tables(tmp_path / "other", flow=None, slope=PARTIAL_FEATURES[:, 1])
+    flags = ("--initial-weights", run.path / "model.safetensors", "--allow-mismatch")
+
+    tuned = train_graph(graph, tmp_path / "tuned", 1, *JOB, *flags)
+
+    expected = train_graph(graph, tmp_path / "expected", 1, *JOB)
+    assert tuned.read_summary()["dataset_checksum"] == expected.read_summary()["dataset_checksum"]
 
 
 def test_an_archive_of_a_fine_tuned_run_accepts_its_input(tmp_path):

@@ -89,9 +89,7 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
     if (worker_count_ == 0) {
       submission.worker_count = static_cast<int>(manifest.partition_map().partition_count());
     }
-    for (const nlohmann::json& map : list_remaining_replay_maps(manifest)) {
-      submission.worker_count = std::max<int>(submission.worker_count, map.at("partition_count"));
-    }
+    submission.worker_count = std::max(submission.worker_count, count_replay_workers(*submission.checkpoint));
   }
   if (!replay_directory_.empty()) {
     restore_interrupted_results(replay_directory_);
@@ -140,6 +138,10 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   if (has_new_output_layer_) {
     options.model_class_names.clear();
   }
+  // The columns may hold other quantities than the model's.
+  if (allows_mismatch_) {
+    options.feature_replacements = options.edge_feature_replacements = {};
+  }
   return options;
 }
 
@@ -183,6 +185,7 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
   }
   if (!allows_mismatch_ && !is_from_input_files) {
     check_reverse_edges(training, graph);
+    check_missing_value_replacements(spec, training, graph);
   }
   if (submission.config.standardize != "auto") {
     return;

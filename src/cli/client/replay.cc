@@ -3,8 +3,11 @@
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
 
+#include "checkpoint/manifest.h"
+#include "checkpoint/piece_reader.h"
 #include "cli/json_files.h"
 #include "dataset/partition/partition_map_json.h"
+#include "training/model_state.h"
 #include "training/quorum/replay_record.h"
 
 namespace halograph {
@@ -107,6 +110,27 @@ json list_remaining_replay_maps(const proto::Manifest& manifest) {
   const bool is_complete = maps.empty() || (manifest.is_final() && !maps.back().contains("next_step") &&
                                             manifest.step() >= maps.back().value("end_step", Step{0}));
   return is_complete ? json::array() : maps;
+}
+
+int count_replay_workers(const StoredCheckpoint& checkpoint) {
+  json maps = list_remaining_replay_maps(checkpoint.manifest);
+  if (maps.empty()) {
+    return 0;
+  }
+  const Step first_step = maps.front().at("first_step");
+  const proto::Piece* model = find_piece(checkpoint.manifest, kModelPieceName);
+  proto::ModelState state;
+  if (maps.back().contains("next_step") && model != nullptr &&
+      state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
+    maps = json::parse(state.replay_maps_json());
+  }
+  int worker_count = 0;
+  for (const json& map : maps) {
+    if (map.at("first_step") >= first_step) {
+      worker_count = std::max<int>(worker_count, map.at("partition_count"));
+    }
+  }
+  return worker_count;
 }
 
 }  // namespace halograph

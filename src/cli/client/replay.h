@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checkpoint.pb.h"
+#include "checkpoint/checkpoint_directory.h"
 #include "common/bytes.h"
 #include "training.pb.h"
 
@@ -27,5 +28,8 @@ Replay read_replay(const std::filesystem::path& run_directory);
 
 // The partition_maps that continue from a checkpoint of an unfinished replay. Empty for any other checkpoint.
 nlohmann::json list_remaining_replay_maps(const proto::Manifest& manifest);
+
+// The most workers that the rest of an unfinished replay needs. 0 for any other checkpoint.
+int count_replay_workers(const StoredCheckpoint& checkpoint);
 
 }  // namespace halograph

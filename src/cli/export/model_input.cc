@@ -100,7 +100,7 @@ void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) 
 void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
   if (training.is_direction_unknown && !graph.is_symmetric && graph.checksum != training.checksum) {
     throw_error(ErrorCode::kInvalidArgument,
-                "the graph is not symmetric, and release 0.2.0 or earlier did not record whether the model's "
+                "the graph is not symmetric, and the model does not record whether its "
                 "training graph got reverse edges; pass --undirected if it did, and otherwise --directed");
   }
 }

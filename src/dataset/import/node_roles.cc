@@ -200,7 +200,7 @@ void check_no_feature_counts_rows(const NodeTable& nodes) {
   }
 }
 
-// The first column without a role. After the node IDs, a name such as "index" is not that of a row index.
+// The first column without a role. One named "index" may be the feature index instead of a row index.
 std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
   const Table& table = nodes.table;
   const std::vector<size_t> columns = list_unused_columns(nodes);
@@ -209,10 +209,12 @@ std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
         std::ranges::count(nodes.ignored_columns, column) > 0) {
       continue;
     }
-    if (column > nodes.id_column) {
+    if (column > nodes.id_column &&
+        (columns.empty() ||
+         (columns.size() == 1 && has_column_name(table, columns[0], "val(ues?)?|weight|count")))) {
       return column;
     }
-    if (columns.size() == 1 && !describe_values(table, column).is_row_number) {
+    if (columns.size() == 1 && (column > nodes.id_column || !describe_values(table, column).is_row_number)) {
       table.refuse_table(
           ": column {} may hold feature indices or a row index; name it feature_index, or pass "
           "--ignore-columns",
