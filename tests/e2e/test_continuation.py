@@ -9,7 +9,7 @@ from e2e_support import EndlessJob, make_community_graph, run_halograph, train_g
 
 safetensors = pytest.importorskip("safetensors.numpy")
 
-MODEL = ("--hidden", 16, "--rebalance", "off", "--evaluation-interval", 5)
+MODEL = ("--hidden", 16, "--rebalance", "off", "--evaluation-interval", 5, "--synchronous-steps", 8)
 WHITENED = ("--optimizer", "whitened", "--early-stopping-evaluations", 1_000_000)
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, train_graph
 
-MODEL = ("--hidden", 8, "--threads", 1, "--checkpoint-interval", 20)
+MODEL = ("--hidden", 8, "--threads", 1, "--checkpoint-interval", 20, "--synchronous-steps", 0)
 
 
 def submit_job(cluster, dataset, *flags):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, wait_until
 from falsifications import FALSIFICATIONS
-from promise_checker.checker import check_evidence
+from promise_checker.checker import check_evidence, has_kept_int8
 from promise_checker.evidence import Evidence
 from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
@@ -25,9 +25,13 @@ NAMESPACE_FAULTS = [
 
 
 def run_checker(output_directory, *flags):
-    """pytest shows the faults and the report if this fails."""
+    """Returns the disturbed jobs' summaries. pytest shows the faults and the report if this fails."""
     command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
     assert subprocess.run(command).returncode == 0
+    jobs = Evidence(read_records(output_directory / "records"), 0.001).jobs.values()
+    summaries = [job.result["summary"] for job in jobs if job.submission["role"] == "disturbed" and job.result]
+    assert any(summary["max_staleness"] > 0 or summary["config"]["staleness"] < 4 for summary in summaries)
+    return summaries
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -45,7 +49,15 @@ def test_promises_hold_under_network_cuts_full_disks_and_hangs(tmp_path, workloa
 def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_path):
     flags = ["--workload", "quorum", "--config", json.dumps({"precision": "int8", "optimizer": "whitened"})]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
-    run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    summaries = run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
+
+
+def test_promises_hold_under_a_quorum_with_int8_and_the_guard(tmp_path):
+    flags = ["--no-namespaces", "--workload", "guarded-quorum", "--faults", "kill_worker", "kill_leader"]
+    summaries = run_checker(tmp_path / "run", *flags)
+    assert all(summary["config"]["guard"] for summary in summaries)
+    assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
 
 
 def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):

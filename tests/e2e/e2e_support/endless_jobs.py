@@ -9,12 +9,12 @@ from .run_directory import RunDirectory
 
 
 class EndlessJob:
-    """`flags` are further job flags."""
+    """`flags` are further job flags. The job is stale at once, so that early faults meet its caches."""
 
     def __init__(self, cluster: LocalCluster, dataset: Path, workers: int, *flags: object) -> None:
         self.cluster = cluster
         self._submit_job = partial(
-            cluster.submit_job, dataset, workers, "--steps", 1_000_000, "--threads", 1, *flags
+            cluster.submit_job, dataset, workers, "--steps", 1_000_000, "--threads", 1, "--synchronous-steps", 0, *flags
         )
         self.job_id = self._submit_job()
 

@@ -14,8 +14,12 @@ from .checks.resources import check_resources
 from .checks.results import check_results
 from .checks.traces import check_traces
 from .evidence import Evidence, JobEvidence
-from .records import correct_clock, read_records
+from .records import Record, correct_clock, read_records
 from .report import Promise, Report
+
+
+def has_kept_int8(summary: Record) -> bool:
+    return summary["config"]["precision"] == "int8" and "bf16_partition_count" not in summary
 
 
 def describe_features(jobs: list[JobEvidence]) -> str:
@@ -25,6 +29,10 @@ def describe_features(jobs: list[JobEvidence]) -> str:
     entries = [entry for history in histories for entry in history]
     decisions = [entry["guard_decision"] for entry in entries if entry.get("guard_decision")]
     counts = {
+        "stale steps": sum(entry["max_staleness"] > 0 for entry in entries),
+        "steps of int8 jobs that never fell back": sum(
+            job.result["summary"]["steps"] for job in jobs if job.result and has_kept_int8(job.result["summary"])
+        ),
         "updates without some partition": sum("is_loss_estimated" in entry for entry in entries),
         "evaluations at such updates": sum(
             "is_loss_estimated" in entry and "validation_accuracy" in entry for entry in entries

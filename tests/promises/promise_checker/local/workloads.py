@@ -53,6 +53,15 @@ SHAPES = {
         | {"evaluation_interval": 13},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
+    # Without dropout and at a low rate, the guard allows late passes and int8 does not fall back.
+    "guarded-quorum": Shape(
+        make_low_cut_graph,
+        (300,),
+        worker_counts=(4, 3),
+        config={"model": "sage", "precision": "int8", "quorum": "0.6", "staleness": 8, "dropout": 0}
+        | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
+        slow_worker_indexes=SLOW_WORKER_INDEXES,
+    ),
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
     # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
@@ -96,7 +105,7 @@ def make_workloads(
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
     fixed_formats, elastic_formats = ({}, ROUNDED_FORMATS) if seed % 2 else (ROUNDED_FORMATS, {})
-    # The guard allows no late pass on graphs this small.
+    # With dropout or the default rate, the guard allows almost no late pass on graphs this small.
     fixed_config = draw_config(
         seed, rebalance=False, guard=seed % 3 == 2 and "quorum" not in shape.config, **fixed_formats
     )
