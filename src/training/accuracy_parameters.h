@@ -35,8 +35,9 @@ struct AccuracyParameters {
 
   double max_curvature = 0.04;
   // Dropout noise in stale rows makes the curvature negative. Its magnitude is then the part of the loss that
-  // this noise causes and that stale gradients, which belong to other masks, cannot reduce.
-  double max_negative_curvature = 0.09;
+  // this noise causes and that stale gradients, which belong to other masks, cannot reduce. It is a lasting
+  // bias, so probation does not change this limit.
+  double max_negative_curvature = 0.045;
   // Weights that move to the minimum of a quadratic see a curvature of twice the decrease of the loss, so
   // only more than that is an overshoot.
   double curvature_per_decrease = 2;

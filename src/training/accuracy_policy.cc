@@ -28,10 +28,17 @@ Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& 
                                                       parameters.max_synchronous_step_count));
 }
 
+// The variance that the masks of stale rows would add to a layer's messages, relative to their square. It
+// predicts the negative curvature, which only stale steps measure. Beyond that limit, a few of them can
+// deactivate units for good (journal/stale-dropout-noise.md).
+double estimate_dropout_noise(const JobConfig& config, double cut_edge_share) {
+  return limits_dropout_noise(config) ? cut_edge_share * config.dropout / (1 - config.dropout) : 0;
+}
+
 }  // namespace
 
 AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
-                               const AccuracyParameters& parameters)
+                               double cut_edge_share, const AccuracyParameters& parameters)
     : traits_(traits),
       parameters_(parameters),
       has_stale_rows_(has_stale_rows),
@@ -39,6 +46,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
+      dropout_noise_(estimate_dropout_noise(spec.config, cut_edge_share)),
       signals_(spec, traits, parameters) {}
 
 // A trained model needs caches of mixed ages, which only a stale period that starts after step 0 has; see
@@ -162,6 +170,11 @@ void AccuracyPolicy::suspend_level(proto::LevelSuspension& suspension, Step min_
 std::string AccuracyPolicy::update_level(AccuracyLevel level) {
   if (level == AccuracyLevel::kFresh) {
     signals_.start_period();
+    if (get_level() != level && dropout_noise_ > parameters_.max_negative_curvature) {
+      suspend_level(*state_.mutable_stale_rows(), parameters_.min_backoff);
+      return fmt::format("stays fresh: the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)",
+                         100 * dropout_noise_, 100 * parameters_.max_negative_curvature);
+    }
     return get_level() == level
                ? ""
                : fmt::format("returns to stale: on probation until step {}", get_probation_end_step());

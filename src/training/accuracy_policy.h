@@ -35,13 +35,19 @@ struct UpdateDecision {
 
 inline bool is_guard_enabled(const JobConfig& config) { return config.guard && config.staleness > 0; }
 
+// Whether the job stays fresh if stale rows would carry much dropout noise. A job that sets the length of its
+// synchronous start asks for stale rows after it.
+inline bool limits_dropout_noise(const JobConfig& config) {
+  return is_guard_enabled(config) && config.dropout > 0 && config.synchronous_steps == kAutomatic;
+}
+
 class AccuracyPolicy {
  public:
   // With --guard off or --staleness 0, only the initial
   // fresh steps, the delay compensation and the optimizer's own averaging remain. Without `has_stale_rows`,
   // the level is always kFresh.
   AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
-                 const AccuracyParameters& parameters = {});
+                 double cut_edge_share = 0, const AccuracyParameters& parameters = {});
 
   // Continues from `model_state`, which may be one of release 0.1.0. `is_pretrained` tells that the weights
   // of step 0 are the user's. Throws kCorruption for a malformed state.
@@ -72,6 +78,7 @@ class AccuracyPolicy {
   bool corrects_drift_;
   uint32_t phase_count_;
   Step synchronous_step_count_;
+  double dropout_noise_;  // see estimate_dropout_noise
 
   Step step_ = 0;  // of the next pass
   StepSignals signals_;

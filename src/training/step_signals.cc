@@ -127,7 +127,7 @@ std::string StepSignals::describe_curvature_excess(Step step, double limit_facto
   const double lower_limit = (1 - dropout_) * -parameters_.max_negative_curvature;
   for (int point = 0; point < point_count_; ++point) {
     const double curvature = state_.curvatures(point) / get_loss_scale();
-    const double limit = limit_factor * (curvature < 0 ? lower_limit : upper_limit);
+    const double limit = curvature < 0 ? lower_limit : limit_factor * upper_limit;
     if (!(curvature / limit <= 1)) {
       return fmt::format(
           "the curvature behind the stale rows of layer {} is {:.1f}% of the loss scale (limit {:.1f}%)",

@@ -9,6 +9,7 @@
 #include "collective/all_reduce.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
+#include "training/cut_edge_share.h"
 #include "training/evaluation_schedule.h"
 #include "training/evaluator.h"
 #include "training/exchange_settings.h"
@@ -49,7 +50,8 @@ class PartitionTrainer final : public Trainer {
                    Partition partition, Transport& transport, ThreadPool& pool)
       : spec_(std::move(spec)),
         optimizer_(std::move(optimizer)),
-        policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, transport)),
+        policy_(spec_, optimizer_->get_traits(), uses_stale_rows(spec_.config, transport),
+                limits_dropout_noise(spec_.config) ? measure_cut_edge_share(partition.graph, transport) : 0),
         write_trace_line_(options.config.trace_rows ? options.write_trace_line : nullptr),
         pool_(pool),
         layout_(std::move(partition.layout)),

@@ -96,9 +96,9 @@ TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
 }
 
 TEST(AccuracyLevelTest, NegativeCurvatureHasItsOwnLimit) {
-  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.089; })).decisions, IsEmpty());
-  EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.091; })).decisions,
-              ElementsAre(Pair(_, HasSubstr("(limit -9.0%)"))));
+  EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.044; })).decisions, IsEmpty());
+  EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.046; })).decisions,
+              ElementsAre(Pair(_, HasSubstr("(limit -4.5%)"))));
 }
 
 // The first losses of 256 features and hidden 256 at rate 0.01 are like these, in synchronous training too.

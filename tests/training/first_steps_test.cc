@@ -55,5 +55,15 @@ TEST(FirstStepsTest, EachOptimizerReadsStaleRowsAfterTheSynchronousStart) {
   }
 }
 
+TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
+  JobConfig config = {.hidden = 16, .dropout = 0.1, .steps = 132};
+  const JobOutcome outcome = run_job(make_memory_graph(300), config, 3);
+  EXPECT_EQ(count_fresh_steps(outcome), config.steps);
+  EXPECT_THAT(outcome.state.history(127).guard_decision(), testing::StartsWith("stays fresh"));
+  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(), config, 3)), 129);
+  config.synchronous_steps = 128;
+  EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(300), config, 3)), 129);
+}
+
 }  // namespace
 }  // namespace halograph

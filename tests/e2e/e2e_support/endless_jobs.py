@@ -14,7 +14,16 @@ class EndlessJob:
     def __init__(self, cluster: LocalCluster, dataset: Path, workers: int, *flags: object) -> None:
         self.cluster = cluster
         self._submit_job = partial(
-            cluster.submit_job, dataset, workers, "--steps", 1_000_000, "--threads", 1, "--synchronous-steps", 0, *flags
+            cluster.submit_job,
+            dataset,
+            workers,
+            "--steps",
+            1_000_000,
+            "--threads",
+            1,
+            "--synchronous-steps",
+            0,
+            *flags,
         )
         self.job_id = self._submit_job()
 

@@ -31,7 +31,9 @@ def describe_features(jobs: list[JobEvidence]) -> str:
     counts = {
         "stale steps": sum(entry["max_staleness"] > 0 for entry in entries),
         "steps of int8 jobs that never fell back": sum(
-            job.result["summary"]["steps"] for job in jobs if job.result and has_kept_int8(job.result["summary"])
+            job.result["summary"]["steps"]
+            for job in jobs
+            if job.result and has_kept_int8(job.result["summary"])
         ),
         "updates without some partition": sum("is_loss_estimated" in entry for entry in entries),
         "evaluations at such updates": sum(

@@ -147,7 +147,17 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--no-namespaces", action="store_true", help="no network cuts or full disks")
         command.add_argument("--config", type=json.loads, default={}, help="JSON: overrides job settings")
         if name == "run":
-            workloads = ("small", "quorum", "main", "long", "heavy", "damped", "unstable", "wide")
+            workloads = (
+                "small",
+                "quorum",
+                "main",
+                "guarded-quorum",
+                "long",
+                "heavy",
+                "damped",
+                "unstable",
+                "wide",
+            )
             command.add_argument("--workload", choices=workloads, default="small")
     return parser
 

@@ -1,0 +1,50 @@
+"""Jobs in which the guard's own trials of stale rows, or its damping, can cost accuracy."""
+
+import numpy as np
+import pytest
+from e2e_support import run_halograph, train_graph
+
+NODE_COUNT = 6000
+
+
+def assert_within_limit(dataset, directory, *flags):
+    """The reference is the lower of two synchronous runs, which differ in their worker count."""
+
+    def measure_accuracy(name, worker_count, *more_flags):
+        run = train_graph(dataset, directory / name, worker_count, "--rebalance", "off", *flags, *more_flags)
+        return run.read_summary()["validation_accuracy"]
+
+    expected = min(measure_accuracy(f"synchronous-{count}", count, "--staleness", 0) for count in (2, 4))
+    assert measure_accuracy("job", 4) > expected - 0.01
+
+
+def test_deep_model_with_dropout_and_a_high_cut_is_within_the_limit(tmp_path):
+    random = np.random.default_rng(1)
+    nodes = np.arange(NODE_COUNT)
+    features = random.standard_normal((NODE_COUNT, 16))
+    labels = (np.roll(features, -2, axis=0) @ random.standard_normal((16, 6))).argmax(axis=1)
+    is_training = random.random(NODE_COUNT) < 0.5
+    np.savez(
+        tmp_path / "graph.npz",
+        edge_index=np.stack([np.roll(nodes, -1), nodes]),
+        features=features + 5,
+        labels=labels,
+        train_mask=is_training,
+        valid_mask=~is_training,
+    )
+    np.save(tmp_path / "assignment.npy", random.integers(0, 4, NODE_COUNT))
+    flags = ("--assignment", tmp_path / "assignment.npy", "--output", tmp_path / "dataset")
+    run_halograph("prepare", tmp_path / "graph.npz", *flags)
+
+    assert_within_limit(tmp_path / "dataset", tmp_path, "--layers", 4, "--hidden", 32, "--dropout", 0.5)
+
+
+@pytest.mark.xfail(
+    reason="this model generalizes better after undamped spikes; the gap depends on the instruction set",
+    strict=False,
+)
+def test_overfitting_model_with_loss_spikes_is_within_the_limit(tmp_path):
+    run_halograph("generate", "road-sensor", "--nodes", 30_000, "--seed", 77, "--output", tmp_path / "graph")
+    run_halograph("prepare", tmp_path / "graph", "--output", tmp_path / "dataset")
+
+    assert_within_limit(tmp_path / "dataset", tmp_path, "--model", "gin", "--hidden", 32, "--steps", 600)
