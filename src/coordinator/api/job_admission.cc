@@ -165,7 +165,7 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
   return config;
 }
 
-JobConfig predict_resolved_config(const ClusterState& /*state*/, const JobConfig& config) {
+JobConfig predict_resolved_config(const JobConfig& config) {
   return resolve_job_config(config, /*cores_per_worker=*/1);
 }
 

@@ -25,8 +25,8 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
 // kConflict, naming them, if settings differ that a job cannot change while it continues.
 JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& saved);
 
-// `config` with the precision that this cluster's workers would give it, for estimates.
-JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config);
+// `config` with its automatic settings resolved before it has workers, for estimates.
+JobConfig predict_resolved_config(const JobConfig& config);
 
 // Throws kResourceExhausted, with the figures, if the cluster's memory could never hold `layout`.
 void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout);

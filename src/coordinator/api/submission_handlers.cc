@@ -334,7 +334,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       submission.config =
           merge_checkpoint_config(submission.config, parse_job_config(json::parse(manifest.config_json())));
     }
-    submission.predicted_config = predict_resolved_config(state, submission.config);
+    submission.predicted_config = predict_resolved_config(submission.config);
   });
   if (!job_id.empty()) {
     call.wait_for_job_replicas(job_id, require_write_quorum);
@@ -380,7 +380,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
     resumption = {
         .record = job.record,
         .config = config,
-        .predicted_config = predict_resolved_config(state, config),
+        .predicted_config = predict_resolved_config(config),
         .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
         .had_no_steps = job.config.steps == 0};
     if (is_replay(job.record)) {
