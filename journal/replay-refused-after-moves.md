@@ -12,4 +12,4 @@
 
 **A regression.** An independent test of inputs found that `train --resume-from` started too few workers for a later map, and stalled. It now counts those of the model state's maps.
 
-**Test.** `test_replay_with_many_moved_shards_is_accepted`. `test_replay_follows_more_maps_than_its_submission_holds` compares digests through the reported maps.
+**Test.** `test_replay_with_many_moved_shards_is_accepted`. `test_replay_follows_more_maps_than_its_submission_holds` compares digests through the reported maps, and `test_train_starts_the_workers_of_a_resumed_replays_deferred_map` shows the regression.
