@@ -8,4 +8,6 @@
 
 **Fix.** The cut is also measured at each training node, as a share of its absolute in-edge weights. The larger of that mean and the whole graph's share decides. The job is now 0.3 behind on average. A high cut that lies only two or more hops from the labels can still be diluted.
 
-**Test.** `FirstStepsTest.AHighCutAtTheTrainingNodesAloneStartsFresh`.
+The measurement now serves [the limit on dropout noise](stale-dropout-noise.md).
+
+**Test.** `FirstStepsTest.AHighCutAtTheTrainingNodesAloneKeepsAJobWithDropoutFresh`.

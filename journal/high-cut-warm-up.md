@@ -24,3 +24,5 @@ Single runs of that GCN still end up to 5 points behind, also with fresh rows th
 **Still open.** With a low cut, a job that ends during its first steep rise can be behind: road-sensor by up to 9 points at step 10, and critical-bridges with dropout 0.1 by 2.3 at step 50. The same warm-up for every job would make a third of the main job fresh, and was not built.
 
 **Tests.** `FirstStepsTest` and `AccuracyLevelTest.AHighCutOrAFastOptimizerStartsFresh`. `GuardSnapshotTest.ExtendingAJobGivesTheWeightsOfALongerOne` now sets its former warm-up of 8 steps itself.
+
+**Replaced** by [a synchronous start for every job](synchronous-start.md), which also closes the misses with a low cut.

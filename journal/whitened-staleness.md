@@ -20,3 +20,5 @@ The fresh steps alone gained nothing in the last row. GAT on supply-tiers was at
 **Cost.** A whitened job that stops at a target metric within 128 steps, like the main job's, no longer gains from stale rows. Its time was not measured again.
 
 **Tests.** `FirstStepsTest.WithFewCutEdgesOnlyTheWhitenedOptimizerStartsFresh` and `WireBitsTest`.
+
+**Replaced** by [a synchronous start for every job](synchronous-start.md), with its tests.

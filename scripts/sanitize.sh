@@ -43,7 +43,8 @@ check_sanitizers() {
   check_command "${train[@]}" --workers 4 --threads 1 --precision int8 --quorum 0.5 --guard off \
     --output "$directory/quorum"
   check_command train "$directory/dataset" --replay "$directory/quorum" --output "$directory/replay"
-  check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened --output "$directory/whitened"
+  check_command "${train[@]}" --workers 2 --threads 2 --optimizer whitened --quorum 0.5 \
+    --output "$directory/whitened"
 }
 
 check_sanitizers thread &

@@ -46,8 +46,28 @@ def test_job_that_staleness_does_not_harm_stays_stale(runner):
 
 
 def test_short_job_with_a_low_cut_is_within_the_limit(runner):
-    settings = {"hidden": 32, "dropout": 0.1, "steps": 50}
-    assert run_cell(runner, Cell("last-steps", "critical-bridges", settings, 16)).get_worst_gap() > -1
+    """The last steps include those around the end of the synchronous start."""
+    settings = {"hidden": 32, "dropout": 0.1, "steps": 170, "evaluation_interval": 10}
+    cell = Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10)
+    assert run_cell(runner, cell).get_worst_gap() > -1
+
+
+def test_default_job_reads_stale_rows_on_a_graph_that_plain_staleness_fails(runner):
+    result = run_cell(runner, Cell("last-steps", "river-network", {"hidden": 32, "steps": 300}))
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.9
+
+
+def test_quorum_with_slow_owners_of_a_class_is_within_the_limit_at_any_last_step(runner):
+    settings = {"hidden": 16, "learning_rate_schedule": "cosine", "evaluation_interval": 5}
+    settings |= {"quorum": 0.7, "timing": "class"}
+    cell = Cell("last-steps", "class-regions", settings, 16, first_compared_step=5)
+    assert runner.prepare_graph(cell.graph)
+    job = runner.list_pending_jobs([cell])[0]
+
+    assert run_cell(runner, cell).get_worst_gap() > -1
+    assert runner.get_outcome(job)["late_pass_count"] > 0
 
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):

@@ -81,7 +81,7 @@ def test_paused_worker_stops_the_job_within_the_bound_and_is_named(start_cluster
 
 
 def test_train_replays_a_default_job_and_refuses_an_incomplete_record(small_dataset, tmp_path):
-    original = train_graph(small_dataset, tmp_path / "original", 16, "--steps", 60)
+    original = train_graph(small_dataset, tmp_path / "original", 16, "--steps", 60, "--synchronous-steps", 8)
     run_halograph("train", small_dataset, "--replay", original.path, "--output", tmp_path / "replay")
     assert RunDirectory(tmp_path / "replay").read_digest() == original.read_digest()
 

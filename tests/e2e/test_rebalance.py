@@ -227,7 +227,9 @@ def test_drain_says_why_it_cannot_finish(start_cluster, small_dataset):
 
 
 def test_resume_on_another_worker_count(shared_cluster, small_dataset, tmp_path):
-    job_id = shared_cluster.submit_job(small_dataset, 2, "--steps", 40, "--threads", 1)
+    job_id = shared_cluster.submit_job(
+        small_dataset, 2, "--steps", 40, "--threads", 1, "--synchronous-steps", 0
+    )
     first_history = shared_cluster.finish_job(job_id, tmp_path / "first").read_history()
     shared_cluster.run_command("resume", job_id, "--steps", 80, "--workers", 3)
     run = shared_cluster.finish_job(job_id, tmp_path / "second")

@@ -65,5 +65,14 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(300), config, 3)), 129);
 }
 
+TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneKeepsAJobWithDropoutFresh) {
+  MemoryGraph graph = make_path_graph();
+  for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
+    graph.splits[node] = node % MemoryGraph::kShardNodes < 2 ? Split::kTrain : Split::kValidation;
+  }
+  const JobOutcome outcome = run_job(graph, {.hidden = 16, .dropout = 0.1, .steps = 128}, 3);
+  EXPECT_THAT(outcome.state.history(127).guard_decision(), testing::StartsWith("stays fresh"));
+}
+
 }  // namespace
 }  // namespace halograph

@@ -139,7 +139,7 @@ TEST(GuardSnapshotTest, ExtendingAJobGivesTheWeightsOfALongerOne) {
   }
 }
 
-const JobConfig kStale = {.hidden = 16, .steps = 30, .guard = false};
+const JobConfig kStale = {.hidden = 16, .steps = 30, .wire_bits = 4, .guard = false, .precision = "bf16"};
 
 // Replaces partition 1's cache state at step 12 with change_caches(that of step 11, that of step 12).
 JobOutcome run_with_changed_caches(const std::function<Bytes(const Bytes&, const Bytes&)>& change_caches) {
