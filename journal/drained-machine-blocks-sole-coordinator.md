@@ -8,7 +8,9 @@
 
 **Fix.** The store names witnesses, and a step is saved only once their quorum holds its manifest (leader/write_quorum.h). Replaced witnesses keep that role until they hold a later list of machines, which exposes every older copy of the store. A restarted leader asks only the witnesses, unless it finds a rollback.
 
-**Cost.** If all witnesses fail at once, or all but one of three or more, nothing is saved until one returns or is removed.
+An independent test of the fix found three regressions, each now in `WriteQuorumTest`. Workers that stopped in turn left the last one as the only witness, so larger clusters keep two. Spares that got SIGTERM together took the quorum with them, so they now wait to be replaced. And SIGTERM waited for a save that had no quorum.
+
+**Cost.** If all witnesses fail at once, or all but one of three or more, nothing is saved until one returns or is removed: `test_two_of_four_machines_accept_a_job_after_the_others_fail_together` is expected to fail.
 
 **What remains.** With three machines, a restart still waits for a machine that stopped together with the coordinator. The leader sees the same after this history: the third machine crashed, the other two saved a step, the store's disk was rolled back, and the third machine returned while the second was down. Serving in the first case would forbid that save, and so stop a cluster of three at any single crash.
 

@@ -64,7 +64,58 @@ TEST_F(WriteQuorumTest, WitnessesThatFailInTurnAreReplaced) {
   save_checkpoint(10);
   EXPECT_EQ(get_saved_step(get_job()), 10);
   EXPECT_FALSE(is_ready_after_restart({"a", "c", "d"}));
-  EXPECT_TRUE(is_ready_after_restart({"a", "b"}));
+  EXPECT_TRUE(is_ready_after_restart({"a", "b", "c"}));
+}
+
+TEST_F(WriteQuorumTest, MachineThatStoppedLastNeedNotReturn) {
+  lose_worker("d");
+  write_machine_lists({"a", "b", "c"});
+  lose_worker("c");
+  write_machine_lists({"a", "b"});
+  lose_worker("b");
+  start_workers({"c", "d"});
+  EXPECT_NO_THROW(require_write_quorum(state_));
+}
+
+TEST_F(WriteQuorumTest, WitnessesThatShutDownTogetherAreReplacedBeforeTheyExit) {
+  for (const char* name : {"c", "d"}) {
+    heartbeats_.at(name).set_is_shutting_down(true);
+    send_heartbeat(name);
+  }
+  EXPECT_FALSE(get_directive("d").may_exit());
+  write_machine_lists({"a", "b", "d"});
+  EXPECT_TRUE(get_directive("d").may_exit());
+  lose_worker("c");
+  lose_worker("d");
+  EXPECT_NO_THROW(require_write_quorum(state_));
+}
+
+TEST_F(WriteQuorumTest, ShutdownDoesNotWaitForASaveThatLacksWitnesses) {
+  lose_worker("c");
+  lose_worker("d");
+  save_checkpoint(10);
+  heartbeats_.at("b").set_is_shutting_down(true);
+  send_heartbeat("b");
+  EXPECT_TRUE(get_directive("b").may_exit());
+}
+
+TEST_F(RunningJobTest, RecordManifestShowsTheStartOfAGeneration) {
+  advance_seconds(1);
+  store_ordered_manifest("a");
+  store_ordered_manifest("b");
+  start_workers({"b"});
+  advance_seconds(1);
+  proto::JobRecord record;
+  ASSERT_EQ(get_directive("a").manifests_size(), 1);
+  ASSERT_TRUE(record.ParseFromString(get_directive("a").manifests(0).job_record()));
+  EXPECT_EQ(record.generation(), 2);
+}
+
+TEST_F(RunningJobTest, DrainingHolderIsNotSentItsManifestAgain) {
+  state_.record.add_draining_machines("b");
+  save_checkpoint(10);
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("b").manifests_size(), 0);
 }
 
 TEST_F(WriteQuorumTest, WitnessesThatFailTogetherBlockSavingUntilOneIsGivenUp) {

@@ -389,6 +389,15 @@ def test_deletion_without_workers_survives_a_rollback(cluster, small_dataset):
     assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 404
 
 
+@pytest.mark.xfail(reason="one of three witnesses is no quorum", strict=True, raises=AssertionError)
+def test_two_of_four_machines_accept_a_job_after_the_others_fail_together(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4)
+    wait_for_witnesses(cluster, 3)
+    cluster.pause_process("worker-3")
+    kill_processes(cluster, ["worker-2", "worker-3"])
+    cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
+
+
 def test_revocation_without_workers_takes_effect_but_is_not_confirmed(cluster):
     token = cluster.run_command("user", "add", "ada").stdout.strip()
     kill_processes(cluster, cluster.get_process_names("worker"))

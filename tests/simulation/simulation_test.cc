@@ -181,6 +181,7 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
     job.config.checkpoint_interval = 5;
     // Only a stale step needs the saved caches.
     job.config.synchronous_steps = 0;
+    job.config.evaluation_interval = 60;
     job.config.staleness = 4;
     job.config.guard = false;
     // A new partition map would rebuild the caches in any case.

@@ -14,6 +14,7 @@
 #include "coordinator/leader/scheduler.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
+#include "coordinator/leader/write_quorum.h"
 
 namespace halograph {
 namespace {
@@ -246,14 +247,17 @@ void update_shutdown_permission(ClusterState& state) {
   const auto is_shutting_down = [](const auto& item) { return item.second.is_shutting_down; };
   // When every process gets SIGTERM at once, an idle replica target may report it before the members do.
   const bool may_others_follow = state.now < state.last_shutdown_time + get_failure_timeout(state) / 20;
-  const bool is_pending =
-      std::ranges::any_of(state.workers, is_shutting_down) && has_two_live_machines(state) &&
-      std::ranges::any_of(state.unfinished_job_ids, [&](const std::string& job_id) {
-        const Job& job = state.jobs.at(job_id);
-        const bool can_save = job.record.is_generation_running() && !job.generation.outage;
-        return (job.manifest && !is_manifest_saved(job)) ||
-               (can_save && (may_others_follow || is_shutdown_checkpoint_pending(state, job)));
-      });
+  const auto is_saving = [&](const std::string& job_id) {
+    const Job& job = state.jobs.at(job_id);
+    const bool can_save = job.record.is_generation_running() && !job.generation.outage;
+    return (job.manifest && !is_manifest_saved(job)) ||
+           (can_save && (may_others_follow || is_shutdown_checkpoint_pending(state, job)));
+  };
+  const bool may_hand_over = state.now < state.last_shutdown_time + get_failure_timeout(state);
+  const bool is_pending = std::ranges::any_of(state.workers, is_shutting_down) &&
+                          has_two_live_machines(state) && describe_missing_witnesses(state).empty() &&
+                          (std::ranges::any_of(state.unfinished_job_ids, is_saving) ||
+                           (may_hand_over && is_witness_handover_pending(state)));
   if (std::exchange(state.is_shutdown_checkpoint_pending, is_pending) != is_pending) {
     for (const auto& item : state.workers) {
       if (is_shutting_down(item)) {

@@ -282,8 +282,11 @@ bool plan_manifest_copies(ClusterState& state, Job& job) {
     for (const std::string& target :
          select_copy_targets(job.record.job_id(), compute_copy_attempt(state, job), counted_holders,
                              machine_count, targets)) {
-      job.repair.manifest_targets.insert(target);
-      state.pending.outdated_workers.insert(target);
+      // A draining holder is selected again if no other machine is left.
+      if (!holders.contains(target)) {
+        job.repair.manifest_targets.insert(target);
+        state.pending.outdated_workers.insert(target);
+      }
     }
   };
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);

@@ -30,26 +30,48 @@ Holders select_workers(const ClusterState& state, Predicate is_selected) {
 }
 
 bool can_be_witness(const Worker& worker) {
-  return worker.status != WorkerStatus::kLost && !worker.has_storage_failed;
+  return worker.status != WorkerStatus::kLost && !worker.has_storage_failed && !worker.is_shutting_down;
+}
+
+Holders propose_witnesses_beside_store(const ClusterState& state,
+                                       const std::set<std::string>& store_machines) {
+  const Holders& current = state.witnesses.current;
+  // Of two machines, the leader needs both anyway, and without witnesses a new one can replace a dead one.
+  if (current.empty() && list_machines(state).size() <= 2) {
+    return {};
+  }
+  const auto is_eligible = [&](const Worker& worker) {
+    return !store_machines.contains(worker.info.machine()) &&
+           !is_machine_draining(state, worker.info.machine());
+  };
+  const Holders eligible_workers = select_workers(state, is_eligible);
+  Holders proposed = select_workers(
+      state, [&](const Worker& worker) { return is_eligible(worker) && can_be_witness(worker); });
+  if (proposed.empty() && !eligible_workers.empty()) {
+    return current;
+  }
+  // Otherwise a cluster whose machines stop in turn would depend on the last one.
+  if (list_holder_machines(eligible_workers).size() >= 3 && !spans_two_machines(proposed)) {
+    for (const auto& witness : select_witness_holders(current, eligible_workers)) {
+      proposed.insert(witness);
+      if (spans_two_machines(proposed)) {
+        return proposed;
+      }
+    }
+    return {};
+  }
+  return proposed;
 }
 
 Holders propose_witnesses(const ClusterState& state) {
-  const std::set<std::string> store_machines = list_store_machines(state);
-  if (store_machines.empty()) {
-    const Holders available_workers = select_workers(state, can_be_witness);
-    const Holders lost_workers =
-        select_workers(state, [](const Worker& worker) { return worker.status == WorkerStatus::kLost; });
-    return spans_two_machines(lost_workers) && spans_two_machines(available_workers) ? available_workers
-                                                                                     : Holders();
+  if (const std::set<std::string> store_machines = list_store_machines(state); !store_machines.empty()) {
+    return propose_witnesses_beside_store(state, store_machines);
   }
-  // Of two machines, the leader needs both anyway, and without witnesses a new one can replace a dead one.
-  if (state.witnesses.current.empty() && list_machines(state).size() <= 2) {
-    return {};
-  }
-  return select_workers(state, [&](const Worker& worker) {
-    return can_be_witness(worker) && !store_machines.contains(worker.info.machine()) &&
-           !is_machine_draining(state, worker.info.machine());
-  });
+  const Holders available_workers = select_workers(state, can_be_witness);
+  const Holders lost_workers =
+      select_workers(state, [](const Worker& worker) { return worker.status == WorkerStatus::kLost; });
+  return spans_two_machines(lost_workers) && spans_two_machines(available_workers) ? available_workers
+                                                                                   : Holders();
 }
 
 }  // namespace
@@ -119,7 +141,7 @@ std::string describe_missing_witnesses(const ClusterState& state) {
       Holders missing_witnesses = *witnesses;
       std::erase_if(missing_witnesses, [&](const auto& item) { return writable.contains(item.first); });
       return fmt::format(
-          "the sole coordinator waits for machines [{}], one of which must store its metadata; start or "
+          "the leader waits for machines [{}], one of which must store its metadata; start or "
           "repair "
           "one, or give up those that are gone for good with `halograph remove-machine`",
           fmt::join(list_holder_machines(missing_witnesses), ", "));
@@ -137,6 +159,13 @@ void require_write_quorum(const ClusterState& state) {
   if (const std::string error = describe_missing_witnesses(state); !error.empty()) {
     throw Error(ErrorCode::kUnavailable, error);
   }
+}
+
+bool is_witness_handover_pending(const ClusterState& state) {
+  const Witnesses& witnesses = state.witnesses;
+  const Holders staying_workers = select_workers(state, can_be_witness);
+  return !has_write_quorum(state, staying_workers) && spans_two_machines(staying_workers) &&
+         (!witnesses.previous.empty() || propose_witnesses(state) != witnesses.current);
 }
 
 bool is_witness(const ClusterState& state, const std::string& worker) {

@@ -43,6 +43,9 @@ std::string describe_missing_witnesses(const ClusterState& state);
 // Throws kUnavailable unless the writable workers are a write quorum.
 void require_write_quorum(const ClusterState& state);
 
+// Whether the workers that stay can form a write quorum only once the witnesses are replaced.
+bool is_witness_handover_pending(const ClusterState& state);
+
 bool is_witness(const ClusterState& state, const std::string& worker);
 
 // Whether a sole coordinator would wait for `machine` after a restart, or may need it for a write quorum.
