@@ -77,6 +77,18 @@ TEST_F(WriteQuorumTest, MachineThatStoppedLastNeedNotReturn) {
   EXPECT_NO_THROW(require_write_quorum(state_));
 }
 
+TEST_F(WriteQuorumTest, ReplicatedStoreDoesNotDependOnHalfOfItsMachines) {
+  state_.store_machine.clear();
+  write_machine_lists({"a", "b", "c", "d"});
+  lose_worker("c");
+  lose_worker("d");
+  write_machine_lists({"a", "b"});
+  lose_worker("a");
+  lose_worker("b");
+  start_workers({"c", "d"});
+  EXPECT_NO_THROW(require_write_quorum(state_));
+}
+
 TEST_F(WriteQuorumTest, WitnessesThatShutDownTogetherAreReplacedBeforeTheyExit) {
   for (const char* name : {"c", "d"}) {
     heartbeats_.at(name).set_is_shutting_down(true);

@@ -407,6 +407,8 @@ def test_revocation_without_workers_takes_effect_but_is_not_confirmed(cluster):
 
 def test_three_coordinators_restart_while_two_machines_are_off(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4, coordinators=3)
+    for machine in ("machine-2", "machine-3"):
+        cluster.run_command("drain", machine)
     kill_processes(cluster, ["worker-2", "worker-3"])
     wait_for_witnesses(cluster, 2)
     kill_processes(cluster, cluster.get_process_names("coordinator"))

@@ -178,14 +178,16 @@ TEST(SimulationTest, LostCachesAreRebuilt) {
   std::vector<Scenario> scenarios = draw_scenarios_with_spare(8);
   for (Scenario& scenario : scenarios) {
     JobScenario& job = scenario.jobs[0];
-    job.config.checkpoint_interval = 5;
-    // Only a stale step needs the saved caches.
+    // Some drawn jobs cache no rows, and a new partition map would rebuild the caches in any case.
+    job.config = {.model = "gcn",
+                  .layers = 3,
+                  .hidden = 8,
+                  .staleness = 4,
+                  .guard = false,
+                  .rebalance = false,
+                  .threads = 1,
+                  .checkpoint_interval = 5};
     job.config.synchronous_steps = 0;
-    job.config.evaluation_interval = 60;
-    job.config.staleness = 4;
-    job.config.guard = false;
-    // A new partition map would rebuild the caches in any case.
-    job.config.rebalance = false;
     job.config.steps = job.submitted_step_count = 60;
     scenario.step_time = 3s;
     scenario.may_lose_caches = true;

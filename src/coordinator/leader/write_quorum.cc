@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "coordinator/leader/machine_list.h"
+#include "coordinator/leader/replica_status.h"
 
 namespace halograph {
 namespace {
@@ -70,8 +71,11 @@ Holders propose_witnesses(const ClusterState& state) {
   const Holders available_workers = select_workers(state, can_be_witness);
   const Holders lost_workers =
       select_workers(state, [](const Worker& worker) { return worker.status == WorkerStatus::kLost; });
-  return spans_two_machines(lost_workers) && spans_two_machines(available_workers) ? available_workers
-                                                                                   : Holders();
+  // The witnesses then lose their quorum only if at least half of the undrained machines are down.
+  const bool are_most_available =
+      list_holder_machines(available_workers).size() >=
+      list_holder_machines(select_staying_holders(state, lost_workers)).size() + 2;
+  return spans_two_machines(lost_workers) && are_most_available ? available_workers : Holders();
 }
 
 }  // namespace
