@@ -89,6 +89,14 @@ TEST_F(WriteQuorumTest, ReplicatedStoreDoesNotDependOnHalfOfItsMachines) {
   EXPECT_NO_THROW(require_write_quorum(state_));
 }
 
+TEST_F(WriteQuorumTest, HostWithSeveralMachinesIsNotTheMachineOfTheStore) {
+  state_.store_machine = "host";
+  state_.workers.at("a").info.set_host_id("host/boot");
+  EXPECT_THAT(list_store_machines(state_), ElementsAre("a"));
+  state_.workers.at("b").info.set_host_id("host/boot");
+  EXPECT_THAT(list_store_machines(state_), ElementsAre());
+}
+
 TEST_F(WriteQuorumTest, WitnessesThatShutDownTogetherAreReplacedBeforeTheyExit) {
   for (const char* name : {"c", "d"}) {
     heartbeats_.at(name).set_is_shutting_down(true);

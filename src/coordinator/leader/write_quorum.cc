@@ -84,11 +84,20 @@ std::set<std::string> list_store_machines(const ClusterState& state) {
   if (state.store_machine.empty()) {
     return {};
   }
-  // A coordinator's machine defaults to its host name, while the workers of that host may name a rack.
+  // A coordinator's machine defaults to its host name, while the workers of that host may name a rack. If
+  // they name several machines, those are failure domains of their own.
   const std::string host_id_prefix = state.store_machine + "/";
-  return list_holder_machines(select_workers(state, [&](const Worker& worker) {
-    return worker.info.machine() == state.store_machine || worker.info.host_id().starts_with(host_id_prefix);
-  }));
+  std::set<std::string> machines = list_holder_machines(select_workers(
+      state, [&](const Worker& worker) { return worker.info.host_id().starts_with(host_id_prefix); }));
+  if (machines.size() > 1) {
+    machines.clear();
+  }
+  if (std::ranges::any_of(state.workers, [&](const auto& item) {
+        return item.second.info.machine() == state.store_machine;
+      })) {
+    machines.insert(state.store_machine);
+  }
+  return machines;
 }
 
 size_t compute_quorum_size(const Holders& witnesses) {
