@@ -10,6 +10,6 @@ That left two gaps: a reply did not wait for the list, and a job without a saved
 
 The cost is one sync on two workers per change, and that submissions and changes of users get 503 while fewer than two machines are up. Other changes are then confirmed by the workers that remain, since a deletion must be able to free full disks, and a cancellation to stop a stalled job. A rollback in that state can still undo them: `test_deletion_without_workers_survives_a_rollback` is expected to fail.
 
-An independent test of that found three faults. A submission was confirmed if the quorum was lost during its wait, so the quorum is checked again afterwards. A restored job repeated its generation (`RecordManifestShowsTheStartOfAGeneration`). A draining holder was sent the same manifests forever, which kept others out of its directive (`DrainingHolderIsNotSentItsManifestAgain`).
+An independent test of that found five faults. A deletion was confirmed by machines that were no witnesses, and a submission by workers of 0.2.0, which store no record; both now get 503. A submission was confirmed if the quorum was lost during its wait, so the quorum is checked again afterwards. A restored job repeated its generation (`RecordManifestShowsTheStartOfAGeneration`). A draining holder was sent the same manifests forever, which kept others out of its directive (`DrainingHolderIsNotSentItsManifestAgain`).
 
 **Test.** `test_users_drains_and_deletions_survive_a_rollback`, which with 0.2.0 fails already at the wait for a list with the user. `test_job_without_a_saved_step_survives_a_rollback` and `test_last_confirmed_change_of_users_survives_a_rollback` cover the gaps, and the simulation no longer lets any accepted job vanish.

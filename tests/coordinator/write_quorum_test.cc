@@ -97,6 +97,13 @@ TEST_F(WriteQuorumTest, HostWithSeveralMachinesIsNotTheMachineOfTheStore) {
   EXPECT_THAT(list_store_machines(state_), ElementsAre());
 }
 
+TEST_F(WriteQuorumTest, SubmissionNeedsAQuorumOfTheLeadersBuild) {
+  state_.workers.at("d").info.set_build_commit("0123abcd");
+  EXPECT_NO_THROW(require_quorum_for_submissions(state_));
+  state_.workers.at("c").info.set_build_commit("0123abcd");
+  EXPECT_THROW(require_quorum_for_submissions(state_), Error);
+}
+
 TEST_F(WriteQuorumTest, WitnessesThatShutDownTogetherAreReplacedBeforeTheyExit) {
   for (const char* name : {"c", "d"}) {
     heartbeats_.at(name).set_is_shutting_down(true);

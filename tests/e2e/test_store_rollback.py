@@ -3,7 +3,6 @@
 import contextlib
 import re
 import shutil
-import socket
 import time
 
 import pytest
@@ -350,9 +349,12 @@ def test_old_disk_with_a_drain_that_was_undone_hides_no_job(start_cluster, small
     assert cluster.get_progress(job_id)["saved_step"] == 5
 
 
+@pytest.mark.private_namespaces
 def test_worker_that_names_a_rack_may_share_the_old_disk_of_the_store(cluster, small_dataset):
     command = cluster.processes["coordinator-0"]["command"]
-    command[command.index("--machine") + 1] = socket.gethostname()
+    command[command.index("--machine") + 1] = "store-host"
+    wrapper = ["unshare", "--uts", "bash", "-c", 'hostname $0 && exec "$@"', "store-host"]
+    cluster.processes["worker-0"]["command"][:0] = wrapper
     test_worker_on_the_old_disk_of_the_store_does_not_exclude_a_rollback(cluster, small_dataset)
 
 
@@ -396,6 +398,15 @@ def test_two_of_four_machines_accept_a_job_after_the_others_fail_together(start_
     cluster.pause_process("worker-3")
     kill_processes(cluster, ["worker-2", "worker-3"])
     cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
+
+
+def test_deletion_is_not_confirmed_by_machines_that_are_no_witnesses(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    job_id = run_job(cluster, small_dataset)
+    cluster.run_command("drain", "machine-2")
+    cluster.kill_process("worker-1")
+    failure = cluster.run_command("delete", job_id, "--retry-timeout", 1, exit_status=5)
+    assert "waits for machines [machine-1]" in failure.stderr
 
 
 def test_revocation_without_workers_takes_effect_but_is_not_confirmed(cluster):

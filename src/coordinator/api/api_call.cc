@@ -103,6 +103,10 @@ void ApiCall::wait_for_replicas(const Leader::StatePredicate& is_replicated,
           throw_error(ErrorCode::kUnavailable,
                       "the change is in effect, but too few workers have stored it yet; retry the request");
         }
+        if (const std::string error = describe_missing_witnesses(state);
+            !error.empty() && spans_two_machines(list_writable_workers(state))) {
+          throw_error(ErrorCode::kUnavailable, "the change is in effect, but {}", error);
+        }
         if (validate_state) {
           validate_state(state);
         }

@@ -207,7 +207,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
                               Instant request_time) {
   require_known_machines(state);
   require_memory_for_layout(state, submission.layout);
-  require_write_quorum(state);
+  require_quorum_for_submissions(state);
   const std::string& owner = call.get_caller().name();
   if (!is_upload_replicated(state, submission.upload)) {
     throw ApiConditionError(
@@ -337,7 +337,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
     submission.predicted_config = predict_resolved_config(submission.config);
   });
   if (!job_id.empty()) {
-    call.wait_for_job_replicas(job_id, require_write_quorum);
+    call.wait_for_job_replicas(job_id, require_quorum_for_submissions);
     return make_json_response({{"job_id", job_id}});
   }
   submission = examine_locations(call, submission);
@@ -349,7 +349,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
       runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
-  call.wait_for_job_replicas(job_id, require_write_quorum);
+  call.wait_for_job_replicas(job_id, require_quorum_for_submissions);
   json reply = {{"job_id", job_id}};
   if (!submission.notes.empty()) {
     reply["notes"] = submission.notes;

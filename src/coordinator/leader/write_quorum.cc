@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/replica_status.h"
+#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
@@ -171,6 +172,16 @@ void require_write_quorum(const ClusterState& state) {
   }
   if (const std::string error = describe_missing_witnesses(state); !error.empty()) {
     throw Error(ErrorCode::kUnavailable, error);
+  }
+}
+
+void require_quorum_for_submissions(const ClusterState& state) {
+  require_write_quorum(state);
+  Holders workers = list_writable_workers(state);
+  std::erase_if(workers, [&](const auto& item) { return !has_leader_build(state.workers.at(item.first)); });
+  if (!has_write_quorum(state, workers)) {
+    throw_error(ErrorCode::kUnavailable,
+                "too few workers run the leader's build to store a new job; upgrade them");
   }
 }
 

@@ -42,6 +42,8 @@ std::string describe_missing_witnesses(const ClusterState& state);
 
 // Throws kUnavailable unless the writable workers are a write quorum.
 void require_write_quorum(const ClusterState& state);
+// The same for those of the leader's build, since only they are given record manifests.
+void require_quorum_for_submissions(const ClusterState& state);
 
 // Whether the workers that stay can form a write quorum only once the witnesses are replaced.
 bool is_witness_handover_pending(const ClusterState& state);
