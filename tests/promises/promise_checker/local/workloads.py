@@ -65,7 +65,11 @@ SHAPES = {
     # Two history pieces.
     "long": Shape(make_low_cut_graph, (17_000,), config={"checkpoint_interval": 230, "trace_rows": False}),
     # The guard's changes of mode, sliced all-reduces, and pieces of over 4 MiB, which bypass the page cache.
-    "heavy": Shape(lambda _: make_high_cut_graph(), (600,), config={"hidden": 128, "guard": True}),
+    "heavy": Shape(
+        lambda _: make_high_cut_graph(),
+        (600,),
+        config={"hidden": 128, "guard": True, "synchronous_steps": 128},
+    ),
     # Loss spikes, and checkpoints inside them. The other models have none, or diverge in every mode.
     "damped": Shape(
         make_low_cut_graph,
@@ -78,7 +82,7 @@ SHAPES = {
         make_low_cut_graph,
         (300,),
         config={"learning_rate": 0.05, "dropout": 0.5, "layer_norm": False, "wire_bits": 8}
-        | {"guard": True, "checkpoint_interval": 11},
+        | {"guard": True, "synchronous_steps": 128, "checkpoint_interval": 11},
     ),
     # All-reduces along a tree, and relayed rows, which need more than 100 neighbors.
     "wide": Shape(lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3)),
