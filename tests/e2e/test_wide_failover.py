@@ -11,6 +11,11 @@ WORKER_COUNT = int(os.environ.get("HALOGRAPH_TEST_WORKER_COUNT", "12"))
 HOST = "10.77.0.1"
 
 
+@pytest.mark.xfail(
+    WORKER_COUNT > 100 * len(os.sched_getaffinity(0)),
+    reason="with over 100 workers per core, a checkpoint's transfer may time out and exclude a healthy worker",
+    strict=False,
+)
 @pytest.mark.private_namespaces
 def test_job_loses_no_healthy_worker_with_a_killed_leader_a_paused_leader_and_a_killed_worker(tmp_path):
     add_local_address(HOST)
