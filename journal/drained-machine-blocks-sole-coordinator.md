@@ -10,8 +10,10 @@
 
 An independent test of the fix found three regressions, each now in `WriteQuorumTest`. Workers that stopped in turn left the last one as the only witness, so larger clusters keep two. Spares that got SIGTERM together took the quorum with them, so they now wait to be replaced. And SIGTERM waited for a save that had no quorum.
 
-**Cost.** If all witnesses fail at once, or all but one of three or more, nothing is saved until one returns or is removed: `test_two_of_four_machines_accept_a_job_after_the_others_fail_together` is expected to fail.
+The first version needed two of three or more witnesses for a save, so that a restart could omit one. That stopped a running cluster whose other machines crashed together, and `test_job_backs_off_after_crashes_without_progress` failed. One witness now suffices.
 
-**What remains.** With three machines, a restart still waits for a machine that stopped together with the coordinator. The leader sees the same after this history: the third machine crashed, the other two saved a step, the store's disk was rolled back, and the third machine returned while the second was down. Serving in the first case would forbid that save, and so stop a cluster of three at any single crash.
+**Cost.** If all witnesses are down, a machine that returns cannot replace them: `test_returned_machine_replaces_the_last_witness` is expected to fail.
+
+**What remains.** A restart still waits for a machine that stopped together with the coordinator. With three machines, the leader sees the same after this history: the third machine crashed, the other two saved a step, the store's disk was rolled back, and the third machine returned while the second was down. Serving in the first case would forbid that save, and so stop a cluster of three at any single crash.
 
 **Tests.** `test_drained_machine_does_not_block_a_restarted_sole_coordinator`, its neighbors in test_store_rollback.py, and `WriteQuorumTest`.

@@ -45,14 +45,10 @@ class WriteQuorumTest : public RunningJobTest {
   }
 };
 
-TEST_F(WriteQuorumTest, StepIsSavedOnceTwoWitnessesHoldItsManifest) {
+TEST_F(WriteQuorumTest, StepIsSavedAlthoughAllWitnessesButOneFailTogether) {
+  lose_worker("c");
   lose_worker("d");
-  store_piece("b", take_checkpoint("a", 10));
-  store_piece("a", take_checkpoint("b", 10));
-  store_ordered_manifest("a");
-  store_ordered_manifest("b");
-  EXPECT_EQ(get_saved_step(get_job()), -1);
-  store_ordered_manifest("c");
+  save_checkpoint(10);
   EXPECT_EQ(get_saved_step(get_job()), 10);
 }
 
@@ -99,12 +95,14 @@ TEST_F(WriteQuorumTest, HostWithSeveralMachinesIsNotTheMachineOfTheStore) {
 
 TEST_F(WriteQuorumTest, SubmissionNeedsAQuorumOfTheLeadersBuild) {
   state_.workers.at("d").info.set_build_commit("0123abcd");
-  EXPECT_NO_THROW(require_quorum_for_submissions(state_));
   state_.workers.at("c").info.set_build_commit("0123abcd");
+  EXPECT_NO_THROW(require_quorum_for_submissions(state_));
+  state_.workers.at("b").info.set_build_commit("0123abcd");
   EXPECT_THROW(require_quorum_for_submissions(state_), Error);
 }
 
 TEST_F(WriteQuorumTest, WitnessesThatShutDownTogetherAreReplacedBeforeTheyExit) {
+  remove_witness(state_, "b");
   for (const char* name : {"c", "d"}) {
     heartbeats_.at(name).set_is_shutting_down(true);
     send_heartbeat(name);
@@ -118,6 +116,7 @@ TEST_F(WriteQuorumTest, WitnessesThatShutDownTogetherAreReplacedBeforeTheyExit) 
 }
 
 TEST_F(WriteQuorumTest, ShutdownDoesNotWaitForASaveThatLacksWitnesses) {
+  remove_witness(state_, "b");
   lose_worker("c");
   lose_worker("d");
   save_checkpoint(10);
@@ -145,7 +144,8 @@ TEST_F(RunningJobTest, DrainingHolderIsNotSentItsManifestAgain) {
   EXPECT_EQ(get_directive("b").manifests_size(), 0);
 }
 
-TEST_F(WriteQuorumTest, WitnessesThatFailTogetherBlockSavingUntilOneIsGivenUp) {
+TEST_F(WriteQuorumTest, WitnessesThatFailTogetherBlockSavingUntilTheyAreGivenUp) {
+  remove_witness(state_, "b");
   lose_worker("c");
   lose_worker("d");
   save_checkpoint(10);
@@ -153,6 +153,7 @@ TEST_F(WriteQuorumTest, WitnessesThatFailTogetherBlockSavingUntilOneIsGivenUp) {
   write_machine_lists({"a", "b"});
   EXPECT_EQ(get_saved_step(get_job()), -1);
   EXPECT_THAT(get_reason(), HasSubstr("waits for machines [c, d]"));
+  forget_worker(state_, "c");
   forget_worker(state_, "d");
   advance_seconds(1);
   EXPECT_EQ(get_saved_step(get_job()), 10);
@@ -160,13 +161,15 @@ TEST_F(WriteQuorumTest, WitnessesThatFailTogetherBlockSavingUntilOneIsGivenUp) {
 
 TEST_F(WriteQuorumTest, ListThatIsReceivedButNotWrittenReplacesNoWitness) {
   lose_worker("d");
-  write_machine_lists({"a", "b"});
+  write_machine_lists({"a"});
   heartbeats_.at("c").mutable_machine_list()->set_version(state_.machine_list.version());
   advance_seconds(5);
   EXPECT_THAT(state_.witnesses.current, ElementsAre(Key("b"), Key("c"), Key("d")));
 }
 
 TEST_F(WriteQuorumTest, EmptiedWitnessCountsAsMissing) {
+  lose_worker("d");
+  write_machine_lists({"a", "b", "c"});
   const proto::MachineList list = std::exchange(*heartbeats_.at("c").mutable_machine_list(), {});
   EXPECT_FALSE(is_ready_after_restart({"a", "b", "c"}));
   *heartbeats_.at("c").mutable_machine_list() = list;

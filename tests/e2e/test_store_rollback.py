@@ -311,16 +311,6 @@ def wait_for_service(cluster):
     wait_until(lambda: get_first_reply(cluster, "/v1/jobs").status == 200, "the guard to end", 30)
 
 
-def test_sole_coordinator_restarts_without_one_of_four_machines(start_cluster, small_dataset):
-    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4)
-    run_job(cluster, small_dataset)
-    wait_for_witnesses(cluster, 3)
-    kill_processes(cluster, cluster.processes)
-    restart_processes(cluster, cluster.processes.keys() - {"worker-3"})
-    wait_for_service(cluster)
-    run_job(cluster, small_dataset)
-
-
 def test_sole_coordinator_restarts_without_a_machine_that_had_crashed(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     wait_for_witnesses(cluster, 2)
@@ -391,7 +381,17 @@ def test_deletion_without_workers_survives_a_rollback(cluster, small_dataset):
     assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 404
 
 
-@pytest.mark.xfail(reason="one of three witnesses is no quorum", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="only a witness can approve its successor", strict=True, raises=AssertionError)
+def test_returned_machine_replaces_the_last_witness(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    wait_for_witnesses(cluster, 2)
+    cluster.kill_process("worker-2")
+    wait_for_witnesses(cluster, 1)
+    cluster.kill_process("worker-1")
+    cluster.restart_process("worker-2")
+    cluster.submit_job(small_dataset, 2, "--retry-timeout", 10)
+
+
 def test_two_of_four_machines_accept_a_job_after_the_others_fail_together(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4)
     wait_for_witnesses(cluster, 3)

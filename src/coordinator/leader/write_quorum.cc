@@ -102,8 +102,7 @@ std::set<std::string> list_store_machines(const ClusterState& state) {
 }
 
 size_t compute_quorum_size(const Holders& witnesses) {
-  const size_t machine_count = list_holder_machines(witnesses).size();
-  return machine_count >= 3 ? 2 : std::min<size_t>(machine_count, 1);
+  return witnesses.empty() ? 0 : 1;
 }
 
 Holders select_witness_holders(const Holders& witnesses, const Holders& holders) {

@@ -2,8 +2,8 @@
 //
 // Any two machines suffice unless one disk may hold both the only store and a worker's files. Then the store
 // names witnesses, which are the available workers of the other machines, and the holders must also include
-// their quorum: two of their machines, or one if they have fewer than three. A restarted leader thus
-// excludes a rollback without the other workers, and without fewer witnesses than a quorum.
+// their quorum, which is any one of them, so that any two machines that survive a crash can save. A restarted
+// leader thus excludes a rollback with all witnesses, and without the other workers.
 // Any other store names witnesses only while two machines are lost, since its leader may omit one anyway.
 //
 // Old copies of the store name earlier witnesses. So replaced witnesses keep their role until their quorum
