@@ -324,18 +324,20 @@ ApiResponse handle_submit_job(ApiCall& call) {
   const Instant request_time = runtime.get_time();
   Submission submission = parse_submission(call);
   std::string job_id;
-  call.access_state([&](ClusterState& state) {
-    job_id = find_repeated_submission(state, call, submission);
-    if (job_id.empty() && !submission.upload_id.empty()) {
-      submission.upload = get_upload(state, submission.upload_id, call.get_caller().name()).record;
-    }
-    if (const proto::Manifest& manifest = submission.upload.upload_manifest();
-        is_checkpoint_upload(submission)) {
-      submission.config =
-          merge_checkpoint_config(submission.config, parse_job_config(json::parse(manifest.config_json())));
-    }
-    submission.predicted_config = predict_resolved_config(submission.config);
-  });
+  call.access_state(
+      [&](ClusterState& state) {
+        job_id = find_repeated_submission(state, call, submission);
+        if (job_id.empty() && !submission.upload_id.empty()) {
+          submission.upload = get_upload(state, submission.upload_id, call.get_caller().name()).record;
+        }
+        if (const proto::Manifest& manifest = submission.upload.upload_manifest();
+            is_checkpoint_upload(submission)) {
+          submission.config = merge_checkpoint_config(submission.config,
+                                                      parse_job_config(json::parse(manifest.config_json())));
+        }
+        submission.predicted_config = predict_resolved_config(submission.config);
+      },
+      std::not_fn(is_new_store_awaiting_workers), kNoDeadline);
   if (!job_id.empty()) {
     call.wait_for_job_replicas(job_id, require_quorum_for_submissions);
     return make_json_response({{"job_id", job_id}});

@@ -480,6 +480,12 @@ void update_rollback_guard(ClusterState& state) {
   mark_membership_changed(state);
 }
 
+bool is_new_store_awaiting_workers(const ClusterState& state) {
+  // Simulated machines share one disk.
+  return state.guard.previous_leader_term == 0 && !state.config.is_simulated &&
+         !has_lasted(state, state.guard.start_time, get_failure_timeout(state) / 4);
+}
+
 void require_known_machines(const ClusterState& state) {
   if (const size_t machine_count = list_machines(state).size(); machine_count < 2) {
     throw_error(ErrorCode::kUnavailable,
@@ -487,9 +493,7 @@ void require_known_machines(const ClusterState& state) {
                 "hold jobs that the metadata store lacks",
                 machine_count);
   }
-  // Two emptied machines may connect before one that knows the cluster. Simulated machines share one disk.
-  if (state.guard.previous_leader_term == 0 && !state.config.is_simulated &&
-      !has_lasted(state, state.guard.start_time, get_failure_timeout(state) / 4)) {
+  if (is_new_store_awaiting_workers(state)) {
     throw_error(ErrorCode::kUnavailable,
                 "the metadata store is new, and workers that hold jobs may still be connecting");
   }

@@ -42,6 +42,9 @@ void distrust_saved_step(ClusterState& state, Job& job);
 // Whether an earlier leader may have reported a higher saved step of `job` than this one can confirm.
 bool is_saved_step_uncertain(const ClusterState& state, const Job& job);
 
+// Whether two emptied machines may have connected before a live one that knows the cluster.
+bool is_new_store_awaiting_workers(const ClusterState& state);
+
 // Throws kUnavailable unless the store lists workers on two machines. Until then it looks like a new
 // cluster's, for which the guard ends at once, but it may have lost jobs whose workers are down. A new store
 // also waits until the workers that are up have had time to connect.
