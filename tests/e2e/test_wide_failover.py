@@ -12,8 +12,8 @@ HOST = "10.77.0.1"
 
 
 @pytest.mark.xfail(
-    WORKER_COUNT > 100 * len(os.sched_getaffinity(0)),
-    reason="with over 100 workers per core, a checkpoint's transfer may time out and exclude a healthy worker",
+    100 * len(os.sched_getaffinity(0)) < WORKER_COUNT,
+    reason="with over 100 workers per core, a replica transfer may time out and exclude a healthy worker",
     strict=False,
 )
 @pytest.mark.private_namespaces
