@@ -101,9 +101,7 @@ std::set<std::string> list_store_machines(const ClusterState& state) {
   return machines;
 }
 
-size_t compute_quorum_size(const Holders& witnesses) {
-  return witnesses.empty() ? 0 : 1;
-}
+size_t compute_quorum_size(const Holders& witnesses) { return witnesses.empty() ? 0 : 1; }
 
 Holders select_witness_holders(const Holders& witnesses, const Holders& holders) {
   Holders witness_holders;
