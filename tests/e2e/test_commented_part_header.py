@@ -5,21 +5,45 @@ import json
 import pytest
 from e2e_support import run_halograph
 
+HEADER = "# destination,source\n"
+ROWS = "".join(f"{node},{node // 2}\n" for node in range(5, 40))
 
-@pytest.mark.xfail(
-    reason="a part with only a commented header is dropped", strict=True, raises=AssertionError
+
+def prepare_parts(directory, parts, **options):
+    (directory / "input/edges").mkdir(parents=True)
+    for index, text in enumerate(parts):
+        (directory / f"input/edges/part-{index}.csv").write_text(text)
+    (directory / "input/nodes.csv").write_text(
+        "id,x,label\n" + "".join(f"{node},{node % 7},{node % 2}\n" for node in range(40))
+    )
+    return run_halograph("prepare", directory / "input", "--output", directory / "dataset", **options)
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        [HEADER, ROWS],
+        ["", "#destination,source\n", "", ROWS],
+        [HEADER, HEADER + ROWS, HEADER, "# more edges\n3,1\n"],
+        ["destination,source\n", "# no rows\n", ROWS],
+    ],
 )
-def test_commented_header_in_its_own_part_names_the_columns(tmp_path):
-    def compute_checksum(name, parts):
-        directory = tmp_path / name
-        (directory / "edges").mkdir(parents=True)
-        for index, text in enumerate(parts):
-            (directory / f"edges/part-{index}.csv").write_text(text)
-        (directory / "nodes.csv").write_text(
-            "id,x,label\n" + "".join(f"{node},{node % 7},{node % 2}\n" for node in range(40))
-        )
-        run_halograph("prepare", directory, "--output", tmp_path / f"{name}-dataset")
-        return json.loads((tmp_path / f"{name}-dataset/dataset.json").read_text())["checksum"]
+def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
+    def compute_checksum(name, texts):
+        prepare_parts(tmp_path / name, texts)
+        return json.loads((tmp_path / name / "dataset/dataset.json").read_text())["checksum"]
 
-    header, rows = "# destination,source\n", "".join(f"{node},{node // 2}\n" for node in range(5, 40))
-    assert compute_checksum("parts", [header, rows]) == compute_checksum("whole", [header + rows])
+    assert compute_checksum("parts", parts) == compute_checksum("whole", ["".join(parts)])
+
+
+@pytest.mark.parametrize(
+    ("parts", "message"),
+    [
+        (["# source,destination\n3,1\n", HEADER + ROWS], "has the commented header"),
+        (["source,destination\n3,1\n", HEADER + ROWS], "has the commented header"),
+        ([ROWS, HEADER], "has the commented header"),
+        (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
+    ],
+)
+def test_comment_that_changes_the_meaning_of_a_part_is_refused(tmp_path, parts, message):
+    assert message in prepare_parts(tmp_path, parts, exit_status=1).stderr

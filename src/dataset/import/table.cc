@@ -46,7 +46,7 @@ void Table::add_part(const std::filesystem::path& path) {
   if (layout_.sample_rows.empty() ||
       (layout_.is_header_ambiguous && layout_.sample_rows.size() == 1 &&
        layout_.sample_rows[0] == detect_table_layout(path, format_).column_names)) {
-    TableLayout layout = detect_table_layout(path, format_);
+    TableLayout layout = detect_table_layout(path, format_, has_header() ? "" : layout_.last_comment);
     if (has_header() && layout.column_names.empty() && layout.header_line.empty()) {
       // The earlier parts have only the header.
       parts_.push_back({path, layout.first_data_line});
@@ -57,16 +57,24 @@ void Table::add_part(const std::filesystem::path& path) {
       return;
     }
     layout_ = std::move(layout);
-    parts_ = {{path, layout_.first_data_line}};
+    layout_part_index_ = parts_.size();
+    parts_.push_back({path, layout_.first_data_line});
     return;
   }
   TableFormat format = format_;
   format.delimiter = layout_.delimiter;
   format.has_header = layout_.header_line.empty() ? false : format.has_header;
   const TableLayout layout = detect_table_layout(path, format);
+  const std::string& layout_path = parts_[layout_part_index_].path.native();
   if (!layout.header_line.empty() && layout.header_line != layout_.header_line) {
     throw_error(ErrorCode::kInvalidArgument, "{} has the header {}, but {} has {}", path.native(),
-                quote_text(layout.header_line), parts_[0].path.native(), quote_text(layout_.header_line));
+                quote_text(layout.header_line), layout_path, quote_text(layout_.header_line));
+  }
+  if (const std::vector<std::string> names = parse_commented_header(layout.last_comment, layout_, format_);
+      layout.header_line.empty() && !names.empty() && names != layout_.column_names) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{} has the commented header {}, but {} does not; give the part files the same header",
+                path.native(), quote_text(trim_spaces(layout.last_comment)), layout_path);
   }
   parts_.push_back({path, layout.first_data_line});
 }
@@ -105,8 +113,8 @@ std::string Table::describe_column(size_t column) const {
 }
 
 void Table::throw_line_error(uint64_t line_number, std::string_view cause) const {
-  const bool may_be_header = is_header_undecided() && line_number <= 3 && !layout_.sample_rows.empty() &&
-                             !parse_number(layout_.sample_rows[0][0]);
+  const bool may_be_header = is_header_undecided() && line_number - (layout_part_index_ << kPartShift) <= 3 &&
+                             !layout_.sample_rows.empty() && !parse_number(layout_.sample_rows[0][0]);
   throw_error(ErrorCode::kInvalidArgument, "{}, line {}: {}{}",
               parts_[line_number >> kPartShift].path.native(), line_number % (uint64_t{1} << kPartShift),
               cause,
@@ -168,7 +176,7 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
   visit_records(
       block, layout_.delimiter == kWhitespaceDelimiter, [&](std::string_view line, uint64_t line_count) {
         const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
-        const bool is_preamble = line_number < first_data_line;
+        const bool is_preamble = part < layout_part_index_ || line_number < first_data_line;
         // Without a header, a line such as "#tag,other" may be data even above the first row.
         if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
           return;

@@ -121,6 +121,8 @@ class Table {
   TableFormat format_;
   TableLayout layout_;
   std::vector<Part> parts_;
+  // The part that decided layout_. Earlier ones have no rows.
+  size_t layout_part_index_ = 0;
 };
 
 // The format that the user's options give to the file with `role`.

@@ -174,6 +174,10 @@ bool has_names_above_numbers(std::span<const Fields> rows) {
   return has_text_above_numbers && (numbered_count != 1 || names[0].empty());
 }
 
+bool is_known_header(const Fields& row, const TableFormat& format) {
+  return format.has_header != false && format.is_known_header && format.is_known_header(row);
+}
+
 // The index of the header among `rows`, below any titles.
 std::optional<size_t> find_header(std::span<const Fields> rows, const TableFormat& format) {
   if (format.has_header == false) {
@@ -183,7 +187,7 @@ std::optional<size_t> find_header(std::span<const Fields> rows, const TableForma
   std::optional<size_t> first_full_row;
   for (size_t index = 0; index < std::min(rows.size(), kMaxTitleLines); ++index) {
     const bool is_full = count_used_fields(rows[index]) >= column_count;
-    if (is_full && format.is_known_header && format.is_known_header(rows[index])) {
+    if (is_full && is_known_header(rows[index], format)) {
       // A full row above it is data, unless numbers follow, as below a header of two rows.
       if (!first_full_row || has_names_above_numbers(rows.subspan(index))) {
         return index;
@@ -249,9 +253,17 @@ std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t colum
 
 }  // namespace
 
-TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format) {
+std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
+                                                const TableFormat& format) {
+  const Fields names = split_fields(trim_spaces(comment), layout.delimiter);
+  return names.size() == layout.column_count && is_known_header(names, format) ? names : Fields();
+}
+
+TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format,
+                                const std::string& preceding_comment) {
   Sample sample = read_sample(path, format.has_comments, format.delimiter == kWhitespaceDelimiter);
   TableLayout layout;
+  layout.last_comment = sample.last_comment.empty() ? preceding_comment : sample.last_comment;
   if (sample.lines.empty()) {
     return layout;
   }
@@ -267,14 +279,11 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     rows.push_back(split_fields(line, layout.delimiter));
   }
   layout.column_count = count_columns(rows);
-  const auto is_known_header = [&](const Fields& row) {
-    return format.has_header != false && format.is_known_header && format.is_known_header(row);
-  };
   // R's write.table has no field for the row index in its header, and pandas an empty one, which a leading
   // space does not yield.
   if (rows[0].size() + 1 == layout.column_count &&
       (sample.lines.back().starts_with('"') || sample.lines[0].starts_with(' ')) &&
-      is_known_header(rows[0])) {
+      is_known_header(rows[0], format)) {
     rows[0].emplace(rows[0].begin());
   }
 
@@ -282,10 +291,9 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
   rows.erase(rows.begin(), rows.begin() + first_row);
   layout.first_data_line = sample.line_numbers[first_row];
-  // SNAP and numpy.savetxt write the header as a comment.
-  if (const Fields comment = split_fields(trim_spaces(sample.last_comment), layout.delimiter);
-      !header && comment.size() == layout.column_count && is_known_header(comment)) {
-    layout.column_names = comment;
+  if (const Fields names = parse_commented_header(layout.last_comment, layout, format);
+      !header && !names.empty()) {
+    layout.column_names = names;
   } else if (!header && !format.has_header && starts_with_column_numbers(rows)) {
     const auto has_text = [](const Fields& row) {
       return std::ranges::any_of(row | std::views::take(2), is_column_name);
@@ -305,7 +313,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
     layout.header_line = sample.lines[first_row];
     ++layout.first_data_line;
     // Numbers say nothing about the columns, so a table with such a header is treated as one without.
-    if (!starts_with_number(rows[0]) || is_known_header(rows[0])) {
+    if (!starts_with_number(rows[0]) || is_known_header(rows[0], format)) {
       layout.column_names.assign(rows[0].begin(), rows[0].begin() + count_used_fields(rows[0]));
     }
     // Concatenated files repeat their header.

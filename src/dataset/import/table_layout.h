@@ -32,6 +32,8 @@ struct TableLayout {
   // Empty without a header. A header of numbers gives no names.
   std::string header_line;
   std::vector<std::string> column_names;
+  // The last comment above the first row, without its prefix.
+  std::string last_comment;
   // Lines are numbered from 1.
   uint64_t first_data_line = 1;
   // The first row is read as data, but nothing shows that it is not a header.
@@ -43,7 +45,13 @@ struct TableLayout {
   std::vector<std::vector<std::string>> sample_rows;
 };
 
-// Throws kInvalidArgument where the delimiter is ambiguous.
-TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format);
+// Throws kInvalidArgument where the delimiter is ambiguous. `preceding_comment` is the last_comment of
+// earlier part files without rows.
+TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format,
+                                const std::string& preceding_comment = "");
+
+// The column names in `comment`, as SNAP and numpy.savetxt write them. Empty if it is no header for `layout`.
+std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
+                                                const TableFormat& format);
 
 }  // namespace halograph
