@@ -10,4 +10,6 @@
 
 A second tester put Slurm's log on the full file system too. A failed `echo` then ended the retries under `set -e`, and the replicas were deleted. All output now passes through a copier that ignores write errors.
 
+A review found that a failed `status` request counted as archived, with the same loss. Only an empty `archive_error` counts now, and `checkpoint` retries for the whole 8 minutes. The last two tests below fail the first `status` request.
+
 **Tests.** `test_the_script_saves_and_requeues_although_its_log_is_full`, `test_the_replicas_stay_until_the_saved_step_is_archived` and `test_the_export_of_unarchived_results_is_repeated`, which failed without the fix.

@@ -182,11 +182,21 @@ wait_for_job() {
     fi
     previous_count=$worker_count
   done
-  halograph wait "$job_id"
+  halograph wait "$job_id" &
+  # A cluster of two nodes still answers after it has lost the second, but cannot save a step.
+  while ((${#hosts[@]} == 2)) && kill -0 $! 2>/dev/null; do
+    if has_lost_node; then
+      kill $!
+      return 5
+    fi
+    sleep 20
+  done
+  wait $!
 }
 
-has_archive_error() {
-  [[ $(halograph status "$job_id" --json) =~ \"archive_error\":\ *\"[^\"] ]]
+# False also if the request fails.
+is_archived() {
+  [[ $(halograph status "$job_id" --json) =~ \"archive_error\":\ *\"\" ]]
 }
 
 # While the replicas are the only copy of the results, a failed export is repeated.
@@ -194,16 +204,18 @@ export_results() {
   local status
   while true; do
     halograph export "$job_id" --output "$work_directory/run" --overwrite && return || status=$?
-    has_archive_error || return "$status"
-    echo "Repeating the export, because the results are not archived." >&2
+    ! is_archived || return "$status"
+    echo "Repeating the export, because the results may not be archived." >&2
     sleep 30
+    # Fails once no coordinator has answered for 15 minutes.
+    halograph wait "$job_id" --quiet || return
   done
 }
 
 # shellcheck disable=SC2317
 archive_checkpoint() {
-  while halograph checkpoint "$job_id"; do
-    has_archive_error || return 0
+  while halograph checkpoint "$job_id" --retry-timeout "$1"; do
+    ! is_archived || return 0
     echo "Waiting for the archive." >&2
     sleep 5
   done
@@ -237,7 +249,7 @@ if ((exit_status == 0)); then
   fi
   if $is_ending && ((exit_status != 0)); then
     job_id=$job_id timeout "$save_timeout_seconds" \
-      bash -c "$(declare -f has_archive_error archive_checkpoint); archive_checkpoint" ||
+      bash -c "$(declare -f is_archived archive_checkpoint); archive_checkpoint $save_timeout_seconds" ||
       echo "The last steps are not saved, so the next allocation repeats them." >&2
   fi
 fi

@@ -46,7 +46,7 @@ def start_allocation(small_dataset, tmp_path):
     (tmp_path / "failed-hosts").touch()
 
     @contextlib.contextmanager
-    def start_script(restart_count, *flags, **options):
+    def start_script(restart_count, *flags, hosts=HOSTS, **options):
         environment = {
             **os.environ,
             "PATH": f"{tmp_path / 'bin'}:{os.environ['PATH']}",
@@ -54,7 +54,7 @@ def start_allocation(small_dataset, tmp_path):
             "HALOGRAPH_JOIN_TIMEOUT": "2",
             "SLURM_JOB_ID": "1",
             "SLURM_RESTART_COUNT": str(restart_count),
-            "SLURM_JOB_NODELIST": " ".join(HOSTS),
+            "SLURM_JOB_NODELIST": " ".join(hosts),
         }
         command = ["bash", REPOSITORY / "examples/deployment/train.sbatch", small_dataset, "work"]
         command += ["--hidden=8", "--threads=1", *map(str, flags)]
@@ -103,7 +103,24 @@ def wait_for_match(log, pattern):
     return wait_until(lambda: re.search(pattern, Path(log.name).read_text()), f"{pattern!r} in the log")
 
 
+def wrap_binary(directory, script):
+    """Runs `script` before each command of the binary."""
+    path = directory / "bin/halograph"
+    path.unlink()
+    path.write_text(f'#!/bin/bash\n{script}\nexec {BINARY} "$@"\n')
+    path.chmod(0o755)
+
+
+def fail_first_status_after(directory, command):
+    wrap_binary(
+        directory,
+        f"""[[ $1 != {command} ]] || touch has-run
+        if [[ $1 == status && -e has-run ]] && mkdir has-failed 2>/dev/null; then exit 5; fi""",
+    )
+
+
 def test_the_replicas_stay_until_the_saved_step_is_archived(start_allocation, tmp_path):
+    fail_first_status_after(tmp_path, "checkpoint")
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
     with (tmp_path / "log").open("w") as log, start_allocation(0, *flags, stdout=log, stderr=log) as script:
         job_id = wait_for_match(log, r"(job-[0-9a-f]+).*generation 1")[1]
@@ -112,19 +129,20 @@ def test_the_replicas_stay_until_the_saved_step_is_archived(start_allocation, tm
         conflicting_file.touch(exist_ok=False)
         script.send_signal(signal.SIGUSR1)
         saved_step = int(wait_for_match(log, rf"Step (\d+) of job {job_id} is saved")[1])
-        wait_for_match(log, "Waiting for the archive")
+        wait_for_match(log, "(?s)Waiting for the archive.*Waiting for the archive")
         conflicting_file.unlink()
         assert script.wait() == 0
     assert max(list_archived_steps(tmp_path)) >= saved_step
 
 
 def test_the_export_of_unarchived_results_is_repeated(start_allocation, tmp_path):
+    fail_first_status_after(tmp_path, "export")
     archive = tmp_path / "work/archive-1-0"
     archive.mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
     (tmp_path / "work/run").touch()
     with (tmp_path / "log").open("w") as log, start_allocation(0, "--steps", 2, stderr=log) as script:
-        wait_for_match(log, "Repeating the export")
+        wait_for_match(log, "(?s)Repeating the export.*Repeating the export")
         (tmp_path / "work/run").unlink()
         assert script.wait() == 0
     assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 2
@@ -180,8 +198,9 @@ def test_another_node_requeues_if_the_first_and_the_last_have_failed(start_alloc
 
 
 def test_the_script_requeues_if_the_quorum_is_lost_soon_after_the_submission(start_allocation, tmp_path):
-    (tmp_path / "bin/halograph").unlink()
-    (tmp_path / "bin/halograph").write_text(f"""#!/bin/bash
+    wrap_binary(
+        tmp_path,
+        f"""
         case "$1 $3" in
           "coordinator coordinator-"[12]) echo $$ >>coordinator-pids ;;
           "status --json")
@@ -190,8 +209,24 @@ def test_the_script_requeues_if_the_quorum_is_lost_soon_after_the_submission(sta
             echo {HOSTS[0]} >live-hosts
             set -- "$@" --retry-timeout 1 ;;
         esac
-        exec {BINARY} "$@"
-        """)
-    (tmp_path / "bin/halograph").chmod(0o755)
+        """,
+    )
     with start_allocation(0, "--steps", 1_000_000):
         wait_until((tmp_path / "requeued").exists, "the requeue")
+
+
+def test_a_job_on_two_nodes_succeeds(start_allocation, tmp_path):
+    with start_allocation(0, "--steps", 5, hosts=HOSTS[:2]) as script:
+        assert script.wait(timeout=120) == 0
+    assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 5
+
+
+def test_the_script_requeues_after_the_loss_of_the_second_of_two_nodes(start_allocation, tmp_path):
+    wrap_binary(tmp_path, '[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"')
+    with start_allocation(0, "--steps", 1_000_000, "--checkpoint-interval", 10, hosts=HOSTS[:2]) as script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        os.kill(int((tmp_path / f"worker-{HOSTS[1]}").read_text()), signal.SIGKILL)
+        (tmp_path / "live-hosts").write_text(HOSTS[0])
+        assert script.wait(timeout=60) == 0
+    assert (tmp_path / "requeued").exists()
+    assert list_archived_steps(tmp_path)
