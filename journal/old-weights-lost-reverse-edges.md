@@ -6,6 +6,6 @@
 
 **Cause.** Old weights files do not record the direction, and old summaries record only `is_symmetric`. Only `predict` checked a prepared dataset.
 
-**Fix.** The summary.json beside the weights supplies `is_symmetric`. Without it, or if it describes an asymmetric weighted graph, both readings fit, so asymmetric input files need `--undirected` or `--directed`; `predict` also accepts the training dataset's checksum. A safetensors file without metadata is another program's, and its input is read as given. One with metadata may look like a file of 0.1.0, and then needs the flag too. `--initial-weights` checks a prepared dataset as `predict` does. Cost: the refusal comes after the preparation, and it also meets old models of directed weighted graphs.
+**Fix.** The summary.json beside the weights supplies `is_symmetric`. Without it, or if it describes an asymmetric weighted graph, both readings fit, so asymmetric input files need `--undirected` or `--directed`; `predict` also accepts the training dataset's checksum. The input of [another program's weights](foreign-weights-needed-direction.md) is read as given. `--initial-weights` checks a prepared dataset as `predict` does. Cost: the refusal comes after the preparation, and it also meets old models of directed weighted graphs.
 
 **Test.** The last three tests of tests/fixtures/test_stored_degree_features.py, and `test_initial_weights_refuse_a_dataset_without_the_reverse_edges_of_training`.

@@ -152,7 +152,11 @@ std::string decode_input_description(ByteView file) {
              : "";
 }
 
-bool has_metadata(ByteView file) { return read_header(file).contains(kMetadataKey); }
+bool has_native_header(ByteView file) {
+  ByteView tensors = file;
+  const json header = read_header(tensors);
+  return header.contains(kMetadataKey) && file.substr(sizeof(uint64_t)).starts_with(header.dump());
+}
 
 bool has_tensor(ByteView file, const std::string& key) { return read_header(file).contains(key); }
 

@@ -21,8 +21,9 @@ std::string decode_input_description(ByteView file);
 // Throws kInvalidArgument for an invalid header.
 bool has_tensor(ByteView file, const std::string& key);
 
-// True for the files of every release. Throws kInvalidArgument for an invalid header.
-bool has_metadata(ByteView file);
+// Whether the header has metadata and sorted keys, as every release writes it. The safetensors library starts
+// a tensor with "dtype" instead. Throws kInvalidArgument for an invalid header.
+bool has_native_header(ByteView file);
 
 enum class OutputLayer : uint8_t {
   kFromFile,

@@ -145,10 +145,11 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
   return options;
 }
 
-void SubmissionFlags::check_implied_direction(const std::string& dataset_location) const {
+void SubmissionFlags::check_implied_preparation(const std::string& dataset_location,
+                                                const PrepareOptions& options) const {
   if (!initial_weights_path_.empty() && !allows_mismatch_) {
-    check_direction_is_known(read_input_description(initial_weights_path_),
-                             open_dataset(dataset_location)->get_info());
+    check_preparation_is_known(read_input_description(initial_weights_path_),
+                               open_dataset(dataset_location)->get_info(), options);
   }
 }
 

@@ -30,8 +30,8 @@ class SubmissionFlags {
   // of the RUN_DIR of --resume-from or --replay.
   PrepareOptions adapt_prepare_options(const Submission& submission, PrepareOptions options) const;
 
-  // check_direction_is_known for --initial-weights and a dataset that was just prepared.
-  void check_implied_direction(const std::string& dataset_location) const;
+  // check_preparation_is_known for --initial-weights and a dataset that was just prepared.
+  void check_implied_preparation(const std::string& dataset_location, const PrepareOptions& options) const;
 
   // Completes the result of read_submission. `is_from_input_files`: this command prepared the dataset.
   void attach_dataset(Submission& submission, const std::string& dataset_location,

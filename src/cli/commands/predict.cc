@@ -157,8 +157,8 @@ void run_predict_command(const PredictFlags& flags) {
     check_graph_matches_training(training, graph, flags.input.is_prepared());
     if (flags.input.is_prepared()) {
       check_missing_value_replacements(make_model_spec(config, training), training, graph);
-    } else if (!flags.input.get_prepare_options().is_undirected.has_value()) {
-      check_direction_is_known(training, graph);
+    } else {
+      check_preparation_is_known(training, graph, flags.input.get_prepare_options());
     }
   }
   const ModelSpec spec = make_model_spec(adapt_config_to_graph(config, training, graph), graph);

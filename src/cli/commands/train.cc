@@ -177,8 +177,8 @@ class TrainingRun {
     const PrepareOptions options =
         flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
     std::string location = flags_.input.make_dataset(directory, options);
-    if (expected_checksum.empty() && !options.is_undirected.has_value()) {
-      flags_.submission.check_implied_direction(location);
+    if (expected_checksum.empty()) {
+      flags_.submission.check_implied_preparation(location, options);
     }
     const auto has_expected_checksum = [&] {
       return open_dataset(location)->get_info().checksum == expected_checksum;

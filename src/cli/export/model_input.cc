@@ -23,6 +23,8 @@ void read_direction_from_summary(const std::filesystem::path& weights_path, Data
     const DatasetInfo recorded =
         parse_dataset_info(read_json_file(weights_path.parent_path() / kSummaryFileName).at("dataset_info"));
     training.is_symmetric = recorded.is_symmetric;
+    // The same input then needs no flag for its direction or its missing values.
+    training.checksum = recorded.checksum;
     training.is_direction_unknown = recorded.is_direction_unknown;
   }
 }
@@ -41,6 +43,39 @@ void compare_replacements(std::string_view subject, const ReplacementRecord& tra
   }
 }
 
+bool uses_unrecorded_replacement(const ReplacementRecord& training, const ReplacementRecord& graph) {
+  for (size_t column = 0; column < graph.columns.size(); ++column) {
+    if (graph.columns[column].is_used && !training.find_value(column)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
+  if (training.is_direction_unknown && !graph.is_symmetric && graph.checksum != training.checksum) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the graph is not symmetric, and the model does not record whether its "
+                "training graph got reverse edges; pass --undirected if it did, and otherwise --directed");
+  }
+}
+
+void check_missing_value_policy_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
+  // Weights without a feature count are of another program, or of release 0.1.0, which had no such flag.
+  if (!training.has_legacy_values || training.feature_count == 0 || !training.missing_features.empty() ||
+      graph.missing_features != "mean" || graph.checksum == training.checksum) {
+    return;
+  }
+  if (graph.feature_count > kMaxRecordedReplacementCount ||
+      uses_unrecorded_replacement(training.feature_replacements, graph.feature_replacements) ||
+      uses_unrecorded_replacement(training.edge_feature_replacements, graph.edge_feature_replacements)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the graph has missing features, and a model of release 0.2.0 does not record whether it was "
+                "trained with --missing-features zero; pass the input files with that flag if it was, and "
+                "otherwise with --missing-features mean, or pass --allow-mismatch");
+  }
+}
+
 }  // namespace
 
 DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
@@ -51,7 +86,7 @@ DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
     if (!text.empty()) {
       training = parse_input_description(text);
     }
-    if (text.empty() ? has_metadata(file) : !nlohmann::json::parse(text).contains("is_symmetric")) {
+    if (text.empty() ? has_native_header(file) : !nlohmann::json::parse(text).contains("is_symmetric")) {
       read_direction_from_summary(weights_path, training);
     }
   } catch (const std::exception& error) {
@@ -97,16 +132,19 @@ void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph) 
   }
 }
 
-void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph) {
-  if (training.is_direction_unknown && !graph.is_symmetric && graph.checksum != training.checksum) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "the graph is not symmetric, and the model does not record whether its "
-                "training graph got reverse edges; pass --undirected if it did, and otherwise --directed");
+void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& graph,
+                                const PrepareOptions& flags) {
+  if (!flags.is_undirected.has_value()) {
+    check_direction_is_known(training, graph);
+  }
+  if (flags.import_options.missing_features.empty()) {
+    check_missing_value_policy_is_known(training, graph);
   }
 }
 
 void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
                                       const DatasetInfo& graph) {
+  check_missing_value_policy_is_known(training, graph);
   compare_replacements("feature", training.feature_replacements, graph.feature_replacements);
   if (uses_edge_features(spec)) {
     compare_replacements("edge feature", training.edge_feature_replacements, graph.edge_feature_replacements);

@@ -25,11 +25,12 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
 // Throws kInvalidArgument if only `training` has_reverse_edges.
 void check_reverse_edges(const DatasetInfo& training, const DatasetInfo& graph);
 
-// For a `graph` that was prepared from input files without --undirected or --directed. Throws
-// kInvalidArgument if it may lack reverse edges that `training` got.
-void check_direction_is_known(const DatasetInfo& training, const DatasetInfo& graph);
+// For a `graph` that was prepared from input files with `flags`. Throws kInvalidArgument if it may lack
+// reverse edges or zeros for missing features that `training` got, and no flag decides that.
+void check_preparation_is_known(const DatasetInfo& training, const DatasetInfo& graph,
+                                const PrepareOptions& flags);
 
-// Throws kInvalidArgument if a missing feature of `graph` got another value than it would have in `training`.
+// Throws kInvalidArgument if a missing feature of `graph` may have got another value in `training`.
 void check_missing_value_replacements(const ModelSpec& spec, const DatasetInfo& training,
                                       const DatasetInfo& graph);
 
