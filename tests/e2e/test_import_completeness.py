@@ -153,6 +153,8 @@ def test_row_counter_is_no_default_feature(graph):
     [
         {"train_mask_0": SPLITS == 1, "test_mask_0": SPLITS == 3},
         {"split_id": SPLITS},
+        {"myTestSet": SPLITS == 3},
+        {"fold0_train": SPLITS == 1},
         {"part": np.array(["train", "eval", "test"])[NODE_IDS % 3]},
     ],
 )
@@ -160,6 +162,11 @@ def test_a_column_that_may_be_a_split_is_not_replaced_by_a_random_one(graph, col
     write_tables(graph, **columns)
     assert f'column "{next(iter(columns))}" may be one' in read_refusal(graph)
     assert "split_seed" in import_graph(graph, "--split-column=none").manifest
+
+
+def test_a_feature_with_a_split_name_inside_its_words_is_no_split(graph):
+    write_tables(graph, latest_setting=NODE_IDS % 2, strain_set=NODE_IDS % 4)
+    assert import_graph(graph).features.shape[1] == FEATURES.shape[1] + 2
 
 
 @pytest.mark.parametrize("header", ["id,index,value", "id,idx"])

@@ -83,6 +83,12 @@ def test_a_named_index_beside_another_id_column_is_ambiguous():
     np.testing.assert_array_equal(import_tables(nodes, id_column="segment_id").labels, LABELS[NODE_IDS ^ 1])
 
 
+def test_an_ignored_index_holds_no_node_ids():
+    nodes = make_nodes().to_pandas().rename(columns={"id": "segment_id"}).set_index(NODE_IDS ^ 1)
+    nodes.index.name = "record"
+    np.testing.assert_array_equal(import_tables(nodes, ignore_columns=["record"]).labels, LABELS)
+
+
 def test_masked_text_labels_are_refused():
     labels = np.ma.array(np.array(list("abc"))[LABELS], mask=SPLITS == 0)
     with pytest.raises(halograph.InputError, match="labels has masked values"):

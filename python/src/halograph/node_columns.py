@@ -213,7 +213,9 @@ def select_columns(
         raise InputError(f"{part.name} has no ID column; pass id_column, or give a DataFrame's index a name")
     id_name = get_names("id")[0]
     # Arrow stores the index last, so the rule for a first column that ends in "id" would never select it.
-    index_names = [name for name in list_index_names(part) if name in names]
+    index_names = [
+        name for name in list_index_names(part) if name in names and name not in get_names("ignored")
+    ]
     is_selected_by_position = id_name == names[0] and re.fullmatch(r"(?!node_?id).+id", id_name.lower())
     if (
         selections.get("id_column") is None

@@ -26,6 +26,7 @@ void print_columns(const TableOptions& options) {
   add_role("id", nodes.get_id_columns());
   add_role("features", nodes.feature_columns);
   add_role("labels", nodes.label_columns);
+  add_role("ignored", nodes.ignored_columns);
   for (const auto& [column, split] : nodes.split_columns) {
     add_role(kSplitRoles[static_cast<size_t>(split)], {&column, 1});
   }

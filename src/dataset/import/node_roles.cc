@@ -1,6 +1,7 @@
 #include "dataset/import/node_roles.h"
 
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "common/error.h"
@@ -224,6 +225,22 @@ std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
   return columns.empty() ? std::nullopt : std::optional(columns[0]);
 }
 
+// Matches whole words, as in train_mask_0 or isTestSet, but not in latest_setting.
+bool has_split_name(const Table& table, size_t column) {
+  if (!has_column_name(table, column, ".*(train|test|split).*")) {
+    return false;
+  }
+  static const std::regex kCaseChange("([a-z])([A-Z])");
+  static const std::regex kSplitWords(
+      "(^|[^a-z])(is|in|node)?((train(ing)?|test)[^a-z0-9]*(mask|split|fold|set)"
+      "|(mask|split|fold)[^a-z]*(train|test)(ing)?(set)?)(s|id|idx|index|flag)?($|[^a-z])",
+      std::regex::icase);
+  const std::string& name = table.get_layout().column_names[column];
+  return std::regex_search(std::regex_replace(name, kCaseChange, "$1_$2"), kSplitWords) ||
+         has_column_name(table, column,
+                         R"((is|in)?train(ing)?\d+|(data(set)?|node)?split(id|idx|index|code|num)?\d*)");
+}
+
 // Whether a column has the name of a split or mask and few values, or the names of two splits as values.
 bool may_hold_split(const Table& table, size_t column) {
   constexpr size_t kMaxDistinctCount = 5;
@@ -232,11 +249,8 @@ bool may_hold_split(const Table& table, size_t column) {
     splits.insert(parse_split(row[column], Split::kNone).value_or(Split::kNone));
   }
   splits.erase(Split::kNone);
-  return splits.size() > 1 ||
-         (has_column_name(table, column,
-                          R"(.*(train(ing)?|test)(mask|split|fold|set).*|(mask|split|fold)\d*(train|test).*)"
-                          R"(|(is|in)?train(ing)?\d+|(data(set)?|node)?split(id|idx|index|code|num)?\d*)") &&
-          describe_values(table, column).distinct_count <= kMaxDistinctCount);
+  return splits.size() > 1 || (has_split_name(table, column) &&
+                               describe_values(table, column).distinct_count <= kMaxDistinctCount);
 }
 
 void find_possible_split_columns(const NodeTable& nodes, const TableOptions& options,
