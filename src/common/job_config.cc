@@ -35,6 +35,10 @@ void read_field(const JobConfigField& field, const nlohmann::json& value, std::s
     output = fmt::to_string(number.get<double>());
     return;
   }
+  if (value.is_boolean() && (field.name == "linear_head" || field.name == "standardize")) {
+    output = value == true ? "on" : "off";
+    return;
+  }
   if (!value.is_string()) {
     throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected a string", field.name, value.dump());
   }

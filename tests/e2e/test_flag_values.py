@@ -1,8 +1,11 @@
 """Values of flags that scripts and the Python package produce."""
 
+import json
+import re
+
 import halograph
 import pytest
-from e2e_support import BINARY, run_halograph
+from e2e_support import BINARY, run_halograph, train_graph
 
 
 @pytest.fixture(autouse=True)
@@ -39,3 +42,20 @@ def test_leading_zeros_do_not_mean_octal(shared_cluster, small_dataset, tmp_path
     shared_cluster.run_command("resume", job_id, "--steps", "010")
     assert shared_cluster.finish_job(job_id, tmp_path).read_summary()["steps"] == 10
     assert job_id in shared_cluster.run_command("list", "--limit", "09").stdout
+
+
+def test_every_job_flag_has_a_toml_form(small_dataset, tmp_path):
+    flags = ("--steps=1", "--linear-head=on", "--standardize=off", "--quorum=1")
+    expected = train_graph(small_dataset, tmp_path / "flags", 1, *flags).read_summary()["config"]
+    help_text = run_halograph("train", "--help").stdout.split("Job settings:")[1].split("\n\n")[0]
+    names = [
+        name.replace("-", "_") for name in re.findall(r"^ {1,12}(?:--\w+, ?)?--([\w-]+)", help_text, re.M)
+    ]
+    assert {*expected, "config"} == set(names)
+    native_values = {"on": True, "off": False, "1": 1}
+    lines = [f"{name} = {json.dumps(native_values.get(value, value))}\n" for name, value in expected.items()]
+    (tmp_path / "job.toml").write_text("".join(lines))
+
+    run = train_graph(small_dataset, tmp_path / "toml", 1, "--config", tmp_path / "job.toml")
+
+    assert run.read_summary()["config"] == expected
