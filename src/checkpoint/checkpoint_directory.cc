@@ -36,10 +36,7 @@ std::optional<std::filesystem::path> find_latest_archive_entry(FileSystem& file_
   if (const auto entries = list_archive_entries(file_system, path); !entries.empty()) {
     return path / entries.back();
   }
-  std::vector<std::string> job_ids = file_system.list_directory(path);
-  std::erase_if(job_ids, [&](const std::string& name) {
-    return list_archive_entries(file_system, path / name).empty();
-  });
+  const std::vector<std::string> job_ids = list_job_archives(file_system, path);
   if (job_ids.size() > 1) {
     throw_error(ErrorCode::kInvalidArgument, "{} holds the archives of {} jobs; name one subdirectory: {}",
                 path.native(), job_ids.size(), fmt::join(job_ids, ", "));
@@ -107,6 +104,21 @@ bool is_older_archive_entry(std::string_view left, std::string_view right) {
     return std::pair(name.substr(name.rfind('-') + 1), name);
   };
   return get_order(left) < get_order(right);
+}
+
+std::vector<std::string> list_job_archives(FileSystem& file_system, const std::filesystem::path& directory) {
+  std::vector<std::string> names = file_system.list_directory(directory);
+  std::erase_if(names, [&](const std::string& name) {
+    try {
+      return list_archive_entries(file_system, directory / name).empty();
+    } catch (const Error&) {
+      if (name.starts_with("job-")) {
+        throw;
+      }
+      return true;
+    }
+  });
+  return names;
 }
 
 std::vector<std::string> list_archive_entries(FileSystem& file_system,

@@ -38,6 +38,10 @@ std::string get_archive_entry_name(Step step, Generation generation);
 // higher step than those of the generation that recovered from it.
 bool is_older_archive_entry(std::string_view left, std::string_view right);
 
+// The subdirectories that have archive entries. An unreadable one, such as lost+found, is an error only if it
+// has the name of a job.
+std::vector<std::string> list_job_archives(FileSystem& file_system, const std::filesystem::path& directory);
+
 // The names of the complete checkpoints in a job's archive, oldest first.
 std::vector<std::string> list_archive_entries(FileSystem& file_system,
                                               const std::filesystem::path& directory);

@@ -2,12 +2,16 @@
 
 import contextlib
 import json
+import os
 import re
 import signal
+import socket
+import subprocess
 from pathlib import Path
 
 import pytest
 from e2e_support import (
+    BINARY,
     LocalCluster,
     RunDirectory,
     make_community_graph,
@@ -206,3 +210,34 @@ def test_results_describe_the_trained_dataset_after_it_was_replaced(exports_best
 
     assert (run / "node_ids.txt").read_text() == node_ids
     assert list(run.glob("best/*")) == []
+
+
+def test_a_run_continues_although_its_port_is_in_use(small_dataset, tmp_path):
+    run = tmp_path / "run"
+    job_id = interrupt_job(small_dataset, run)["job_id"]
+    (coordinator,) = json.loads((run / ".halograph/cluster/cluster.json").read_text())["coordinators"]
+    with (
+        socket.create_server(("127.0.0.1", coordinator["etcd_peer_port"])),
+        start_job(small_dataset, run) as training,
+    ):
+        assert training[1].get_progress(job_id)["saved_step"]
+        assert end_job(*training) == 0
+
+
+def test_an_archive_may_have_an_unreadable_subdirectory(small_dataset, tmp_path):
+    archive = tmp_path / "archive"
+    train_graph(small_dataset, tmp_path / "first", 1, "--steps=1", "--archive-directory", archive)
+    (archive / "lost+found").mkdir(mode=0)
+    command = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    command += [
+        BINARY,
+        "train",
+        small_dataset,
+        "--resume-from",
+        archive,
+        "--steps=2",
+        "--output",
+        tmp_path / "run",
+    ]
+    subprocess.run(command, check=True)
+    assert RunDirectory(tmp_path / "run").read_summary()["steps"] == 2

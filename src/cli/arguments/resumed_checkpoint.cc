@@ -35,8 +35,8 @@ StoredCheckpoint find_checkpoint_to_resume(const std::filesystem::path& director
                                            const std::string& model_checksum) {
   FileSystem& file_system = get_system_file_system();
   restore_interrupted_results(directory);
-  for (const std::string& name : file_system.list_directory(directory)) {
-    if (!model_checksum.empty() && !list_archive_entries(file_system, directory / name).empty()) {
+  if (!model_checksum.empty()) {
+    for (const std::string& name : list_job_archives(file_system, directory)) {
       StoredCheckpoint checkpoint = find_stored_checkpoint(file_system, directory / name);
       if (get_model_checksum(checkpoint) == model_checksum) {
         return checkpoint;

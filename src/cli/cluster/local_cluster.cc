@@ -180,6 +180,10 @@ void LocalCluster::start_cluster(const LocalClusterOptions& options) {
   config_.failure_timeout_seconds = options.failure_timeout_seconds.value_or(config_.failure_timeout_seconds);
   lifetime_ = options.lifetime;
   max_restart_count_ = options.max_restart_count;
+  if (options.may_change_ports && !are_ports_free(config_.coordinators.front())) {
+    assign_ports(config_.coordinators.front(), reserve_ports(directory_));
+    update_coordinator_urls(config_);
+  }
   write_cluster_file();
   std::ranges::for_each(config_.coordinators, check_ports_are_free);
   std::filesystem::create_directories(directory_ / "logs");

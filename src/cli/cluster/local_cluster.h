@@ -29,6 +29,8 @@ struct LocalClusterOptions {
   ProcessLifetime lifetime = ProcessLifetime::kIndependent;
   // How often each node may end and be restarted, from the start of the cluster on.
   int max_restart_count = 0;
+  // Whether the coordinator gets other ports if one is in use. etcd permits that only for a sole member.
+  bool may_change_ports = false;
 };
 
 // The caller holds the DirectoryLock of the directory or of a parent. The destructor stops no process.

@@ -95,6 +95,8 @@ uint16_t reserve_ports(const std::filesystem::path& owner_directory) {
               registry.native());
 }
 
+bool are_ports_free(const CoordinatorConfig& coordinator) { return !find_port_in_use(coordinator); }
+
 void check_ports_are_free(const CoordinatorConfig& coordinator) {
   if (const std::optional<uint16_t> port = find_port_in_use(coordinator)) {
     throw_error(ErrorCode::kConflict, "port {} of {} is in use; stop the program that listens on it", *port,

@@ -18,6 +18,8 @@ void assign_ports(CoordinatorConfig& coordinator, uint16_t first_port);
 // so they stay free while their coordinator is down.
 uint16_t reserve_ports(const std::filesystem::path& owner_directory);
 
+bool are_ports_free(const CoordinatorConfig& coordinator);
+
 // Throws kConflict, naming the port, unless `coordinator` could listen on all of its ports.
 void check_ports_are_free(const CoordinatorConfig& coordinator);
 

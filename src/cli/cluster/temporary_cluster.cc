@@ -19,7 +19,8 @@ TemporaryCluster::TemporaryCluster(const std::filesystem::path& directory, int w
   cluster_.start_cluster({.layout = ClusterLayout{kMachineCount, std::max(worker_count, kMachineCount), 1},
                           .dataset_roots = {"/", dataset_location},
                           .lifetime = ProcessLifetime::kBoundToParent,
-                          .max_restart_count = kMaxRestartCount});
+                          .max_restart_count = kMaxRestartCount,
+                          .may_change_ports = true});
   client_.emplace(ClientOptions{.cluster_file = cluster_.get_cluster_file(),
                                 .check_cluster = [this] { restart_crashed_nodes(); }});
 }
