@@ -1,13 +1,16 @@
 """Jobs over links that are slow or open slowly."""
 
 import contextlib
+import os
+import re
+import signal
 import subprocess
 import threading
 import time
 
 import numpy as np
 import pytest
-from e2e_support import run_halograph
+from e2e_support import LocalCluster, run_halograph, start_halograph, wait_until
 from e2e_support.deployed_cluster import deploy_cluster
 
 from bench.main_job.namespaces import INTERFACE, create_topology
@@ -104,3 +107,53 @@ def test_job_of_over_100_workers_succeeds_when_its_links_open_over_two_failure_t
         progress = cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "succeeded", 300)
         assert progress["workers"] == worker_count
         assert cluster.search_coordinator_logs(" is excluded: ") == []
+
+
+# Its checkpoint has over 5 MB.
+UNSAVED_JOB = ("--hidden=512", "--steps=1000000", "--checkpoint-interval=1000000", "--threads=1")
+
+
+@contextlib.contextmanager
+def throttle_loopback():
+    subprocess.run("ip link set lo mtu 1500".split(), check=True)
+    subprocess.run("tc qdisc add dev lo root tbf rate 1mbit burst 16kb latency 400ms".split(), check=True)
+    try:
+        yield
+    finally:
+        subprocess.run("tc qdisc del dev lo root".split(), check=True)
+
+
+def assert_keeps_waiting(process):
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(30)
+
+
+def test_cluster_down_waits_for_a_slow_checkpoint(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster()
+    job_id = cluster.submit_job(small_dataset, 1, *UNSAVED_JOB)
+    step = cluster.wait_for_progress(job_id, lambda progress: progress["step"])["step"]
+    with contextlib.ExitStack() as stack:
+        with throttle_loopback():
+            down = ("cluster", "down", "--directory", cluster.directory)
+            process = stack.enter_context(start_halograph(*down, log_path=tmp_path / "log"))
+            assert_keeps_waiting(process)
+        assert process.wait() == 0
+    run_halograph("cluster", "up", "--directory", cluster.directory)
+    assert (cluster.get_progress(job_id)["saved_step"] or 0) >= step
+
+
+def test_interrupted_train_waits_for_a_slow_checkpoint(small_dataset, tmp_path):
+    train = ("train", small_dataset, "--workers=1", *UNSAVED_JOB, "--output", tmp_path / "run")
+    log_path = tmp_path / "log"
+
+    def wait_for_step(pattern):
+        return int(wait_until(lambda: re.search(pattern, log_path.read_text()), f"{pattern!r} in the log")[1])
+
+    with start_halograph(*train, log_path=log_path) as process:
+        step = wait_for_step(r"step ([1-9]\d*)/")
+        with throttle_loopback():
+            os.killpg(process.pid, signal.SIGINT)
+            assert_keeps_waiting(process)
+        assert process.wait() == 130
+    with start_halograph(*train, log_path=log_path):
+        assert wait_for_step(r"Resuming from step (\d+)") >= step
