@@ -10,7 +10,7 @@ import time
 
 import numpy as np
 import pytest
-from e2e_support import LocalCluster, run_halograph, start_halograph, wait_until
+from e2e_support import run_halograph, start_halograph, wait_until
 from e2e_support.deployed_cluster import deploy_cluster
 
 from bench.main_job.namespaces import INTERFACE, create_topology
@@ -115,12 +115,12 @@ UNSAVED_JOB = ("--hidden=512", "--steps=1000000", "--checkpoint-interval=1000000
 
 @contextlib.contextmanager
 def throttle_loopback():
-    subprocess.run("ip link set lo mtu 1500".split(), check=True)
-    subprocess.run("tc qdisc add dev lo root tbf rate 1mbit burst 16kb latency 400ms".split(), check=True)
+    subprocess.run("ip link set lo mtu 1500", shell=True, check=True)
+    subprocess.run("tc qdisc add dev lo root tbf rate 1mbit burst 16kb latency 400ms", shell=True, check=True)
     try:
         yield
     finally:
-        subprocess.run("tc qdisc del dev lo root".split(), check=True)
+        subprocess.run("tc qdisc del dev lo root", shell=True, check=True)
 
 
 def assert_keeps_waiting(process):
