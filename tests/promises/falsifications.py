@@ -3,7 +3,7 @@
 import json
 import re
 
-from promise_checker.evidence import TraceLog
+from promise_checker.evidence import TraceLog, compress_lines
 from promise_checker.report import Promise
 
 FALSIFICATIONS = {"small": [], "quorum": []}
@@ -26,8 +26,8 @@ def edit_trace_events(job, event_name, edit_event):
         for event in events:
             if event["event"] == event_name:
                 edit_event(event)
-        job.traces[key] = TraceLog()
-        job.traces[key].append_lines("\n".join(map(json.dumps, events)))
+        lines = (json.dumps(event, separators=(",", ":")) for event in events)
+        job.traces[key] = TraceLog([compress_lines("\n".join(lines))])
 
 
 def list_audited_pieces(evidence, job, name):

@@ -11,10 +11,9 @@ import pytest
 from e2e_support import LocalCluster, make_community_graph, prepare_graph, wait_until
 from falsifications import FALSIFICATIONS
 from promise_checker.checker import check_evidence, has_kept_int8
-from promise_checker.evidence import Evidence
+from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
-from promise_checker.records import read_records
 
 PROCESS_FAULTS = [name for name in REPEATED_JOB_FAULTS if not FAULTS[name].needs_namespaces]
 # The faulty worker keeps sending heartbeats.
@@ -28,7 +27,7 @@ def run_checker(output_directory, *flags):
     """Returns the disturbed jobs' summaries. pytest shows the faults and the report if this fails."""
     command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
     assert subprocess.run(command).returncode == 0
-    jobs = Evidence(read_records(output_directory / "records"), 0.001).jobs.values()
+    jobs = Evidence(load_records(output_directory / "records"), 0.001).jobs.values()
     summaries = [
         job.result["summary"] for job in jobs if job.submission["role"] == "disturbed" and job.result
     ]
@@ -71,7 +70,7 @@ def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
 def test_checker_reports_each_falsified_record(tmp_path, workload):
     flags = ["--no-namespaces", "--workload", workload, "--faults", "pause_worker_briefly"]
     run_checker(tmp_path / "run", *flags)
-    records = list(read_records(tmp_path / "run/records"))
+    records = list(load_records(tmp_path / "run/records"))
     # One disturbed job and its references are enough, and keep each check short.
     jobs = [record for record in records if record["type"] == "job" and record["label"] == "fixed"]
     kept_jobs = jobs[:3]

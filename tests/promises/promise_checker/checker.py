@@ -13,8 +13,8 @@ from .checks.replies import check_replies
 from .checks.resources import check_resources
 from .checks.results import check_results
 from .checks.traces import check_traces
-from .evidence import Evidence, JobEvidence
-from .records import Record, correct_clock, read_records
+from .evidence import Evidence, JobEvidence, load_records
+from .records import Record, correct_clock
 from .report import Promise, Report
 
 
@@ -97,5 +97,5 @@ def check_evidence(evidence: Evidence) -> Report:
 
 
 def check_directory(directory: Path, clock_tolerance: float, clock_offsets: dict[str, float]) -> Report:
-    records = (correct_clock(record, clock_offsets) for record in read_records(directory))
+    records = (correct_clock(record, clock_offsets) for record in load_records(directory))
     return check_evidence(Evidence(records, clock_tolerance))

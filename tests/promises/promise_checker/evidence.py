@@ -1,26 +1,53 @@
 """Groups the records of one run by what they describe."""
 
+import gc
 import math
+import os
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from functools import cached_property
+from pathlib import Path
 
-from .records import Record
+from .records import Record, list_record_files, read_record_file
+
+MAX_PROCESS_COUNT = 12
 
 
+def create_process_pool(task_count: int) -> ProcessPoolExecutor:
+    """Records have no reference cycles, and the garbage collector would traverse gigabytes of them."""
+    process_count = max(1, min(task_count, len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT))
+    return ProcessPoolExecutor(process_count, initializer=gc.disable)
+
+
+def compress_lines(text: str) -> bytes:
+    return zlib.compress(text.encode(), 1)
+
+
+def load_record_file(path: Path) -> list[Record]:
+    return [
+        record | {"text": compress_lines(record["text"])} if record["type"] == "trace" else record
+        for record in read_record_file(path)
+    ]
+
+
+def load_records(directory: Path) -> list[Record]:
+    """Reads the record files in parallel, and compresses the text of each trace as Evidence expects."""
+    paths = list_record_files(directory)
+    with create_process_pool(len(paths)) as executor:
+        return [record for records in executor.map(load_record_file, paths) for record in records]
+
+
+@dataclass
 class TraceLog:
     """The text of one row trace. It stays compressed, because a wide job writes gigabytes."""
 
-    def __init__(self) -> None:
-        self._chunks: list[bytes] = []
-
-    def append_lines(self, text: str) -> None:
-        self._chunks.append(zlib.compress(text.encode(), 1))
+    chunks: list[bytes] = field(default_factory=list)
 
     def read_lines(self) -> Iterator[str]:
-        for chunk in self._chunks:
+        for chunk in self.chunks:
             yield from zlib.decompress(chunk).decode().splitlines()
 
 
@@ -71,7 +98,7 @@ class Evidence:
         traces: dict[tuple[str, str], TraceLog] = defaultdict(TraceLog)
         for record in records:
             if record["type"] == "trace":
-                traces[record["worker"], record["path"]].append_lines(record["text"])
+                traces[record["worker"], record["path"]].chunks.append(record["text"])
             else:
                 self.records[record["type"]].append(record)
         self.jobs = {

@@ -1,6 +1,7 @@
 """Record files: gzip-compressed JSON lines that stay readable if their writer is killed."""
 
 import gzip
+import io
 import json
 import threading
 import time
@@ -28,11 +29,20 @@ class RecordWriter:
             self._file.flush()
 
 
+def list_record_files(directory: Path, prefix: str = "") -> list[Path]:
+    return sorted(directory.rglob(f"{prefix}*{RECORD_SUFFIX}"), key=lambda path: path.name)
+
+
+def read_record_file(path: Path) -> Iterator[Record]:
+    """Yields the file's complete lines."""
+    text = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(path.read_bytes())
+    return (json.loads(line) for line in io.BytesIO(text) if line.endswith(b"\n"))
+
+
 def read_records(directory: Path, prefix: str = "") -> Iterator[Record]:
-    """Yields the complete lines of every record file below `directory`, each file in order."""
-    for path in sorted(directory.rglob(f"{prefix}*{RECORD_SUFFIX}"), key=lambda path: path.name):
-        text = zlib.decompressobj(zlib.MAX_WBITS | 16).decompress(path.read_bytes())
-        yield from map(json.loads, text.split(b"\n")[:-1])
+    """Yields the records of every record file below `directory`, each file in order."""
+    for path in list_record_files(directory, prefix):
+        yield from read_record_file(path)
 
 
 def correct_clock(record: Record, clock_offsets: dict[str, float]) -> Record:

@@ -1,89 +1,108 @@
 """Matches the --trace-rows logs of senders and readers."""
 
 import json
-import os
 import re
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
+from functools import lru_cache
 
-from ..evidence import Evidence, JobEvidence
+from ..evidence import Evidence, JobEvidence, create_process_pool
 from ..records import Record
 from ..report import Promise, Report
 from .participation import list_joined_passes
 
 TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-(\d+)\.jsonl")
-MAX_PROCESS_COUNT = 12
-Frame = tuple[object, ...]
+# A wide run has hundreds of millions of these lines, too many to parse each as JSON.
+FRAME_EVENT = re.compile(
+    r'\{"event":"(send|receive)","generation":[0-9]+,"partition":[0-9]+,"peer":([0-9]+),"version":([0-9]+),'
+    r'("channels":[^]]+],"phases":[^]]+]),"byte_count":([0-9]+),"checksum":"([^"]+)"}'
+)
+# A peer, and the layout of some frames: their "channels" and "phases" as logged.
+Stream = tuple[int, str]
 
 
 @dataclass
 class TraceSummary:
-    """Of one partition in one generation. Frames are listed by peer."""
+    """Of one partition in one generation. A frame is the text "version byte_count checksum"."""
 
-    sent_frames: dict[int, set[Frame]] = field(default_factory=lambda: defaultdict(set))
-    received_frames: dict[int, list[Frame]] = field(default_factory=lambda: defaultdict(list))
+    sent_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
+    received_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
     staleness_by_step: dict[int, int] = field(default_factory=dict)
-    sent_phases_by_version: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    sent_layouts_by_version: dict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
     # By sender and version, the first step that used rows of that pass.
     first_use_steps: dict[tuple[int, int], int] = field(default_factory=dict)
+    # By sender and channel, the last received version of each phase.
+    received_versions: dict[tuple[int, str], dict[int, int]] = field(
+        default_factory=lambda: defaultdict(dict)
+    )
 
 
-def get_frame(event: Record) -> Frame:
-    return event["version"], *event["channels"], *event["phases"], event["byte_count"], event["checksum"]
+@lru_cache(maxsize=4096)
+def parse_layout(layout: str, version: int) -> tuple[list[str], dict[int, int]]:
+    """Returns the channels, and `version` for each phase."""
+    fields = json.loads(f"{{{layout}}}")
+    return fields["channels"], dict.fromkeys(fields["phases"], version)
 
 
-def check_reader(job: JobEvidence, name: str, events: list[Record], report: Report) -> TraceSummary:
+def check_use(job: JobEvidence, name: str, event: Record, summary: TraceSummary, report: Report) -> None:
     """Rows older than the generation's first step come from its checkpoint, and have no frame in the log."""
+    step = event["step"]
+    first_step = next(iter(summary.staleness_by_step), step)
+    used_passes = set()
+    is_received = True
+    for key, versions in event["versions"].items():
+        peer = int(key)
+        received = summary.received_versions[peer, event["channel"]]
+        for phase, version in enumerate(versions):
+            if version is not None:
+                used_passes.add((peer, version))
+                is_received &= version == received[phase] if phase in received else version < first_step
+    ages = [step - version for _, version in used_passes] or [0]
+    is_within_bound = min(ages) >= 0 and max(ages) <= job.staleness_bound
+    report.check_promise(Promise.TRACED_STALENESS, is_within_bound, name, event)
+    report.check_promise(Promise.TRACE_MATCHES, is_received, name, "received no frame for", event)
+    summary.staleness_by_step[step] = max(summary.staleness_by_step.get(step, 0), *ages)
+    for used_pass in used_passes:
+        summary.first_use_steps.setdefault(used_pass, step)
+
+
+def check_reader(job: JobEvidence, name: str, lines: Iterable[str], report: Report) -> TraceSummary:
     summary = TraceSummary()
-    first_step = next((event["step"] for event in events if event["event"] == "use"), 0)
-    received_versions: dict[tuple[int, str, int], int] = {}
-    for event in events:
-        if event["event"] == "send":
-            summary.sent_frames[event["peer"]].add(get_frame(event))
-            summary.sent_phases_by_version[event["version"]].update(event["phases"])
-        elif event["event"] == "receive":
-            summary.received_frames[event["peer"]].append(get_frame(event))
-            received_versions |= {
-                (event["peer"], channel, phase): event["version"]
-                for channel in event["channels"]
-                for phase in event["phases"]
-            }
-        elif event["event"] == "use":
-            step = event["step"]
-            used_versions = {
-                (int(peer), event["channel"], phase): version
-                for peer, versions in event["versions"].items()
-                for phase, version in enumerate(versions)
-                if version is not None
-            }
-            ages = [step - version for version in used_versions.values()] or [0]
-            is_within_bound = min(ages) >= 0 and max(ages) <= job.staleness_bound
-            report.check_promise(Promise.TRACED_STALENESS, is_within_bound, name, event)
-            is_received = all(
-                version == received_versions[rows] if rows in received_versions else version < first_step
-                for rows, version in used_versions.items()
-            )
-            report.check_promise(Promise.TRACE_MATCHES, is_received, name, "received no frame for", event)
-            summary.staleness_by_step[step] = max(summary.staleness_by_step.get(step, 0), *ages)
-            for (peer, _, _), version in used_versions.items():
-                summary.first_use_steps.setdefault((peer, version), step)
+    for line in lines:
+        if match := FRAME_EVENT.fullmatch(line):
+            event_name, peer_text, version_text, layout, byte_count, checksum = match.groups()
+            peer, version = int(peer_text), int(version_text)
+            frame = f"{version_text} {byte_count} {checksum}"
+            if event_name == "send":
+                summary.sent_frames[peer, layout].append(frame)
+                summary.sent_layouts_by_version[version].add(layout)
+            else:
+                summary.received_frames[peer, layout].append(frame)
+                channels, versions = parse_layout(layout, version)
+                for channel in channels:
+                    summary.received_versions[peer, channel].update(versions)
+        elif (event := json.loads(line))["event"] == "use":
+            check_use(job, name, event, summary, report)
+        elif event["event"] in ("send", "receive"):
+            raise ValueError(f"{name} has a line that does not match FRAME_EVENT: {line}")
     return summary
 
 
 def check_frames(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary], report: Report) -> None:
     """A crash loses the end of a log, so frames after the sender's last logged step are undecided."""
     for (generation, reader), summary in summaries.items():
-        for sender, frames in summary.received_frames.items():
-            sender_summary = summaries.get((generation, sender), TraceSummary())
-            last_logged_step = max(sender_summary.staleness_by_step, default=-1)
-            message = f"{job.job_id} generation {generation}: {reader} received, but {sender} never sent,"
-            for frame in frames:
-                is_sent = frame in sender_summary.sent_frames[reader]
-                if not is_sent and frame >= (last_logged_step,):
+        for (sender, layout), frames in summary.received_frames.items():
+            sender_summary = summaries.get((generation, sender)) or TraceSummary()
+            sent_frames = set(sender_summary.sent_frames[reader, layout])
+            unsent_frames = [frame for frame in frames if frame not in sent_frames]
+            report.confirmed_counts[Promise.TRACE_MATCHES] += len(frames) - len(unsent_frames)
+            for frame in unsent_frames:
+                if int(frame.split()[0]) >= max(sender_summary.staleness_by_step, default=-1):
                     report.undecided_counts[Promise.TRACE_MATCHES] += 1
                     continue
-                report.check_promise(Promise.TRACE_MATCHES, is_sent, message, frame)
+                message = f"{job.job_id} generation {generation}: {reader} received, but {sender} never sent,"
+                report.check_promise(Promise.TRACE_MATCHES, False, message, frame, layout)
 
 
 def check_history_staleness(
@@ -131,7 +150,8 @@ def check_passes(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary
             report.undecided_counts[Promise.EACH_PASS_ONCE] += 1
             continue
         # A phase without rows is not sent.
-        sent_phases = summary.sent_phases_by_version[item.version]
+        layouts = summary.sent_layouts_by_version[item.version]
+        sent_phases = {phase for layout in layouts for phase in parse_layout(layout, item.version)[1]}
         is_traced = item.version in summary.staleness_by_step and sent_phases <= set(
             item.phases or sent_phases
         )
@@ -143,8 +163,8 @@ def check_job_traces(job: JobEvidence) -> Report:
     summaries = {}
     for (worker, path), trace in job.traces.items():
         if match := TRACE_NAME.search(path):
-            events = [json.loads(line) for line in trace.read_lines()]
-            summaries[int(match[1]), int(match[2])] = check_reader(job, f"{worker} {path}", events, report)
+            summary = check_reader(job, f"{worker} {path}", trace.read_lines(), report)
+            summaries[int(match[1]), int(match[2])] = summary
     check_frames(job, summaries, report)
     check_history_staleness(job, summaries, report)
     check_passes(job, summaries, report)
@@ -158,7 +178,6 @@ def check_traces(evidence: Evidence, report: Report) -> None:
         for job in evidence.jobs.values()
         if job.traces
     ]
-    process_count = max(1, min(len(jobs), len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT))
-    with ProcessPoolExecutor(process_count) as executor:
+    with create_process_pool(len(jobs)) as executor:
         for job_report in executor.map(check_job_traces, jobs):
             report.add_report(job_report)
