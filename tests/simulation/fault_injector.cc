@@ -153,9 +153,7 @@ void FaultInjector::handle_event(const std::string& name) {
 }
 
 void FaultInjector::inject_fault(Node* suggested_node) {
-  // With too few machines a submission is refused, which would leave a lasting fault without a job to check.
-  if ((scenario_.fault_mix == FaultMix::kLasting && !workload_.are_all_jobs_accepted()) ||
-      (scenario_.delays_faults_until_saved && !workload_.have_all_jobs_saved())) {
+  if (scenario_.delays_faults_until_saved && !workload_.have_all_jobs_saved()) {
     scheduler_.schedule_action(100ms, nullptr, [=, this] { inject_fault(suggested_node); });
     return;
   }
@@ -205,6 +203,21 @@ bool FaultInjector::can_finish_without_faulty_machines() const {
           (job.config.rebalance && workload_.have_all_jobs_started()));
 }
 
+bool FaultInjector::can_two_machines_store_job() {
+  Fabric& fabric = cluster_.get_fabric();
+  std::set<std::string> machines;
+  for (const Node* worker : cluster_.get_workers()) {
+    const Nodes reached_coordinators = cluster_.select_nodes([&](const Node& node) {
+      return node.is_coordinator && fabric.can_deliver(worker->name, node.name) &&
+             fabric.can_deliver(node.name, worker->name);
+    });
+    if (!unwritable_nodes_.contains(worker) && reached_coordinators.size() >= 2) {
+      machines.insert(worker->machine);
+    }
+  }
+  return machines.size() >= 2;
+}
+
 void FaultInjector::undo_later(std::function<void()> undo) {
   ++pending_undo_count_;
   const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_,
@@ -227,6 +240,9 @@ void FaultInjector::end_lasting_fault_if_checked(Instant start_time, const std::
         (!can_finish_without_faulty_machines() && workload_.is_any_job_stalled())) {
       record_event(workload_.have_all_jobs_succeeded() ? "success despite a lasting fault"
                                                        : "stall during a lasting fault");
+      undo();
+    } else if (workload_.is_submission_awaiting_machines() && !can_two_machines_store_job()) {
+      record_event("refusal during a lasting fault");
       undo();
     } else if (scheduler_.get_time() > start_time + kLastingFaultTimeout) {
       report_violation("completion", "no success or justified stall during a lasting fault: {}",

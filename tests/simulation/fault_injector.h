@@ -50,6 +50,9 @@ class FaultInjector {
   Duration draw_fault_duration();
   // Whether the job would finish if the machines with the lasting fault were dead.
   bool can_finish_without_faulty_machines() const;
+  // Whether the lasting fault leaves workers on two machines that can store a file and reach two
+  // coordinators.
+  bool can_two_machines_store_job();
   void end_lasting_fault_if_checked(Instant start_time, const std::function<void()>& undo);
 
   Nodes get_machine_nodes(const std::string& machine);
@@ -63,13 +66,13 @@ class FaultInjector {
   void cut_temporarily(const Nodes& sources, const Nodes& destinations, bool is_two_way);
   bool permit_loss_of_directories(const Nodes& workers);
   bool damage_piece(const Nodes& workers, const StoredPiece& stored);
-  bool replace_store(bool may_be_emptied);
 
   bool kill_worker(Node& worker);
   bool kill_coordinator(Node& worker);
   bool cut_machine_power(Node& worker);
   bool cut_all_power(Node& worker);
   bool destroy_machine(Node& worker);
+  bool may_other_disk_be_lost(const Nodes& destroyed_nodes);
   bool terminate_worker(Node& worker);
   bool terminate_all_workers(Node& worker);
   bool pause_worker(Node& worker);
@@ -129,6 +132,8 @@ class FaultInjector {
   std::string damaged_dataset_machine_;
   // How many machines the lasting fault makes useless.
   int faulty_machine_count_ = 1;
+  // Those that a fault has stopped or paused, or whose disk it has impaired. Only a lasting fault reads it.
+  std::set<const Node*> unwritable_nodes_;
   std::map<std::string, MemoryFileSystem> backups_;  // by worker
 };
 

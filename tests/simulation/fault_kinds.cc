@@ -25,6 +25,12 @@ std::string join_names(const std::vector<Node*>& nodes) {
 
 void replace_files(Node& worker, MemoryFileSystem&& source) { worker.disk.get_files().copy_from(source); }
 
+bool lacks_machine_list(MemoryFileSystem& files) {
+  return std::ranges::none_of(
+      files.list_directory(std::filesystem::path(kWorkerDirectory) / kMachineListDirectoryName),
+      [](const std::string& name) { return parse_piece_file_name(name).has_value(); });
+}
+
 }  // namespace
 
 const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
@@ -102,6 +108,7 @@ void FaultInjector::stop_temporarily(const Nodes& nodes, bool loses_power) {
   std::map<std::string, Nodes> machines;
   for (Node* node : nodes) {
     cluster_.stop_node(*node, loses_power);
+    unwritable_nodes_.insert(node);
     machines[node->machine].push_back(node);
   }
   for (const auto& entry : machines) {
@@ -145,6 +152,7 @@ bool FaultInjector::pause_temporarily(Node& node) {
   if (process != nullptr) {
     spdlog::warn("pausing {}", node.name);
     process->pause_process();
+    unwritable_nodes_.insert(&node);
     undo_later([process] { process->resume_process(); });
   }
   return process != nullptr;
@@ -233,9 +241,21 @@ bool FaultInjector::destroy_machine(Node& worker) {
     cluster_.stop_node(*node, /*loses_power=*/true);
     replace_files(*node, {});
   }
-  workload_.handle_permanent_loss(worker.machine, static_cast<int>(workers.size()));
+  workload_.handle_permanent_loss(worker.machine, static_cast<int>(workers.size()),
+                                  [this, nodes] { return may_other_disk_be_lost(nodes); });
   has_destroyed_machine_ = true;
   return true;
+}
+
+// A leader that cannot exclude a rollback must then wait for `destroyed_nodes`: it sees the same if they are
+// only down, and hold the last copy of a saved step.
+bool FaultInjector::may_other_disk_be_lost(const Nodes& destroyed_nodes) {
+  const bool shares_disk_with_store =
+      scenario_.seed >= kFirstSharedDiskSeed && scenario_.coordinator_count == 1;
+  return shares_disk_with_store ||
+         std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [](Node* node) {
+           return node->process != nullptr && lacks_machine_list(node->disk.get_files());
+         });
 }
 
 bool FaultInjector::terminate_worker(Node& worker) {
@@ -377,6 +397,7 @@ bool FaultInjector::damage_every_cache(Node& /*worker*/) {
 }
 
 bool FaultInjector::fill_disk(Node& worker) {
+  unwritable_nodes_.insert(&worker);
   MemoryFileSystem& files = worker.disk.get_files();
   files.set_capacity(
       random_.draw_chance(0.5) ? 0 : files.get_used_byte_count() + random_.draw_integer(0, 20'000));
@@ -391,6 +412,7 @@ bool FaultInjector::fill_several_disks(Node& worker) {
 }
 
 bool FaultInjector::block_disk(Node& worker) {
+  unwritable_nodes_.insert(&worker);
   const int read_count = random_.draw_integer(0, 1);
   worker.disk.add_blockages(1, read_count);
   undo_later([&worker, read_count] { worker.disk.add_blockages(-1, -read_count); });
@@ -420,6 +442,7 @@ bool FaultInjector::flap_worker(Node& worker) {
 }
 
 bool FaultInjector::fail_syncs(Node& worker) {
+  unwritable_nodes_.insert(&worker);
   const int selection = random_.draw_integer(1, 3);
   worker.disk.get_files().set_sync_failures((selection & 1) != 0, (selection & 2) != 0);
   undo_later([&worker] { worker.disk.get_files().set_sync_failures(false, false); });
@@ -443,14 +466,12 @@ bool FaultInjector::make_commit_ambiguous(Node& /*worker*/) {
   return true;
 }
 
-bool FaultInjector::roll_back_store(Node& /*worker*/) { return replace_store(/*may_be_emptied=*/true); }
-
-bool FaultInjector::replace_store(bool may_be_emptied) {
+bool FaultInjector::roll_back_store(Node& /*worker*/) {
   if (!durability_checker_.are_manifests_replicated()) {
     return false;
   }
   stop_temporarily(cluster_.select_nodes(&Node::is_coordinator), /*loses_power=*/false);
-  const bool is_emptied = random_.draw_chance(0.3) && may_be_emptied;
+  const bool is_emptied = random_.draw_chance(0.3);
   cluster_.get_etcd().roll_back(is_emptied, /*keeps_terms_rising=*/random_.draw_chance(0.7));
   workload_.handle_store_rollback();
   if (scenario_.defect == Defect::kLostManifests) {
@@ -513,13 +534,10 @@ bool FaultInjector::drain_stopped_machine(Node& worker) {
 // up.
 bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
                                                const std::string& stopped_machine) {
-  const auto lacks_list = [](MemoryFileSystem& files) {
-    return files.list_directory(std::filesystem::path(kWorkerDirectory) / kMachineListDirectoryName).empty();
-  };
-  const auto is_empty = [&](Node* node) { return lacks_list(node->disk.get_files()); };
+  const auto is_empty = [&](Node* node) { return lacks_machine_list(node->disk.get_files()); };
   const Nodes other_workers = select_workers(get_other_nodes(restored_workers));
   return std::ranges::any_of(restored_workers,
-                             [&](Node* node) { return lacks_list(backups_[node->name]); }) &&
+                             [&](Node* node) { return lacks_machine_list(backups_[node->name]); }) &&
          std::ranges::any_of(other_workers, is_empty) && std::ranges::all_of(other_workers, [&](Node* node) {
            return is_empty(node) || node->machine == stopped_machine || node->stop_count > 0;
          });
@@ -533,11 +551,10 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
       backups_.erase(node->name);
     }
   }
-  const bool may_be_emptied = !would_resemble_new_cluster(workers, worker.machine);
-  if (std::ranges::any_of(workers, &Node::power_loss_count) ||
-      !durability_checker_.are_manifests_replicated() ||
-      (!may_be_emptied && !cluster_.get_etcd().discard_uninitialized_backups()) ||
-      !permit_loss_of_directories(workers) || !replace_store(may_be_emptied)) {
+  if (would_resemble_new_cluster(workers, worker.machine) ||
+      std::ranges::any_of(workers, &Node::power_loss_count) ||
+      !durability_checker_.are_manifests_replicated() || !permit_loss_of_directories(workers) ||
+      !roll_back_store(worker)) {
     return false;
   }
   stop_temporarily(workers, /*loses_power=*/false);

@@ -1,7 +1,5 @@
 #include "tests/simulation/simulated_store.h"
 
-#include <algorithm>
-
 #include "common/error.h"
 #include "tests/simulation/outcome.h"
 
@@ -172,15 +170,6 @@ void SimulatedEtcd::roll_back(bool is_emptied, bool keeps_terms_rising) {
     state_.last_term = std::max(state_.last_term, last_term);
   }
   lease_.reset();
-}
-
-bool SimulatedEtcd::discard_uninitialized_backups() {
-  const auto is_uninitialized = [](const State& state) { return !state.values.contains("machines"); };
-  if (std::ranges::all_of(backups_, is_uninitialized)) {
-    return false;
-  }
-  std::erase_if(backups_, is_uninitialized);
-  return true;
 }
 
 bool SimulatedEtcd::apply_writes(uint64_t term, const std::vector<MetadataWrite>& writes) {

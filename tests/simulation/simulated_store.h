@@ -28,8 +28,6 @@ class SimulatedEtcd {
   void make_next_commit_ambiguous() { is_next_commit_ambiguous_ = true; }
   // Returns to an earlier state, or to none. No coordinator may be running.
   void roll_back(bool is_emptied, bool keeps_terms_rising);
-  // Discards the copies that precede the first list of machines. Returns false instead if all do.
-  bool discard_uninitialized_backups();
 
  private:
   class Client;

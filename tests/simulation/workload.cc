@@ -57,12 +57,7 @@ void Workload::run_client(Process& process, Coordinator& coordinator) {
       }
     }
     send_drain_requests(coordinator);
-    // A leader that needs a machine to exclude or to detect a rollback tells the operator so.
-    if (!destroyed_machine_.empty() &&
-        describe_jobs().find(fmt::format("waits for machines [{}]", destroyed_machine_)) !=
-            std::string::npos) {
-      send_request(coordinator, {"DELETE", "/v1/machines/" + destroyed_machine_});
-    }
+    remove_awaited_machine(coordinator);
     if (scenario_.fault_count == 0) {
       check_exclusions(coordinator);
     }
@@ -80,7 +75,7 @@ void Workload::submit_job(Coordinator& coordinator, Job& job) {
       coordinator,
       {.method = "POST", .path = "/v1/jobs", .idempotency_key = job.idempotency_key, .body = body.dump()});
   if (response.status / 100 != 2) {
-    last_refusal_ = response.body.dump();
+    record_refusal(response.body);
     return;
   }
   if (!job.id.empty() && response.body.at("job_id") != job.id) {
@@ -97,8 +92,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
     report_violation("progress", "job {} vanished after saved_step={}", job.id, before.saved_step);
   }
   if (status != 200) {
-    last_refusal_ =
-        progress.dump().find("not the leader") == std::string::npos ? progress.dump() : last_refusal_;
+    record_refusal(progress);
     return;
   }
   job.progress_checker.check_progress(before, progress);
@@ -178,6 +172,23 @@ void Workload::send_drain_requests(Coordinator& coordinator) {
   }
 }
 
+void Workload::remove_awaited_machine(Coordinator& coordinator) {
+  if (!may_guard_await_machine_ || !may_guard_await_machine_()) {
+    return;
+  }
+  const std::string reply = send_request(coordinator, {"GET", "/v1/health"}).body.dump();
+  if (reply.find(fmt::format("waits for machines [{}]", destroyed_machine_)) != std::string::npos) {
+    record_event("destroyed machine removed");
+    send_request(coordinator, {"DELETE", "/v1/machines/" + destroyed_machine_});
+  }
+}
+
+void Workload::record_refusal(const json& body) {
+  if (std::string text = body.dump(); text.find("not the leader") == std::string::npos) {
+    last_refusal_ = std::move(text);
+  }
+}
+
 void Workload::check_exclusions(Coordinator& coordinator) const {
   const auto [status, body] = send_request(coordinator, {"GET", "/v1/workers"});
   for (const json& worker : status == 200 ? body.at("workers") : json::array()) {
@@ -200,8 +211,10 @@ bool Workload::has_recovered_from_rollback() const {
   return std::ranges::none_of(jobs_, &Job::is_unseen_since_rollback);
 }
 
-bool Workload::are_all_jobs_accepted() const {
-  return std::ranges::none_of(jobs_, [](const Job& job) { return job.id.empty(); });
+bool Workload::is_submission_awaiting_machines() const {
+  return jobs_.front().id.empty() &&
+         (last_refusal_.find("workers on two machines") != std::string::npos ||
+          last_refusal_.find("machines, expected at least 2") != std::string::npos);
 }
 
 bool Workload::have_all_jobs_started() const {

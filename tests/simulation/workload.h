@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -26,8 +27,11 @@ class Workload {
   }
   void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
 
-  void handle_permanent_loss(const std::string& machine, int worker_count) {
+  // The operator removes `machine` only if the rollback guard names it while `may_guard_await_machine` holds.
+  void handle_permanent_loss(const std::string& machine, int worker_count,
+                             std::function<bool()> may_guard_await_machine) {
     destroyed_machine_ = machine;
+    may_guard_await_machine_ = std::move(may_guard_await_machine);
     remaining_worker_count_ -= worker_count;
   }
   void handle_store_rollback();
@@ -35,7 +39,8 @@ class Workload {
   bool has_recovered_from_rollback() const;
 
   bool is_any_job_stalled() const;
-  bool are_all_jobs_accepted() const;
+  // Whether the leader refuses the first job, and says that it needs a second machine.
+  bool is_submission_awaiting_machines() const;
   bool have_all_jobs_started() const;
   bool have_all_jobs_saved() const;
   bool have_all_jobs_succeeded() const;
@@ -74,6 +79,8 @@ class Workload {
   // Returns whether the coordinator reported one.
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void send_drain_requests(Coordinator& coordinator);
+  void remove_awaited_machine(Coordinator& coordinator);
+  void record_refusal(const nlohmann::json& body);
   // For a scenario without random faults.
   void check_exclusions(Coordinator& coordinator) const;
 
@@ -82,6 +89,7 @@ class Workload {
   RetentionChecker& retention_checker_;
   int remaining_worker_count_;
   std::string destroyed_machine_;
+  std::function<bool()> may_guard_await_machine_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
   bool is_deleting_ = false;
