@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "common/checksum.h"
 #include "common/error.h"
 #include "coordinator/leader/job_entries.h"
 
@@ -14,6 +15,8 @@ using Transaction = std::vector<MetadataWrite>;
 const std::string kClusterKey = "cluster";
 const std::string kJobPrefix = "jobs/";
 const std::string kMachineListKey = "machines";
+// Release 0.2.0 writes none. A read of the prefix kMachineListKey includes it.
+const std::string kMachineListChecksumKey = "machines-checksum";
 const std::string kManifestPrefix = "manifests/";
 const std::string kRequestPrefix = "requests/";
 const std::string kSegmentPrefix = "segments/";
@@ -327,12 +330,22 @@ void put_machine_list(ClusterState& state) {
   state.record.set_machine_list_version(state.machine_list.version());
   // This record is committed first, so no copy of the list is ahead of it unless the store was rolled back.
   state.pending.is_cluster_record_changed = true;
-  state.pending.transactions.push_back({{kMachineListKey, state.machine_list.SerializeAsString()}});
+  const Bytes value = state.machine_list.SerializeAsString();
+  state.pending.transactions.push_back(
+      {{kMachineListKey, value}, {kMachineListChecksumKey, compute_checksum(value)}});
+}
+
+proto::MachineList parse_machine_list(std::map<std::string, Bytes> contents) {
+  const Bytes& value = contents[kMachineListKey];
+  if (const auto checksum = contents.find(kMachineListChecksumKey);
+      checksum != contents.end() && checksum->second != compute_checksum(value)) {
+    throw_error(ErrorCode::kCorruption, "metadata key {} fails its checksum", kMachineListKey);
+  }
+  return parse_record<proto::MachineList>(kMachineListKey, value);
 }
 
 proto::MachineList read_machine_list(MetadataStore& store) {
-  return parse_record<proto::MachineList>(kMachineListKey,
-                                          store.read_prefix(kMachineListKey)[kMachineListKey]);
+  return parse_machine_list(store.read_prefix(kMachineListKey));
 }
 
 void put_user(ClusterState& state, const proto::UserRecord& user) {

@@ -28,6 +28,8 @@ void put_tombstone(ClusterState& state, const std::string& job_id);
 // Every coordinator copies the stored list to its directory. Without one, the result has version 0.
 void put_machine_list(ClusterState& state);
 proto::MachineList read_machine_list(MetadataStore& store);
+// Throws kCorruption if the list in `contents` fails its checksum.
+proto::MachineList parse_machine_list(std::map<std::string, Bytes> contents);
 
 void put_user(ClusterState& state, const proto::UserRecord& user);
 void delete_user(ClusterState& state, const std::string& name);
