@@ -254,6 +254,7 @@ void requeue_job(ClusterState& state, Job& job) {
 void enqueue_job(ClusterState& state, Job& job, Instant request_time) {
   job.record.set_state(proto::JobRecord::QUEUED);
   job.record.clear_reason();
+  job.record.set_request_leader_term(state.record.leader_term());
   job.record.set_first_generation(job.record.generation() + 1);
   if (job.record.first_sequence_number() == 0) {
     job.record.set_first_sequence_number(job.record.submission_sequence_number());
