@@ -30,7 +30,7 @@ function describeConsequences(job, canSave) {
   const loss = `${checkpoint}, so ${formatCount(unsavedCount)} computed steps would be lost`;
   if (canSave)
     return `The job can save its current step first, from which it can be resumed. ${loss} without saving, or if saving fails.`;
-  return `The job is ${getDisplayedState(job)}, so it cannot save now. ${loss}.`;
+  return `The job is ${getDisplayedState(job)}, so it cannot save now. ${loss}, unless it continues in time.`;
 }
 
 // Called with each new progress, so the figures in an open dialog stay current.
@@ -39,7 +39,7 @@ export function renderCancelDialog(job) {
   updateChildren(getElement("cancel-question"), `Cancel ${job.name || job.job_id}, owned by ${job.owner}?`);
   updateChildren(getElement("cancel-consequences"), describeConsequences(job, canSave));
   updateChildren(saveButton, canSave ? "Save and cancel" : "Cancel job");
-  discardButton.hidden = !canSave;
+  discardButton.hidden = !canSave && job.step === (job.saved_step ?? 0);
   saveButton.onclick = () => cancelJob(job.job_id, true);
   discardButton.onclick = () => cancelJob(job.job_id, false);
 }

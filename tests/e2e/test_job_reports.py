@@ -87,6 +87,18 @@ def test_a_cancellation_outlasts_the_leader_and_ends_when_it_cannot_save(
     assert progress["saved_step"] is None if victim == "worker-1" else progress["saved_step"] > reply["step"]
 
 
+def test_a_cancellation_saves_after_a_stall(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 4)
+    job = EndlessJob(cluster, small_dataset, 2, "--checkpoint-interval", 1_000_000)
+    job.advance_steps(10)
+    cluster.pause_process("worker-1")
+    step = job.wait_for_fields(state="stalled")["step"]
+    cluster.send_request("POST", f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0")
+    cluster.resume_process("worker-1")
+    progress = job.wait_for_fields(state="cancelled")
+    assert progress["saved_step"] == progress["step"] >= step
+
+
 def test_a_new_leader_has_the_evaluations_since_the_last_checkpoint(start_cluster, small_dataset):
     cluster = start_cluster()
     job = EndlessJob(cluster, small_dataset, 2, "--evaluation-interval", 100)

@@ -14,6 +14,26 @@ Step compute_reached_step(const Job& job) {
   return std::max(job.record.cancellation().reached_step(), compute_job_step(job).value_or(0));
 }
 
+// Whether the running generation may still save steps, now or once its stall or outage has ended.
+bool can_save_steps(const ClusterState& state, const Job& job) {
+  if (!is_generation_training(job)) {
+    return false;
+  }
+  const std::optional<Outage>& outage = job.generation.outage;
+  for (PartitionId partition = 0; outage && partition < job.generation.partitions.size(); ++partition) {
+    if (find_member_process(state, job, partition) == nullptr || outage->grace_period.has_expired(state)) {
+      return false;
+    }
+  }
+  // A new leader without a report does not know whether the workers have passed the checkpoint.
+  if (!compute_job_step(job)) {
+    return true;
+  }
+  return outage || !job.stall_reason.empty()
+             ? compute_leading_step(job) > std::max<Step>(get_saved_step(job), 0)
+             : get_saved_step(job) < job.record.cancellation().step();
+}
+
 void finish_cancellation(ClusterState& state, Job& job, const std::string& user) {
   std::string reason = "cancelled by " + user;
   const Step committed_step = get_committed_step(job);
@@ -35,6 +55,7 @@ void cancel_job(ClusterState& state, Job& job, const std::string& user, bool sav
   } else if (!job.record.has_cancellation()) {
     const Step step =
         is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
+    cancel_move(state, job);
     job.record.mutable_cancellation()->set_user(user);
     job.record.mutable_cancellation()->set_step(step);
     revise_manifest(state, job);
@@ -48,13 +69,23 @@ void advance_cancellation(ClusterState& state, Job& job) {
   Instant& deadline = job.generation.cancellation_deadline;
   deadline = std::min(deadline, state.now + kSaveTimeoutInFailureTimeouts * get_failure_timeout(state));
   job.record.mutable_cancellation()->set_reached_step(compute_reached_step(job));
-  const bool is_saving = is_generation_training(job) && !job.generation.outage && job.stall_reason.empty() &&
-                         get_saved_step(job) < job.record.cancellation().step();
   // A committed checkpoint needs no generation to become saved, and the commit of a final one has ended it.
   const bool is_storing_manifest = job.manifest && !is_manifest_saved(job) && has_two_live_machines(state) &&
                                    !has_lasted(state, job.repair.start_time, get_failure_timeout(state));
-  if ((!is_saving && !is_storing_manifest) || state.now >= deadline) {
+  if ((!can_save_steps(state, job) && !is_storing_manifest) || state.now >= deadline) {
     finish_cancellation(state, job, job.record.cancellation().user());
+  }
+}
+
+void renew_pause_checkpoint(ClusterState& state, Job& job) {
+  const Step saved_step = get_saved_step(job);
+  if (!is_job_pausing(job) || saved_step < job.record.requested_checkpoint_step() ||
+      compute_leading_step(job) <= saved_step || !is_generation_training(job)) {
+    return;
+  }
+  const Step step = request_checkpoint(state, job);
+  if (job.record.has_cancellation()) {
+    job.record.mutable_cancellation()->set_step(step);
   }
 }
 

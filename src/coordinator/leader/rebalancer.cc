@@ -243,7 +243,7 @@ void consider_stragglers(ClusterState& state, Job& job, const SpeedEstimate& est
 }  // namespace
 
 void consider_rebalance(ClusterState& state, Job& job) {
-  if (!is_generation_training(job) || job.generation.outage) {
+  if (!is_generation_training(job) || job.generation.outage || job.record.has_cancellation()) {
     return;
   }
   sample_step_timings(state, job);

@@ -32,6 +32,7 @@ void reconcile_job(ClusterState& state, Job& job) {
     return;
   }
   advance_checkpoints(state, job);
+  renew_pause_checkpoint(state, job);
   advance_cancellation(state, job);
   if (job.record.state() == proto::JobRecord::ACTIVE) {
     supervise_job(state, job);

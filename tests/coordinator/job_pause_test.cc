@@ -1,0 +1,104 @@
+// A job that pauses for a cancellation or a move loses no step that its generation can still save.
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/cancellation.h"
+#include "tests/coordinator/leader_fixture.h"
+
+namespace halograph {
+namespace {
+
+// Step 10 is saved, and both workers are at step 50.
+class JobPauseTest : public RunningJobTest {
+ protected:
+  JobPauseTest() {
+    save_checkpoint(10);
+    report_step("a", 50);
+    report_step("b", 50);
+  }
+
+  void request_cancellation() {
+    cancel_job(state_, get_job(), "user", /*saves_first=*/true);
+    commit_changes();
+  }
+
+  void pause_for_move() {
+    start_workers({"c"});
+    begin_move(state_, get_job(),
+               {.has_slow_link = true, .workers = {"a", "c"}, .layout = get_job().record.layout()});
+    advance_seconds(1);
+  }
+
+  // Workers leave the pause while no leader answers.
+  void save_checkpoint_behind_workers(Step step, Step worker_step) {
+    store_piece("b", take_checkpoint("a", step));
+    store_piece("a", take_checkpoint("b", step));
+    for (const char* name : {"a", "b"}) {
+      report_step(name, worker_step);
+      store_ordered_manifest(name);
+    }
+  }
+
+  void expect_cancellation_at_checkpoint(Step step) {
+    ASSERT_TRUE(is_job_unfinished(get_job())) << get_reason();
+    EXPECT_EQ(get_directive("a").requested_checkpoint_step(), step);
+    save_checkpoint(step);
+    EXPECT_EQ(get_reason(), "cancelled by user");
+    EXPECT_EQ(get_progress()["saved_step"], step);
+  }
+};
+
+TEST_F(JobPauseTest, CancellationOutlastsAStalledCheckpoint) {
+  request_cancellation();
+  edit_run("a").set_checkpoint_error("the transfer timed out");
+  advance_seconds(15);
+  EXPECT_EQ(get_progress()["state"], "stalled");
+  edit_run("a").clear_checkpoint_error();
+  expect_cancellation_at_checkpoint(51);
+}
+
+TEST_F(JobPauseTest, CancellationWaitsForASilentWorker) {
+  lose_worker("b");
+  request_cancellation();
+  advance_seconds(29);
+  send_heartbeat("b");
+  expect_cancellation_at_checkpoint(51);
+}
+
+TEST_F(JobPauseTest, CancellationEndsWithTheGracePeriodOfAnOutage) {
+  lose_worker("b");
+  request_cancellation();
+  advance_seconds(31);
+  EXPECT_EQ(get_reason(), "cancelled by user; steps 11 to 50 were not saved");
+}
+
+TEST_F(JobPauseTest, CancellationOfAStalledJobWithoutUnsavedStepsEndsAtOnce) {
+  save_checkpoint(50);
+  lose_worker("b");
+  request_cancellation();
+  EXPECT_EQ(get_reason(), "cancelled by user");
+}
+
+TEST_F(JobPauseTest, CancellationSavesTheStepsAfterItsFirstCheckpoint) {
+  request_cancellation();
+  save_checkpoint_behind_workers(51, 53);
+  expect_cancellation_at_checkpoint(54);
+}
+
+TEST_F(JobPauseTest, CancellationReplacesAMove) {
+  pause_for_move();
+  request_cancellation();
+  EXPECT_EQ(state_.workers.at("c").job_id, "");
+  expect_cancellation_at_checkpoint(51);
+}
+
+TEST_F(JobPauseTest, MoveSavesTheStepsAfterItsFirstCheckpoint) {
+  pause_for_move();
+  save_checkpoint_behind_workers(51, 53);
+  ASSERT_EQ(get_progress()["step"], 53);
+  EXPECT_EQ(get_directive("a").requested_checkpoint_step(), 54);
+  save_checkpoint(54);
+  EXPECT_EQ(get_directive("c").assignment().restore_manifest().step(), 54);
+}
+
+}  // namespace
+}  // namespace halograph
