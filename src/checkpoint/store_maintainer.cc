@@ -49,10 +49,24 @@ void StoreMaintainer::apply_directive(const proto::Directive& directive) {
     retentions_.assign(directive.retentions().begin(), directive.retentions().end());
     copy_orders_.assign(directive.copy_orders().begin(), directive.copy_orders().end());
     next_copy_time_ = {};
+    auto previous_verifications = std::exchange(verifications_, {});
+    for (const proto::JobPiece& order : directive.pieces_to_verify()) {
+      const std::filesystem::path path = get_piece_path(order.job_id(), order.piece());
+      verifications_[path] = {order, previous_verifications[path].is_passed};
+    }
   }
   metadata_loop_.wake_loop();
-  if (!directive.copy_orders().empty()) {
+  if (!directive.copy_orders().empty() || !directive.pieces_to_verify().empty()) {
     replica_loop_.wake_loop();
+  }
+}
+
+void StoreMaintainer::fill_heartbeat(proto::Heartbeat& heartbeat) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, verification] : verifications_) {
+    if (verification.is_passed) {
+      *heartbeat.add_verified_pieces() = verification.order;
+    }
   }
 }
 
@@ -95,6 +109,7 @@ void StoreMaintainer::verify_sizes() {
 Instant StoreMaintainer::maintain_replicas() {
   execute_copy_orders();
   verify_unreadable_pieces();
+  verify_ordered_pieces();
   if (runtime_.get_time() >= next_scrub_time_) {
     next_scrub_time_ = runtime_.get_time() + kScrubInterval;
     for (const StoredPiece& stored : store_.select_pieces_to_verify(scrub_cursor_, kJobsPerPass)) {
@@ -188,6 +203,32 @@ void StoreMaintainer::verify_unreadable_pieces() {
       start_time + std::max(kMaintenanceInterval, 4 * (runtime_.get_time() - start_time));
 }
 
+void StoreMaintainer::verify_ordered_pieces() {
+  if (runtime_.get_time() < next_verification_time_) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  const auto verifications = verifications_;
+  lock.unlock();
+  for (const auto& [path, verification] : verifications) {
+    if (verification.is_passed) {
+      continue;
+    }
+    try {
+      store_.scrub_piece(verification.order.job_id(), verification.order.piece(),
+                         [&](uint64_t /*block_size*/) { execute_copy_orders(); });
+      const std::lock_guard result_lock(mutex_);
+      if (const auto entry = verifications_.find(path); entry != verifications_.end()) {
+        entry->second.is_passed = true;
+      }
+    } catch (const Error& error) {
+      replica_loop_.throw_if_stopping();
+      next_verification_time_ = runtime_.get_time() + kMaintenanceInterval;
+      replica_log_.log_warning(fmt::format("verify a stored piece: {}", error.what()));
+    }
+  }
+}
+
 void StoreMaintainer::scrub_piece(const StoredPiece& stored) {
   try {
     store_.scrub_piece(stored.job_id, stored.piece, [&](uint64_t block_size) {
@@ -195,6 +236,7 @@ void StoreMaintainer::scrub_piece(const StoredPiece& stored) {
       // A missing replica matters more than a scrub, which may take minutes.
       execute_copy_orders();
       verify_unreadable_pieces();
+      verify_ordered_pieces();
     });
   } catch (const Error& error) {
     replica_loop_.throw_if_stopping();

@@ -15,10 +15,18 @@ class StoreMaintainer {
  public:
   StoreMaintainer(Network& network, Runtime& runtime, ReplicaStore& store, Duration response_timeout);
 
-  // Replaces the orders with the manifests, retentions and copy_orders of `directive`. Never blocks.
+  // Replaces the orders with the manifests, retentions, copy_orders and pieces_to_verify of `directive`.
+  // Never blocks.
   void apply_directive(const proto::Directive& directive);
+  // Sets verified_pieces.
+  void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 
  private:
+  struct Verification {
+    proto::JobPiece order;
+    bool is_passed = false;
+  };
+
   Instant maintain_metadata();
   Instant maintain_replicas();
   void copy_piece(const proto::CopyOrder& order, const proto::Member& source);
@@ -26,6 +34,7 @@ class StoreMaintainer {
   bool is_copy_ordered(const std::string& job_id, const proto::Piece& piece) const;
   void verify_sizes();
   void verify_unreadable_pieces();
+  void verify_ordered_pieces();
   void scrub_piece(const StoredPiece& stored);
 
   Runtime& runtime_;
@@ -36,6 +45,7 @@ class StoreMaintainer {
   std::vector<proto::Retention> retentions_;
   std::vector<proto::CopyOrder> copy_orders_;
   Instant next_copy_time_{};
+  std::map<std::filesystem::path, Verification> verifications_;
 
   LogLimiter metadata_log_;
   Instant next_size_check_time_{};
@@ -45,6 +55,7 @@ class StoreMaintainer {
   // Interrupted copies by job ID and file name. The next attempt continues them, from any source.
   std::map<std::pair<std::string, std::string>, std::unique_ptr<PieceWriter>> partial_copies_;
   Instant next_unreadable_check_time_{};
+  Instant next_verification_time_{};
   Instant next_scrub_time_{};
   std::string scrub_cursor_;
 

@@ -205,6 +205,7 @@ class Worker::Implementation {
       *heartbeat.mutable_run() = make_run_report();
     }
     storage_.fill_heartbeat(heartbeat);
+    maintainer_.fill_heartbeat(heartbeat);
     store_.take_inventory_changes(heartbeat);
     *heartbeat.mutable_machine_list() = machine_list_.get_list(requested_manifest_job_ids_.has_value());
     if (const auto job_ids = std::exchange(requested_manifest_job_ids_, std::nullopt)) {

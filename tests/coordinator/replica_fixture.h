@@ -33,6 +33,9 @@ class RetainedCheckpointTest : public LeaderTest {
       advance_seconds(1);
       for (const auto& [name, worker] : state_.workers) {
         const proto::Directive directive = get_directive(name);
+        if (name != unverified_worker_) {
+          *heartbeats_.at(name).mutable_verified_pieces() = directive.pieces_to_verify();
+        }
         for (const proto::CopyOrder& order : directive.copy_orders()) {
           store_piece(name, order.piece());
         }
@@ -56,6 +59,7 @@ class RetainedCheckpointTest : public LeaderTest {
   }
 
   google::protobuf::RepeatedPtrField<proto::Piece> pieces_;
+  std::string unverified_worker_;  // It confirms no verification.
 };
 
 }  // namespace halograph

@@ -48,6 +48,17 @@ TEST_F(SurplusReplicaTest, TheReturnedHolderDeletesItsReplicas) {
   EXPECT_THAT(list_replicated_steps({"b", "c", "d"}), ElementsAre(10, 20));
 }
 
+TEST_F(SurplusReplicaTest, TheDeletionWaitsUntilTheKeptReplicasAreVerified) {
+  unverified_worker_ = "b";
+  start_workers({"a"});
+  execute_orders();
+  EXPECT_THAT(list_surplus_replicas(), IsEmpty());
+  unverified_worker_.clear();
+  execute_orders();
+  expect_surplus_on_returned_holder();
+  EXPECT_THAT(get_directive("b").pieces_to_verify(), IsEmpty());
+}
+
 TEST_F(SurplusReplicaTest, AReplicaWhoseDeletionIsPendingDoesNotCompleteADrain) {
   start_workers({"a"});
   execute_orders();

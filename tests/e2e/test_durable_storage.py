@@ -1,5 +1,6 @@
 """What the system reports as durable, drained or archived."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -75,6 +76,26 @@ def test_a_surplus_replica_is_deleted_after_its_holder_returns(start_cluster, sm
     wait_until(lambda: len(list_holders(cluster, job_id, "results-0")) == 3, "a new replica")
     cluster.restart_process(holder)
     wait_until(lambda: len(list_holders(cluster, job_id, "results-0")) == 2, "the surplus to be deleted", 10)
+
+
+def test_the_only_intact_replica_is_not_deleted_as_surplus(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 2, machines=3)
+    job_id = finish_short_job(cluster, small_dataset)
+    pattern = f"**/{job_id}/results-0.*.piece"
+    intact_path = next(cluster.directory.glob(pattern))
+    holder, contents = intact_path.parents[2].name, intact_path.read_bytes()
+    cluster.pause_process(holder)
+    wait_until(lambda: len(list_holders(cluster, job_id, "results-0")) == 3, "a new replica")
+    for path in set(cluster.directory.glob(pattern)) - {intact_path}:
+        with path.open("r+b") as file:
+            file.write(b"damage")
+    cluster.resume_process(holder)
+
+    def has_two_intact_replicas():
+        with contextlib.suppress(FileNotFoundError):
+            return [path.read_bytes() for path in cluster.directory.glob(pattern)] == [contents] * 2
+
+    wait_until(has_two_intact_replicas, "the repair from the intact replica", 30)
 
 
 @pytest.mark.private_namespaces

@@ -63,6 +63,7 @@ struct Worker {
   std::string storage_error;
   bool has_storage_failed = false;
   std::string hang_reason;
+  google::protobuf::RepeatedPtrField<proto::JobPiece> verified_pieces;
   // The jobs of which its inventory shows a manifest that is later than the leader's.
   std::set<std::string> unknown_manifest_job_ids;
   uint64_t machine_list_version = 0;

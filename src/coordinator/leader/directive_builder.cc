@@ -19,6 +19,7 @@ namespace {
 // They keep a directive far below kMaxMessageBytes. The rest follow as these are done.
 constexpr int kMaxManifestCount = 8;
 constexpr int kMaxCopyOrderCount = 64;
+constexpr int kMaxVerificationCount = 64;
 
 proto::Assignment make_assignment(const ClusterState& state, const Job& job, Generation generation,
                                   PartitionId partition, const proto::Layout& layout) {
@@ -130,6 +131,16 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
   if (job.repair.manifest_targets.contains(worker.info.name()) &&
       directive.manifests_size() < kMaxManifestCount) {
     *directive.add_manifests() = job.manifest ? *job.manifest : make_record_manifest(job);
+  }
+  if (const auto entry = job.repair.pieces_to_verify.find(worker.info.name());
+      entry != job.repair.pieces_to_verify.end()) {
+    for (const proto::Piece& piece : entry->second) {
+      if (directive.pieces_to_verify_size() < kMaxVerificationCount) {
+        proto::JobPiece& order = *directive.add_pieces_to_verify();
+        order.set_job_id(job.record.job_id());
+        *order.mutable_piece() = piece;
+      }
+    }
   }
   const auto copies = job.repair.piece_copies.find(worker.info.name());
   // A new copy must not meet the order to delete the earlier one.

@@ -125,7 +125,8 @@ struct RepairStatus {
   Instant start_time;
   uint32_t deferral_count = 0;  // how often the repair timed out while other jobs waited
   std::set<std::string> manifest_targets;
-  std::map<std::string, std::vector<proto::Piece>> piece_copies;  // by target worker
+  std::map<std::string, std::vector<proto::Piece>> piece_copies;      // by target worker
+  std::map<std::string, std::vector<proto::Piece>> pieces_to_verify;  // by holder
 };
 
 struct Job {

@@ -73,6 +73,21 @@ uint64_t compute_copy_attempt(const ClusterState& state, const Job& job, uint64_
                                               get_copy_timeout(state, byte_count)));
 }
 
+// The preferred workers may all be cut off from the holders, so later attempts draw from every worker that
+// stays and has a working disk.
+std::vector<std::string> select_attempt_targets(std::string_view file_name, uint64_t attempt,
+                                                const Holders& holders, size_t machine_count,
+                                                std::span<const StorageCandidate> candidates) {
+  if (attempt == 0) {
+    return select_copy_targets(file_name, attempt, holders, machine_count, candidates);
+  }
+  std::vector<StorageCandidate> unranked_candidates(candidates.begin(), candidates.end());
+  for (StorageCandidate& candidate : unranked_candidates) {
+    candidate.rank = std::max<int>(candidate.rank, attempt == 1 ? kOtherJob : kExcluded);
+  }
+  return select_copy_targets(file_name, attempt, holders, machine_count, unranked_candidates);
+}
+
 // A new leader does not know what a worker holds before its first heartbeat. Any worker may hold a piece that
 // has no replica list.
 bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piece) {
@@ -126,7 +141,7 @@ void plan_piece_copies(const ClusterState& state, const Job& job, const std::vec
     if (!candidates) {
       candidates = list_storage_candidates(state, job);
     }
-    for (const std::string& target : select_copy_targets(
+    for (const std::string& target : select_attempt_targets(
              job.record.job_id() + piece.name(), compute_copy_attempt(state, job, piece.byte_count()),
              select_staying_holders(state, holders), 2, *candidates)) {
       if (!holders.contains(target)) {
@@ -162,8 +177,10 @@ bool plan_history_copies(const ClusterState& state, const Job& job,
 }
 
 void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
-  for (const auto& [worker, pieces] : job.repair.piece_copies) {
-    state.pending.outdated_workers.insert(worker);
+  for (const auto* orders : {&job.repair.piece_copies, &job.repair.pieces_to_verify}) {
+    for (const auto& [worker, pieces] : *orders) {
+      state.pending.outdated_workers.insert(worker);
+    }
   }
 }
 
@@ -219,13 +236,16 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   }
   mark_copy_targets_outdated(state, job);
   job.repair.piece_copies = std::move(copies);
+  job.repair.pieces_to_verify.clear();
   mark_copy_targets_outdated(state, job);
   const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty();
   state.repair_job_ids.erase(job.record.job_id());
   state.repair_backlog.erase(job.record.job_id());
   if (is_complete) {
-    job.repair.deferral_count = 0;
     release_surplus_replicas(state, job);
+    if (job.repair.pieces_to_verify.empty()) {
+      job.repair.deferral_count = 0;
+    }
   } else {
     (has_orders || is_job_unfinished(job) ? state.repair_job_ids : state.repair_backlog)
         .insert(job.record.job_id());
@@ -280,8 +300,8 @@ bool plan_manifest_copies(ClusterState& state, Job& job) {
   const auto order_copies = [&](const Holders& counted_holders, size_t machine_count,
                                 std::span<const StorageCandidate> targets) {
     for (const std::string& target :
-         select_copy_targets(job.record.job_id(), compute_copy_attempt(state, job), counted_holders,
-                             machine_count, targets)) {
+         select_attempt_targets(job.record.job_id(), compute_copy_attempt(state, job), counted_holders,
+                                machine_count, targets)) {
       // A draining holder is selected again if no other machine is left.
       if (!holders.contains(target)) {
         job.repair.manifest_targets.insert(target);

@@ -5,9 +5,9 @@
 
 namespace halograph {
 
-// Orders the deletion of all but two replicas of each partition's pieces. The job's ReplicaStatus must be
-// safe. Does nothing for an unfinished job, whose checkpoints expire anyway, or for one that is being
-// downloaded.
-void release_surplus_replicas(ClusterState& state, const Job& job);
+// Orders the deletion of all but two replicas of each partition's pieces, once the holders of those two
+// have verified them. The job's ReplicaStatus must be safe. Does nothing for an unfinished job, whose
+// checkpoints expire anyway, or for one that is being downloaded.
+void release_surplus_replicas(ClusterState& state, Job& job);
 
 }  // namespace halograph
