@@ -93,6 +93,8 @@ class BoundaryExchange : public Boundary {
 
   RowForm get_row_form() const override { return settings_.form; }
   int get_first_point() const override { return settings_.first_point; }
+  // The predictors may sample interior rows.
+  bool needs_all_owned_rows() const override { return !predictors_.empty(); }
   void write_embeddings(int point, const RowTile& owned_tile) override;
   void send_embeddings(int point) override;
   void wait_for_embeddings(int point) override;

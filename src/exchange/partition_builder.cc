@@ -26,6 +26,17 @@ size_t get_owners_per_phase(const JobConfig& config) {
   return config.precision == "int8" ? 8 : kMaxOwnersWithAllPhases;
 }
 
+// The order of the rows is that of the gradient's sums, and unstable training amplifies their rounding. Jobs
+// without rounded formats share one order: boundary rows first, and halo rows by phase even without stale
+// passes. The fresh passes of a default job therefore have the bits of --staleness 0.
+bool has_reference_order(const JobConfig& config) {
+  return config.precision == "fp32" && config.wire_bits == 32;
+}
+
+uint32_t get_layout_phase_count(const JobConfig& config) {
+  return get_phase_count(!has_stale_schedule(config) && has_reference_order(config) ? JobConfig{} : config);
+}
+
 // The node IDs that one partition reads from another, by phase, each ascending.
 using PhaseLists = std::vector<std::vector<GlobalNodeId>>;
 
@@ -108,7 +119,7 @@ class PartitionBuilder {
   }
 
   Partition build_partition(const JobConfig& config) && {
-    const uint32_t phase_count = get_phase_count(config);
+    const uint32_t phase_count = get_layout_phase_count(config);
     if (can_split_hubs(config)) {
       detach_hub_edges(config);
     }
@@ -135,7 +146,8 @@ class PartitionBuilder {
     relabel_sources(sources, halo_nodes);
     hub_splitter_.attach_edges(halo_nodes, graph_);
     layout_.mean_halo_rows = graph_.mean_halo_rows;
-    find_boundary_rows(boundary_nodes, /*moves_rows_first=*/!has_stale_schedule(config));
+    find_boundary_rows(boundary_nodes,
+                       /*moves_rows_first=*/!has_stale_schedule(config) || has_reference_order(config));
     index_boundary_rows();
     fetch_halo_node_ids();
     return {std::move(graph_), std::move(layout_)};
@@ -207,7 +219,7 @@ class PartitionBuilder {
   // owners, one with a small share of the rows uses fewer phases, and ages mix across owners instead.
   std::vector<PhaseLists> assign_phases(const std::vector<std::vector<GlobalNodeId>>& owner_nodes,
                                         const JobConfig& config) const {
-    const uint32_t phase_count = get_phase_count(config);
+    const uint32_t phase_count = get_layout_phase_count(config);
     size_t owner_count = 0;
     size_t halo_count = 0;
     for (const std::vector<GlobalNodeId>& nodes : owner_nodes) {

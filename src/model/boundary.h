@@ -56,6 +56,9 @@ class Boundary {
   // argument `point` of the methods below counts from this one.
   virtual int get_first_point() const { return 0; }
 
+  // If true, the pass has no interior rows, so write_embeddings sees every owned row.
+  virtual bool needs_all_owned_rows() const { return false; }
+
   virtual void write_embeddings(int point, const RowTile& owned_tile) = 0;
   virtual void send_embeddings(int point) = 0;
   virtual void wait_for_embeddings(int point) = 0;

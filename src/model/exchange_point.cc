@@ -46,7 +46,10 @@ ExchangePoint::ExchangePoint(const ModelContext& context, int point, LocalRowId 
                                      : Dropout()),
       hidden_width_(context.spec.config.hidden),
       message_width_(get_exchanged_message_width(context.spec, consumer, boundary.get_row_form())),
-      boundary_rows_(align_to_tiles({0, context.owned_count}, {0, is_exchanged() ? interior_begin : 0})),
+      boundary_rows_(is_exchanged() ? align_to_tiles({0, context.owned_count},
+                                                     {0, boundary.needs_all_owned_rows() ? context.owned_count
+                                                                                         : interior_begin})
+                                    : RowRange{}),
       interior_rows_{boundary_rows_.end, context.owned_count},
       halo_rows_{context.owned_count, context.owned_count + context.halo_count} {}
 

@@ -13,7 +13,8 @@ struct AccuracyParameters {
   double baseline_decay = 1 - 1.0 / 32;
   // The floor of the loss scale of a multiclass task, per bit of its class count.
   double min_loss_scale_per_bit = 0.23;
-  // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period.
+  // A rise of the loss above its baseline beyond this limit is damped, and ends a stale period. A job stays
+  // synchronous if one update of its synchronous start raises the loss by as much.
   double max_loss_rise = 0.03;
   // A rise within this multiple of the average increase per step is not damped. That covers a sustained
   // oscillation, and Gaussian noise up to 3.4 standard deviations.

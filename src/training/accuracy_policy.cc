@@ -10,6 +10,9 @@
 namespace halograph {
 namespace {
 
+// The end_step of a suspension that never ends. Adding a probation to it does not overflow.
+constexpr Step kPermanentEndStep = Step{1} << 62;
+
 double get_max_averaging_rate(const OptimizerTraits& traits, double step_count) {
   const double span = std::max(1 / traits.averaging_rate, traits.min_averaged_step_share * step_count);
   return 1 / std::min(span, step_count);
@@ -43,6 +46,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       parameters_(parameters),
       has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
+      may_stay_synchronous_(may_stay_synchronous(spec.config)),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
       synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
@@ -119,8 +123,33 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  decision.description = has_stale_rows_ ? update_level(level) : "";
+  const std::string excess = level == AccuracyLevel::kFresh ? describe_permanent_excess(is_synchronous) : "";
+  if (!excess.empty()) {
+    state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
+    decision.description = "stays fresh: " + excess;
+  } else if (has_stale_rows_) {
+    decision.description = update_level(level);
+  }
   return decision;
+}
+
+// Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either sign
+// (journal/damping-costs-generalization.md).
+std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous) const {
+  const Step end_step = state_.stale_rows().end_step();
+  if (!may_stay_synchronous_ || end_step == kPermanentEndStep) {
+    return {};
+  }
+  if (is_synchronous && signals_.get_step_increase() > parameters_.max_loss_rise) {
+    return fmt::format(
+        "a synchronous update raised the training loss by {:.1f}% of the loss scale (limit {:.1f}%)",
+        100 * signals_.get_step_increase(), 100 * parameters_.max_loss_rise);
+  }
+  if (step_ == end_step && dropout_noise_ > parameters_.max_negative_curvature) {
+    return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,
+                       100 * parameters_.max_negative_curvature);
+  }
+  return {};
 }
 
 // The gain follows a rising overshoot at once. It decays slowly, because it suppresses its own evidence. It
@@ -170,11 +199,6 @@ void AccuracyPolicy::suspend_level(proto::LevelSuspension& suspension, Step min_
 std::string AccuracyPolicy::update_level(AccuracyLevel level) {
   if (level == AccuracyLevel::kFresh) {
     signals_.start_period();
-    if (get_level() != level && dropout_noise_ > parameters_.max_negative_curvature) {
-      suspend_level(*state_.mutable_stale_rows(), parameters_.min_backoff);
-      return fmt::format("stays fresh: the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)",
-                         100 * dropout_noise_, 100 * parameters_.max_negative_curvature);
-    }
     return get_level() == level
                ? ""
                : fmt::format("returns to stale: on probation until step {}", get_probation_end_step());

@@ -1,6 +1,7 @@
 // Decides how much approximation each step of a job may use. Users know it as the guard.
 //
-// A job starts as synchronous training: with fresh rows, and without damping or averaging. After this
+// A job starts as synchronous training: with fresh rows, and without damping or averaging. If that training
+// is unstable, any deviation would lead to another model, so the job stays synchronous. Otherwise, after this
 // warm-up, it runs at the fastest level that is not suspended. When StepSignals reports an excess, the policy
 // suspends the quorum if passes were recently late, and otherwise stale rows, each with its own backoff. A
 // job that returns from fresh rows is on probation: it stays in lockstep and has tighter limits. The policy
@@ -35,10 +36,14 @@ struct UpdateDecision {
 
 inline bool is_guard_enabled(const JobConfig& config) { return config.guard && config.staleness > 0; }
 
-// Whether the job stays fresh if stale rows would carry much dropout noise. A job that sets the length of its
-// synchronous start asks for stale rows after it.
+// A job that sets the length of its synchronous start asks for stale rows after it.
+inline bool may_stay_synchronous(const JobConfig& config) {
+  return is_guard_enabled(config) && config.synchronous_steps == kAutomatic;
+}
+
+// Whether the job stays fresh if stale rows would carry much dropout noise.
 inline bool limits_dropout_noise(const JobConfig& config) {
-  return is_guard_enabled(config) && config.dropout > 0 && config.synchronous_steps == kAutomatic;
+  return may_stay_synchronous(config) && config.dropout > 0;
 }
 
 class AccuracyPolicy {
@@ -67,7 +72,10 @@ class AccuracyPolicy {
   double update_compensation_gain(AccuracyLevel level);
   double update_learning_rate_factor();
   double compute_trend_share() const;
-  // These two follow a pass at `level`, when step_ is already that of the next pass.
+  // These follow a pass, when step_ is already that of the next one.
+  // Why the job must not use stale rows again, or empty. The pass was fresh.
+  std::string describe_permanent_excess(bool is_synchronous) const;
+  // The pass was at `level`.
   std::string update_level(AccuracyLevel level);
   void suspend_level(proto::LevelSuspension& suspension, Step min_backoff);
 
@@ -75,6 +83,7 @@ class AccuracyPolicy {
   AccuracyParameters parameters_;
   bool has_stale_rows_;
   bool is_enabled_;
+  bool may_stay_synchronous_;
   bool corrects_drift_;
   uint32_t phase_count_;
   Step synchronous_step_count_;

@@ -237,8 +237,9 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
       quantized_input_bytes +
       job.value_bytes * (job.owned_rows * (job.features + 2 * job.training_share * job.hidden) +
                          rows * job.hidden * job.points);
-  const double setup_bytes = std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
-                             (job.is_stale ? 4 : 8) * job.edges * spec.edge_feature_count;
+  const double setup_bytes =
+      std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
+      (job.is_stale && spec.config.precision != "fp32" ? 4 : 8) * job.edges * spec.edge_feature_count;
 
   // The references, the caches and their snapshot, the predictors, the rows of a pass that sends every phase,
   // and a stale step's frames.

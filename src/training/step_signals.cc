@@ -73,13 +73,14 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
   // An update without a late pass settles the errors of many steps at once.
   prediction_error_ =
       observation.late_share > 0 ? std::abs(observation.loss_settlement) / get_loss_scale() : 0;
-  loss_rise_ = 0;
+  loss_rise_ = step_increase_ = 0;
   if (!is_initial) {
     const double noise = parameters_.noise_margin * state_.average_step_increase();
     // One step's dropout masks can raise its loss by any amount, so the previous step must confirm a rise.
     const double confirmed_loss = dropout_ > 0 ? std::min(loss, state_.previous_loss()) : loss;
     loss_rise_ = (confirmed_loss - state_.baseline_loss() - noise) / get_loss_scale() - late_margin_;
     const double increase = std::max(loss - state_.previous_loss(), 0.0);
+    step_increase_ = increase / get_loss_scale();
     state_.set_average_step_increase(
         update_average(state_.average_step_increase(), increase, parameters_.baseline_decay));
   }

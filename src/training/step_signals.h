@@ -39,6 +39,9 @@ class StepSignals {
   // How far the loss is above its baseline, beyond its recent fluctuation.
   double get_loss_rise() const { return loss_rise_; }
 
+  // By how much the last update raised the loss. Zero for the initial updates.
+  double get_step_increase() const { return step_increase_; }
+
   // The largest curvature of any exchange point, less the parts that dropout and the decrease of the loss
   // explain.
   double get_overshoot() const;
@@ -70,6 +73,7 @@ class StepSignals {
   proto::StepSignalsState state_;
 
   double loss_rise_ = 0;
+  double step_increase_ = 0;
   double late_margin_ = 0;
   double prediction_error_ = 0;
   // Zero unless the latest step followed an initial update and had stale rows.

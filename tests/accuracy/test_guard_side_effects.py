@@ -1,7 +1,6 @@
 """Jobs in which the guard's own trials of stale rows, or its damping, can cost accuracy."""
 
 import numpy as np
-import pytest
 from e2e_support import run_halograph, train_graph
 
 NODE_COUNT = 6000
@@ -39,10 +38,6 @@ def test_deep_model_with_dropout_and_a_high_cut_is_within_the_limit(tmp_path):
     assert_within_limit(tmp_path / "dataset", tmp_path, "--layers", 4, "--hidden", 32, "--dropout", 0.5)
 
 
-@pytest.mark.xfail(
-    reason="this model generalizes better after undamped spikes; the gap depends on the instruction set",
-    strict=False,
-)
 def test_overfitting_model_with_loss_spikes_is_within_the_limit(tmp_path):
     run_halograph("generate", "road-sensor", "--nodes", 30_000, "--seed", 77, "--output", tmp_path / "graph")
     run_halograph("prepare", tmp_path / "graph", "--output", tmp_path / "dataset")

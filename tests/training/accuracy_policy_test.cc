@@ -143,14 +143,34 @@ TEST(SynchronousStartTest, ItsLengthFollowsTheOptimizerUnlessTheJobSetsIt) {
 TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFreshPeriods) {
   const Scenario scenario = observe_losses([](Step step) { return step == 50 || step == 250 ? 1.5 : 1; });
   for (const bool has_stale_rows : {true, false}) {
-    const PolicyRun run =
-        run_configured_policy(260, scenario, {}, {.overshoots_initially = true}, has_stale_rows);
+    const PolicyRun run = run_configured_policy(260, scenario, {.synchronous_steps = 128},
+                                                {.overshoots_initially = true}, has_stale_rows);
     EXPECT_THAT(std::span(run.factors).first(250), Each(1));
     EXPECT_THAT(std::span(run.averaging_rates).first(128), Each(1));
     EXPECT_THAT(std::span(run.levels).subspan(251), Each(AccuracyLevel::kFresh));
     EXPECT_THAT(std::span(run.factors).subspan(250), Each(testing::Lt(1)));
     EXPECT_THAT(std::span(run.averaging_rates).subspan(128), Each(testing::Lt(1)));
   }
+}
+
+TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
+  const Scenario scenario = observe_losses([](Step step) { return step % 128 == 127 ? 1.5 : 1; });
+  for (const bool has_stale_rows : {true, false}) {
+    const PolicyRun run = run_configured_policy(7'000, scenario, {}, {}, has_stale_rows);
+    EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: a synchronous update"))));
+    EXPECT_THAT(run.levels, Each(AccuracyLevel::kFresh));
+    EXPECT_THAT(run.factors, Each(1));
+    EXPECT_THAT(run.averaging_rates, Each(1));
+  }
+}
+
+TEST(SynchronousStartTest, InitialSmallAndLaterIncreasesDoNotKeepTheJobSynchronous) {
+  const std::map<Step, double> losses = {{8, 1.1}, {50, 1.025}, {200, 1.5}, {210, 1.5}};
+  const Scenario scenario =
+      observe_losses([&](Step step) { return losses.contains(step) ? losses.at(step) : 1; });
+  EXPECT_THAT(
+      run_configured_policy(300, scenario, {}).decisions,
+      ElementsAre(Pair(127, kReturnsToStale), Pair(200, kSwitchesToFresh), Pair(239, kReturnsToStale)));
 }
 
 TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {

@@ -6,13 +6,16 @@
 namespace halograph {
 namespace {
 
+// With this many nodes, dropout alone does not raise the loss enough to keep a job synchronous.
+constexpr uint32_t kLowNoiseNodeCount = 10'000;
+
 int64_t count_fresh_steps(const JobOutcome& outcome) {
   return std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh);
 }
 
 // Each node reads its predecessor, so one edge per shard is cut.
-MemoryGraph make_path_graph() {
-  MemoryGraph graph = make_memory_graph(1'000, /*max_degree=*/0);
+MemoryGraph make_path_graph(uint32_t node_count = 1'000) {
+  MemoryGraph graph = make_memory_graph(node_count, /*max_degree=*/0);
   for (GlobalNodeId node = 1; node < graph.get_node_count(); ++node) {
     graph.sources[node] = {node - 1};
   }
@@ -45,6 +48,31 @@ TEST(FirstStepsTest, AShortJobWithALowCutHasTheSynchronousModel) {
   }
 }
 
+void expect_synchronous_weights(const MemoryGraph& graph, JobConfig config, uint32_t partition_count) {
+  const JobOutcome outcome = run_job(graph, config, partition_count);
+  config.staleness = 0;
+  EXPECT_TRUE(outcome.state.weights() == run_job(graph, config, partition_count).state.weights())
+      << config.model << " with " << config.optimizer << " on " << partition_count << " partitions";
+}
+
+// More than 16 partitions have other phases and a tree of reductions.
+TEST(FirstStepsTest, TheSynchronousStartHasTheBitsOfSynchronousTraining) {
+  const MemoryGraph graph = make_memory_graph(2'000, /*max_degree=*/3);
+  for (const uint32_t partition_count : {3, 20}) {
+    for (const char* model : {"sage", "gcn", "gat", "gin"}) {
+      expect_synchronous_weights(graph, {.model = model, .hidden = 32, .dropout = 0.1, .steps = 10},
+                                 partition_count);
+    }
+    expect_synchronous_weights(graph, {.hidden = 32, .optimizer = "whitened", .steps = 10}, partition_count);
+  }
+}
+
+TEST(FirstStepsTest, AJobThatStaysFreshHasTheBitsOfSynchronousTraining) {
+  const MemoryGraph graph = make_memory_graph(2'000);
+  expect_synchronous_weights(graph, {.layers = 4, .hidden = 32, .steps = 200, .learning_rate = 0.2}, 3);
+  expect_synchronous_weights(graph, {.hidden = 16, .dropout = 0.1, .steps = 200}, 3);
+}
+
 TEST(FirstStepsTest, EachOptimizerReadsStaleRowsAfterTheSynchronousStart) {
   for (const char* optimizer : {"adam", "whitened"}) {
     const JobOutcome outcome =
@@ -57,16 +85,16 @@ TEST(FirstStepsTest, EachOptimizerReadsStaleRowsAfterTheSynchronousStart) {
 
 TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   JobConfig config = {.hidden = 16, .dropout = 0.1, .steps = 132};
-  const JobOutcome outcome = run_job(make_memory_graph(300), config, 3);
+  const JobOutcome outcome = run_job(make_memory_graph(kLowNoiseNodeCount), config, 3);
   EXPECT_EQ(count_fresh_steps(outcome), config.steps);
   EXPECT_THAT(outcome.state.history(127).guard_decision(), testing::StartsWith("stays fresh"));
-  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(), config, 3)), 129);
+  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(kLowNoiseNodeCount), config, 3)), 129);
   config.synchronous_steps = 128;
-  EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(300), config, 3)), 129);
+  EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
 }
 
 TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneKeepsAJobWithDropoutFresh) {
-  MemoryGraph graph = make_path_graph();
+  MemoryGraph graph = make_path_graph(kLowNoiseNodeCount);
   for (GlobalNodeId node = 0; node < graph.get_node_count(); ++node) {
     graph.splits[node] = node % MemoryGraph::kShardNodes < 2 ? Split::kTrain : Split::kValidation;
   }
