@@ -160,25 +160,49 @@ void ArchiveWriter::delete_abandoned_entries(Step step, size_t spared_count) {
   }
 }
 
-void ArchiveWriter::delete_old_entries(Step published_step, Step saved_step) {
-  std::vector<std::string> names;
-  for (const std::string& name : list_archive_entries(file_system_, directory_)) {
-    if (parse_entry_step(name) <= saved_step) {
-      names.push_back(name);
-    } else if (is_older_archive_entry(name, get_archive_entry_name(0, job_manifest_.generation()))) {
+bool ArchiveWriter::is_entry_ahead(const std::string& name, Step step) const {
+  if (parse_entry_step(name) != step) {
+    return parse_entry_step(name) > step;
+  }
+  return std::ranges::any_of(
+      file_system_.list_directory(directory_ / name),
+      [](const std::string& file_name) { return file_name.starts_with(get_results_piece_name(0)); });
+}
+
+// A restored cluster may have forgotten a later step or generation, of which the archive has the only copy.
+void ArchiveWriter::delete_superseded_entries(Step step, Step saved_step) {
+  std::vector<std::string> names = list_archive_entries(file_system_, directory_);
+  std::erase_if(names, [&](const std::string& name) {
+    return !is_older_archive_entry(name, get_archive_entry_name(0, job_manifest_.generation() + 1));
+  });
+  const auto delete_unless_furthest = [&](const std::string& name) {
+    if (!is_entry_ahead(name, step) || parse_entry_step(name) < parse_entry_step(std::ranges::max(names))) {
       delete_entry(name);
     }
+  };
+  std::vector<std::string> saved_names;
+  for (const std::string& name : names) {
+    if (parse_entry_step(name) <= saved_step) {
+      saved_names.push_back(name);
+    } else if (is_older_archive_entry(name, get_archive_entry_name(0, job_manifest_.generation()))) {
+      delete_unless_furthest(name);
+    }
   }
-  for (size_t index = 0; index + keep_count_ < names.size(); ++index) {
-    delete_entry(names[index]);
+  for (size_t index = 0; index + keep_count_ < saved_names.size(); ++index) {
+    delete_unless_furthest(saved_names[index]);
   }
+}
+
+void ArchiveWriter::delete_old_entries(Step published_step, Step saved_step) {
+  delete_superseded_entries(published_step, saved_step);
   delete_abandoned_entries(published_step + 1, /*spared_count=*/0);
 }
 
 void ArchiveWriter::reclaim_space(Step step, Step saved_step) {
   if (std::ranges::any_of(list_archive_entries(file_system_, directory_),
                           [&](const std::string& name) { return parse_entry_step(name) <= saved_step; })) {
-    delete_old_entries(step - 1, saved_step);
+    delete_superseded_entries(step, saved_step);
+    delete_abandoned_entries(step, /*spared_count=*/0);
   }
 }
 

@@ -29,7 +29,8 @@ class ArchiveWriter {
   bool publish_if_complete(Step step, bool is_final, Step saved_step = INT64_MAX);
 
   // Of the checkpoints up to `saved_step`, deletes all but the latest keep_count, so that one that is never
-  // saved replaces none of them. Also deletes the unsaved ones of earlier generations.
+  // saved replaces none of them. Also deletes the unsaved ones of earlier generations. Spares later
+  // generations, and the highest step if it is ahead of `published_step`.
   void delete_old_entries(Step published_step, Step saved_step);
 
   // Frees space for the checkpoint of `step` with delete_old_entries, which a crashed publisher may have
@@ -51,6 +52,9 @@ class ArchiveWriter {
                    const std::function<void(PieceWriter&)>& write_contents);
   // Deletes the incomplete checkpoints that precede `step`, except the latest `spared_count`.
   void delete_abandoned_entries(Step step, size_t spared_count);
+  // Whether the entry has a higher step than `step`, or the results of that step.
+  bool is_entry_ahead(const std::string& name, Step step) const;
+  void delete_superseded_entries(Step step, Step saved_step);
   void delete_entry(const std::string& name);
   void remove_directory(const std::filesystem::path& directory);
 

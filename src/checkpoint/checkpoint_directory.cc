@@ -34,6 +34,10 @@ std::optional<StoredCheckpoint> read_checkpoint_directory(FileSystem& file_syste
 std::optional<std::filesystem::path> find_latest_archive_entry(FileSystem& file_system,
                                                                const std::filesystem::path& path) {
   if (const auto entries = list_archive_entries(file_system, path); !entries.empty()) {
+    if (const std::string& highest = *std::ranges::max_element(entries); highest != entries.back()) {
+      spdlog::warn("using {} of the latest generation; to continue from the highest step, name {}",
+                   entries.back(), (path / highest).native());
+    }
     return path / entries.back();
   }
   const std::vector<std::string> job_ids = list_job_archives(file_system, path);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "checkpoint/archive_writer.h"
+#include "checkpoint/checkpoint_directory.h"
 #include "tests/checkpoint/faulty_file_system.h"
 #include "tests/checkpoint/piece_factory.h"
 
@@ -20,17 +21,27 @@ class ArchiveCleanupTest : public testing::Test {
   bool archive_partition(PartitionId partition, Step step) {
     proto::Manifest manifest = make_manifest(0);
     manifest.clear_pieces();
+    manifest.set_generation(generation_);
     manifest.mutable_partition_map()->set_partition_count(2);
     ArchiveWriter archive(file_system_, "archive", manifest, partition, /*keep_count=*/1);
     for (const std::string& name : {std::string(kModelPieceName), get_cache_piece_name(partition)}) {
-      const EncodedPiece encoded = make_piece(name, step, 1, 10'000);
+      const EncodedPiece encoded = make_piece(name, step, generation_, 10'000);
       archive.add_piece(step, encoded.piece,
                         [&](PieceWriter& writer) { writer.append_bytes(get_file_contents(encoded)); });
     }
-    archive.publish_if_complete(step, /*is_final=*/false);
+    archive.publish_if_complete(step, /*is_final=*/false, /*saved_step=*/step);
     return archive.is_published(step);
   }
 
+  void archive_checkpoint(Step step, Generation generation) {
+    generation_ = generation;
+    archive_partition(0, step);
+    archive_partition(1, step);
+  }
+
+  std::vector<std::string> list_entries() { return list_archive_entries(file_system_, "archive/job-1"); }
+
+  Generation generation_ = 1;
   FaultyFileSystem file_system_;
 };
 
@@ -48,6 +59,33 @@ TEST_F(ArchiveCleanupTest, FullFileSystemIsFreedForTheRetry) {
   EXPECT_THROW(archive_partition(0, 3), Error);
   archive_partition(0, 3);
   EXPECT_TRUE(archive_partition(1, 3));
+}
+
+// A restored cluster may continue a job from the old manifest of a machine that was off.
+TEST_F(ArchiveCleanupTest, EntryStaysUntilALaterGenerationReachesItsStep) {
+  archive_checkpoint(1000, 2);
+  archive_checkpoint(200, 3);
+  EXPECT_THAT(list_entries(),
+              testing::ElementsAre(get_archive_entry_name(1000, 2), get_archive_entry_name(200, 3)));
+  archive_checkpoint(1000, 3);
+  EXPECT_THAT(list_entries(), testing::ElementsAre(get_archive_entry_name(1000, 3)));
+}
+
+TEST_F(ArchiveCleanupTest, ResultsStayUntilALaterGenerationPassesTheirStep) {
+  archive_checkpoint(1000, 2);
+  const std::string name = get_archive_entry_name(1000, 2);
+  const EncodedPiece results = make_piece(get_results_piece_name(0), 1000, 2);
+  PieceWriter(file_system_, "archive/job-1/" + name, results.piece, 0).write_encoded_piece(results);
+  archive_checkpoint(1000, 3);
+  EXPECT_THAT(list_entries(), testing::Contains(name));
+  archive_checkpoint(1100, 3);
+  EXPECT_THAT(list_entries(), testing::SizeIs(1));
+}
+
+TEST_F(ArchiveCleanupTest, EntryOfAForgottenGenerationDisplacesNoNewOne) {
+  archive_checkpoint(100, 5);
+  archive_checkpoint(200, 3);
+  EXPECT_THAT(list_entries(), testing::Contains(get_archive_entry_name(200, 3)));
 }
 
 // Each operation has one timeout.
