@@ -150,8 +150,9 @@ class ShardedDataset final : public Dataset {
 
  private:
   Bytes read_manifest_text() const {
+    Bytes text;
     try {
-      return source_->read_small_file(kManifestFileName, kMaxManifestBytes);
+      text = source_->read_small_file(kManifestFileName, kMaxManifestBytes);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound) {
         throw;
@@ -160,6 +161,12 @@ class ShardedDataset final : public Dataset {
                   "{} is not a dataset: it has no {}; create one with `halograph prepare`", location_,
                   kManifestFileName);
     }
+    // A maintenance or login page with status 200 does not show that the dataset is damaged.
+    if (is_http_url(location_) && text.find("\"checksum\"") == Bytes::npos) {
+      throw_error(ErrorCode::kNotFound, "the server of {} answers with another page than a dataset's {}",
+                  location_, kManifestFileName);
+    }
+    return text;
   }
 
   const AuxiliaryFile& get_auxiliary_file(const std::string& name) const {

@@ -135,6 +135,11 @@ TEST_F(HttpSourceTest, RefusesAServerThatIgnoresRange) {
   expect_error(get_url("no-ranges"), 100, ErrorCode::kInvalidArgument, "ignores the Range header");
 }
 
+TEST_F(HttpSourceTest, DoesNotReportAMaintenancePageAsDamage) {
+  write_file_atomically(root_ / "files/dataset.json", "<html>Down for maintenance</html>");
+  EXPECT_THAT([&] { open_dataset(get_url("files")); }, throws_error(ErrorCode::kNotFound, "another page"));
+}
+
 TEST_F(HttpSourceTest, ReportsEachKindOfFailure) {
   options_.retry_timeout = 200ms;
   expect_error(get_url("absent"), 1, ErrorCode::kNotFound, "404");

@@ -1,0 +1,11 @@
+# A dataset server's maintenance page failed a job
+
+**Found by** an independent test of the clients.
+
+**Symptom.** A recovery failed the job with a damaged dataset.json while the server answered every request with an HTML page and status 200.
+
+**Cause.** Any reply that did not parse counted as damage, and every machine confirmed it.
+
+**Fix.** A reply without the manifest's key `checksum` counts as status 404, which only stalls a job.
+
+**Test.** `HttpSourceTest.DoesNotReportAMaintenancePageAsDamage`.
