@@ -35,7 +35,7 @@ class MulticlassLoss final : public Loss {
     class_weights_ = compute_class_weights(spec, class_sizes, std::vector(class_count_, training_count));
     const double total_weight =
         std::inner_product(class_sizes.begin(), class_sizes.end(), class_weights_.begin(), 0.0);
-    if (total_weight == 0 && training_count > 0) {
+    if (total_weight == 0 && training_count > 0 && spec.config.steps != 0) {
       throw_error(ErrorCode::kInvalidArgument, "class_weights is 0 for the class of every training node");
     }
     for (const float weight : class_weights_) {

@@ -155,3 +155,9 @@ def test_a_label_with_an_infinite_loss_does_not_prevent_predictions(tmp_path):
     assert_same_scores(
         run, write_tables(graph, label=np.where(NODE_IDS < 20, 9.96921e36, FEATURES.sum(axis=1)))
     )
+
+
+def test_labels_of_a_class_without_weight_do_not_prevent_predictions(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    run = train_graph(graph, tmp_path / "run", 1, *JOB, "--class-weights=0,1,1")
+    assert_same_scores(run, write_tables(graph, label=0 * LABELS))
