@@ -63,6 +63,8 @@ struct DatasetInfo {
   std::map<uint32_t, std::string> derived_missing_features;
   ReplacementRecord feature_replacements;
   ReplacementRecord edge_feature_replacements;
+  // The ID of the first row, 0 or 1, if the edges were a Matrix Market file.
+  std::optional<int64_t> matrix_first_id;
   // Shard s holds the GlobalNodeIds in [shard_offsets[s], shard_offsets[s + 1]).
   std::vector<GlobalNodeId> shard_offsets;
 };

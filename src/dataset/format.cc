@@ -45,6 +45,7 @@ constexpr const char* kCorrectedFeaturesKey = "has_corrected_features";
 constexpr const char* kDerivedMissingFeaturesKey = "derived_missing_features";
 constexpr const char* kUnequalReverseEdgesKey = "has_unequal_reverse_edges";
 constexpr const char* kUnknownDirectionKey = "is_direction_unknown";
+constexpr const char* kMatrixFirstIdKey = "matrix_first_id";
 constexpr const char* kMissingFeaturesKey = "missing_features";
 constexpr const char* kFeatureReplacementsKey = "feature_replacements";
 constexpr const char* kEdgeFeatureReplacementsKey = "edge_feature_replacements";
@@ -183,6 +184,9 @@ void write_optional_dataset_keys(const DatasetInfo& info, nlohmann::json& object
       {kFeatureReplacementsKey, info.feature_replacements},
       {kEdgeFeatureReplacementsKey, info.edge_feature_replacements},
       {kDerivedMissingFeaturesKey, info.derived_missing_features}};
+  if (info.matrix_first_id) {
+    object[kFeatureNameHashesKey][kPreparationKey][kMatrixFirstIdKey] = *info.matrix_first_id;
+  }
   if (info.edge_feature_count > 0) {
     object[kEdgeFeatureCountKey] = info.edge_feature_count;
   }
@@ -219,6 +223,9 @@ void read_optional_dataset_keys(const nlohmann::json& object, DatasetInfo& info)
   info.missing_features = preparation.value(kMissingFeaturesKey, "");
   info.feature_replacements = preparation.value(kFeatureReplacementsKey, ReplacementRecord());
   info.edge_feature_replacements = preparation.value(kEdgeFeatureReplacementsKey, ReplacementRecord());
+  if (preparation.contains(kMatrixFirstIdKey)) {
+    info.matrix_first_id = preparation.at(kMatrixFirstIdKey) == 0 ? 0 : 1;
+  }
   info.derived_missing_features =
       preparation.value(kDerivedMissingFeaturesKey, std::map<uint32_t, std::string>());
 }

@@ -103,6 +103,7 @@ PrepareOptions repeat_preparation(const DatasetInfo& training, PrepareOptions op
   options.min_sparse_feature_count = training.feature_count;
   options.unnamed_feature_count = training.feature_name_hashes.unnamed_count;
   options.model_class_names = training.label_names;
+  options.model_matrix_first_id = training.matrix_first_id;
   // A cluster of release 0.2.0 keeps the feature names of a later dataset, but not its has_legacy_values.
   const FeatureNameHashes& names = training.feature_name_hashes;
   options.uses_legacy_values =

@@ -40,23 +40,44 @@ void import_names(const TableOptions& options, ImportContext& context) {
 }
 
 // scipy.io.mmwrite adds 1 to each index, so the tables beside its file may count from 0.
-int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, ImportContext& context) {
+int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
+                      ImportContext& context) {
   NodeCollector collector(/*has_text_ids=*/false, context);
   for (const NodeTable& table : tables.tables) {
     collector.add_ids(table.table, table.get_id_columns());
+  }
+  const bool may_follow_model = context.model_matrix_first_id && collector.get_node_count() == 0;
+  const bool needs_ignored_ids = !context.model_matrix_first_id && collector.get_node_count() == 0;
+  // Ignoring the labels must not change the IDs of the predictions.
+  for (const auto& [role, path] :
+       {std::pair("labels", options.labels_file), std::pair("splits", options.splits_file)}) {
+    if (!context.ignores_labels || path.empty() || path.extension() == ".npy") {
+      continue;
+    }
+    try {
+      const NodeTable table = open_table(role, path, options, context);
+      collector.add_ids(table.table, table.get_id_columns());
+    } catch (const Error& error) {
+      if (needs_ignored_ids || error.get_code() != ErrorCode::kInvalidArgument) {
+        throw;
+      }
+    }
   }
   const NodeDictionary ids = std::move(collector).finish_dictionary("", /*checks_spelling=*/false);
   if (ids.find_node({0})) {
     return 0;
   }
-  if (ids.get_node_count() > 0 && !ids.find_node({static_cast<int64_t>(rows.node_count)})) {
+  if (ids.find_node({static_cast<int64_t>(rows.node_count)})) {
+    return 1;
+  }
+  if (ids.get_node_count() > 0 && !may_follow_model) {
     throw_error(
         ErrorCode::kInvalidArgument,
         "the tables have neither node 0 nor node {}, so they may count the rows of {} from 0 or from 1; "
         "list every node with --nodes",
         rows.node_count, rows.path.native());
   }
-  return 1;
+  return context.model_matrix_first_id.value_or(1);
 }
 
 }  // namespace
@@ -125,8 +146,12 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
   return rows;
 }
 
-NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, ImportContext& context) {
-  const int64_t first_id = rows.is_numbered_from_one ? find_first_id(rows, tables, context) : 0;
+NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
+                          ImportContext& context) {
+  if (rows.is_numbered_from_one) {
+    context.findings.matrix_first_id = find_first_id(rows, tables, options, context);
+  }
+  const int64_t first_id = context.findings.matrix_first_id.value_or(0);
   return {
       NodeDictionary::make_range(rows.node_count, first_id),
       fmt::format("the rows {} to {} of {}", first_id, first_id + rows.node_count - 1, rows.path.native())};

@@ -22,6 +22,7 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
                                             std::optional<ArrayRows> rows = std::nullopt);
 
 // Gives each row its number as its ID.
-NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, ImportContext& context);
+NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
+                          ImportContext& context);
 
 }  // namespace halograph

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -89,6 +90,8 @@ struct ImportFindings {
   bool has_default_feature_columns = false;
   // Whether features.npy holds degrees, because the input has no features.
   bool has_generated_features = false;
+  // As in DatasetInfo.
+  std::optional<int64_t> matrix_first_id;
   // ImportContext::assignment_file in the order of the nodes; empty if it already is.
   std::filesystem::path reordered_assignment_file;
   // ImportOptions::missing_features, or its default for this input.
@@ -109,6 +112,7 @@ struct ImportContext {
   // As in PrepareOptions.
   uint32_t min_sparse_feature_count = 0;
   std::vector<std::string> model_class_names;
+  std::optional<int64_t> model_matrix_first_id;
   std::filesystem::path assignment_file;
   bool uses_legacy_values = false;
   // Whether PrepareOptions::is_undirected has a value.

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
+#include "dataset/import/sparse_matrices.h"
 #include "dataset/import/split_import.h"
 
 namespace halograph {
@@ -79,23 +80,6 @@ std::optional<size_t> select_id_column(const Table& table, const ColumnRole& rol
     }
   }
   return column;
-}
-
-NodeTable open_table(const std::string& role, const std::filesystem::path& path, const TableOptions& options,
-                     ImportContext& context) {
-  const ColumnRole id_role = role == "features"
-                                 ? ColumnRole{"--feature-id-column", options.feature_id_column, kIdNames}
-                                 : ColumnRole{"--id-column", options.id_column, kIdNames};
-  const ColumnRole label_role{"", options.label_columns.empty() ? "" : options.label_columns[0], "labels?"};
-  TableFormat format = make_table_format(role, options);
-  format.is_known_header = [=](std::span<const std::string> fields) {
-    return id_role.is_named_in(fields) || label_role.is_named_in(fields);
-  };
-  NodeTable nodes{Table(path, std::move(format))};
-  nodes.table.sample_empty_columns(context);
-  nodes.id_column = select_id_column(nodes.table, id_role);
-  nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
-  return nodes;
 }
 
 std::vector<size_t> list_split_columns(const NodeTable& nodes) {
@@ -332,6 +316,30 @@ void report_roles(const NodeTable& nodes, std::vector<std::string>& notes) {
 }
 
 }  // namespace
+
+NodeTable open_table(const std::string& role, const std::filesystem::path& path, const TableOptions& options,
+                     ImportContext& context) {
+  // Its banner would be a comment, and its line of sizes a row.
+  if (is_matrix_market_file(path)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "--{} {} is a Matrix Market file, which may hold only the edges; use a table, numpy.save or, "
+                "for features, scipy.sparse.save_npz",
+                role, path.native());
+  }
+  const ColumnRole id_role = role == "features"
+                                 ? ColumnRole{"--feature-id-column", options.feature_id_column, kIdNames}
+                                 : ColumnRole{"--id-column", options.id_column, kIdNames};
+  const ColumnRole label_role{"", options.label_columns.empty() ? "" : options.label_columns[0], "labels?"};
+  TableFormat format = make_table_format(role, options);
+  format.is_known_header = [=](std::span<const std::string> fields) {
+    return id_role.is_named_in(fields) || label_role.is_named_in(fields);
+  };
+  NodeTable nodes{Table(path, std::move(format))};
+  nodes.table.sample_empty_columns(context);
+  nodes.id_column = select_id_column(nodes.table, id_role);
+  nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
+  return nodes;
+}
 
 const NodeTable* NodeTables::find_node_list() const {
   const NodeTable* table =

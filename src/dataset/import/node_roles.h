@@ -28,4 +28,8 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context);
 // Opens a file with one node ID per line.
 NodeTable open_id_list(const std::filesystem::path& path, TableFormat format);
 
+// Selects only the column of IDs and the ignored columns.
+NodeTable open_table(const std::string& role, const std::filesystem::path& path, const TableOptions& options,
+                     ImportContext& context);
+
 }  // namespace halograph

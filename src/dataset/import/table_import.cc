@@ -72,8 +72,9 @@ NodeSet add_label_rows(NodeSet nodes, const std::filesystem::path& labels_file, 
   for (int64_t row = 0; std::cmp_less(row, rows.node_count); ++row) {
     matched_count += nodes.dictionary.find_node({row}) ? 1 : 0;
   }
-  return matched_count == nodes.dictionary.get_node_count() ? number_array_rows(rows, tables, context)
-                                                            : std::move(nodes);
+  return matched_count == nodes.dictionary.get_node_count()
+             ? number_array_rows(rows, tables, /*options=*/{}, context)
+             : std::move(nodes);
 }
 
 void import_node_values(const NodeTables& tables, const NodeSet& nodes, const TableOptions& options,
@@ -151,7 +152,7 @@ void import_tables(const std::filesystem::path& input, TableOptions options, Imp
   const NodeTables tables = open_node_tables(options, context);
   const NodeTable* node_list = tables.find_node_list();
   const bool are_rows_ids = array_rows && (!edges || node_list == nullptr || options.array_rows == "id");
-  NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, context)
+  NodeSet nodes = are_rows_ids ? number_array_rows(*array_rows, tables, options, context)
                                : collect_nodes(edges.value(), tables, options, context);
   if (!array_rows && node_list == nullptr && context.ignores_labels && labels_file.extension() == ".npy" &&
       options.label_columns.empty()) {

@@ -51,6 +51,8 @@ struct PrepareOptions {
   // As in a model's DatasetInfo. They take precedence over the means of the input's own columns.
   ReplacementRecord feature_replacements;
   ReplacementRecord edge_feature_replacements;
+  // As in a model's DatasetInfo. It applies if no table decides.
+  std::optional<int64_t> model_matrix_first_id;
   // Refuses a missing value that needs a mean from column kMaxRecordedReplacementCount on.
   bool requires_recorded_means = false;
   // Selects from masks that hold several splits.

@@ -1,0 +1,56 @@
+"""Matrix Market files beside tables and arrays."""
+
+import numpy as np
+import pytest
+from e2e_support import run_halograph, train_graph
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, write_rows
+
+LABEL_ROWS = list(enumerate(LABELS))
+
+
+def write_matrix(path, column_count, entries):
+    path.write_text(
+        f"%%MatrixMarket matrix coordinate real general\n{NODE_COUNT} {column_count} {len(entries)}\n"
+        + "".join(f"{row + 1} {column + 1} 1\n" for row, column in entries)
+    )
+    return path
+
+
+@pytest.fixture
+def graph(tmp_path):
+    directory = write_rows(tmp_path / "graph/labels.csv", "id,label", LABEL_ROWS).parent
+    np.save(directory / "features.npy", FEATURES)
+    return directory
+
+
+def predict_ids(run, graph):
+    output_directory = graph.with_name("predicted")
+    run_halograph("predict", run.path, graph, "--output", output_directory, "--overwrite")
+    return np.loadtxt(output_directory / "predictions.csv", delimiter=",", skiprows=1, usecols=0).tolist()
+
+
+def test_predict_counts_the_rows_as_training_did_unless_a_table_decides(graph, tmp_path):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    for rows, first_id in [(LABEL_ROWS[1:], 0), ([(NODE_COUNT, 0)], 1), ([(NODE_COUNT, 7)], 1)]:
+        write_rows(graph / "labels.csv", "id,label", rows)
+        assert predict_ids(run, graph) == list(range(first_id, first_id + NODE_COUNT))
+    (graph / "labels.csv").unlink()
+    assert predict_ids(run, graph) == list(range(NODE_COUNT))
+
+
+def test_unusable_labels_decide_the_first_id_for_a_model_of_another_format(graph, tmp_path):
+    edges_path = write_rows(graph / "edges.csv", "source,target", EDGES)
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    edges_path.unlink()
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    write_rows(graph / "labels.csv", "id,label", [(0, 7), *LABEL_ROWS[1:]])
+    assert predict_ids(run, graph) == list(range(NODE_COUNT))
+
+
+def test_features_in_matrix_market_format_are_refused(graph, tmp_path):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    path = write_matrix(tmp_path / "features.mtx", 3, [(node, node % 2) for node in range(NODE_COUNT)])
+    write_rows(graph / "labels.csv", "id,label", enumerate(LABELS, 1))
+    flags = ("--features", path, "--feature-format=sparse", "--output", tmp_path / "dataset")
+    assert "may hold only the edges" in run_halograph("prepare", graph, *flags, exit_status=1).stderr
