@@ -108,9 +108,14 @@ class ReplicaClient::Session {
     for (; expected_sizes_.size() > max_unanswered_count; expected_sizes_.pop_front()) {
       const proto::ReplicaResponse response = receive_response();
       if (response.status() != proto::ReplicaResponse::OK) {
-        throw_error(
+        const std::string message =
+            fmt::format("the worker at {} reports: {}", transfer_.address, response.error());
+        if (response.status() == proto::ReplicaResponse::CORRUPT_DATA) {
+          throw CorruptWriteError(message);
+        }
+        throw Error(
             response.status() == proto::ReplicaResponse::NOT_FOUND ? ErrorCode::kNotFound : ErrorCode::kIo,
-            "the worker at {} reports: {}", transfer_.address, response.error());
+            message);
       }
       if (response.data().size() != expected_sizes_.front()) {
         throw_error(ErrorCode::kIo, "the worker at {} sent {} bytes of piece {}, expected {}",

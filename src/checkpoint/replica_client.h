@@ -7,6 +7,7 @@
 #include <string>
 
 #include "checkpoint.pb.h"
+#include "common/error.h"
 #include "common/runtime.h"
 #include "net/network.h"
 
@@ -29,6 +30,12 @@ struct PieceTransfer {
   Duration min_background_duration{};
   // Called with the offset after each chunk of a write that the worker has acknowledged.
   std::function<void(uint64_t offset)> report_progress = [](uint64_t /*offset*/) {};
+};
+
+// The worker refused written bytes that do not have the piece's size or checksum.
+class CorruptWriteError : public Error {
+ public:
+  explicit CorruptWriteError(const std::string& message) : Error(ErrorCode::kIo, message) {}
 };
 
 // Thread-safe. Each call blocks and uses its own connection. Calls throw kNotFound if the worker has no

@@ -49,6 +49,9 @@ class Connection {
   // has acknowledged nothing for `timeout`. While it is true, a silent peer is busy or paused, and another
   // connection would only add to its load.
   virtual bool is_host_responsive(Duration /*timeout*/) const { return false; }
+
+  // Whether the oldest unacknowledged byte has timed out and was sent again. Any progress ends this.
+  virtual bool is_retransmitting() const { return false; }
 };
 
 enum class CloseReason : uint8_t {

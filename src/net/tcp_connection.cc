@@ -17,6 +17,11 @@ using LengthPrefix = uint32_t;
 constexpr size_t kWriteBatchBytes = size_t{64} << 10;
 constexpr size_t kReadBufferBytes = size_t{16} << 10;
 
+bool read_tcp_info(int descriptor, tcp_info& info) {
+  socklen_t info_size = sizeof(info);
+  return ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0;
+}
+
 }  // namespace
 
 void TcpConnection::send_message(std::shared_ptr<const Bytes> message) {
@@ -46,10 +51,15 @@ bool TcpConnection::is_host_responsive(Duration timeout) const {
   const std::lock_guard lock(mutex_);
   int outstanding_byte_count = 0;
   tcp_info info{};
-  socklen_t info_size = sizeof(info);
   return !is_closed_ && descriptor_ >= 0 && ::ioctl(descriptor_, SIOCOUTQ, &outstanding_byte_count) == 0 &&
-         ::getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
+         read_tcp_info(descriptor_, info) &&
          (outstanding_byte_count == 0 || std::chrono::milliseconds(info.tcpi_last_ack_recv) < timeout);
+}
+
+bool TcpConnection::is_retransmitting() const {
+  const std::lock_guard lock(mutex_);
+  tcp_info info{};
+  return !is_closed_ && descriptor_ >= 0 && read_tcp_info(descriptor_, info) && info.tcpi_retransmits > 0;
 }
 
 void TcpConnection::begin_authentication() {

@@ -24,6 +24,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   uint64_t get_received_byte_count() const override;
   ConnectionPhase get_phase() const override { return phase_; }
   bool is_host_responsive(Duration timeout) const override;
+  bool is_retransmitting() const override;
 
   asio::io_context& get_context() const { return *context_; }
   SecureStream& get_stream() { return stream_; }

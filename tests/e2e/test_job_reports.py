@@ -151,3 +151,12 @@ def test_train_names_a_better_step_and_exports_it_without_training_again(tmp_pat
 
     run_halograph(*command, "--overwrite")
     assert not best.path.exists()
+
+
+def test_a_job_that_ends_without_a_checkpoint_has_no_best_step(shared_cluster, small_dataset):
+    flags = ("--evaluation-interval", 5, "--checkpoint-interval", 1_000_000, "--rebalance", "off")
+    job = EndlessJob(shared_cluster, small_dataset, 2, *flags)
+    shared_cluster.wait_for_progress(job.job_id, lambda progress: progress["best_step"])
+    shared_cluster.run_command("cancel", job.job_id, "--no-save")
+    progress = job.wait_for_fields(state="cancelled")
+    assert (progress["saved_step"], progress["best_step"], progress["best_metric"]) == (None, None, None)

@@ -130,7 +130,7 @@ std::string submit_job(ApiClient& client, const Submission& submission) {
       if (error.get_condition() != kUploadLostCondition || upload_count == kMaxUploadCount) {
         throw;
       }
-      print_notice("a worker was lost during the upload, which starts again");
+      print_notice("a worker failed during the upload, which starts again");
     }
   }
 }

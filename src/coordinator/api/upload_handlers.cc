@@ -86,6 +86,23 @@ uint64_t get_uploaded_weight_bytes(const Bytes& body) {
   return model.weights().size();
 }
 
+// Ranks machines with a failed upload last: a firewall or a full disk affects each of their workers.
+std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, const Job& upload) {
+  std::set<std::string> failed_machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.faults.has_failed_upload) {
+      failed_machines.insert(worker.info.machine());
+    }
+  }
+  std::vector<StorageCandidate> candidates = list_storage_candidates(state, upload);
+  for (StorageCandidate& candidate : candidates) {
+    if (failed_machines.contains(candidate.machine)) {
+      candidate.rank += std::numeric_limits<int>::max() / 2;
+    }
+  }
+  return candidates;
+}
+
 std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t weight_bytes) {
   std::string upload_id;
   call.access_state([&](ClusterState& state) {
@@ -94,7 +111,7 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t we
     }
     Job& job = create_job(state, call.get_caller().name(), call.get_environment().runtime);
     upload_id = job.record.job_id();
-    const std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
+    const std::vector<StorageCandidate> candidates = list_upload_candidates(state, job);
     for (proto::Piece& piece : *manifest.mutable_pieces()) {
       Holders targets;
       for (const std::string& name : select_copy_targets(upload_id + piece.name(), 0, {}, 2, candidates)) {
@@ -142,15 +159,32 @@ UploadTargets find_upload_targets(ApiCall& call, const std::string& upload_id,
   return targets;
 }
 
+// Returns whether the worker had failed an upload before.
+bool record_upload_failure(ApiCall& call, const std::string& worker_name) {
+  bool is_repeated = true;
+  call.access_state([&](ClusterState& state) {
+    if (Worker* worker = find_worker(state, worker_name)) {
+      worker->faults.last_fault_time = state.now;
+      is_repeated = std::exchange(worker->faults.has_failed_upload, true);
+    }
+  });
+  return is_repeated;
+}
+
 void write_upload_range(ApiCall& call, const std::string& upload_id, const UploadTargets& targets,
                         uint64_t offset, std::initializer_list<ByteView> segments) {
   ReplicaClient client(call.get_environment().network, call.get_environment().runtime);
   for (const proto::WorkerInfo& worker : targets.workers) {
     try {
       client.write_range({worker.address(), upload_id, targets.piece}, offset, segments);
+    } catch (const CorruptWriteError& error) {
+      throw Error(ErrorCode::kConflict, error.what());
     } catch (const Error& error) {
-      // A worker's refusal, as for a wrong checksum or a full disk, would only be repeated.
-      throw Error(error.get_code() == ErrorCode::kIo ? ErrorCode::kConflict : error.get_code(), error.what());
+      if (record_upload_failure(call, worker.name())) {
+        throw ApiConditionError(ErrorCode::kConflict, kUploadLostCondition,
+                                fmt::format("{}; start the upload again", error.what()));
+      }
+      throw Error(ErrorCode::kUnavailable, error.what());
     }
   }
 }

@@ -35,6 +35,8 @@ struct WorkerFaults {
   uint32_t broken_link_count = 0;
   Instant last_fault_time = Instant::min();
   bool is_excluded = false;
+  // Not stored: a new leader finds it again.
+  bool has_failed_upload = false;
   std::string cause;
 };
 

@@ -276,8 +276,12 @@ void finish_job(ClusterState& state, Job& job, proto::JobRecord::State final_sta
   job.record.set_state(final_state);
   job.record.clear_cancellation();
   // The loss and the metrics stay those of the last step, but only a saved model can be the best one.
+  proto::StepSummary& summary = *job.record.mutable_summary();
   if (job.record.has_committed_summary()) {
-    summarize_model_state(job.record.committed_summary(), *job.record.mutable_summary());
+    summarize_model_state(job.record.committed_summary(), summary);
+  } else {
+    summary.clear_best_step();
+    summary.clear_best_metrics();
   }
   job.record.set_reason(abbreviate_text(reason, kMaxReasonBytes));
   proto::JobTotals& totals = *job.record.mutable_totals();

@@ -6,6 +6,7 @@
 #include "common/checksum.h"
 #include "common/error.h"
 #include "coordinator/leader/directive_builder.h"
+#include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_registry.h"
 
 namespace halograph {
@@ -66,9 +67,27 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
     connection->close_connection();
     return;
   }
-  failure_detector_.record_heartbeat(heartbeat.worker().name(), state_.now);
-  sessions_.at(heartbeat.worker().name()).heartbeat_time = state_.now;
+  const std::string name = heartbeat.worker().name();
+  Session& session = sessions_.at(name);
+  failure_detector_.record_heartbeat(name, state_.now);
+  session.heartbeat_time = state_.now;
   apply_heartbeat(state_, std::move(heartbeat));
+  if (Worker* worker = find_worker(state_, name)) {
+    check_directive_delivery(*worker, session);
+  }
+}
+
+// A link that drops large packets still carries heartbeats. The evidence is that of the kernel, so neither a
+// slow link nor a busy process counts.
+void WorkerSessions::check_directive_delivery(Worker& worker, Session& session) {
+  Instant& start_time = session.retransmission_start_time;
+  start_time = session.connection->is_retransmitting() ? std::min(start_time, state_.now) : kNoDeadline;
+  // The retransmission interval doubles, so a cut delays the delivery by up to twice its duration.
+  if (has_lasted(state_, start_time, 2 * get_failure_timeout(state_))) {
+    exclude_worker(state_, worker,
+                   fmt::format("worker {} does not receive the leader's packets; check the MTU of its link",
+                               worker.info.name()));
+  }
 }
 
 bool WorkerSessions::accept_connection(const std::shared_ptr<Connection>& connection,
@@ -104,6 +123,7 @@ void WorkerSessions::detach_connection(Session& session) {
   session.directive_hash = 0;
   session.sent_run.reset();
   session.sent_machine_list_version = 0;
+  session.retransmission_start_time = kNoDeadline;
   session.probe_count = 0;
 }
 

@@ -55,11 +55,13 @@ class WorkerSessions {
     uint64_t sent_machine_list_version = 0;
     Instant directive_time;
     Instant heartbeat_time;
+    Instant retransmission_start_time = kNoDeadline;
     // Earlier processes with this name. One that wakes up must not displace its live successor.
     std::set<uint64_t> replaced_incarnations;
   };
 
   bool accept_connection(const std::shared_ptr<Connection>& connection, const proto::Heartbeat& heartbeat);
+  void check_directive_delivery(Worker& worker, Session& session);
   void detach_connection(Session& session);
   void probe_worker(const Worker& worker, Session& session);
   void evict_worker(const std::string& name, const std::string& cause);

@@ -1,0 +1,58 @@
+"""One worker that sends heartbeats, but cannot receive or store data, stops nothing."""
+
+import subprocess
+from functools import partial
+
+import pytest
+from e2e_support import wait_until
+from e2e_support.store_faults import get_directory, kill_processes, restart_processes
+
+pytestmark = pytest.mark.private_namespaces
+
+
+def add_input_rule(rule):
+    chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
+    subprocess.run(["nft", f"table ip faults {{ {chain}; }}"], check=True)
+
+
+def get_worker(cluster, name):
+    return next(worker for worker in cluster.get_json("/v1/workers")["workers"] if worker["name"] == name)
+
+
+def test_job_replaces_a_worker_whose_link_drops_its_assignment(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 2, machines=4)
+    control_port = cluster.config["coordinators"][0]["control_port"]
+    sockets = subprocess.check_output(["ss", "-Htnp", f"dport = :{control_port}"], text=True).splitlines()
+    (socket,) = (line for line in sockets if f"pid={cluster.processes['worker-1']['pid']}," in line)
+    add_input_rule(f"tcp dport {socket.split()[3].rpartition(':')[2]} meta length > 600 drop")
+
+    job_id = cluster.submit_job(small_dataset, 4, "--steps", 5, "--threads", 1)
+
+    cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "succeeded")
+    assert "check the MTU" in get_worker(cluster, "worker-1")["exclusion_reason"]
+
+
+@pytest.mark.parametrize("fault", ["firewall", "small disk"])
+def test_upload_avoids_a_faulty_target(fault, start_cluster, small_dataset, tmp_path, request):
+    cluster = start_cluster(machines=3, workers_per_machine=4)
+    flags = ("--threads", 1, "--synchronous-steps", 0, "--layers", 3, "--hidden", 256)
+    job_id = cluster.submit_job(small_dataset, 12, "--steps", 5, *flags)
+    run = cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")
+    cluster.run_command("delete", job_id)
+    names = cluster.get_process_names("worker", cluster.processes["worker-11"]["machine"])
+    if fault == "small disk":
+        kill_processes(cluster, names)
+        for name in names:
+            directory = get_directory(cluster, name)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1500k", "tmpfs", directory], check=True)
+            request.addfinalizer(partial(subprocess.run, ["umount", "--lazy", directory], check=True))
+        restart_processes(cluster, names)
+        wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 12, "the restarted workers")
+    else:
+        ports = ", ".join(get_worker(cluster, name)["address"].rpartition(":")[2] for name in names)
+        add_input_rule(f"tcp dport {{ {ports} }} reject with tcp reset")
+
+    # Each of the 13 pieces draws two of the three machines.
+    job_id = cluster.submit_job(small_dataset, 2, "--resume-from", run.path, "--steps", 10)
+
+    assert cluster.wait_for_saved_step(job_id)["saved_step"] >= 5
