@@ -74,6 +74,19 @@ def test_shortened_replay_is_extended_along_its_record(shared_cluster, small_dat
     cluster.run_command("wait", replay_id)
 
 
+def test_replay_of_an_unfinished_whitened_job_has_its_last_model(shared_cluster, small_dataset, tmp_path):
+    flags = ("--optimizer", "whitened", "--early-stopping-evaluations", 100_000, "--hidden", 8)
+    job = EndlessJob(shared_cluster, small_dataset, 2, *flags)
+    job.advance_steps(200)
+    shared_cluster.run_command("cancel", job.job_id)
+    original = shared_cluster.export_job(job.job_id, tmp_path / "original")
+
+    replay = train_graph(small_dataset, tmp_path / "replay", 2, "--replay", original.path)
+
+    assert replay.read_summary()["exported_model"] == "final"
+    assert replay.read_digest() == original.read_digest()
+
+
 def test_job_with_an_empty_partition_is_replayed(tmp_path):
     graph = make_community_graph(node_count=3000)
     nodes = np.arange(3000)

@@ -83,7 +83,12 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     replay.settings = summary.at("config");
     replay.dataset_checksum = summary.at("dataset_checksum");
     replay.worker_count = summary.at("workers");
-    QuorumShape shape = {summary.at("workers"), get_phase_count(parse_job_config(replay.settings))};
+    const JobConfig config = parse_job_config(replay.settings);
+    // The export of an unfinished job has its last model, which the finished replay must return too.
+    if (returns_best_model(config) && summary.at("is_finished") == false) {
+      replay.settings["early_stopping_evaluations"] = 0;
+    }
+    QuorumShape shape = {summary.at("workers"), get_phase_count(config)};
     PartitionMap map{};
     std::ifstream history(run_directory / "history.jsonl");
     for (std::string line; std::getline(history >> std::ws, line); ++step) {
