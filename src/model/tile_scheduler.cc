@@ -35,6 +35,14 @@ uint32_t choose_chunk_count(const ModelSpec& spec, size_t tile_count, size_t thr
 
 }  // namespace
 
+size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count) {
+  const size_t thread_count = std::max<int64_t>(spec.config.threads, 1);
+  const size_t tile_row_count = choose_tile_row_count(spec, owned_count);
+  const size_t chunk_count = choose_chunk_count(spec, owned_count / tile_row_count, thread_count);
+  return sizeof(float) *
+         (chunk_count * get_weight_count(spec) + thread_count * tile_row_count * get_max_width(spec));
+}
+
 TileScheduler::TileScheduler(const ModelSpec& spec, LocalRowId owned_count, ThreadPool& pool)
     : pool_(pool),
       tile_row_count_(choose_tile_row_count(spec, owned_count)),

@@ -15,6 +15,9 @@ namespace halograph {
 // An upper bound. A single thread has one chunk.
 constexpr size_t kChunksPerThread = 8;
 
+// The chunks' gradient sums, and the part of the threads' scratch memory that every pass touches.
+size_t estimate_scheduler_bytes(const ModelSpec& spec, LocalRowId owned_count);
+
 // A pass is divided into fixed chunks of consecutive tiles, which threads take dynamically. Each chunk index
 // has its own sums, so the result depends on the thread count but not on timing.
 class TileScheduler {

@@ -38,7 +38,7 @@ constexpr double kBytesPerConnection = 128 << 10;
 constexpr double kIndexBytesPerNode = 30;
 constexpr double kIndexBytesPerSlot = 12;
 constexpr double kBytesPerListedEdge = 5;
-constexpr double kPredictorBytesPerSavedByte = 8;
+constexpr double kPredictorBytesPerSavedByte = 10;  // with two copies in snapshots
 // At the sender, in the transport and at the receiver.
 constexpr double kFrameCopyCount = 3;
 
@@ -184,18 +184,24 @@ double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
   const double matrix_count = (is_gin ? layers : 0) + (config.layer_norm ? layers * (is_gin ? 2 : 1) : 0) +
                               (config.residual || config.linear_residual ? job.points : 0) +
                               (has_linear_head(spec) ? 1 : 0);
+  // The last layer has separate matrices for fresh and for stale passes. Those of GAT, and of GIN without a
+  // head, are as wide as the scores.
+  const double mode_count = job.is_stale ? 2 : 1;
+  const double score_matrix_count = is_gin && !has_linear_head(spec) ? (config.layer_norm ? 2 : 1) : 0;
+  const double score_matrix_bytes =
+      mode_count * job.training_share * job.owned_rows * job.outputs * value_bytes;
   const auto heads = static_cast<double>(config.heads);
   const double attention_bytes =
       layers * (rows * (job.hidden * value_bytes + 16 * heads + 40) + matrix_bytes) +
-      3 * rows * heads * job.outputs * value_bytes;
+      std::max(3.0, 1 + mode_count * (1 + 2 * job.training_share)) * rows * heads * job.outputs * value_bytes;
   // The features of the edges in both directions, and again of those into training rows.
   // GAT has one more copy, with self-loops.
   const double edge_copy_count =
       uses_edge_features(spec) ? 2 * (1 + job.training_share) + (is_gine ? 0 : 1) : 0;
   const double projection_bytes = config.input_projection ? rows * job.hidden * value_bytes : 0;
-  return matrix_count * matrix_bytes + projection_bytes + (is_gine ? layers * matrix_bytes : 0) +
-         4 * edge_copy_count * job.edges * spec.edge_feature_count + (has_edge_weights ? 12 * job.edges : 0) +
-         (config.model == "gat" ? attention_bytes : 0);
+  return matrix_count * matrix_bytes + score_matrix_count * score_matrix_bytes + projection_bytes +
+         (is_gine ? layers * matrix_bytes : 0) + 4 * edge_copy_count * job.edges * spec.edge_feature_count +
+         (has_edge_weights ? 12 * job.edges : 0) + (config.model == "gat" ? attention_bytes : 0);
 }
 
 // The step time relative to GraphSAGE's.
@@ -209,7 +215,8 @@ double get_retained_bytes(double byte_count) {
   return should_release_pages(static_cast<size_t>(byte_count)) ? 0 : byte_count;
 }
 
-// An evaluation's references, caches and frames, beyond those of training.
+// An evaluation's references, caches and frames, beyond those of training. A start-up pass's frames replace
+// those if they are larger, as when the only exchanged point has narrow fresh rows.
 double estimate_evaluation_bytes(const JobShape& job) {
   const double wire_bytes = job.format.wire_bits == 32                    ? 4
                             : job.is_stale && job.format.is_delta_coded() ? 0.5
@@ -218,8 +225,10 @@ double estimate_evaluation_bytes(const JobShape& job) {
   const double slots = std::max(job.halo_rows, job.boundary_slots);
   const double point_bytes = slots * std::min(job.hidden, job.get_fresh_columns()) * stored_bytes;
   const double all_bytes = job.get_slot_count() * job.get_fresh_columns() * stored_bytes;
+  const double start_up_frame_bytes =
+      job.is_stale && job.points > 0 ? slots * job.hidden * job.format.wire_bits / 8 : 0;
   return (get_retained_bytes(point_bytes) > 0 ? all_bytes : point_bytes) +
-         kFrameCopyCount * point_bytes * wire_bytes / stored_bytes;
+         kFrameCopyCount * std::max(point_bytes * wire_bytes / stored_bytes, start_up_frame_bytes);
 }
 
 // The peak is at set-up, in an evaluation during a checkpoint, or in the final pass, which is always fp32.
@@ -248,13 +257,18 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
       kPredictorBytesPerSavedByte * estimate_predictor_state_bytes(spec.config, job) +
       job.get_slot_count() * job.get_step_bytes_per_slot() *
           (job.phases + (job.is_stale ? kFrameCopyCount : 0));
-  const double training_bytes = edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job) +
-                                exchange_bytes + estimate_evaluation_bytes(job);
+  const double layer_bytes = edge_list_bytes + activation_bytes + estimate_extra_layer_bytes(spec, job);
+  const double training_bytes = layer_bytes + exchange_bytes + estimate_evaluation_bytes(job);
 
-  // Of the exchange of training, only the snapshot remains.
-  const double exact_point_bytes = 4 * std::max(job.halo_rows, job.boundary_slots) * job.get_fresh_columns();
-  const double final_pass_bytes = 4 * (rows * job.hidden * job.points + job.owned_rows * job.outputs) +
-                                  (kBytesPerListedEdge + 4) * job.edges + exact_point_bytes +
+  // The final pass exchanges every point. Of the exchange of training, only the snapshot remains, but layers
+  // in fp32 stay as they are.
+  const double exact_point_bytes =
+      4 * std::max(job.halo_rows, job.boundary_slots) *
+      (job.get_fresh_columns() + (job.points - job.exchanged_points) * job.hidden);
+  const double final_layer_bytes =
+      std::max(job.value_bytes == 4 && spec.config.steps > 0 ? layer_bytes : 0,
+               4 * rows * job.hidden * job.points + (kBytesPerListedEdge + 4) * job.edges);
+  const double final_pass_bytes = final_layer_bytes + 4 * job.owned_rows * job.outputs + exact_point_bytes +
                                   2 * get_retained_bytes(exact_point_bytes) + job.get_saved_cache_bytes() +
                                   2 * estimate_result_bytes(spec, job);
   const double setup_log_bytes =
@@ -271,8 +285,10 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
                                                 (kChunksPerThread * spec.config.threads + 2));
   const double ranked_score_bytes =
       RankedScores::kBytesPerScore * job.owned_rows * MetricLayout(spec).get_ranking_count();
-  return kProcessBytes + 64 * job.weights + input_bytes + target_bytes + metric_bytes + ranked_score_bytes +
-         setup_log_bytes + std::max(setup_bytes, pass_bytes);
+  const auto scheduler_bytes =
+      static_cast<double>(estimate_scheduler_bytes(spec, static_cast<LocalRowId>(job.owned_rows)));
+  return kProcessBytes + scheduler_bytes + 64 * job.weights + input_bytes + target_bytes + metric_bytes +
+         ranked_score_bytes + setup_log_bytes + std::max(setup_bytes, pass_bytes);
 }
 
 // The time of a multiply-add on this host, relative to that of AVX-512's bf16 instruction.
@@ -334,6 +350,9 @@ double get_training_share(const DatasetInfo& info) {
 ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& partition,
                                     const JobLayout& layout) {
   const JobShape job(spec, partition, layout);
+  ModelSpec synchronous_spec = spec;
+  synchronous_spec.config.staleness = 0;
+  const JobShape synchronous_job(synchronous_spec, partition, layout);
   const WhiteningSizes whitening = get_whitening_sizes(spec);
   // The weights, both moments, the best weights and the preconditioner.
   const double model_state_bytes = 16 * job.weights + whitening.state_bytes;
@@ -348,6 +367,8 @@ ResourceEstimate estimate_resources(const ModelSpec& spec, const PartitionSize& 
           model_state_bytes + estimate_predictor_state_bytes(spec.config, job) + job.get_saved_cache_bytes()),
       .result_bytes = static_cast<uint64_t>(estimate_result_bytes(spec, job)),
       .boundary_bytes_per_step = static_cast<uint64_t>(estimate_boundary_bytes(job, layout)),
+      .boundary_bytes_per_fresh_step =
+          static_cast<uint64_t>(estimate_boundary_bytes(synchronous_job, layout)),
       .all_reduce_bytes_per_step = 8 * (get_weight_count(spec) + whitening.statistics_per_step) *
                                    (layout.partition_count - 1) / layout.partition_count,
       .connection_count = static_cast<uint64_t>(connection_count),

@@ -25,8 +25,9 @@ struct ResourceEstimate {
   // What admission requires: memory_bytes with a margin, and the connections.
   uint64_t reserved_memory_bytes = 0;
   uint64_t checkpoint_bytes = 0;
-  uint64_t result_bytes = 0;             // what the final checkpoint adds
-  uint64_t boundary_bytes_per_step = 0;  // with those relayed for others
+  uint64_t result_bytes = 0;                   // what the final checkpoint adds
+  uint64_t boundary_bytes_per_step = 0;        // with those relayed for others
+  uint64_t boundary_bytes_per_fresh_step = 0;  // as in the synchronous start
   uint64_t all_reduce_bytes_per_step = 0;
   uint64_t connection_count = 0;  // to other workers
   // On one nominal core with this host's instruction set. It ranks partitions; `plan` calibrates it.

@@ -2,22 +2,47 @@
 
 import numpy as np
 import pytest
-from e2e_support import train_graph
+from e2e_support import RunDirectory, run_halograph
 
 
-@pytest.mark.xfail(
-    reason="the estimate is too low for int8 at a high cut", strict=False, raises=AssertionError
-)
+def assert_within_reservation(directory, arrays, *flags):
+    np.savez(directory / "graph.npz", **arrays)
+    run_halograph("train", directory / "graph.npz", "--output", directory / "run", *flags)
+    summary = RunDirectory(directory / "run").read_summary()
+    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+
+
 def test_int8_job_with_a_high_cut_stays_within_its_reservation(tmp_path):
     node_count, generator = 100_000, np.random.default_rng(0)
-    directory = tmp_path / "input"
-    directory.mkdir()
-    np.save(directory / "edge_index.npy", generator.integers(0, node_count, (2, 3 * node_count)))
-    np.save(directory / "features.npy", generator.standard_normal((node_count, 16)))
-    np.save(directory / "labels.npy", generator.integers(0, 6, node_count))
-    flags = ("--undirected", "--hidden", 128, "--precision", "int8")
+    arrays = {
+        "edge_index": generator.integers(0, node_count, (2, 3 * node_count)),
+        "features": generator.standard_normal((node_count, 16)),
+        "labels": generator.integers(0, 6, node_count),
+    }
+    flags = ("--workers", 3, "--threads", 1, "--undirected", "--hidden", 128, "--precision", "int8")
     flags += ("--steps", 20, "--synchronous-steps", 8, "--checkpoint-interval", 5)
 
-    summary = train_graph(directory, tmp_path / "run", 3, *flags).read_summary()
+    assert_within_reservation(tmp_path, arrays, *flags)
 
-    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
+
+@pytest.mark.parametrize(
+    ("node_count", "feature_count", "class_count", "flags"),
+    [
+        (4_000, 4096, 16, "--hidden 128 --threads 64"),
+        (100_000, 16, 172, "--model gin --hidden 32 --threads 1 --linear-head off"),
+        (60_000, 16, 349, "--model gin --hidden 32 --threads 1"),
+        (60_000, 16, 349, "--model gat --hidden 16 --threads 1"),
+    ],
+)
+def test_job_with_many_threads_or_classes_stays_within_its_reservation(
+    tmp_path, node_count, feature_count, class_count, flags
+):
+    generator = np.random.default_rng(0)
+    sources = generator.integers(0, node_count, 8 * node_count)
+    arrays = {
+        "edge_index": np.stack([sources, (sources + generator.integers(1, 50, len(sources))) % node_count]),
+        "features": generator.standard_normal((node_count, feature_count), np.float32),
+        "labels": generator.integers(0, class_count, node_count),
+    }
+
+    assert_within_reservation(tmp_path, arrays, "--workers", 2, "--steps", 3, *flags.split())

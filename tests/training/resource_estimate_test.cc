@@ -9,6 +9,17 @@
 namespace halograph {
 namespace {
 
+double measure_second_step_bytes(Trainer& trainer, const Transport& transport) {
+  const auto get_boundary_bytes = [&] {
+    return static_cast<double>(
+        transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)]);
+  };
+  trainer.run_step({});
+  const double previous_bytes = get_boundary_bytes();
+  trainer.run_step({});
+  return get_boundary_bytes() - previous_bytes;
+}
+
 // The halo is large, so that frame headers and the predictor's samples are a small part of the bytes.
 TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
   const MemoryGraph graph = make_memory_graph(40'000);
@@ -34,18 +45,17 @@ TEST(ResourceEstimateTest, PredictsTheBytesOfAStepAndOfACheckpoint) {
         {.node_count = 20'000, .cut_edge_count = cut_edge_count, .halo_row_count = halo_nodes.size()},
         {.partition_count = 2, .training_share = get_training_share(graph.get_info())});
     run_job(graph, config, map, [&](Trainer& trainer, Transport& transport) {
-      const auto get_boundary_bytes = [&] {
-        return static_cast<double>(
-            transport.get_sent_byte_counts()[static_cast<size_t>(TrafficClass::kBoundary)]);
-      };
-      trainer.run_step({});
-      const double previous_bytes = get_boundary_bytes();
-      trainer.run_step({});
-      EXPECT_NEAR((get_boundary_bytes() - previous_bytes) / estimate.boundary_bytes_per_step, 1, 0.05);
+      EXPECT_NEAR(measure_second_step_bytes(trainer, transport) / estimate.boundary_bytes_per_step, 1, 0.05);
       const Snapshot snapshot = trainer.take_snapshot();
       const auto snapshot_bytes =
           static_cast<double>(snapshot.model_state.size() + snapshot.cache_state.size());
       EXPECT_NEAR(snapshot_bytes / estimate.checkpoint_bytes, 1, 0.1);
+    });
+    JobConfig guarded_config = config;
+    guarded_config.guard = true;
+    run_job(graph, guarded_config, map, [&](Trainer& trainer, Transport& transport) {
+      EXPECT_NEAR(measure_second_step_bytes(trainer, transport) / estimate.boundary_bytes_per_fresh_step, 1,
+                  0.05);
     });
   }
 }

@@ -98,6 +98,7 @@ Json describe_partition(const PlanOptions& options, const PlannedJob& job, Parti
           {"checkpoint_bytes", estimate.checkpoint_bytes},
           {"result_bytes", estimate.result_bytes},
           {"boundary_bytes_per_step", estimate.boundary_bytes_per_step},
+          {"boundary_bytes_per_fresh_step", estimate.boundary_bytes_per_fresh_step},
           {"all_reduce_bytes_per_step", estimate.all_reduce_bytes_per_step},
           {"compute_seconds_per_step", compute_seconds},
           {"step_seconds", step_seconds}};
@@ -146,7 +147,8 @@ Json compute_plan(const PlanOptions& options) {
       {"load_imbalance", find_column_maximum(partitions, "load").get<double>() * options.worker_count /
                              sum_column(partitions, "load")}};
   for (const char* key : {"memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step",
-                          "all_reduce_bytes_per_step", "compute_seconds_per_step", "step_seconds"}) {
+                          "boundary_bytes_per_fresh_step", "all_reduce_bytes_per_step",
+                          "compute_seconds_per_step", "step_seconds"}) {
     plan[key] = find_column_maximum(partitions, key);
   }
   plan["partitions"] = std::move(partitions);
@@ -176,18 +178,18 @@ void print_plan(const Json& plan) {
              plan["workers"].dump(), is_measured ? "" : ", with assumed shares");
   for (const char* key : {"boundary_node_share", "cut_edge_share", "halo_rows_per_node", "load_imbalance"}) {
     if (!plan[key].is_null()) {
-      fmt::print("  {:<27}{:.4f}\n", key, plan[key].get<double>());
+      fmt::print("  {:<31}{:.4f}\n", key, plan[key].get<double>());
     }
   }
   fmt::print("\nEstimates for the most demanding worker (threads={}, precision={}, {} Mbit/s)\n",
              plan["threads"].dump(), plan["precision"].get<std::string>(),
              plan["network_mbit_per_second"].get<double>());
   for (const char* key : {"memory_bytes", "checkpoint_bytes", "result_bytes", "boundary_bytes_per_step",
-                          "all_reduce_bytes_per_step"}) {
-    fmt::print("  {:<27}{}\n", key, format_byte_count(plan[key]));
+                          "boundary_bytes_per_fresh_step", "all_reduce_bytes_per_step"}) {
+    fmt::print("  {:<31}{}\n", key, format_byte_count(plan[key]));
   }
   for (const char* key : {"compute_seconds_per_step", "step_seconds"}) {
-    fmt::print("  {:<27}{:.3g}\n", key, plan[key].get<double>());
+    fmt::print("  {:<31}{:.3g}\n", key, plan[key].get<double>());
   }
   if (!plan["is_step_time_calibrated"].get<bool>()) {
     fmt::print("The trainer was not timed, so these times assume an AMD Zen 5 core.\n");
