@@ -162,12 +162,16 @@ submit_job() {
   job_id=$("${command[@]}")
 }
 
+is_unfinished_after_timeout() {
+  local status=0
+  halograph wait "$job_id" --timeout "$join_timeout_seconds" --quiet 2>/dev/null || status=$?
+  ((status == 6))
+}
+
 # A job that has not run yet waits for all of its workers, including that of a node that has failed.
-wait_for_job() {
-  local worker_count previous_count='' status
-  while true; do
-    halograph wait "$job_id" --timeout "$join_timeout_seconds" --quiet 2>/dev/null && status=0 || status=$?
-    ((status == 6)) || break
+wait_for_start() {
+  local worker_count previous_count=''
+  while is_unfinished_after_timeout; do
     worker_count=$(halograph status "$job_id" --json | sed -n 's/.* but the cluster has \([0-9]*\) usable.*/\1/p') || {
       ! has_lost_node || return 5
       continue
@@ -182,14 +186,22 @@ wait_for_job() {
     fi
     previous_count=$worker_count
   done
+}
+
+# Slurm replaces no failed node. The job may be unable to shrink, and one of two nodes cannot save a step.
+wait_for_job() {
+  local stalled_poll_count=0
   halograph wait "$job_id" &
-  # A cluster of two nodes still answers after it has lost the second, but cannot save a step.
-  while ((${#hosts[@]} == 2)) && kill -0 $! 2>/dev/null; do
-    if has_lost_node; then
+  while kill -0 $! 2>/dev/null && is_unfinished_after_timeout; do
+    if [[ $(halograph status "$job_id" --json) =~ \"state\":\ *\"stalled\" ]]; then
+      ((++stalled_poll_count))
+    else
+      stalled_poll_count=0
+    fi
+    if ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; then
       kill $!
       return 5
     fi
-    sleep 20
   done
   wait $!
 }
@@ -240,6 +252,7 @@ submit_job && exit_status=0 || exit_status=$?
 if ((exit_status == 0)); then
   # In the background, because the signal interrupts only the shell's `wait`.
   {
+    wait_for_start
     wait_for_job
     export_results
   } &
@@ -256,7 +269,7 @@ fi
 
 remove_cluster || echo "The nodes may still have the directories $state_prefix-*." >&2
 kill "$monitor_process_id" 2>/dev/null || true
-# Status 1 is a refused request, and 5 means that no coordinator answers.
+# Status 1 is a refused request, and 5 means that the cluster cannot continue.
 if { $is_ending && ((exit_status != 0)); } || { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
   scontrol requeue "$SLURM_JOB_ID"
   exit

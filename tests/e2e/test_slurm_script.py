@@ -221,12 +221,16 @@ def test_a_job_on_two_nodes_succeeds(start_allocation, tmp_path):
     assert RunDirectory(tmp_path / "work/run").read_summary()["steps"] == 5
 
 
-def test_the_script_requeues_after_the_loss_of_the_second_of_two_nodes(start_allocation, tmp_path):
+@pytest.mark.parametrize(("hosts", "rebalance"), [(HOSTS[:2], "on"), (HOSTS, "off")])
+def test_the_script_requeues_if_the_job_cannot_continue_without_a_node(
+    start_allocation, tmp_path, hosts, rebalance
+):
     wrap_binary(tmp_path, '[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"')
-    with start_allocation(0, "--steps", 1_000_000, "--checkpoint-interval", 10, hosts=HOSTS[:2]) as script:
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", rebalance)
+    with start_allocation(0, *flags, hosts=hosts) as script:
         wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
-        os.kill(int((tmp_path / f"worker-{HOSTS[1]}").read_text()), signal.SIGKILL)
-        (tmp_path / "live-hosts").write_text(HOSTS[0])
+        os.kill(int((tmp_path / f"worker-{hosts[-1]}").read_text()), signal.SIGKILL)
+        (tmp_path / "live-hosts").write_text("\n".join(hosts[:-1]))
         assert script.wait(timeout=60) == 0
     assert (tmp_path / "requeued").exists()
     assert list_archived_steps(tmp_path)
