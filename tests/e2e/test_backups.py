@@ -132,3 +132,18 @@ def test_workers_read_no_directory_outside_the_dataset_roots(start_cluster, smal
         reply = cluster.get_json(f"/v1/uploads/{upload['upload_id']}/pieces/model/urls?directory={directory}")
         assert reply["may_read_directory"] == expected
     cluster.run_command("wait", cluster.submit_job(small_dataset, 2, "--resume-from", saved.path))
+
+
+def test_the_backup_of_a_waiting_job_has_the_settings_of_its_resumption(
+    shared_cluster, small_dataset, tmp_path
+):
+    job_id = shared_cluster.submit_job(small_dataset, 2, "--steps", 2, *JOB)
+    shared_cluster.run_command("wait", job_id)
+    shared_cluster.run_command("resume", job_id, "--steps", 5, "--learning-rate", 0.002, "--workers", 64)
+    shared_cluster.run_command("export", job_id, "--checkpoint", "--output", tmp_path / "backup")
+    shared_cluster.run_command("cancel", job_id)
+
+    restored_id = shared_cluster.submit_job(small_dataset, 2, "--resume-from", tmp_path / "backup")
+
+    summary = shared_cluster.finish_job(restored_id, tmp_path / "restored").read_summary()
+    assert (summary["steps"], summary["config"]["learning_rate"]) == (5, 0.002)

@@ -38,6 +38,8 @@ void download_checkpoint(ApiClient& client, const SavedJob& job, const std::file
   proto::Manifest manifest = job.manifest;
   manifest.mutable_pieces()->Assign(pieces.begin(), pieces.end());
   manifest.set_is_final(false);  // It has no results pieces.
+  // A resumption may have changed the settings since the checkpoint.
+  manifest.set_config_json(job.description.at("config").dump());
   write_checkpoint_manifest(file_system, directory, manifest);
 }
 
