@@ -59,3 +59,24 @@ def test_every_job_flag_has_a_toml_form(small_dataset, tmp_path):
     run = train_graph(small_dataset, tmp_path / "toml", 1, "--config", tmp_path / "job.toml")
 
     assert run.read_summary()["config"] == expected
+
+
+def test_empty_class_weights_override_the_toml_file(small_dataset, tmp_path):
+    (tmp_path / "job.toml").write_text('class_weights = "balanced"')
+    options = {"workers": 1, "steps": 1, "config": tmp_path / "job.toml", "class_weights": ""}
+    run = halograph.train_model(small_dataset, tmp_path / "run", **options)
+    assert run.read_summary()["config"]["class_weights"] == ""
+
+
+@pytest.mark.parametrize(
+    ("flags", "exit_status"),
+    [
+        (("--undirected=on", "--directed=on"), 2),
+        (("--directed", "--undirected"), 2),
+        (("--undirected=on", "--directed=off"), 0),
+        (("--undirected=off", "--directed=off"), 0),
+    ],
+)
+def test_only_contradictory_directions_are_refused(small_dataset, tmp_path, flags, exit_status):
+    graph = small_dataset.parent / "input"
+    run_halograph("prepare", graph, *flags, "--output", tmp_path / "dataset", exit_status=exit_status)

@@ -334,3 +334,28 @@ def test_missing_vectors_and_wide_features_stay_within_the_memory_limit(graph, h
     command = [BINARY, "prepare", graph, "--output=dataset", "--memory-limit=192MiB", "--threads=8"]
     output = subprocess.check_output([sys.executable, "-S", "-c", launcher, *command])
     assert int(output.split()[-1]) <= 192 << 10
+
+
+def test_dense_attributes_beside_sparse_ones_are_refused(tmp_path):
+    matrix = {"data": [1.0, 1.0], "indices": [1, 0], "indptr": [0, 1, 2], "shape": [2, 2]}
+    members = {f"{prefix}_{name}": value for prefix in ("adj", "attr") for name, value in matrix.items()}
+    np.savez(tmp_path / "graph.npz", **members, attr_matrix=np.eye(2))
+    assert "attr_matrix.npy; keep one" in read_refusal(tmp_path / "graph.npz")
+
+
+def test_dgl_data_of_an_undeclared_type_is_refused(tmp_path):
+    def save_chunk(name, values):
+        np.save(tmp_path / "graph" / name, values)
+        return {"format": {"name": "numpy"}, "data": [f"{name}.npy"]}
+
+    (tmp_path / "graph").mkdir()
+    metadata = {
+        "node_type": ["n"],
+        "edge_type": ["n:road:n"],
+        "num_nodes_per_type": [NODE_COUNT],
+        "num_edges_per_type": [len(EDGES)],
+        "edges": {"n:road:n": save_chunk("edges", EDGES)},
+        "edge_data": {"road": {"weight": save_chunk("weight", np.full(len(EDGES), 2.0))}},
+    }
+    (tmp_path / "graph/metadata.json").write_text(json.dumps(metadata))
+    assert 'edge_data has the type "road"' in read_refusal(tmp_path / "graph")

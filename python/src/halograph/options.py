@@ -14,8 +14,11 @@ def format_flags(options: Mapping[str, object]) -> list[str]:
     """Returns one `--name=value` argument per option. None and empty values select the default."""
     values = {name.replace("_", "-"): format_flag_value(value) for name, value in options.items()}
     flags = [f"--{name}={value}" for name, value in values.items() if value]
-    # The default of this flag may be a checkpoint's directory, and an empty value turns the archive off.
-    return [*flags, "--archive-directory", ""] if options.get("archive_directory") == "" else flags
+    # An empty value turns these off, also if a checkpoint or a TOML file sets them.
+    for name in ("archive_directory", "class_weights"):
+        if options.get(name) is not None and not format_flag_value(options[name]):
+            flags += [f"--{name.replace('_', '-')}", ""]
+    return flags
 
 
 def format_flag_value(value: object) -> str:

@@ -1,6 +1,7 @@
 #include "cli/arguments/prepare_flags.h"
 
 #include <CLI/CLI.hpp>
+#include <array>
 
 #include "cli/arguments/import_flags.h"
 #include "cli/interruption.h"
@@ -16,12 +17,22 @@ void add_prepare_flags(CLI::App& command, PrepareOptions& options) {
           "--task", [&options](const std::string& name) { options.task = parse_task(name); },
           "multiclass, multilabel or regression (default: inferred from the labels)")
       ->group(group);
-  command
-      .add_flag_function(
-          "--undirected,!--directed", [&options](int64_t count) { options.is_undirected = count > 0; },
-          "Add each missing reverse edge, or keep the edges as given (the default; OGB input needs one of "
-          "the two)")
-      ->group(group);
+  // A count is negative for the value off, which CLI11's excludes would refuse too.
+  const auto add_direction_flag = [&, counts = std::make_shared<std::array<int64_t, 2>>()](
+                                      size_t index, const char* name, const char* description) {
+    const auto set_direction = [&options, counts, index](int64_t count) {
+      counts->at(index) = count;
+      const auto [undirected_count, directed_count] = *counts;
+      if (undirected_count > 0 && directed_count > 0) {
+        throw CLI::ExcludesError("--undirected", "--directed");
+      }
+      options.is_undirected = undirected_count > directed_count;
+    };
+    command.add_flag_function(name, set_direction, description)->group(group);
+  };
+  add_direction_flag(0, "--undirected", "Add each missing reverse edge");
+  add_direction_flag(1, "--directed",
+                     "Keep the edges as given (the default; OGB input needs this or --undirected)");
   command
       .add_option("--assignment", options.assignment_file,
                   "Your own partition: each node's part, in a .npy file or one per line of a text file")

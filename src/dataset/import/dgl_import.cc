@@ -113,10 +113,17 @@ class DglImporter {
 
   void import_data(const std::string& key, const std::string& type, uint64_t row_count,
                    const std::vector<DataRole>& roles) const {
-    if (!metadata_.contains(key) || !metadata_[key].contains(type)) {
+    const json arrays_by_type = metadata_.value(key, json());
+    for (const auto& item : arrays_by_type.items()) {
+      if (item.key() != type && !item.value().empty()) {
+        throw_error(ErrorCode::kInvalidArgument, "{}: {} has the type {:?}, expected {:?}",
+                    metadata_path_.native(), key, item.key(), type);
+      }
+    }
+    if (!arrays_by_type.contains(type)) {
       return;
     }
-    for (const auto& [name, entry] : metadata_[key][type].items()) {
+    for (const auto& [name, entry] : arrays_by_type[type].items()) {
       const auto role = std::ranges::find_if(roles, [&array_name = name](const DataRole& candidate) {
         return std::ranges::count(candidate.default_names, array_name) > 0;
       });

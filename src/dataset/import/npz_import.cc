@@ -61,7 +61,9 @@ void import_npz_file(const std::filesystem::path& path, ImportContext& context) 
     std::string prefix = find_matrix_prefix(archive, name);
     if (!prefix.empty()) {
       members_by_output.emplace(output_name, prefix);
-      std::erase_if(members, [&](const std::string& member) { return member.starts_with(prefix); });
+      for (const char* component : {"data", "indices", "indptr", "shape", "format"}) {
+        std::erase(members, prefix + component + ".npy");
+      }
     }
     return prefix;
   };
