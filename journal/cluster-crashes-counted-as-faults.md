@@ -8,6 +8,6 @@
 
 **Fix.** A leader that has seen no process of a generation blames no worker. The crash still counts towards the job's backoff, because a job that takes whole machines down looks the same. The same run now continues within 5 s each time.
 
-A leader that survives the crash of all members still blames the first one that it loses.
+A leader that survived the crash of all members still blamed the first one that it lost. It now withdraws that fault if it finds all members crashed, on two or more machines, before the job restarts.
 
-**Test.** `ExclusionTest.CrashesOfTheWholeClusterAreNoFaultsOfAWorker`.
+**Test.** `ExclusionTest.CrashesOfTheWholeClusterAreNoFaultsOfAWorker` and `CrashesOfAllMembersUnderOneLeaderAreNoFaultsOfAWorker`.

@@ -105,6 +105,17 @@ TEST_F(ExclusionTest, CrashesOfTheWholeClusterAreNoFaultsOfAWorker) {
   }
 }
 
+TEST_F(ExclusionTest, CrashesOfAllMembersUnderOneLeaderAreNoFaultsOfAWorker) {
+  for (Step step = 10; step <= 60; step += 10) {
+    save_checkpoint(step);
+    lose_worker("a");
+    lose_worker("b");
+    start_workers({"a", "b"});
+    ASSERT_EQ(state_.workers.at("a").faults.fault_count, 0);
+    ASSERT_TRUE(get_directive("a").has_assignment());
+  }
+}
+
 TEST_F(ExclusionTest, SpareReplacesAMemberWithFailedStorageAndTheJobSaysSo) {
   start_workers({"c"});
   set_storage_error("b", "sync: blocked");

@@ -63,6 +63,8 @@ struct Outage {
   GracePeriod grace_period;
   // Why the job cannot continue on the workers that remain, once that was tried.
   std::string shrink_error;
+  // The member whose crash began the outage, while that counts as its fault.
+  std::string blamed_worker;
 };
 
 // Crashes and failed runs without progress in between: no commit, and no step above `highest_step`.

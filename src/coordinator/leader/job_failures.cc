@@ -66,6 +66,9 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
   // A worker waits for its cache only after it has reached all its peers, so the holders are the suspects.
   if (Worker* worker = find_worker(state, get_member_name(job, fault.partition));
       worker != nullptr && has_observed_generation(state, job) && !report.is_cache_undelivered()) {
+    if (is_crash && !worker->faults.is_excluded) {
+      job.generation.outage->blamed_worker = worker->info.name();
+    }
     record_worker_fault(
         state, *worker,
         is_crash ? fmt::format("worker {} was lost repeatedly", worker->info.name()) : fault.cause);
@@ -84,6 +87,22 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
     finish_job(state, job, proto::JobRecord::FAILED, fault.cause);
   } else if (failures.failure_count >= kBackoffFailureCount) {
     begin_backoff(state, job, fault);
+  }
+}
+
+void attribute_common_crash(ClusterState& state, Job& job) {
+  std::string& blamed_worker = job.generation.outage->blamed_worker;
+  std::set<std::string> machines;
+  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
+    if (const Worker* worker = find_member_process(state, job, partition);
+        worker != nullptr && worker->status != WorkerStatus::kLost) {
+      return;
+    }
+    machines.insert(job.record.members(static_cast<int>(partition)).member().machine());
+  }
+  if (Worker* worker = find_worker(state, blamed_worker); worker != nullptr && machines.size() >= 2) {
+    withdraw_worker_fault(state, *worker);
+    blamed_worker.clear();
   }
 }
 

@@ -10,6 +10,9 @@ namespace halograph {
 // machines. An unavailable dataset or checkpoint only stalls it.
 void record_job_failure(ClusterState& state, Job& job, const Fault& fault);
 
+// Once all members of the job's outage have crashed, on two or more machines, it counts against none of them.
+void attribute_common_crash(ClusterState& state, Job& job);
+
 // Notes which members report a failed run. Once runs have failed on three machines, or on all, the cause is
 // common to them: it counts against no worker, and a damaged dataset fails the job.
 void attribute_failed_runs(ClusterState& state, Job& job);

@@ -172,6 +172,7 @@ void wait_for_workers(ClusterState& state, Job& job, const Fault& fault,
 
 void recover_job(ClusterState& state, Job& job, const Fault& fault) {
   job.generation.outage->grace_period.record_arrivals(state);
+  attribute_common_crash(state, job);
   abort_unobservable_generation(state, job);
   if (state.now < job.restart_time || has_unconfirmed_member(state, job)) {
     set_stall_reason(state, job, "");

@@ -56,6 +56,15 @@ void record_worker_fault(ClusterState& state, Worker& worker, const std::string&
   }
 }
 
+void withdraw_worker_fault(ClusterState& state, Worker& worker) {
+  WorkerFaults& faults = worker.faults;
+  if (faults.fault_count > 0) {
+    --faults.fault_count;
+    set_excluded(state, worker, false);
+    mark_faults_changed(state, worker);
+  }
+}
+
 void count_broken_link(ClusterState& state, Worker& worker) {
   worker.faults.last_fault_time = state.now;
   ++worker.faults.broken_link_count;

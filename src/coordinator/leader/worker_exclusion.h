@@ -16,6 +16,8 @@ namespace halograph {
 void exclude_worker(ClusterState& state, Worker& worker, const std::string& cause);
 // For a fault that may be a single event, such as a crash. The third one excludes the worker.
 void record_worker_fault(ClusterState& state, Worker& worker, const std::string& cause);
+// Undoes that for a worker that was not excluded before.
+void withdraw_worker_fault(ClusterState& state, Worker& worker);
 
 // Excludes no worker. The count expires with the faults.
 void count_broken_link(ClusterState& state, Worker& worker);
