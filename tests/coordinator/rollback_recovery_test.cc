@@ -1,6 +1,10 @@
 #include "coordinator/leader/rollback_recovery.h"
 
+#include <gmock/gmock.h>
+
 #include "checkpoint/retention.h"
+#include "coordinator/leader/cancellation.h"
+#include "coordinator/leader/checkpoint_commit.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -119,6 +123,118 @@ TEST_F(RollbackRecoveryTest, OnlyAMachineListWithAValidSignatureRestoresUsers) {
     send_heartbeat("a");
     EXPECT_EQ(state_.users.contains("ada"), has_same_key);
   }
+}
+
+TEST_F(RollbackRecoveryTest, EmptiedStoreReadsTheListOfAWorkerThatFollowsTwoNewMachines) {
+  state_.record.set_leader_term(500);
+  advance_seconds(3);
+  proto::UserRecord user;
+  user.set_name("ada");
+  put_user(state_, user);
+  advance_seconds(2);
+  *heartbeats_.at("a").mutable_machine_list() = state_.machine_list;
+  restart_on_store({});
+  state_.record.set_leader_term(1000);
+  start_workers({"c", "d"});
+  advance_seconds(1);
+  ASSERT_GT(state_.machine_list.version(), 0);
+  send_heartbeat("a");
+  EXPECT_TRUE(state_.users.contains("ada"));
+}
+
+TEST_F(RollbackRecoveryTest, LateListRestoresOnlyRevocationsAndDeletions) {
+  const auto add_user = [&](const std::string& name) {
+    proto::UserRecord user;
+    user.set_name(name);
+    user.set_token_hash(name);
+    user.set_leader_term(state_.record.leader_term());
+    put_user(state_, user);
+  };
+  for (const char* name : {"kept", "revoked-before", "revoked-after"}) {
+    add_user(name);
+  }
+  advance_seconds(2);
+  const auto old_store = store_;
+  start_workers({"c"});
+  delete_user(state_, "revoked-before");
+  cancel_job(state_, get_job(), "ada", /*saves_first=*/false);
+  delete_job(state_, kJobId);
+  put_tombstone(state_, "deleted-job");
+  advance_seconds(2);
+  const proto::MachineList late_list = state_.machine_list;
+
+  restart_on_store(old_store);
+  state_.record.set_leader_term(1000);
+  start_workers({"a", "b"});
+  delete_user(state_, "revoked-after");
+  add_user("added-after");
+  cancel_job(state_, get_job(), "ada", /*saves_first=*/false);
+  enqueue_job(state_, get_job(), state_.now);
+  advance_seconds(2);
+  heartbeats_.at("c").mutable_machine_list()->set_version(late_list.version());
+  send_heartbeat("c");
+  EXPECT_TRUE(get_directive("c").request_stored_manifests());
+  EXPECT_FALSE(get_directive("c").has_machine_list());
+  *heartbeats_.at("c").mutable_machine_list() = late_list;
+  send_heartbeat("c");
+  EXPECT_THAT(state_.users, testing::ElementsAre(testing::Key("added-after"), testing::Key("kept")));
+  EXPECT_THAT(state_.tombstones, testing::ElementsAre(testing::Key("deleted-job")));
+  EXPECT_TRUE(get_directive("c").has_machine_list());
+}
+
+TEST_F(RollbackRecoveryTest, GenerationOfAFinishedJobDoesNotFallInASecondRollback) {
+  save_checkpoint(10);
+  const proto::Manifest outdated_manifest = *get_job().manifest;
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  const proto::Manifest manifest = *get_job().manifest;
+  restart_on_store({});
+  send_manifest("a", outdated_manifest);
+  send_manifest("b", manifest);
+  advance_seconds(12);
+  const Generation generation = get_job().record.generation();
+  const proto::Manifest ordered_manifest = get_directive("a").manifests().at(0);
+  restart_on_store({});
+  send_manifest("a", ordered_manifest);
+  EXPECT_GE(get_job().record.generation(), generation);
+}
+
+// Only worker "c" has stored the job's latest manifest, and the guard ends without it.
+class LateManifestTest : public RollbackRecoveryTest {
+ protected:
+  void expect_lasting_cancellation(const std::function<void()>& make_unconfirmed_change) {
+    save_checkpoint(10);
+    start_workers({"c"});
+    const auto old_store = store_;
+    const auto old_heartbeats = heartbeats_;
+    make_unconfirmed_change();
+    const proto::Manifest late_manifest = *get_job().manifest;
+    heartbeats_ = old_heartbeats;
+    restart_on_store(old_store);
+    state_.record.set_leader_term(1000);
+    start_workers({"a", "b"});
+    advance_seconds(11);
+    ASSERT_FALSE(state_.guard.is_active);
+    cancel_job(state_, get_job(), "ada", /*saves_first=*/false);
+    send_manifest("c", late_manifest);
+    advance_seconds(12);
+    EXPECT_EQ(get_job_state_name(get_job()), "cancelled");
+    proto::JobRecord record;
+    ASSERT_TRUE(record.ParseFromString(get_job().manifest->job_record()));
+    EXPECT_EQ(record.state(), proto::JobRecord::CANCELLED);
+  }
+};
+
+TEST_F(LateManifestTest, HigherRevisionDoesNotUndoALaterCancellation) {
+  expect_lasting_cancellation([&] {
+    for (int index = 0; index < 5; ++index) {
+      revise_manifest(state_, get_job());
+    }
+  });
+}
+
+TEST_F(LateManifestTest, HigherStepDoesNotUndoALaterCancellation) {
+  expect_lasting_cancellation([&] { save_checkpoint(20); });
+  EXPECT_EQ(get_committed_step(get_job()), 20);
 }
 
 }  // namespace

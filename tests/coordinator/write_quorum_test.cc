@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/leader/replica_status.h"
 #include "tests/coordinator/leader_fixture.h"
 
 namespace halograph {
@@ -32,7 +33,14 @@ class WriteQuorumTest : public RunningJobTest {
     }
   }
 
+  // Of the store's whole machine.
   bool is_ready_after_restart(std::initializer_list<std::string> live_workers) {
+    proto::WorkerInfo& info = *heartbeats_.at("a").mutable_worker();
+    info.set_incarnation(info.incarnation() + 1);
+    return is_ready_after_coordinator_restart(live_workers);
+  }
+
+  bool is_ready_after_coordinator_restart(std::initializer_list<std::string> live_workers) {
     start_term();
     state_.store_machine = "a";
     state_.guard.trust = StoreTrust::kUnknown;
@@ -137,6 +145,20 @@ TEST_F(RunningJobTest, RecordManifestShowsTheStartOfAGeneration) {
   EXPECT_EQ(record.generation(), 2);
 }
 
+TEST_F(LeaderTest, DrainWaitsForTheRecordManifestOfAQueuedJob) {
+  start_workers({"a", "b"});
+  submit_job(9);
+  advance_seconds(1);
+  store_ordered_manifest("a");
+  store_ordered_manifest("b");
+  state_.record.add_draining_machines("b");
+  EXPECT_THAT(describe_replica_dependency(state_, "b"), HasSubstr("its record on two other machines"));
+  start_workers({"c"});
+  advance_seconds(1);
+  store_ordered_manifest("c");
+  EXPECT_EQ(describe_replica_dependency(state_, "b"), "");
+}
+
 TEST_F(RunningJobTest, DrainingHolderIsNotSentItsManifestAgain) {
   state_.record.add_draining_machines("b");
   save_checkpoint(10);
@@ -184,6 +206,16 @@ TEST_F(WriteQuorumTest, ReplacedWitnessesRevealAnOldStore) {
   write_machine_lists({"b"});
   store_ = old_store;
   EXPECT_FALSE(is_ready_after_restart({"a", "c", "d"}));
+}
+
+TEST_F(WriteQuorumTest, SurvivingWorkerBesideTheStoreLetsARestartOmitOneMachine) {
+  EXPECT_FALSE(is_ready_after_coordinator_restart({"a", "b"}));
+  EXPECT_TRUE(is_ready_after_coordinator_restart({"a", "b", "c"}));
+}
+
+TEST_F(WriteQuorumTest, WorkerThatRestartedUnderTheGuardIsNoSurvivor) {
+  EXPECT_FALSE(is_ready_after_restart({"a", "b", "c"}));
+  EXPECT_FALSE(is_ready_after_coordinator_restart({"a", "b", "c"}));
 }
 
 }  // namespace

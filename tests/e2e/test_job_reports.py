@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, RunDirectory, run_halograph, wait_until
+from e2e_support import EndlessJob, RunDirectory, run_halograph, send_request, wait_until
 
 
 def test_list_shows_the_differing_settings_and_sorts_by_the_best_metric(
@@ -93,7 +93,8 @@ def test_a_cancellation_saves_after_a_stall(start_cluster, small_dataset):
     job.advance_steps(10)
     cluster.pause_process("worker-1")
     step = job.wait_for_fields(state="stalled")["step"]
-    cluster.send_request("POST", f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0")
+    url, path = cluster.config["coordinator_urls"][0], f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0"
+    assert b"the change is in effect" in send_request(url, "POST", path, token=cluster.token).body
     cluster.resume_process("worker-1")
     progress = job.wait_for_fields(state="cancelled")
     assert progress["saved_step"] == progress["step"] >= step

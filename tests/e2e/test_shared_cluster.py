@@ -227,9 +227,11 @@ def test_only_retained_checkpoints_stay_on_disk(start_cluster, small_dataset):
     assert "100" in list_stored_steps()
 
     cluster.kill_process("worker-0")
-    cluster.run_command("delete", job_id)
+    failure = cluster.run_command("delete", job_id, "--retry-timeout", 1, exit_status=5)
+    assert "the change is in effect" in failure.stderr
     cluster.restart_process("worker-0")
     wait_until(lambda: not list_job_files(cluster, job_id), "the job's files to be deleted")
+    cluster.run_command("delete", job_id)
 
 
 def test_jobs_read_and_write_only_below_the_dataset_roots(start_cluster, small_dataset, tmp_path):

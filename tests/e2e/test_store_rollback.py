@@ -1,6 +1,7 @@
 """The metadata store returns to an old state, or a worker's directory comes from another cluster."""
 
 import contextlib
+import copy
 import re
 import shutil
 import time
@@ -109,6 +110,20 @@ def test_remove_machine_gives_up_the_absent_workers_that_a_new_leader_waits_for(
         "worker-2",
     ]
     assert "live worker" in cluster.run_command("remove-machine", "machine-0", exit_status=1).stderr
+
+
+def test_remove_machine_gives_up_the_dead_holders_that_a_drain_waits_for(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3, workers_per_machine=2)
+    job_id = run_job(cluster, small_dataset)
+    pieces = cluster.get_json(f"/v1/jobs/{job_id}/checkpoint")["pieces"]
+    replicas = next(piece["replicas"] for piece in pieces if piece["name"] == "results-0")
+    for replica in replicas:
+        cluster.pause_process(replica["worker"])
+    kill_processes(cluster, [replica["worker"] for replica in replicas])
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 4, "the holders' loss")
+    for replica in replicas:
+        cluster.run_command("remove-machine", replica["machine"])
+    cluster.run_command("drain", "machine-2")
 
 
 def test_users_drains_and_deletions_survive_a_rollback(cluster, small_dataset):
@@ -361,7 +376,6 @@ def test_rollback_does_not_wait_for_a_machine_that_was_removed_since(start_clust
     assert len(cluster.get_json("/v1/workers")["workers"]) == 2
 
 
-@pytest.mark.xfail(reason="the third machine may hold a later step", strict=True, raises=TimeoutError)
 def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     kill_processes(cluster, [*COORDINATOR, "worker-2"])
@@ -369,16 +383,86 @@ def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
     wait_for_service(cluster)
 
 
-@pytest.mark.xfail(reason="only the store holds the change", strict=True, raises=AssertionError)
-def test_deletion_without_workers_survives_a_rollback(cluster, small_dataset):
-    job_id = run_job(cluster, small_dataset)
+@pytest.mark.xfail(reason="the third machine may hold a later step", strict=True, raises=TimeoutError)
+def test_machine_of_a_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
+    machine_processes = cluster.get_process_names(machine="machine-0")
+    kill_processes(cluster, [*machine_processes, "worker-2"])
+    restart_processes(cluster, machine_processes)
+    wait_for_service(cluster)
+
+
+@pytest.mark.parametrize("stopped_workers", [["worker-1"], ["worker-0", "worker-1"]])
+def test_changes_are_confirmed_only_once_they_survive_a_rollback(cluster, small_dataset, stopped_workers):
+    deleted_id = run_job(cluster, small_dataset)
+    cancelled_id, resumed_id = (cluster.submit_job(small_dataset, 3) for _ in range(2))
+    cluster.run_command("cancel", resumed_id)
     back_up_directories(cluster, COORDINATOR)
     wait_for_service(cluster)
-    kill_processes(cluster, cluster.get_process_names("worker"))
-    cluster.run_command("delete", job_id)
+    kill_processes(cluster, stopped_workers)
+    requests = [
+        ("DELETE", f"/v1/jobs/{deleted_id}"),
+        ("POST", f"/v1/jobs/{cancelled_id}/cancel"),
+        ("POST", f"/v1/jobs/{resumed_id}/resume"),
+        ("POST", "/v1/machines/machine-1/drain"),
+    ]
+    url = cluster.config["coordinator_urls"][0]
+    headers = {"Halograph-Attempt": "request/0"}
+    for request in requests:
+        response = send_request(url, *request, token=cluster.token, headers=headers)
+        assert (response.status, b"the change is in effect" in response.body) == (503, True)
+    assert cluster.get_progress(cancelled_id)["state"] == "cancelled"
+
+    restart_processes(cluster, stopped_workers)
+    assert [cluster.send_request(*request, headers=headers).status for request in requests] == [200] * 4
     roll_back_store(cluster)
-    restart_processes(cluster, cluster.get_process_names("worker"))
-    assert cluster.send_request("GET", f"/v1/jobs/{job_id}").status == 404
+    assert cluster.send_request("GET", f"/v1/jobs/{deleted_id}").status == 404
+    assert cluster.get_progress(cancelled_id)["state"] == "cancelled"
+    assert cluster.get_progress(resumed_id)["state"] != "cancelled"
+    assert cluster.get_json("/v1/workers")["workers"][1]["state"].startswith("drain")
+
+
+@pytest.fixture
+def revived_token(cluster):
+    """After a rollback, only the stopped worker "replacement" holds its revocation."""
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    machine_processes = cluster.get_process_names(machine="machine-0")
+    kill_processes(cluster, ["worker-1"])
+    back_up_directories(cluster, machine_processes)
+    wait_until(lambda: cluster.send_request("DELETE", "/v1/machines/machine-1").status == 200, "the removal")
+    process = cluster.processes["replacement"] = copy.deepcopy(cluster.processes["worker-1"])
+    for flag in ("--name", "--machine", "--directory"):
+        process["command"][process["command"].index(flag) + 1] += "-replacement"
+    cluster.restart_process("replacement")
+    cluster.run_command("user", "remove", "ada")
+    kill_processes(cluster, [*machine_processes, "replacement"])
+    restore_directories(cluster, machine_processes)
+    restart_processes(cluster, [*machine_processes, "worker-1"])
+    yield token
+    with contextlib.suppress(ProcessLookupError):
+        cluster.kill_process("replacement")
+
+
+def test_late_machine_restores_a_revocation_that_an_undetected_rollback_lost(cluster, revived_token):
+    later_token = cluster.run_command("user", "add", "later-user").stdout.strip()
+    kill_processes(cluster, ["worker-1"])
+    cluster.restart_process("replacement")
+    wait_until(
+        lambda: cluster.send_request("GET", "/v1/user", token=revived_token).status == 401,
+        "the revocation",
+        30,
+    )
+    assert cluster.send_request("GET", "/v1/user", token=later_token).status == 200
+
+
+@pytest.mark.xfail(reason="no machine that is up knows the replacement", strict=True, raises=AssertionError)
+def test_returned_machine_does_not_hide_a_rollback(cluster, revived_token):
+    with contextlib.suppress(TimeoutError):
+        wait_for_service(cluster)
+    assert (
+        send_request(cluster.config["coordinator_urls"][0], "GET", "/v1/user", token=revived_token).status
+        != 200
+    )
 
 
 @pytest.mark.xfail(reason="only a witness can approve its successor", strict=True, raises=AssertionError)

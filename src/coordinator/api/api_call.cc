@@ -9,6 +9,7 @@
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/replica_repair.h"
+#include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/write_quorum.h"
@@ -63,22 +64,19 @@ void ApiCall::access_unverified_state(const Leader::StateFunction& function) {
   });
 }
 
-void ApiCall::wait_for_machine_list_replicas(const Leader::StateFunction& validate_state) {
+void ApiCall::wait_for_machine_list_replicas() {
   uint64_t version = 0;
   leader_.call_with_state([&](ClusterState& state) {
     throw_if_guard_is_active(state);
     version = request_current_machine_list(state);
   });
-  wait_for_replicas(
-      [&](const ClusterState& state) {
-        return is_change_replicated(state, list_machine_list_holders(state, version),
-                                    list_writable_workers(state));
-      },
-      validate_state);
+  wait_for_replicas([&](const ClusterState& state) { return list_machine_list_holders(state, version); },
+                    list_remaining_workers);
 }
 
-void ApiCall::wait_for_job_replicas(const std::string& job_id, const Leader::StateFunction& validate_state) {
+void ApiCall::wait_for_job_replicas(const std::string& job_id) {
   leader_.call_with_state([&](ClusterState& state) {
+    throw_if_guard_is_active(state);
     // After a failover, a finished job may be far back in the repair_backlog.
     if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
       plan_manifest_copies(state, job->second);
@@ -87,31 +85,36 @@ void ApiCall::wait_for_job_replicas(const std::string& job_id, const Leader::Sta
   wait_for_replicas(
       [&](const ClusterState& state) {
         const auto job = state.jobs.find(job_id);
-        return job == state.jobs.end() || is_job_record_replicated(state, job->second);
+        return job == state.jobs.end() ? list_remaining_workers(state)
+                                       : list_current_manifest_holders(state, job->second);
       },
-      validate_state);
+      [&](const ClusterState& state) {
+        Holders workers = list_remaining_workers(state);
+        if (const auto job = state.jobs.find(job_id); job != state.jobs.end()) {
+          std::erase_if(
+              workers, [&](const auto& item) { return !can_store_manifest(state, job->second, item.first); });
+        }
+        return workers;
+      });
 }
 
 // The change may have revoked the caller's own token, so this does not authorize the caller again.
-void ApiCall::wait_for_replicas(const Leader::StatePredicate& is_replicated,
-                                const Leader::StateFunction& validate_state) {
+void ApiCall::wait_for_replicas(const HolderQuery& list_holders, const HolderQuery& list_candidates) {
   constexpr Duration kReplicationTimeout = std::chrono::seconds(20);
   leader_.call_with_state(
       [&](ClusterState& state) {
         throw_if_guard_is_active(state);
-        if (!is_replicated(state)) {
+        if (!has_write_quorum(state, list_holders(state))) {
+          const std::string error = describe_missing_quorum(state, list_candidates(state));
           throw_error(ErrorCode::kUnavailable,
-                      "the change is in effect, but too few workers have stored it yet; retry the request");
-        }
-        if (const std::string error = describe_missing_witnesses(state);
-            !error.empty() && spans_two_machines(list_writable_workers(state))) {
-          throw_error(ErrorCode::kUnavailable, "the change is in effect, but {}", error);
-        }
-        if (validate_state) {
-          validate_state(state);
+                      "the change is in effect, but a rollback of the metadata store could still undo it: {}",
+                      error.empty() ? "too few workers have stored it yet; retry the request" : error);
         }
       },
-      [&](const ClusterState& state) { return state.guard.is_active || is_replicated(state); },
+      [&](const ClusterState& state) {
+        return state.guard.is_active || has_write_quorum(state, list_holders(state)) ||
+               !has_write_quorum(state, list_candidates(state));
+      },
       environment_.runtime.get_time() + kReplicationTimeout);
 }
 

@@ -45,13 +45,11 @@ class ApiCall {
   // Like access_state, but also during the rollback guard.
   void access_unverified_state(const Leader::StateFunction& function);
 
-  // Each returns once the changes so far would survive a rollback of the store, as is_change_replicated
-  // defines it: those of users, drains and deletions, and those of the job. Each throws kUnavailable after a
-  // timeout.
-  // `validate_state` runs after the wait, and may throw to withhold the confirmation.
-  void wait_for_machine_list_replicas(const Leader::StateFunction& validate_state = nullptr);
-  void wait_for_job_replicas(const std::string& job_id,
-                             const Leader::StateFunction& validate_state = nullptr);
+  // Each returns once a write quorum holds the changes so far, so that they survive a rollback of the store:
+  // those of users, drains and deletions, and those of the job. Each throws kUnavailable after a timeout, or
+  // if too few workers remain.
+  void wait_for_machine_list_replicas();
+  void wait_for_job_replicas(const std::string& job_id);
 
   // As DatasetTasks::run_task, after access_state. A client that numbers its attempts is soon asked for
   // another, so that it does not mistake a slow dataset for a dead coordinator.
@@ -81,8 +79,9 @@ class ApiCall {
   Job& get_owned_job(ClusterState& state) const;
 
  private:
-  void wait_for_replicas(const Leader::StatePredicate& is_replicated,
-                         const Leader::StateFunction& validate_state);
+  using HolderQuery = std::function<Holders(const ClusterState&)>;
+
+  void wait_for_replicas(const HolderQuery& list_holders, const HolderQuery& list_candidates);
   void authorize_caller(const ClusterState& state);
   // Throws kConflict if the client has abandoned this attempt for a later one.
   void register_attempt(ClusterState& state);

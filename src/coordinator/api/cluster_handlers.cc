@@ -105,7 +105,12 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
                 machine);
   }
   const bool was_awaited = (!has_live_worker || is_guard_blocked) && forget_awaited_workers(state, machine);
-  const bool is_blocked = is_guard_blocked || !describe_missing_witnesses(state).empty();
+  const std::set<std::string> awaited_holders = list_awaited_holders(state);
+  const bool may_block_drain = std::ranges::any_of(workers, [&](const Worker* worker) {
+    return worker->status == WorkerStatus::kLost &&
+           (awaited_holders.contains(worker->info.name()) || is_machine_draining(state, machine));
+  });
+  const bool is_blocked = is_guard_blocked || may_block_drain || !describe_missing_witnesses(state).empty();
   if (has_live_worker && (!is_blocked || (workers.empty() && !was_awaited))) {
     throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
   }
@@ -117,11 +122,9 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
   }
 }
 
-// A rollback must not revive a revoked or replaced token. A new cluster may get its users before its workers.
-void require_quorum_for_users(const ClusterState& state) {
-  if (get_known_machine_list_version(state) > 0) {
-    require_write_quorum(state);
-  }
+// A new cluster may get its users before its workers.
+bool needs_quorum_for_users(const ClusterState& state) {
+  return get_known_machine_list_version(state) > 0 || list_machines(state).size() >= 2;
 }
 
 std::string get_valid_user_name(const json& body) {
@@ -204,13 +207,19 @@ ApiResponse handle_undrain_machine(ApiCall& call) {
 ApiResponse handle_remove_machine(ApiCall& call) {
   const std::string& machine = call.get_path_parameter(0);
   bool is_removed = false;
+  bool has_quorum = false;
   call.access_unverified_state([&](ClusterState& state) {
     if (!call.is_request_applied()) {
       remove_absent_workers(state, machine);
       call.mark_request_applied(state);
     }
     is_removed = list_machine_workers(state, machine).empty();
+    has_quorum = !state.guard.is_active && has_write_quorum(state, list_writable_workers(state));
   });
+  // Otherwise the removal may be one of several that restore the quorum.
+  if (has_quorum) {
+    call.wait_for_machine_list_replicas();
+  }
   return make_json_response({{"machine", machine}, {"is_removed", is_removed}});
 }
 
@@ -243,6 +252,7 @@ ApiResponse handle_create_user(ApiCall& call) {
   user.set_name(get_valid_user_name(body));
   user.set_token_hash(compute_sha256(token));
   user.set_is_administrator(is_administrator.get<bool>());
+  bool needs_quorum = false;
   call.access_state([&](ClusterState& state) {
     if (state.users.size() >= kMaxUserCount) {
       throw_error(ErrorCode::kResourceExhausted, "the cluster has {} users; delete some", state.users.size());
@@ -251,18 +261,25 @@ ApiResponse handle_create_user(ApiCall& call) {
     if (call.is_request_applied() && !call.is_new_attempt()) {
       throw_error(ErrorCode::kUnavailable, "this attempt has issued a token already; send the next attempt");
     }
-    require_quorum_for_users(state);
+    needs_quorum = needs_quorum_for_users(state);
+    if (needs_quorum) {
+      require_write_quorum(state);
+    }
     user.set_leader_term(state.record.leader_term());
     put_user(state, user);
     call.mark_request_applied(state);
   });
-  call.wait_for_machine_list_replicas(require_quorum_for_users);
+  if (needs_quorum) {
+    call.wait_for_machine_list_replicas();
+  }
   return make_json_response({{"name", user.name()}, {"token", token}});
 }
 
 ApiResponse handle_delete_user(ApiCall& call) {
   const std::string& name = call.get_path_parameter(0);
+  bool needs_quorum = false;
   call.access_state([&](ClusterState& state) {
+    needs_quorum = needs_quorum_for_users(state);
     if (call.is_request_applied()) {
       return;
     }
@@ -273,7 +290,9 @@ ApiResponse handle_delete_user(ApiCall& call) {
     delete_user(state, name);
     call.mark_request_applied(state);
   });
-  call.wait_for_machine_list_replicas(require_quorum_for_users);
+  if (needs_quorum) {
+    call.wait_for_machine_list_replicas();
+  }
   return make_json_response({{"name", name}, {"is_deleted", true}});
 }
 

@@ -339,7 +339,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       std::not_fn(is_new_store_awaiting_workers), kNoDeadline);
   if (!job_id.empty()) {
-    call.wait_for_job_replicas(job_id, require_quorum_for_submissions);
+    call.wait_for_job_replicas(job_id);
     return make_json_response({{"job_id", job_id}});
   }
   submission = examine_locations(call, submission);
@@ -351,7 +351,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
       },
       [&](const ClusterState& state) { return is_upload_replicated(state, submission.upload); },
       runtime.get_time() + convert_to_duration(call.get_options().cluster.failure_timeout_seconds / 2));
-  call.wait_for_job_replicas(job_id, require_quorum_for_submissions);
+  call.wait_for_job_replicas(job_id);
   json reply = {{"job_id", job_id}};
   if (!submission.notes.empty()) {
     reply["notes"] = submission.notes;

@@ -44,6 +44,21 @@ void restore_deletion(ClusterState& state, const std::string& job_id) {
   }
 }
 
+std::optional<proto::AdministrativeState> parse_administrative_state(const ClusterState& state,
+                                                                     const proto::MachineList& list) {
+  proto::AdministrativeState saved;
+  if (!is_equal_secret(list.signature(),
+                       compute_hmac(state.machine_list_signing_key, list.administrative_state())) ||
+      !saved.ParseFromString(list.administrative_state()) || saved.machine_list_version() != list.version()) {
+    spdlog::warn(
+        "users, drains and deletions are not restored: version={} of the list of machines has no valid "
+        "signature",
+        list.version());
+    return std::nullopt;
+  }
+  return saved;
+}
+
 }  // namespace
 
 void add_administrative_state(const ClusterState& state, proto::MachineList& list) {
@@ -69,23 +84,37 @@ void add_administrative_state(const ClusterState& state, proto::MachineList& lis
 }
 
 void restore_administrative_state(ClusterState& state, const proto::MachineList& list) {
-  proto::AdministrativeState saved;
-  if (!is_equal_secret(list.signature(),
-                       compute_hmac(state.machine_list_signing_key, list.administrative_state())) ||
-      !saved.ParseFromString(list.administrative_state()) || saved.machine_list_version() != list.version()) {
-    spdlog::warn(
-        "users, drains and deletions are not restored: version={} of the list of machines has no valid "
-        "signature",
-        list.version());
+  const std::optional<proto::AdministrativeState> saved = parse_administrative_state(state, list);
+  if (!saved) {
     return;
   }
-  restore_users(state, saved);
-  for (const std::string& job_id : saved.deleted_job_ids()) {
+  restore_users(state, *saved);
+  for (const std::string& job_id : saved->deleted_job_ids()) {
     restore_deletion(state, job_id);
   }
-  *state.record.mutable_draining_machines() = saved.draining_machines();
+  *state.record.mutable_draining_machines() = saved->draining_machines();
   state.pending.is_cluster_record_changed = true;
   mark_membership_changed(state);
+}
+
+void restore_irreversible_changes(ClusterState& state, const proto::MachineList& list) {
+  const std::optional<proto::AdministrativeState> saved = parse_administrative_state(state, list);
+  if (!saved) {
+    return;
+  }
+  for (const auto& [name, user] : std::map(state.users)) {
+    if (user.leader_term() <= saved->leader_term() &&
+        std::ranges::count(saved->users(), user.token_hash(), &proto::UserRecord::token_hash) == 0) {
+      delete_user(state, name);
+    }
+  }
+  for (const std::string& job_id : saved->deleted_job_ids()) {
+    // The job may have been resumed since the rollback.
+    if (const auto job = state.jobs.find(job_id);
+        job == state.jobs.end() || job->second.record.request_leader_term() <= saved->leader_term()) {
+      restore_deletion(state, job_id);
+    }
+  }
 }
 
 }  // namespace halograph

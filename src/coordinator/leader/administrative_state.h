@@ -12,4 +12,8 @@ void add_administrative_state(const ClusterState& state, proto::MachineList& lis
 // token, it changes nothing.
 void restore_administrative_state(ClusterState& state, const proto::MachineList& list);
 
+// `list` is from a lost history, and the store has continued without it. Applies only its revocations and
+// deletions, because any token or drain in it may have been withdrawn since.
+void restore_irreversible_changes(ClusterState& state, const proto::MachineList& list);
+
 }  // namespace halograph

@@ -50,6 +50,7 @@ void finish_cancellation(ClusterState& state, Job& job, const std::string& user)
 }  // namespace
 
 void cancel_job(ClusterState& state, Job& job, const std::string& user, bool saves_first) {
+  job.record.set_request_leader_term(state.record.leader_term());
   if (!saves_first) {
     finish_cancellation(state, job, user);
   } else if (!job.record.has_cancellation()) {

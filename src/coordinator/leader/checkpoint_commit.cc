@@ -157,12 +157,15 @@ void commit_uploaded_manifest(ClusterState& state, Job& job, proto::Manifest man
 }
 
 void revise_manifest(ClusterState& state, Job& job) {
+  // A revision thus exceeds those that a rollback has lost, which a late worker may still hold.
+  const uint64_t min_revision = state.record.leader_term();
+  job.record.clear_is_manifest_outdated();
   if (job.manifest) {
-    job.manifest->set_revision(job.manifest->revision() + 1);
+    job.manifest->set_revision(std::max(job.manifest->revision() + 1, min_revision));
     job.manifest->set_job_record(serialize_job_record(job));
     job.is_manifest_changed = true;
   } else {
-    job.record.set_record_revision(job.record.record_revision() + 1);
+    job.record.set_record_revision(std::max(job.record.record_revision() + 1, min_revision));
   }
   mark_job_changed(state, job);
   plan_manifest_copies(state, job);

@@ -250,7 +250,8 @@ proto::Directive build_directive(const ClusterState& state, const Worker& worker
     add_repairs(state, state.jobs.at(job_id), worker, directive);
   }
   add_retentions(state, worker, directive);
-  if (worker.machine_list_version < state.machine_list.version()) {
+  if (worker.machine_list_version < state.machine_list.version() &&
+      !has_unknown_machine_list(state, worker)) {
     *directive.mutable_machine_list() = state.machine_list;
   }
   directive.set_may_exit(worker.is_shutting_down && !state.is_shutdown_checkpoint_pending);

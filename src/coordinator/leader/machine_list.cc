@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/leader/administrative_state.h"
+#include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/state_persistence.h"
 
 namespace halograph {
@@ -11,6 +12,7 @@ namespace {
 // They bound the rate at which the leader sends lists, each of which a worker syncs.
 constexpr Duration kIntervalPerWorker = std::chrono::milliseconds(10);
 constexpr Duration kRequestedIntervalPerWorker = std::chrono::milliseconds(1);
+constexpr int kMaxSkippedRangeCount = 100;
 
 proto::MachineList make_machine_list(const ClusterState& state, uint64_t version) {
   const std::set<std::string> machines = list_machines(state);
@@ -36,6 +38,25 @@ bool has_too_few_machines(const ClusterState& state) {
   return list_machines(state).size() < (get_known_machine_list_version(state) == 0 ? 2 : 1);
 }
 
+// Terms follow the wall clock, so the version usually rises even if every earlier one is lost. The first
+// lists of a new store must not supersede that of a worker that is still connecting.
+uint64_t get_min_version(const ClusterState& state) {
+  return is_new_store_awaiting_workers(state) ? 1 : state.record.leader_term();
+}
+
+uint64_t take_next_version(ClusterState& state) {
+  const uint64_t version = get_known_machine_list_version(state) + 1;
+  if (version >= get_min_version(state)) {
+    return version;
+  }
+  auto& ranges = *state.record.mutable_skipped_machine_list_versions();
+  ranges.DeleteSubrange(0, ranges.size() < kMaxSkippedRangeCount ? 0 : 1);
+  proto::VersionRange& range = *ranges.Add();
+  range.set_begin(version);
+  range.set_end(get_min_version(state));
+  return range.end();
+}
+
 }  // namespace
 
 std::set<std::string> list_machines(const ClusterState& state) {
@@ -58,6 +79,8 @@ void update_machine_list(ClusterState& state) {
   if (state.now < state.machine_list_time + interval) {
     return;
   }
+  state.is_machine_list_requested |=
+      state.machine_list.version() > 0 && state.machine_list.version() < get_min_version(state);
   const std::pair source_version(state.record.sequence_number(), state.membership_version);
   const bool is_source_changed =
       std::exchange(state.machine_list_source_version, source_version) != source_version;
@@ -67,9 +90,7 @@ void update_machine_list(ClusterState& state) {
   }
   state.is_machine_list_requested = false;
   state.machine_list_time = state.now;
-  // Terms follow the wall clock, so the version usually rises even if every earlier one is lost.
-  state.machine_list = make_machine_list(
-      state, std::max(get_known_machine_list_version(state) + 1, state.record.leader_term()));
+  state.machine_list = make_machine_list(state, take_next_version(state));
   put_machine_list(state);
   for (const auto& [name, worker] : state.workers) {
     state.pending.outdated_workers.insert(name);
@@ -82,8 +103,7 @@ uint64_t request_new_machine_list(ClusterState& state) {
 }
 
 uint64_t request_current_machine_list(ClusterState& state) {
-  return has_too_few_machines(state) || is_machine_list_current(state) ? state.machine_list.version()
-                                                                       : request_new_machine_list(state);
+  return is_machine_list_current(state) ? state.machine_list.version() : request_new_machine_list(state);
 }
 
 }  // namespace halograph

@@ -77,6 +77,9 @@ void reconcile_cluster(ClusterState& state) {
       (state.pending.outdated_job_ids.empty() && !state.pending.is_schedule_outdated)) {
     return;
   }
+  if (state.pending.is_schedule_outdated) {
+    record_store_workers(state);
+  }
   reconcile_marked_jobs(state);
   while (std::exchange(state.pending.is_schedule_outdated, false)) {
     // Active jobs take the spares that they need before the queue does.

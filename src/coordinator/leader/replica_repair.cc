@@ -41,24 +41,6 @@ StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Wo
   return worker.job_id.empty() || worker.job_id == job.record.job_id() ? kOwnOrIdle : kOtherJob;
 }
 
-Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {
-  proto::Manifest record_manifest;
-  record_manifest.set_job_id(job.record.job_id());
-  record_manifest.set_revision(job.record.record_revision());
-  const proto::Manifest& manifest = job.manifest ? *job.manifest : record_manifest;
-  Holders holders = state.replicas.get_manifest_holders(manifest);
-  std::erase_if(holders, [&](const auto& holder) {
-    return state.replicas.get_inventory(holder.first).at(manifest.job_id()).manifest_revision() <
-           manifest.revision();
-  });
-  return holders;
-}
-
-// Up to release 0.2.0, workers refuse a record manifest.
-bool can_store_manifest(const ClusterState& state, const Job& job, const std::string& worker) {
-  return job.manifest || has_leader_build(state.workers.at(worker));
-}
-
 Duration get_copy_timeout(const ClusterState& state, uint64_t byte_count) {
   constexpr double kMinBytesPerSecond = 16 << 20;
   return std::max<Duration>(get_failure_timeout(state),
@@ -211,6 +193,9 @@ ptrdiff_t count_finished_repairs(const ClusterState& state) {
 }
 
 void repair_job_replicas(ClusterState& state, Job& job) {
+  if (job.record.is_manifest_outdated()) {
+    revise_manifest(state, job);
+  }
   std::map<std::string, std::vector<proto::Piece>> copies;
   const ReplicaStatus status = compute_replica_status(state, job);
   plan_piece_copies(state, job, status.unsafe_pieces, copies);
@@ -323,12 +308,6 @@ bool plan_manifest_copies(ClusterState& state, Job& job) {
     }
   }
   return false;
-}
-
-bool is_job_record_replicated(const ClusterState& state, const Job& job) {
-  Holders candidates = list_writable_workers(state);
-  std::erase_if(candidates, [&](const auto& item) { return !can_store_manifest(state, job, item.first); });
-  return is_change_replicated(state, list_current_manifest_holders(state, job), candidates);
 }
 
 void repair_replicas(ClusterState& state) {

@@ -18,9 +18,6 @@ void update_replica_targets(ClusterState& state, Job& job);
 // latest revision, with two machines that are not draining. Returns whether they do.
 bool plan_manifest_copies(ClusterState& state, Job& job);
 
-// As is_change_replicated, for that revision.
-bool is_job_record_replicated(const ClusterState& state, const Job& job);
-
 // Orders copies of the pieces and manifests that are not safe (see replica_status.h), and
 // updates the manifest's replica lists. It covers ClusterState::repair_job_ids and a bounded part of the
 // repair_backlog, which a job leaves when nothing is missing. Call it periodically.

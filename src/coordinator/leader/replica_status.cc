@@ -6,6 +6,7 @@
 
 #include "checkpoint/piece_file.h"
 #include "coordinator/leader/download_leases.h"
+#include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
@@ -101,6 +102,22 @@ bool has_unsafe_pending_piece(const ClusterState& state, const Job& job, const s
          });
 }
 
+// Whether `machine` may hold a needed copy of the record manifest of a job without a checkpoint.
+bool has_unsafe_record_manifest(const ClusterState& state, const Job& job, const std::string& machine) {
+  if (job.manifest || job.record.state() == proto::JobRecord::UPLOADING ||
+      is_file_safe(state, list_current_manifest_holders(state, job))) {
+    return false;
+  }
+  return std::ranges::any_of(state.workers, [&](const auto& item) {
+    const auto& [name, worker] = item;
+    const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(name);
+    const auto stored_job = inventory.find(job.record.job_id());
+    return worker.info.machine() == machine && can_store_manifest(state, job, name) &&
+           (worker.status != WorkerStatus::kLive ||
+            (stored_job != inventory.end() && stored_job->second.manifest_step() >= 0));
+  });
+}
+
 }  // namespace
 
 Holders select_staying_holders(const ClusterState& state, Holders holders) {
@@ -112,6 +129,23 @@ bool is_file_safe(const ClusterState& state, const Holders& holders) {
   return state.record.draining_machines().empty()
              ? spans_two_machines(holders)
              : spans_two_machines(select_staying_holders(state, holders));
+}
+
+Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {
+  proto::Manifest record_manifest;
+  record_manifest.set_job_id(job.record.job_id());
+  record_manifest.set_revision(job.record.record_revision());
+  const proto::Manifest& manifest = job.manifest ? *job.manifest : record_manifest;
+  Holders holders = state.replicas.get_manifest_holders(manifest);
+  std::erase_if(holders, [&](const auto& holder) {
+    return state.replicas.get_inventory(holder.first).at(manifest.job_id()).manifest_revision() <
+           manifest.revision();
+  });
+  return holders;
+}
+
+bool can_store_manifest(const ClusterState& state, const Job& job, const std::string& worker) {
+  return job.manifest || has_leader_build(state.workers.at(worker));
 }
 
 Holders list_absent_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece) {
@@ -221,6 +255,11 @@ std::string describe_replica_dependency(const ClusterState& state, const std::st
           "job {} lacks a piece that machine {} may hold; start or repair its workers, or give it up with "
           "remove-machine",
           job_id, machine);
+    }
+  }
+  for (const auto& [job_id, job] : state.jobs) {
+    if (has_unsafe_record_manifest(state, job, machine)) {
+      return fmt::format("job {} does not have its record on two other machines yet", job_id);
     }
   }
   return "";

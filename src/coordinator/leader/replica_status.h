@@ -12,6 +12,12 @@ Holders select_staying_holders(const ClusterState& state, Holders holders);
 
 bool is_file_safe(const ClusterState& state, const Holders& holders);
 
+// The holders of the latest revision of the committed manifest, or else of the record manifest.
+Holders list_current_manifest_holders(const ClusterState& state, const Job& job);
+
+// Up to release 0.2.0, workers refuse a record manifest.
+bool can_store_manifest(const ClusterState& state, const Job& job, const std::string& worker);
+
 // The listed replicas of `piece` that may return: their worker is not live, or cannot read the file.
 Holders list_absent_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece);
 

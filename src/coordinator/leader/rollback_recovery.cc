@@ -11,6 +11,7 @@
 #include "common/error.h"
 #include "coordinator/leader/administrative_state.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/state_persistence.h"
 #include "coordinator/leader/worker_registry.h"
@@ -21,6 +22,11 @@ namespace {
 
 // The step, generation and revision.
 using ManifestVersion = std::tuple<Step, Generation, uint64_t>;
+
+// Whether the job was cancelled or resumed in a later term than that of a manifest's `revision`.
+bool has_later_request(const Job& job, uint64_t revision) {
+  return job.record.request_leader_term() > revision;
+}
 
 bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
                          const ManifestVersion& version) {
@@ -34,8 +40,17 @@ bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
   if (!entry->second.manifest) {
     return version > ManifestVersion(0, 0, entry->second.record.record_revision());
   }
+  // A resumption may have ended the job below the step of a manifest that a late worker holds.
+  if (entry->second.record.state() == proto::JobRecord::SUCCEEDED &&
+      has_later_request(entry->second, std::get<2>(version))) {
+    return false;
+  }
   const proto::Manifest& manifest = *entry->second.manifest;
   return version > ManifestVersion(manifest.step(), manifest.generation(), manifest.revision());
+}
+
+bool contains_version(const proto::VersionRange& range, uint64_t version) {
+  return version >= range.begin() && version < range.end();
 }
 
 std::string describe_worker(const Worker& worker) { return "worker " + worker.info.name(); }
@@ -86,15 +101,53 @@ void adopt_machine_list(ClusterState& state, const std::string& source, const pr
   }
 }
 
+void merge_skipped_machine_list(ClusterState& state, const Worker& worker, const proto::MachineList& list) {
+  spdlog::warn(
+      "{} knows version={} of the list of machines, which a rollback of the metadata store has lost; "
+      "restoring "
+      "its revocations and deletions, but not its users and drains",
+      describe_worker(worker), list.version());
+  restore_irreversible_changes(state, list);
+  for (proto::VersionRange& range : *state.record.mutable_skipped_machine_list_versions()) {
+    if (contains_version(range, list.version())) {
+      range.set_begin(list.version() + 1);
+      state.pending.is_cluster_record_changed = true;
+    }
+  }
+}
+
 // The lost records may have held a later step, so the generation rises past every known one.
 void restart_job(ClusterState& state, Job& job, Generation known_generation) {
   end_generation(state, job);
   job.record.set_generation(std::max(job.record.generation(), known_generation) + 1);
   job.record.set_minimum_step(get_committed_step(job));
+  job.record.set_is_manifest_outdated(true);
   if (is_job_unfinished(job)) {
     requeue_job(state, job);
   }
   mark_job_changed(state, job);
+}
+
+// Carries the job's latest cancellation or resumption over to the `record` of `manifest`.
+void copy_latest_request(const Job& job, const proto::Manifest& manifest, proto::JobRecord& record) {
+  record.set_request_leader_term(job.record.request_leader_term());
+  record.set_state(job.record.state());
+  record.set_reason(job.record.reason());
+  record.clear_cancellation();
+  if (job.record.has_cancellation()) {
+    *record.mutable_cancellation() = job.record.cancellation();
+  }
+  record.set_first_generation(
+      std::max(job.record.first_generation(), manifest.is_final() ? manifest.generation() + 1 : 0));
+  record.set_accepts_fewer_workers(job.record.accepts_fewer_workers());
+  if (manifest.step() <= job.config.steps) {
+    record.set_config_json(job.record.config_json());
+  }
+  // The layout of a replay follows from its step.
+  if (!is_replay(job.record)) {
+    record.set_requested_worker_count(job.record.requested_worker_count());
+    *record.mutable_layout() = job.record.layout();
+  }
 }
 
 void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
@@ -106,6 +159,9 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   Job& job = state.jobs[manifest.job_id()];
   end_generation(state, job);
   const Generation known_generation = job.record.generation();
+  if (has_later_request(job, manifest.revision())) {
+    copy_latest_request(job, manifest, record);
+  }
   record.mutable_events()->Swap(job.record.mutable_events());
   record.set_is_generation_running(false);
   *record.mutable_possibly_saved_checkpoints() = job.record.possibly_saved_checkpoints();
@@ -255,7 +311,7 @@ GuardStatus compute_guard_status(const ClusterState& state, std::set<WorkerLocat
     }
   }
   // If the store is old, so may be the workers on its machine.
-  std::set<std::string> missing_machines = list_store_machines(state);
+  std::set<std::string> missing_machines = list_restarted_store_machines(state);
   Holders possible_holders;
   for (const auto& [machine, name] : missing_workers) {
     missing_machines.insert(machine);
@@ -362,10 +418,15 @@ void compare_machine_list_with_store(ClusterState& state, Worker& worker, const 
   const bool reports_writes = !worker.info.version().empty() || worker.info.build_commit().empty();
   worker.written_machine_list_version =
       std::min(worker.machine_list_version, reports_writes ? list.written_version() : list.version());
+  if (!has_unknown_machine_list(state, worker)) {
+    return;
+  }
   if (worker.machine_list_version > get_known_machine_list_version(state)) {
     adopt_machine_list(state, describe_worker(worker), list);
-    state.pending.outdated_workers.insert(worker.info.name());
+  } else if (!list.machines().empty()) {
+    merge_skipped_machine_list(state, worker, list);
   }
+  state.pending.outdated_workers.insert(worker.info.name());
 }
 
 void compare_own_machine_list_with_store(ClusterState& state, const proto::MachineList& list) {
@@ -374,9 +435,16 @@ void compare_own_machine_list_with_store(ClusterState& state, const proto::Machi
   }
 }
 
+bool has_unknown_machine_list(const ClusterState& state, const Worker& worker) {
+  return worker.machine_list_version > get_known_machine_list_version(state) ||
+         std::ranges::any_of(state.record.skipped_machine_list_versions(),
+                             [&](const proto::VersionRange& range) {
+                               return contains_version(range, worker.machine_list_version);
+                             });
+}
+
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker) {
-  return !worker.unknown_manifest_job_ids.empty() ||
-         worker.machine_list_version > get_known_machine_list_version(state);
+  return !worker.unknown_manifest_job_ids.empty() || has_unknown_machine_list(state, worker);
 }
 
 void adopt_stored_manifests(ClusterState& state, Worker& worker,

@@ -17,6 +17,7 @@ void compare_own_machine_list_with_store(ClusterState& state, const proto::Machi
 
 // Whether the worker has a manifest or a list of machines that the leader must ask for.
 bool has_unknown_metadata(const ClusterState& state, const Worker& worker);
+bool has_unknown_machine_list(const ClusterState& state, const Worker& worker);
 
 // Replaces the record and the manifest of every job of which `manifests` has a later one.
 void adopt_stored_manifests(ClusterState& state, Worker& worker,

@@ -79,6 +79,12 @@ Holders propose_witnesses(const ClusterState& state) {
   return spans_two_machines(lost_workers) && are_most_available ? available_workers : Holders();
 }
 
+void require_quorum_among(const ClusterState& state, Holders candidates) {
+  if (const std::string error = describe_missing_quorum(state, std::move(candidates)); !error.empty()) {
+    throw Error(ErrorCode::kUnavailable, error);
+  }
+}
+
 }  // namespace
 
 std::set<std::string> list_store_machines(const ClusterState& state) {
@@ -99,6 +105,28 @@ std::set<std::string> list_store_machines(const ClusterState& state) {
     machines.insert(state.store_machine);
   }
   return machines;
+}
+
+std::set<std::string> list_restarted_store_machines(const ClusterState& state) {
+  const std::set<std::string> machines = list_store_machines(state);
+  return list_holder_machines(select_workers(state, [&](const Worker& worker) {
+    return machines.contains(worker.info.machine()) &&
+           std::ranges::count(state.record.store_worker_incarnations(), worker.info.incarnation()) == 0;
+  }));
+}
+
+void record_store_workers(ClusterState& state) {
+  if (list_restarted_store_machines(state).empty()) {
+    return;
+  }
+  const std::set<std::string> machines = list_store_machines(state);
+  state.record.clear_store_worker_incarnations();
+  for (const auto& [name, worker] : state.workers) {
+    if (machines.contains(worker.info.machine())) {
+      state.record.add_store_worker_incarnations(worker.info.incarnation());
+    }
+  }
+  state.pending.is_cluster_record_changed = true;
 }
 
 size_t compute_quorum_size(const Holders& witnesses) { return witnesses.empty() ? 0 : 1; }
@@ -129,18 +157,14 @@ Holders list_writable_workers(const ClusterState& state) {
   });
 }
 
+Holders list_remaining_workers(const ClusterState& state) {
+  return select_workers(state, [](const Worker& worker) { return worker.status != WorkerStatus::kLost; });
+}
+
 Holders list_machine_list_holders(const ClusterState& state, uint64_t min_version) {
   return select_workers(state, [&](const Worker& worker) {
     return worker.status == WorkerStatus::kLive && worker.written_machine_list_version >= min_version;
   });
-}
-
-bool is_change_replicated(const ClusterState& state, const Holders& holders, const Holders& candidates) {
-  if (has_write_quorum(state, candidates)) {
-    return has_write_quorum(state, holders);
-  }
-  return spans_two_machines(holders) ||
-         list_holder_machines(holders).size() >= list_holder_machines(candidates).size();
 }
 
 std::string describe_missing_witnesses(const ClusterState& state) {
@@ -161,25 +185,27 @@ std::string describe_missing_witnesses(const ClusterState& state) {
   return "";
 }
 
+std::string describe_missing_quorum(const ClusterState& state, Holders candidates) {
+  const Holders writable_workers = list_writable_workers(state);
+  if (!spans_two_machines(writable_workers)) {
+    return "this request needs live workers on two machines whose disks accept writes; see `halograph "
+           "workers`";
+  }
+  if (std::string error = describe_missing_witnesses(state); !error.empty()) {
+    return error;
+  }
+  std::erase_if(candidates, [&](const auto& item) { return !writable_workers.contains(item.first); });
+  return has_write_quorum(state, candidates)
+             ? ""
+             : "too few workers run the leader's build to store a new job; upgrade them";
+}
+
 void require_write_quorum(const ClusterState& state) {
-  if (!spans_two_machines(list_writable_workers(state))) {
-    throw_error(
-        ErrorCode::kUnavailable,
-        "this request needs live workers on two machines whose disks accept writes; see `halograph workers`");
-  }
-  if (const std::string error = describe_missing_witnesses(state); !error.empty()) {
-    throw Error(ErrorCode::kUnavailable, error);
-  }
+  require_quorum_among(state, list_remaining_workers(state));
 }
 
 void require_quorum_for_submissions(const ClusterState& state) {
-  require_write_quorum(state);
-  Holders workers = list_writable_workers(state);
-  std::erase_if(workers, [&](const auto& item) { return !has_leader_build(state.workers.at(item.first)); });
-  if (!has_write_quorum(state, workers)) {
-    throw_error(ErrorCode::kUnavailable,
-                "too few workers run the leader's build to store a new job; upgrade them");
-  }
+  require_quorum_among(state, select_workers(state, has_leader_build));
 }
 
 bool is_witness_handover_pending(const ClusterState& state) {

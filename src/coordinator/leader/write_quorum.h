@@ -21,6 +21,12 @@ namespace halograph {
 // The machines with a worker that may share its disk with the only copy of the store.
 std::set<std::string> list_store_machines(const ClusterState& state);
 
+// Those of them with a worker process that record_store_workers has not seen. Any other has run since this
+// copy of the store was written, so its disk was not rolled back.
+std::set<std::string> list_restarted_store_machines(const ClusterState& state);
+// The rollback guard must have ended.
+void record_store_workers(ClusterState& state);
+
 // In machines; 0 without witnesses.
 size_t compute_quorum_size(const Holders& witnesses);
 Holders select_witness_holders(const Holders& witnesses, const Holders& holders);
@@ -31,14 +37,18 @@ bool has_write_quorum(const ClusterState& state, const Holders& holders);
 // The workers that are not lost and report no storage error.
 Holders list_writable_workers(const ClusterState& state);
 
+// The workers that are not lost.
+Holders list_remaining_workers(const ClusterState& state);
+
 // The live workers that have written a list of machines of `min_version` or later.
 Holders list_machine_list_holders(const ClusterState& state, uint64_t min_version);
 
-// Whether `holders` are a write quorum or, if `candidates` have none, span as many machines as those allow.
-bool is_change_replicated(const ClusterState& state, const Holders& holders, const Holders& candidates);
-
 // What the writable workers lack for the witnesses' quorum, and the remedy; empty if they have it.
 std::string describe_missing_witnesses(const ClusterState& state);
+
+// Why the writable workers among `candidates`, which are those of a suitable build, are no write quorum;
+// empty if they are one.
+std::string describe_missing_quorum(const ClusterState& state, Holders candidates);
 
 // Throws kUnavailable unless the writable workers are a write quorum.
 void require_write_quorum(const ClusterState& state);
