@@ -74,9 +74,8 @@ size_t DurabilityChecker::count_with_destroyed(std::set<std::string> machines,
   return machines.size();
 }
 
-size_t DurabilityChecker::count_presumed_machines(const StoredPiece& stored,
-                                                  const std::vector<Node*>& ignored_nodes) {
-  return count_with_destroyed(list_holding_machines(stored, ignored_nodes), match_piece(stored));
+size_t DurabilityChecker::count_presumed_machines(const StoredPiece& stored) {
+  return count_with_destroyed(list_holding_machines(stored), match_piece(stored));
 }
 
 void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const json& checkpoint) {

@@ -32,7 +32,7 @@ class DurabilityChecker {
   std::set<std::string> list_holding_machines(const StoredPiece& stored,
                                               const std::vector<Node*>& ignored_nodes = {});
   // Includes those on which a fault destroyed the piece.
-  size_t count_presumed_machines(const StoredPiece& stored, const std::vector<Node*>& ignored_nodes = {});
+  size_t count_presumed_machines(const StoredPiece& stored);
 
   bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
 

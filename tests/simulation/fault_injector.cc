@@ -163,6 +163,7 @@ void FaultInjector::inject_fault(Node* suggested_node) {
       backups_[worker->name].copy_from(worker->disk.get_files());
     }
   }
+  const std::set<const Node*> empty_workers = list_workers_without_machine_list();
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
     const bool follows_suggestion =
         suggested_node != nullptr && !suggested_node->is_coordinator && random_.draw_chance(0.6);
@@ -175,6 +176,12 @@ void FaultInjector::inject_fault(Node* suggested_node) {
       break;
     }
   }
+  for (const Node* worker : list_workers_without_machine_list()) {
+    if (remaining_fault_count_ == scenario_.fault_count || !empty_workers.contains(worker)) {
+      emptied_workers_.insert(worker);
+    }
+  }
+  last_fault_time_ = scheduler_.get_time();
   // A few faults also follow the end of the jobs, whose results must survive them.
   remaining_fault_count_ =
       std::min(remaining_fault_count_ - 1, workload_.have_all_jobs_succeeded() ? 2 : INT_MAX);
@@ -223,6 +230,7 @@ void FaultInjector::undo_later(std::function<void()> undo) {
   const auto end_fault = [this, undo = std::move(undo), fault_number = remaining_fault_count_,
                           start_time = scheduler_.get_time()] {
     total_fault_time_ += scheduler_.get_time() - start_time;
+    last_fault_time_ = scheduler_.get_time();
     spdlog::warn("END OF FAULT {}", fault_number);
     undo();
     --pending_undo_count_;
@@ -241,7 +249,7 @@ void FaultInjector::end_lasting_fault_if_checked(Instant start_time, const std::
       record_event(workload_.have_all_jobs_succeeded() ? "success despite a lasting fault"
                                                        : "stall during a lasting fault");
       undo();
-    } else if (workload_.is_submission_awaiting_machines() && !can_two_machines_store_job()) {
+    } else if (workload_.take_machine_refusal() && !can_two_machines_store_job()) {
       record_event("refusal during a lasting fault");
       undo();
     } else if (scheduler_.get_time() > start_time + kLastingFaultTimeout) {

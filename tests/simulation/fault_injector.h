@@ -73,6 +73,8 @@ class FaultInjector {
   bool cut_all_power(Node& worker);
   bool destroy_machine(Node& worker);
   bool may_other_disk_be_lost(const Nodes& destroyed_nodes);
+  bool may_be_last_witness(const Nodes& destroyed_nodes);
+  std::set<const Node*> list_workers_without_machine_list();
   bool terminate_worker(Node& worker);
   bool terminate_all_workers(Node& worker);
   bool pause_worker(Node& worker);
@@ -128,6 +130,9 @@ class FaultInjector {
   // Of all workers together.
   int step_count_ = 0;
   Duration total_fault_time_{};
+  Instant last_fault_time_ = Instant::min();  // of its start or end
+  // Those whose list of machines a fault has destroyed, or that had none before the first fault.
+  std::set<const Node*> emptied_workers_;
   bool has_destroyed_machine_ = false;
   std::string damaged_dataset_machine_;
   // How many machines the lasting fault makes useless.

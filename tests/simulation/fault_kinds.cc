@@ -242,6 +242,7 @@ bool FaultInjector::destroy_machine(Node& worker) {
     replace_files(*node, {});
   }
   workload_.handle_permanent_loss(worker.machine, static_cast<int>(workers.size()),
+                                  may_be_last_witness(nodes),
                                   [this, nodes] { return may_other_disk_be_lost(nodes); });
   has_destroyed_machine_ = true;
   return true;
@@ -250,12 +251,37 @@ bool FaultInjector::destroy_machine(Node& worker) {
 // A leader that cannot exclude a rollback must then wait for `destroyed_nodes`: it sees the same if they are
 // only down, and hold the last copy of a saved step.
 bool FaultInjector::may_other_disk_be_lost(const Nodes& destroyed_nodes) {
-  const bool shares_disk_with_store =
-      scenario_.seed >= kFirstSharedDiskSeed && scenario_.coordinator_count == 1;
-  return shares_disk_with_store ||
-         std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [](Node* node) {
-           return node->process != nullptr && lacks_machine_list(node->disk.get_files());
+  return scenario_.has_shared_store_disk() ||
+         std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [&](Node* node) {
+           return node->process != nullptr && emptied_workers_.contains(node) &&
+                  lacks_machine_list(node->disk.get_files());
          });
+}
+
+// The leader must then wait for `destroyed_nodes`, because an old copy of the store would trust their reply
+// alone. It takes an earlier fault that the cluster has not recovered from, and too few undrained machines to
+// keep two witnesses.
+bool FaultInjector::may_be_last_witness(const Nodes& destroyed_nodes) {
+  std::set<std::string> other_machines;
+  for (const Node* node : get_other_nodes(destroyed_nodes)) {
+    if (!workload_.was_machine_drained(node->machine)) {
+      other_machines.insert(node->machine);
+    }
+  }
+  other_machines.erase(cluster_.select_nodes(&Node::is_coordinator).front()->machine);
+  const Duration recovery_time = (kMaxTimeoutsUntilRestart + 2) * scenario_.failure_timeout;
+  return scenario_.has_shared_store_disk() && other_machines.size() <= 1 &&
+         (pending_undo_count_ > 0 || scheduler_.get_time() < last_fault_time_ + recovery_time);
+}
+
+std::set<const Node*> FaultInjector::list_workers_without_machine_list() {
+  std::set<const Node*> workers;
+  for (Node* worker : cluster_.get_workers()) {
+    if (lacks_machine_list(worker->disk.get_files())) {
+      workers.insert(worker);
+    }
+  }
+  return workers;
 }
 
 bool FaultInjector::terminate_worker(Node& worker) {
@@ -397,10 +423,14 @@ bool FaultInjector::damage_every_cache(Node& /*worker*/) {
 }
 
 bool FaultInjector::fill_disk(Node& worker) {
-  unwritable_nodes_.insert(&worker);
+  constexpr uint64_t kMaxRecordManifestBytes = 4096;
   MemoryFileSystem& files = worker.disk.get_files();
-  files.set_capacity(
-      random_.draw_chance(0.5) ? 0 : files.get_used_byte_count() + random_.draw_integer(0, 20'000));
+  const uint64_t capacity =
+      random_.draw_chance(0.5) ? 0 : files.get_used_byte_count() + random_.draw_integer(0, 20'000);
+  if (capacity < files.get_used_byte_count() + kMaxRecordManifestBytes) {
+    unwritable_nodes_.insert(&worker);
+  }
+  files.set_capacity(capacity);
   undo_later([&files] { files.set_capacity(UINT64_MAX); });
   return true;
 }

@@ -48,8 +48,7 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
   const std::string file_name = get_piece_file_name(stored.piece);
   if (is_retained(stored)) {
     if (stored.piece.name() == kModelPieceName || is_history_piece(stored.piece) ||
-        durability_checker_.count_presumed_machines(stored, {&worker}) < 2 ||
-        durability_checker_.list_holding_machines(stored, {&worker}).empty()) {
+        durability_checker_.list_holding_machines(stored, {&worker}).size() < 2) {
       report_violation("retention", "{} deletes the intact, retained {}, which is no surplus replica",
                        worker.name, file_name);
     }

@@ -97,6 +97,8 @@ struct Scenario {
   Duration link_open_time{};
   // The index of a worker that never reaches half of the others, or -1.
   int partly_connected_worker = -1;
+
+  bool has_shared_store_disk() const { return seed >= kFirstSharedDiskSeed && coordinator_count == 1; }
 };
 
 Scenario draw_scenario(uint64_t seed);

@@ -147,7 +147,7 @@ void SimulatedCluster::run_coordinator(Process& process, Network& network) {
   const auto get_machine_list = [] { return proto::MachineList(); };
   const auto is_api_reachable = [](const CoordinatorConfig&, Duration) { return true; };
   CoordinatorOptions options{config_, encode_hex(compute_sha256(kAdministratorToken))};
-  if (scenario_.seed >= kFirstSharedDiskSeed && scenario_.coordinator_count == 1) {
+  if (scenario_.has_shared_store_disk()) {
     options.store_machine = find_node(process.get_name())->machine;
   }
   const std::unique_ptr<Coordinator> coordinator =

@@ -173,11 +173,13 @@ void Workload::send_drain_requests(Coordinator& coordinator) {
 }
 
 void Workload::remove_awaited_machine(Coordinator& coordinator) {
-  if (!may_guard_await_machine_ || !may_guard_await_machine_()) {
+  if (destroyed_machine_.empty()) {
     return;
   }
-  const std::string reply = send_request(coordinator, {"GET", "/v1/health"}).body.dump();
-  if (reply.find(fmt::format("waits for machines [{}]", destroyed_machine_)) != std::string::npos) {
+  const std::string text = fmt::format("waits for machines [{}]", destroyed_machine_);
+  if ((may_be_last_witness_ && describe_jobs().find(text + ", one of which") != std::string::npos) ||
+      (may_guard_await_machine_() &&
+       send_request(coordinator, {"GET", "/v1/health"}).body.dump().find(text) != std::string::npos)) {
     record_event("destroyed machine removed");
     send_request(coordinator, {"DELETE", "/v1/machines/" + destroyed_machine_});
   }
@@ -186,6 +188,7 @@ void Workload::remove_awaited_machine(Coordinator& coordinator) {
 void Workload::record_refusal(const json& body) {
   if (std::string text = body.dump(); text.find("not the leader") == std::string::npos) {
     last_refusal_ = std::move(text);
+    has_new_refusal_ = true;
   }
 }
 
@@ -211,8 +214,8 @@ bool Workload::has_recovered_from_rollback() const {
   return std::ranges::none_of(jobs_, &Job::is_unseen_since_rollback);
 }
 
-bool Workload::is_submission_awaiting_machines() const {
-  return jobs_.front().id.empty() &&
+bool Workload::take_machine_refusal() {
+  return std::exchange(has_new_refusal_, false) && jobs_.front().id.empty() &&
          (last_refusal_.find("workers on two machines") != std::string::npos ||
           last_refusal_.find("machines, expected at least 2") != std::string::npos);
 }

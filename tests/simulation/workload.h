@@ -26,10 +26,13 @@ class Workload {
     jobs_.at(job_index).action = action;
   }
   void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
+  bool was_machine_drained(const std::string& machine) const { return drain_requests_.contains(machine); }
 
-  // The operator removes `machine` only if the rollback guard names it while `may_guard_await_machine` holds.
-  void handle_permanent_loss(const std::string& machine, int worker_count,
+  // The operator removes `machine` only if the leader names it, as its last witness or in its rollback guard,
+  // and the matching argument permits that.
+  void handle_permanent_loss(const std::string& machine, int worker_count, bool may_be_last_witness,
                              std::function<bool()> may_guard_await_machine) {
+    may_be_last_witness_ = may_be_last_witness;
     destroyed_machine_ = machine;
     may_guard_await_machine_ = std::move(may_guard_await_machine);
     remaining_worker_count_ -= worker_count;
@@ -39,8 +42,8 @@ class Workload {
   bool has_recovered_from_rollback() const;
 
   bool is_any_job_stalled() const;
-  // Whether the leader refuses the first job, and says that it needs a second machine.
-  bool is_submission_awaiting_machines() const;
+  // Whether the leader has refused the first job since the last call, for lack of a second machine.
+  bool take_machine_refusal();
   bool have_all_jobs_started() const;
   bool have_all_jobs_saved() const;
   bool have_all_jobs_succeeded() const;
@@ -89,12 +92,14 @@ class Workload {
   RetentionChecker& retention_checker_;
   int remaining_worker_count_;
   std::string destroyed_machine_;
+  bool may_be_last_witness_ = false;
   std::function<bool()> may_guard_await_machine_;
   std::deque<Job> jobs_;
   std::map<std::string, bool> drain_requests_;
   bool is_deleting_ = false;
   Instant last_progress_time_;
   std::string last_refusal_;
+  bool has_new_refusal_ = false;
 };
 
 }  // namespace halograph::simulation

@@ -1,0 +1,14 @@
+# The simulation was loosened after seeds failed
+
+**Found by** a review of the tests that came with the [witnesses](drained-machine-blocks-sole-coordinator.md).
+
+**Symptom.** Four changes let failing seeds pass, and could hide stalls and deletions. Each was undone, and 1,880 seeds were run.
+
+| Change | Failures without it | Now |
+|---|---|---|
+| The operator removed a destroyed machine whenever any message named it. | Seed 130: one machine was destroyed, another emptied, and the store rolled back. Later 27,000,042: the last witness was destroyed. | The guard may wait only if a sole store shares a worker's disk, or a fault has left another worker without a list. A last witness is excused only for such a store, during or soon after another fault, with at most one other undrained machine. |
+| Lasting faults waited until the job was accepted. | Seeds 54, 169, 431 and 793: a fault left one machine before the submission was confirmed. | Faults do not wait. A refusal passes only if the injected fault leaves no two machines that can write and reach the coordinators. |
+| A rollback that would resemble a new cluster used a later backup. | None | It is skipped again. |
+| A replica that a fault had destroyed justified the deletion of a surplus one. | Seeds 27,000,237 and 28,000,028 | A bug: the leader now has the kept replicas verified first. |
+
+The first two demanded what no safe system can do. In seed 130 the leader sees the same as if the destroyed machine were only down, and had saved a step together with the emptied one. A last witness [cannot be replaced](drained-machine-blocks-sole-coordinator.md). And a job that one machine has stored is lost with that machine's disk and the store.
