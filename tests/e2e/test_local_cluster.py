@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from e2e_support import BINARY, find_processes_using, is_process_running, run_halograph
+from e2e_support import BINARY, LocalCluster, find_processes_using, is_process_running, run_halograph
 
 
 def test_up_describes_every_process_and_down_ends_them_all(start_cluster):
@@ -119,3 +119,15 @@ def test_init_never_replaces_credentials_and_up_never_adopts_a_real_cluster(tmp_
     assert "exists already" in run_halograph(*init, exit_status=1).stderr
     assert "local cluster" in run_halograph("cluster", "up", "--directory", tmp_path, exit_status=1).stderr
     assert (tmp_path / "token").read_text() == token
+
+
+def test_up_can_be_repeated_after_a_crash_before_its_cluster_file(tmp_path):
+    up = [BINARY, "cluster", "up", "--directory", tmp_path, "--machines=2"]
+    assert subprocess.run(["prlimit", "--fsize=100", "--core=0", *up], capture_output=True).returncode != 0
+    assert (tmp_path / "credentials").exists()
+    cluster = LocalCluster(tmp_path)
+    try:
+        cluster.start_cluster()
+        assert cluster.get_json("/v1/jobs")["jobs"] == []
+    finally:
+        cluster.stop_cluster()

@@ -1,5 +1,6 @@
 #include "cli/cluster/cluster_directory.h"
 
+#include "cli/json_files.h"
 #include "common/checksum.h"
 #include "common/files.h"
 #include "dataset/byte_source.h"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr const char* kCredentialsDirectoryName = "credentials";
 constexpr const char* kTokenHashFileName = "admin-token.sha256";
+// Shows that the credentials are those of a cluster that has never run, so they may be replaced.
+constexpr const char* kIncompleteMarkerName = ".incomplete-cluster";
 // Release 0.1.0 kept the token itself in the credentials.
 constexpr const char* kPlainTokenFileName = "admin-token";
 // With the tolerance for wrong clocks, this is below the 825 days that Apple's systems accept.
@@ -39,9 +42,13 @@ std::string read_line(const std::filesystem::path& path) {
 
 ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
                                        std::vector<CoordinatorConfig> coordinators) {
-  for (const char* name :
-       {kClusterFileName, kTokenFileName, kCredentialsDirectoryName, kWorkerDirectoryName}) {
-    check_path_is_unused(directory / name);
+  check_path_is_unused(directory / kClusterFileName);
+  if (!std::filesystem::exists(directory / kIncompleteMarkerName)) {
+    for (const char* name : {kTokenFileName, kCredentialsDirectoryName, kWorkerDirectoryName}) {
+      check_path_is_unused(directory / name);
+    }
+    std::filesystem::create_directories(directory);
+    write_file_atomically(directory / kIncompleteMarkerName, "");
   }
   ClusterConfig config;
   config.cluster_id = encode_hex(generate_random_bytes(8));
@@ -51,6 +58,11 @@ ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
   update_coordinator_urls(config);
   rotate_credentials(directory, config, {.has_token = true, .has_certificates = true, .has_secret = true});
   return config;
+}
+
+void save_cluster_file(const std::filesystem::path& directory, const nlohmann::json& contents) {
+  write_json_file(directory / kClusterFileName, contents);
+  std::filesystem::remove(directory / kIncompleteMarkerName);
 }
 
 void rotate_credentials(const std::filesystem::path& directory, const ClusterConfig& config,

@@ -20,6 +20,9 @@ constexpr mode_t kSecretFileMode = 0600;
 ClusterConfig create_cluster_directory(const std::filesystem::path& directory,
                                        std::vector<CoordinatorConfig> coordinators);
 
+// Completes create_cluster_directory, which may be repeated until then.
+void save_cluster_file(const std::filesystem::path& directory, const nlohmann::json& contents);
+
 struct CredentialParts {
   bool has_token = false;
   bool has_certificates = false;

@@ -149,7 +149,7 @@ void LocalCluster::write_cluster_file() const {
          {"directory", directory_ / node.name},
          {"command", get_command(node)}});
   }
-  write_json_file(get_cluster_file(), contents);
+  save_cluster_file(directory_, contents);
 }
 
 void LocalCluster::start_cluster(const LocalClusterOptions& options) {

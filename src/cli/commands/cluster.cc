@@ -67,7 +67,7 @@ void initialize_cluster(const ClusterFlags& flags) {
   config.dataset_roots = resolve_dataset_roots(flags.dataset_roots);
   config.failure_timeout_seconds = flags.failure_timeout_seconds.value_or(config.failure_timeout_seconds);
   const std::string cluster_file = directory / kClusterFileName;
-  write_json_file(cluster_file, format_cluster_config(config));
+  save_cluster_file(directory, format_cluster_config(config));
 
   fmt::print(
       "Wrote {}. Copy it to every machine. Beside it, a coordinator's machine needs credentials/ "
