@@ -29,6 +29,8 @@
 | Rows sent in a stale step | From 32 to 245 MB | From 123 to 980 MB |
 | Stale step | From 0.06 to 0.20 s | From 0.40 to 0.86 s |
 
+On 5 million nodes and 16 workers, a job took 98 to 108 s with bf16 and 4-bit rows, and [148 to 159 s](../docs/benchmarks.md#the-cost-of-the-defaults) with fp32 and the synchronous start.
+
 **Still open.** Nothing checks `--precision bf16` or fewer `--wire-bits` where a user asks for them.
 
 **Tests.** `test_defaults.py` and `JobConfigTest.JobsDefaultToFp32AndUnroundedRows`. `test_rounding_sensitivity.py` passes with the defaults, and is expected to fail with the former ones. One job of each pair in the promise checker keeps those.

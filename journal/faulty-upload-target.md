@@ -4,6 +4,8 @@ In an independent test of the core, one idle machine had an inbound firewall or 
 
 **Cause.** An upload's targets are fixed, and it started again only if one was *lost*. The client repeated a timeout against the same target, and took an I/O error as final.
 
-**Fix.** A target's first failure gives 503 and the next one `upload_lost`. Later uploads take that machine last, until its faults expire. Workers now report a wrong checksum with its own status, so a damaged file still fails at once and blames no worker. The worker is not excluded, since that would roll back another user's job.
+**Fix.** A failed write gives 503, and `upload_lost` once it has been failing for the failure timeout. Later uploads take that machine last, until its faults expire. Workers now report a wrong checksum with its own status, so a damaged file still fails at once and blames no worker. The worker is not excluded, since that would roll back another user's job.
 
-**Test.** `test_upload_avoids_a_faulty_target`; both cases failed before the fix.
+**Failed attempt.** The first version gave up at a worker's second failure. An independent test showed that a cut of 4 s then used all five uploads within a second, and marked healthy machines, so that the next upload went to a drained one.
+
+**Tests.** `test_upload_avoids_a_faulty_target` failed before the fix, and `test_upload_outlasts_a_short_cut` with the first version.

@@ -110,8 +110,8 @@ class ReplicaClient::Session {
       if (response.status() != proto::ReplicaResponse::OK) {
         const std::string message =
             fmt::format("the worker at {} reports: {}", transfer_.address, response.error());
-        if (response.status() == proto::ReplicaResponse::CORRUPT_DATA) {
-          throw CorruptWriteError(message);
+        if (response.status() == proto::ReplicaResponse::INVALID_WRITE) {
+          throw InvalidWriteError(message);
         }
         throw Error(
             response.status() == proto::ReplicaResponse::NOT_FOUND ? ErrorCode::kNotFound : ErrorCode::kIo,

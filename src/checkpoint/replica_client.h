@@ -32,10 +32,10 @@ struct PieceTransfer {
   std::function<void(uint64_t offset)> report_progress = [](uint64_t /*offset*/) {};
 };
 
-// The worker refused written bytes that do not have the piece's size or checksum.
-class CorruptWriteError : public Error {
+// The worker refused written bytes that have the wrong offset, size or checksum.
+class InvalidWriteError : public Error {
  public:
-  explicit CorruptWriteError(const std::string& message) : Error(ErrorCode::kIo, message) {}
+  explicit InvalidWriteError(const std::string& message) : Error(ErrorCode::kIo, message) {}
 };
 
 // Thread-safe. Each call blocks and uses its own connection. Calls throw kNotFound if the worker has no

@@ -63,9 +63,10 @@ proto::ReplicaResponse ReplicaServer::answer_request(const Bytes& message) {
     }
   } catch (const Error& error) {
     const bool is_missing = request.has_read_byte_count() && error.get_code() == ErrorCode::kNotFound;
-    const bool is_corrupt = request.has_write_data() && error.get_code() == ErrorCode::kCorruption;
+    const bool is_invalid = request.has_write_data() && (error.get_code() == ErrorCode::kCorruption ||
+                                                         error.get_code() == ErrorCode::kConflict);
     response.set_status(is_missing   ? proto::ReplicaResponse::NOT_FOUND
-                        : is_corrupt ? proto::ReplicaResponse::CORRUPT_DATA
+                        : is_invalid ? proto::ReplicaResponse::INVALID_WRITE
                                      : proto::ReplicaResponse::FAILED);
     response.set_error(abbreviate_text(error.what(), kMaxErrorBytes));
   } catch (const std::bad_alloc&) {

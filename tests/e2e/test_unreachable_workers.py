@@ -56,3 +56,24 @@ def test_upload_avoids_a_faulty_target(fault, start_cluster, small_dataset, tmp_
     job_id = cluster.submit_job(small_dataset, 2, "--resume-from", run.path, "--steps", 10)
 
     assert cluster.wait_for_saved_step(job_id)["saved_step"] >= 5
+
+
+@pytest.mark.parametrize(
+    ("flag", "entry"), [("--resume-from", "checkpoint"), ("--initial-weights", "model.safetensors")]
+)
+def test_upload_outlasts_a_short_cut(flag, entry, start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster("--failure-timeout", 600)
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 5, "--threads", 1)
+    run = cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")
+    ports = [str(port) for key, port in cluster.config["coordinators"][0].items() if key.endswith("_port")]
+    # The cut ends after 24 connection attempts of 60 bytes.
+    add_input_rule(
+        f"tcp dport != {{ {', '.join(ports)} }} tcp flags == syn quota until 1440 bytes reject with tcp reset"
+    )
+
+    result = cluster.run_command(
+        "submit", small_dataset, "--workers", 1, flag, run.path / entry, "--steps", 10
+    )
+
+    assert "starts again" not in result.stderr
+    assert "used 1440 bytes" in subprocess.check_output(["nft", "list ruleset"], text=True)

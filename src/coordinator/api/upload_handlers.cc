@@ -159,16 +159,24 @@ UploadTargets find_upload_targets(ApiCall& call, const std::string& upload_id,
   return targets;
 }
 
-// Returns whether the worker had failed an upload before.
-bool record_upload_failure(ApiCall& call, const std::string& worker_name) {
-  bool is_repeated = true;
+// Returns whether this write has been failing for the failure timeout.
+bool record_upload_failure(ApiCall& call, const std::string& upload_id, const std::string& piece_name,
+                           uint64_t offset, const std::string& worker_name) {
+  bool is_overdue = false;
   call.access_state([&](ClusterState& state) {
-    if (Worker* worker = find_worker(state, worker_name)) {
+    Job& upload = get_upload(state, upload_id, call.get_caller().name());
+    auto& [failed_offset, start_time] =
+        upload.failed_upload_writes.try_emplace(piece_name, offset, upload.queue_time).first->second;
+    if (std::exchange(failed_offset, offset) != offset) {
+      start_time = upload.queue_time;
+    }
+    is_overdue = has_lasted(state, start_time, get_failure_timeout(state));
+    if (Worker* worker = find_worker(state, worker_name); worker != nullptr && is_overdue) {
       worker->faults.last_fault_time = state.now;
-      is_repeated = std::exchange(worker->faults.has_failed_upload, true);
+      worker->faults.has_failed_upload = true;
     }
   });
-  return is_repeated;
+  return is_overdue;
 }
 
 void write_upload_range(ApiCall& call, const std::string& upload_id, const UploadTargets& targets,
@@ -177,10 +185,10 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const Uploa
   for (const proto::WorkerInfo& worker : targets.workers) {
     try {
       client.write_range({worker.address(), upload_id, targets.piece}, offset, segments);
-    } catch (const CorruptWriteError& error) {
+    } catch (const InvalidWriteError& error) {
       throw Error(ErrorCode::kConflict, error.what());
     } catch (const Error& error) {
-      if (record_upload_failure(call, worker.name())) {
+      if (record_upload_failure(call, upload_id, targets.piece.name(), offset, worker.name())) {
         throw ApiConditionError(ErrorCode::kConflict, kUploadLostCondition,
                                 fmt::format("{}; start the upload again", error.what()));
       }

@@ -145,6 +145,8 @@ struct Job {
 
   // Of record.queue_time; for an upload, of its latest request.
   Instant queue_time;
+  // Of an upload, by piece name: the offset of the latest write that failed, and when it first did.
+  std::map<std::string, std::pair<uint64_t, Instant>> failed_upload_writes;
   // While the job is queued and the cluster lacks its workers or replicas.
   std::optional<GracePeriod> queue_grace_period;
   std::string queue_reason;
