@@ -8,4 +8,6 @@
 
 **Fix.** The last comment of the parts without rows passes to the next part, and those parts are checked for ambiguous comments like any other. A later part with another commented header is refused.
 
-**Tests.** tests/e2e/test_commented_part_header.py; six of its cases failed without the fix.
+Variants of a sample file showed the same reversal in one file, if the commented header had a title above it or a trailing delimiter. The header is now the last comment with text above the first row, so a rule below it does not hide it either. They also showed that errors about node IDs in a later part had line numbers above 2^44.
+
+**Tests.** tests/e2e/test_commented_part_header.py; ten of its cases failed without the fix.

@@ -9,11 +9,11 @@ HEADER = "# destination,source\n"
 ROWS = "".join(f"{node},{node // 2}\n" for node in range(5, 40))
 
 
-def prepare_parts(directory, parts, **options):
+def prepare_parts(directory, parts, has_nodes=True, **options):
     (directory / "input/edges").mkdir(parents=True)
     for index, text in enumerate(parts):
         (directory / f"input/edges/part-{index}.csv").write_text(text)
-    (directory / "input/nodes.csv").write_text(
+    (directory / "input" / ("nodes.csv" if has_nodes else "labels.csv")).write_text(
         "id,x,label\n" + "".join(f"{node},{node % 7},{node % 2}\n" for node in range(40))
     )
     return run_halograph("prepare", directory / "input", "--output", directory / "dataset", **options)
@@ -24,8 +24,11 @@ def prepare_parts(directory, parts, **options):
     [
         [HEADER, ROWS],
         ["", "#destination,source\n", "", ROWS],
-        [HEADER, HEADER + ROWS, HEADER, "# more edges\n3,1\n"],
+        [HEADER, HEADER + ROWS, HEADER, "# no more edges\n"],
         ["destination,source\n", "# no rows\n", ROWS],
+        ["Roads\n" + HEADER + ROWS],
+        [HEADER + "# ------\n" + ROWS],
+        [(HEADER + ROWS).replace("\n", ",\n")],
     ],
 )
 def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
@@ -33,7 +36,7 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
         prepare_parts(tmp_path / name, texts)
         return json.loads((tmp_path / name / "dataset/dataset.json").read_text())["checksum"]
 
-    assert compute_checksum("parts", parts) == compute_checksum("whole", ["".join(parts)])
+    assert compute_checksum("parts", parts) == compute_checksum("whole", ["destination,source\n" + ROWS])
 
 
 @pytest.mark.parametrize(
@@ -47,3 +50,10 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
 )
 def test_comment_that_changes_the_meaning_of_a_part_is_refused(tmp_path, parts, message):
     assert message in prepare_parts(tmp_path, parts, exit_status=1).stderr
+
+
+def test_error_in_a_node_id_names_the_part_and_its_line(tmp_path):
+    assert (
+        "part-1.csv, line 36:"
+        in prepare_parts(tmp_path, [HEADER, ROWS + "NaN,1\n"], has_nodes=False, exit_status=1).stderr
+    )

@@ -84,8 +84,7 @@ void NodeCollector::add_text_id(const Table& table, const std::string& text, uin
     return;
   }
   const auto describe_id = [&] {
-    return fmt::format("{}, line {}: the node ID {}", table.get_path().native(), line_number,
-                       quote_text(text));
+    return fmt::format("{}: the node ID {}", table.describe_line(line_number), quote_text(text));
   };
   if (!is_utf8_line(text)) {
     throw_error(ErrorCode::kInvalidArgument, "{} has a line break or is not valid UTF-8", describe_id());

@@ -112,12 +112,15 @@ std::string Table::describe_column(size_t column) const {
                                                                : std::to_string(column + 1);
 }
 
+std::string Table::describe_line(uint64_t line_number) const {
+  return fmt::format("{}, line {}", parts_[line_number >> kPartShift].path.native(),
+                     line_number % (uint64_t{1} << kPartShift));
+}
+
 void Table::throw_line_error(uint64_t line_number, std::string_view cause) const {
   const bool may_be_header = is_header_undecided() && line_number - (layout_part_index_ << kPartShift) <= 3 &&
                              !layout_.sample_rows.empty() && !parse_number(layout_.sample_rows[0][0]);
-  throw_error(ErrorCode::kInvalidArgument, "{}, line {}: {}{}",
-              parts_[line_number >> kPartShift].path.native(), line_number % (uint64_t{1} << kPartShift),
-              cause,
+  throw_error(ErrorCode::kInvalidArgument, "{}: {}{}", describe_line(line_number), cause,
               may_be_header ? fmt::format(" (if the file has a header, pass --header {}; start a title line "
                                           "with '# ')",
                                           format_.role)

@@ -51,6 +51,9 @@ class Table {
   // The column's quoted name, or its position from 1.
   std::string describe_column(size_t column) const;
 
+  // The part file and the line in it.
+  std::string describe_line(uint64_t line_number) const;
+
   // Throws kInvalidArgument with the table's path, directly followed by the formatted text.
   template <typename... Arguments>
   [[noreturn]] void refuse_table(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {

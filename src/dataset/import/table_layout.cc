@@ -21,8 +21,9 @@ struct Sample {
   // The first lines that are neither blank nor comments.
   std::vector<std::string> lines;
   std::vector<uint64_t> line_numbers;
-  // The last comment above them, without its prefix.
-  std::string last_comment;
+  // By the index in `lines`, the last comment with text between that line and the previous, without its
+  // prefix.
+  std::map<size_t, std::string> comments;
 };
 
 Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is_space_delimited) {
@@ -45,8 +46,8 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
       sample.lines.emplace_back(line);
       sample.line_numbers.push_back(line_number);
       byte_count += line.size();
-    } else if (sample.lines.empty()) {
-      sample.last_comment = trim_spaces(line).substr(1);
+    } else if (line.find_first_not_of("#% \t,;|-=_*") != std::string_view::npos) {
+      sample.comments[sample.lines.size()] = trim_spaces(line).substr(1);
     }
   };
   do {
@@ -255,7 +256,8 @@ std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t colum
 
 std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
                                                 const TableFormat& format) {
-  const Fields names = split_fields(trim_spaces(comment), layout.delimiter);
+  Fields names = split_fields(trim_spaces(comment), layout.delimiter);
+  names.resize(std::clamp(layout.column_count, count_used_fields(names), names.size()));
   return names.size() == layout.column_count && is_known_header(names, format) ? names : Fields();
 }
 
@@ -263,7 +265,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
                                 const std::string& preceding_comment) {
   Sample sample = read_sample(path, format.has_comments, format.delimiter == kWhitespaceDelimiter);
   TableLayout layout;
-  layout.last_comment = sample.last_comment.empty() ? preceding_comment : sample.last_comment;
+  layout.last_comment = sample.comments.contains(0) ? sample.comments[0] : preceding_comment;
   if (sample.lines.empty()) {
     return layout;
   }
@@ -291,6 +293,9 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
   rows.erase(rows.begin(), rows.begin() + first_row);
   layout.first_data_line = sample.line_numbers[first_row];
+  if (const auto end = sample.comments.upper_bound(first_row); end != sample.comments.begin()) {
+    layout.last_comment = std::prev(end)->second;
+  }
   if (const Fields names = parse_commented_header(layout.last_comment, layout, format);
       !header && !names.empty()) {
     layout.column_names = names;
