@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "coordinator/etcd/leader_election.h"
 #include "coordinator/etcd/member_directory.h"
 #include "coordinator/etcd/prefix_mirror.h"
 #include "coordinator/etcd/supervisor_peers.h"
@@ -24,6 +25,14 @@ constexpr auto& wait_until = EtcdTestCluster::wait_until;
 
 uint64_t wait_for_term(EtcdTestCluster& cluster) {
   return cluster.get_store(cluster.wait_for_leader()).get_leadership().value().term;
+}
+
+void activate_space_alarm(EtcdTestCluster& cluster) {
+  const HttpRequest request{
+      .method = "POST",
+      .url = get_etcd_client_url(cluster.get_config().coordinators[0]) + "/v3/maintenance/alarm",
+      .body = R"({"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"})"};
+  ASSERT_THAT(cluster.get_http_client().send_request(request).body, testing::HasSubstr("NOSPACE"));
 }
 
 class SoleEtcdStoreTest : public testing::Test {
@@ -173,11 +182,7 @@ TEST_F(SoleEtcdStoreTest, ReclaimsOverwrittenValues) {
 }
 
 TEST_F(SoleEtcdStoreTest, ClearsASpaceAlarm) {
-  const HttpRequest request{
-      .method = "POST",
-      .url = get_etcd_client_url(cluster_.get_config().coordinators[0]) + "/v3/maintenance/alarm",
-      .body = R"({"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"})"};
-  ASSERT_THAT(cluster_.get_http_client().send_request(request).body, testing::HasSubstr("NOSPACE"));
+  activate_space_alarm(cluster_);
 
   cluster_.commit_value("saved", "20");
   EXPECT_EQ(cluster_.read_value("saved"), "20");
@@ -232,6 +237,53 @@ TEST(EtcdStoreTest, EachLeaderIsSucceededWithAHigherTermAndItsWrites) {
     EXPECT_EQ(cluster.read_value("round"), std::to_string(round));
     cluster.start_store(leader_index);
   }
+}
+
+TEST(EtcdStoreTest, CandidateDelaysItsCampaignAfterItsOwnTermEnds) {
+  EtcdTestCluster cluster(1);
+  const auto member = cluster.start_plain_member(0, /*is_new_cluster=*/true);
+  const StoreKeys keys(cluster.get_config());
+  const auto start_election = [&](const std::string& name, Duration reelection_delay) {
+    return std::make_unique<LeaderElection>(
+        ElectionOptions{.client_options = make_member_client_options(cluster.get_config()),
+                        .urls = {get_etcd_client_url(cluster.get_config().coordinators[0])},
+                        .keys = keys,
+                        .candidate_name = name,
+                        .lease_duration = 600s,
+                        .reelection_delay = reelection_delay,
+                        .has_candidate_exited = [](const std::string&) { return false; },
+                        .get_restart_count = [] { return 0; }});
+  };
+  const auto wait_for_leadership = [](LeaderElection& election) {
+    std::optional<Leadership> leadership;
+    wait_until("a leader", [&] { return (leadership = election.get_leadership()).has_value(); });
+    return *leadership;
+  };
+  EtcdClient client = cluster.make_client(0);
+  client.run_transaction({}, {{{keys.leader_key, R"({"name": "a", "term": 1, "commit_count": 0})"}}});
+  const std::optional<EtcdValue> ended_term = client.read_value(keys.leader_key);
+
+  const auto first = start_election("a", 1h);
+  wait_until("the removal of the ended term",
+             [&] { return client.read_value(keys.leader_key) != ended_term; });
+  const auto second = start_election("b", 0s);
+
+  EXPECT_EQ(wait_for_leadership(*first).leader_name, "b");
+}
+
+TEST(EtcdStoreTest, CommitProbeSucceedsInAFullStoreAndKeepsTheRevision) {
+  EtcdTestCluster cluster(1);
+  const auto member = cluster.start_plain_member(0, /*is_new_cluster=*/true);
+  EtcdClient client = cluster.make_client(0);
+  client.list_members();
+  activate_space_alarm(cluster);
+  const EtcdMemberStatus status = client.get_member_status();
+  ASSERT_TRUE(status.has_space_alarm);
+
+  client.commit_empty_entry();
+
+  EXPECT_GT(client.get_member_status().commit_index, status.commit_index);
+  EXPECT_EQ(client.get_member_status().revision, status.revision);
 }
 
 TEST(EtcdStoreTest, LeaderWithoutAQuorumStepsDown) {

@@ -310,6 +310,7 @@ EtcdMemberStatus EtcdClient::get_member_status() {
       .member_id = get_integer(header, "member_id"),
       .leader_id = get_integer(response, "leader"),
       .revision = get_integer(header, "revision"),
+      .commit_index = get_integer(response, "raftIndex"),
       .database_bytes = get_integer(response, "dbSize"),
       .has_space_alarm = response.value("errors", json::array()).dump().find("NOSPACE") != std::string::npos};
 }

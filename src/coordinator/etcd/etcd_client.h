@@ -53,6 +53,7 @@ struct EtcdMemberStatus {
   uint64_t member_id = 0;
   uint64_t leader_id = 0;
   uint64_t revision = 0;
+  uint64_t commit_index = 0;
   uint64_t database_bytes = 0;
   bool has_space_alarm = false;
 };
@@ -89,6 +90,8 @@ class EtcdClient {
   bool renew_lease(uint64_t lease_id);
   bool has_lease(uint64_t lease_id);
   void revoke_lease(uint64_t lease_id);
+  // No lease has ID 0, so this Raft entry changes no key or revision. A space alarm does not reject it.
+  void commit_empty_entry() { revoke_lease(0); }
 
   // Includes every change that was committed before the call, so it needs a quorum.
   std::vector<EtcdMember> list_members();

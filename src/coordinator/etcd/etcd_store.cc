@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 constexpr auto kLeaseDuration = 4s;
 // Nobody could take over from a sole coordinator, so an expiry would only interrupt it.
 constexpr auto kSoleCoordinatorLeaseDuration = 600s;
+constexpr Duration kReelectionDelay = 2s;
 constexpr Duration kReadTimeout = 6s;
 // Includes a TLS handshake with another member, which takes seconds on an overloaded machine.
 constexpr Duration kReplicaConfirmationTimeout = 15s;
@@ -98,6 +99,7 @@ class GatewayStore final : public EtcdStore {
                    .candidate_name = get_coordinator_config(cluster_, options.coordinator_name).name,
                    .lease_duration =
                        cluster_.coordinators.size() == 1 ? kSoleCoordinatorLeaseDuration : kLeaseDuration,
+                   .reelection_delay = cluster_.coordinators.size() == 1 ? 0s : kReelectionDelay,
                    .has_candidate_exited = [this](const std::string& name) { return has_exited(name); },
                    .max_observation_gap = convert_to_duration(cluster_.failure_timeout_seconds),
                    .get_restart_count =

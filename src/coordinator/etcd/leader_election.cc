@@ -228,6 +228,8 @@ void LeaderElection::observe_leader() {
       if (!options_.has_candidate_exited(record->name) && !is_lease_missing(value->lease_id)) {
         return;
       }
+    } else if (record) {
+      suspend_campaigns(options_.reelection_delay);
     }
     election_client_.revoke_lease(value->lease_id);
     // A key with a damaged lease ID outlasts the revocation.

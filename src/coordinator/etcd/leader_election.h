@@ -20,6 +20,9 @@ struct ElectionOptions {
   StoreKeys keys;
   std::string candidate_name;
   std::chrono::seconds lease_duration{};
+  // Delays the next campaign of a candidate that removes its own ended term, so that another one wins. The
+  // cause of that end may be a fault of this machine.
+  Duration reelection_delay{};
   // Whether a candidate's process has certainly ended, so that its lease need not expire first.
   std::function<bool(const std::string& name)> has_candidate_exited;
   // Both as in ContinuityTracker.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "coordinator/etcd/member_process.h"
 #include "coordinator/etcd/supervisor_peers.h"
@@ -16,6 +17,11 @@ using namespace std::chrono_literals;
 constexpr uint64_t kMinReclaimableBytes = uint64_t{4} << 20;
 // Defragmentation blocks a member, so the members take turns of this length.
 constexpr Duration kDefragmentationTurn = 2s;
+constexpr Duration kCommitProbeInterval = 2s;
+// Each probe follows a linearizable read, which needs the same Raft loops and round trip as a commit. So a
+// slow CPU or disk delays the count together with the commit. The count also outlasts the timeout of a
+// commit.
+constexpr int kMaxFailedProbeCount = 10;
 
 }  // namespace
 
@@ -43,7 +49,17 @@ MemberMaintenance::MemberMaintenance(const ClusterConfig& cluster, const Coordin
       defragmentation_client_(http_client, {get_etcd_client_url(coordinator)}, 30s) {}
 
 void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
+  if (is_commit_stalled()) {
+    failed_probe_count_ = 0;
+  }
   const EtcdMemberStatus status = client_.get_member_status();
+  // Of two voters, only the one with the uncommitted entries could win an election.
+  if (status.member_id == status.leader_id &&
+      std::ranges::count(members, false, &EtcdMember::is_learner) >= 3) {
+    probe_commit(status.commit_index);
+  } else {
+    failed_probe_count_ = 0;
+  }
   limit_database_size(status, members);
   if (status.member_id != status.leader_id || members.size() < 3) {
     unreachable_since_.clear();
@@ -58,6 +74,20 @@ void MemberMaintenance::run_checks(const std::vector<EtcdMember>& members) {
       return;
     }
   }
+}
+
+bool MemberMaintenance::is_commit_stalled() const { return failed_probe_count_ >= kMaxFailedProbeCount; }
+
+// Throws if the probe fails, which skips the other checks: they need commits too.
+void MemberMaintenance::probe_commit(uint64_t commit_index) {
+  const Instant now = get_system_runtime().get_time();
+  if (std::exchange(commit_index_, commit_index) != commit_index) {
+    next_probe_time_ = now + kCommitProbeInterval;
+  } else if (now >= next_probe_time_) {
+    ++failed_probe_count_;
+    client_.commit_empty_entry();
+  }
+  failed_probe_count_ = 0;
 }
 
 void MemberMaintenance::limit_database_size(const EtcdMemberStatus& status,

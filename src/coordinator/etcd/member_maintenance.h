@@ -21,9 +21,14 @@ class MemberMaintenance {
 
   // Keeps the database file within about twice its live data. As the Raft leader, also removes a third
   // member that is down: the other two then both hold every entry, so they can restart without it.
+  // `members` must come from a linearizable read that the member has just served.
   void run_checks(const std::vector<EtcdMember>& members);
 
+  // Whether run_checks found a Raft leader whose heartbeats have a quorum, but whose entries do not commit.
+  bool is_commit_stalled() const;
+
  private:
+  void probe_commit(uint64_t commit_index);
   void limit_database_size(const EtcdMemberStatus& status, const std::vector<EtcdMember>& members);
   bool is_member_down(const EtcdMember& member);
 
@@ -33,6 +38,9 @@ class MemberMaintenance {
   EtcdClient client_;
   EtcdClient defragmentation_client_;
   uint64_t defragmented_bytes_ = 0;
+  uint64_t commit_index_ = 0;
+  Instant next_probe_time_;
+  int failed_probe_count_ = 0;                     // at commit_index_
   std::map<uint64_t, Instant> unreachable_since_;  // by member ID
 };
 

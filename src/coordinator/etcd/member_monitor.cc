@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "coordinator/etcd/member_divergence.h"
 #include "coordinator/etcd/member_maintenance.h"
@@ -17,6 +18,8 @@ constexpr Duration kMonitorInterval = 200ms;
 // A member without a quorum stops, so that logs can be compared: soon if another supervisor waits for that.
 constexpr Duration kQuorumTimeoutWithWaitingPeer = 3s;
 constexpr Duration kQuorumTimeout = 30s;
+// Three times the longest randomized election timeout.
+constexpr Duration kRaftLeaderPauseDuration = 3s;
 constexpr Duration kComparisonInterval = 5s;
 constexpr Duration kMinVerificationInterval = 10s;
 constexpr Duration kMaxVerificationInterval = 300s;
@@ -111,6 +114,17 @@ bool have_other_members_a_quorum(SupervisedMember& member) {
   }
 }
 
+// etcd transfers leadership only to a member that has all entries. Unlike a stop, a pause keeps this member's
+// log and vote.
+void force_raft_election(SupervisedMember& member) {
+  spdlog::warn(
+      "pausing the etcd member, which is the Raft leader but commits nothing; check the MTU of {}'s link",
+      member.self.name);
+  member.process->send_signal(SIGSTOP);
+  member.stop_signal.sleep_for(kRaftLeaderPauseDuration);
+  member.process->send_signal(SIGCONT);
+}
+
 bool should_stop_member(SupervisedMember& member, Duration time_without_quorum) {
   if (time_without_quorum < kQuorumTimeoutWithWaitingPeer) {
     return false;
@@ -150,6 +164,10 @@ void monitor_member(SupervisedMember& member) {
       member.is_learner = member.is_removed = false;
       member.failed_start_count = member.stop_count = 0;
       quorum_loss_time = kNoDeadline;
+      if (maintenance.is_commit_stalled()) {
+        force_raft_election(member);
+        continue;
+      }
       // Otherwise another member's restart would make the quorum depend on this one.
       if (member.directory.is_disk_full() && have_other_members_a_quorum(member)) {
         spdlog::error("stopping the etcd member, because the disk of {} is full",

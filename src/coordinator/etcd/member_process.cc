@@ -155,4 +155,10 @@ bool MemberProcess::is_running() {
   return pid_ != 0;
 }
 
+void MemberProcess::send_signal(int signal_number) const {
+  if (pid_ != 0) {
+    kill(pid_, signal_number);
+  }
+}
+
 }  // namespace halograph

@@ -46,6 +46,9 @@ class MemberProcess {
   // Once is_running has returned false: whether etcd ended because its member was removed.
   bool was_removed() const { return was_removed_; }
 
+  // Does nothing once is_running has returned false.
+  void send_signal(int signal_number) const;
+
  private:
   pid_t pid_;  // 0 once it has exited
   bool was_removed_ = false;
