@@ -8,6 +8,7 @@
 #include <string>
 
 #include "checkpoint/piece_file.h"
+#include "common/build_info.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/leader/directive_builder.h"
 #include "coordinator/leader/job_lifecycle.h"
@@ -99,6 +100,7 @@ class LeaderTest : public testing::Test {
 
   static proto::Layout make_test_layout(uint32_t partition_count, uint64_t worker_memory_bytes = 1) {
     proto::Layout layout;
+    layout.set_version(std::string(get_version()));
     layout.mutable_partition_map()->set_partition_count(partition_count);
     for (PartitionId partition = 0; partition < partition_count; ++partition) {
       layout.mutable_partition_map()->add_shard_partitions(partition);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/build_info.h"
 #include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -65,7 +66,31 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
   }
 }
 
+void apply_new_estimate(ClusterState& state, Job& job, const proto::Layout& layout, const std::string& error) {
+  cancel_move(state, job);
+  if (error.empty()) {
+    *job.record.mutable_layout() = layout;
+  } else {
+    job.failures.backoff_deadline = state.now + get_grace_period(state);
+    job.failures.reason = abbreviate_text("cannot estimate the job's memory: " + error, kMaxReasonBytes);
+  }
+  mark_job_changed(state, job);
+}
+
 }  // namespace
+
+bool has_outdated_estimate(const Job& job) {
+  return job.record.generation() == 0 && job.record.layout().version() != get_version();
+}
+
+void request_new_estimate(ClusterState& state, Job& job) {
+  if (!job.generation.move) {
+    job.generation.move = Move{.sequence_number = take_sequence_number(state),
+                               .cause = "estimating the job's memory",
+                               .phase_start_time = state.now};
+    state.pending.layout_request_job_ids.push_back(job.record.job_id());
+  }
+}
 
 Move make_shrinking_move(const Job& job, const std::vector<std::string>& workers) {
   Move move;
@@ -90,6 +115,10 @@ bool are_move_workers_available(const ClusterState& state, const Job& job) {
 }
 
 void apply_move_layout(ClusterState& state, Job& job, const proto::Layout& layout, std::string error) {
+  if (has_outdated_estimate(job)) {
+    apply_new_estimate(state, job, layout, error);
+    return;
+  }
   if (!job.record.is_generation_running()) {
     shrink_queued_job(state, job, layout, error);
     return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/build_info.h"
 #include "model/architecture.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
@@ -43,6 +44,7 @@ PartitionMap choose_partition_map(const Dataset& dataset, const PartitionMap& pr
 proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const PartitionMap& map,
                           std::span<const PartitionTarget> targets) {
   proto::Layout layout;
+  layout.set_version(std::string(get_version()));
   layout.set_node_count(dataset.get_info().node_count);
   layout.mutable_partition_map()->set_partition_count(map.partition_count);
   layout.mutable_partition_map()->mutable_shard_partitions()->Add(map.shard_partitions.begin(),
@@ -67,6 +69,9 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
     dataset = environment.open_dataset(
         record.dataset_location(), {.expected_checksum = record.dataset_checksum(), .roots = dataset_roots});
     const PartitionMap previous = decode_partition_map(record.layout().partition_map());
+    if (targets.empty()) {
+      return {make_layout(*dataset, resolve_job_config(config, /*cores_per_worker=*/1), previous)};
+    }
     return {make_layout(*dataset, config,
                         choose_partition_map(*dataset, previous, targets, can_split_hubs(config)), targets)};
   } catch (const Error& error) {

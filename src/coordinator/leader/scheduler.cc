@@ -6,6 +6,7 @@
 
 #include "common/byte_count.h"
 #include "coordinator/leader/job_lifecycle.h"
+#include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/worker_pool.h"
@@ -39,6 +40,10 @@ std::string describe_first_exclusion(const ClusterState& state) {
 std::string find_start_error(const ClusterState& state, const Job& job, const ClusterCapacity& capacity) {
   if (state.now < job.failures.backoff_deadline) {
     return job.failures.reason;
+  }
+  if (has_outdated_estimate(job) && job.generation.move &&
+      has_lasted(state, job.generation.move->phase_start_time, get_grace_period(state))) {
+    return "the leader is still reading the dataset to estimate the job's memory";
   }
   const size_t partition_count = get_planned_partition_count(job);
   if (capacity.get_worker_count() < partition_count) {
@@ -151,6 +156,11 @@ void schedule_queued_jobs(ClusterState& state) {
   const std::vector<QueueEntry> waiting =
       start_queued_jobs(std::move(entries), state.last_start_numbers, [&](const std::string& job_id) {
         Job& job = state.jobs.at(job_id);
+        if (get_planned_partition_count(job) <= idle_count && has_outdated_estimate(job)) {
+          request_new_estimate(state, job);
+          idle_count -= get_planned_partition_count(job);  // The job keeps its turn.
+          return false;
+        }
         const bool is_started = get_planned_partition_count(job) <= idle_count && try_start_job(state, job);
         idle_count -= is_started ? get_planned_partition_count(job) : 0;
         return is_started;

@@ -1,0 +1,56 @@
+// A job that an earlier release queued starts with this release's memory estimate.
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/job_moves.h"
+#include "tests/coordinator/leader_fixture.h"
+
+namespace halograph {
+namespace {
+
+using testing::HasSubstr;
+
+// That job is ahead of "later-job", and the cluster has workers for one of them.
+class OutdatedEstimateTest : public LeaderTest {
+ protected:
+  OutdatedEstimateTest() {
+    submit_job(2);
+    get_job().record.mutable_layout()->clear_version();
+    submit_job(2, {.steps = 100}, "later-job");
+    start_workers({"a", "b"});
+  }
+
+  void finish_estimate(uint64_t memory_bytes, const std::string& error = "") {
+    ASSERT_THAT(state_.pending.layout_request_job_ids, testing::ElementsAre(kJobId));
+    apply_move_layout(state_, get_job(), make_test_layout(2, memory_bytes), error);
+    commit_changes();
+  }
+
+  void expect_stall(const std::string& reason) {
+    EXPECT_THAT(get_job().stall_reason, HasSubstr(reason));
+    EXPECT_EQ(get_directive("a").job_id(), "later-job");
+  }
+};
+
+TEST_F(OutdatedEstimateTest, JobKeepsItsTurnAndReservesTheNewEstimate) {
+  finish_estimate(1000);
+  EXPECT_EQ(get_directive("a").job_id(), kJobId);
+  EXPECT_EQ(get_job().record.layout().worker_memory_bytes(), 1000);
+}
+
+TEST_F(OutdatedEstimateTest, JobThatNoLongerFitsStalls) {
+  finish_estimate(2 * kHostMemoryBytes);
+  expect_stall("of memory each");
+}
+
+TEST_F(OutdatedEstimateTest, UnreadableDatasetDelaysNoOtherJob) {
+  finish_estimate(0, "dataset.json is missing");
+  expect_stall("dataset.json is missing");
+}
+
+TEST_F(OutdatedEstimateTest, BlockedDatasetDelaysOtherJobsForTheGracePeriod) {
+  advance_seconds(31);
+  expect_stall("still reading the dataset");
+}
+
+}  // namespace
+}  // namespace halograph
