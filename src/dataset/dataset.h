@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -130,6 +131,8 @@ struct DatasetOptions {
   std::vector<std::string> roots;
   // If not null, it must outlive the dataset. Once it is true, a read throws kAborted at its next block.
   const std::atomic<bool>* is_cancelled = nullptr;
+  // For one HTTP request, also if it makes progress.
+  std::chrono::nanoseconds request_timeout = std::chrono::hours(24);
 };
 
 // `location` is a directory or an http:// or https:// URL.

@@ -18,8 +18,6 @@ using namespace std::chrono_literals;
 constexpr uint64_t kPartBytes = uint64_t{2} << 20;
 constexpr int kMinConnectionCount = 4;
 constexpr int kMaxConnectionCount = 8;
-// HttpSourceOptions::idle_timeout ends a request without progress much sooner.
-constexpr Duration kRequestTimeout = 24h;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
@@ -73,6 +71,7 @@ class HttpSource final : public ByteSource {
       : base_url_(base_url.ends_with('/') ? base_url : base_url + '/'),
         idle_timeout_(options.idle_timeout),
         retry_timeout_(options.retry_timeout),
+        request_timeout_(options.request_timeout),
         client_(make_client_options()) {
     if (!options.cache_directory.empty()) {
       cache_.emplace(options.cache_directory, options.max_cache_bytes);
@@ -109,7 +108,7 @@ class HttpSource final : public ByteSource {
   HttpRequest make_request(const std::string& file_name, uint64_t byte_count) const {
     return {.url = base_url_ + encode_url_component(file_name),
             .headers = {{"Accept-Encoding", "identity"}},
-            .timeout = kRequestTimeout,
+            .timeout = request_timeout_,
             .idle_timeout = idle_timeout_,
             .max_response_bytes = byte_count};
   }
@@ -181,6 +180,7 @@ class HttpSource final : public ByteSource {
   const std::string base_url_;
   const std::chrono::seconds idle_timeout_;
   const Duration retry_timeout_;
+  const Duration request_timeout_;
   mutable HttpClient client_;
   mutable ConnectionLimit connection_limit_;
   mutable std::optional<RangeCache> cache_;

@@ -20,6 +20,7 @@ struct HttpSourceOptions {
   std::chrono::seconds idle_timeout = std::chrono::seconds(60);
   // A request is retried for this long after its first failure.
   Duration retry_timeout = std::chrono::seconds(20);
+  Duration request_timeout = DatasetOptions().request_timeout;
 };
 
 // Reads the files below `base_url` with range requests. Connection failures, timeouts and the statuses 408,

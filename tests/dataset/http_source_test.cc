@@ -230,6 +230,12 @@ TEST_F(HttpSourceTest, FollowsARedirectWhoseBodyIsLongerThanTheRange) {
   EXPECT_NO_THROW(read_range(get_url("moved"), 1, 8));
 }
 
+TEST_F(HttpSourceTest, RequestTimeoutEndsARequestThatMakesProgress) {
+  options_.request_timeout = 1s;
+  options_.retry_timeout = 0s;
+  expect_error(get_url("slower"), 2 << 20, ErrorCode::kUnavailable, "timed out");
+}
+
 TEST_F(HttpSourceTest, OnlyARequestWithoutProgressTimesOut) {
   options_.idle_timeout = 4s;
   options_.retry_timeout = 0s;

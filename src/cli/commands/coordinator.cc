@@ -50,6 +50,12 @@ CoordinatorOptions read_coordinator_options(const std::filesystem::path& cluster
   return options;
 }
 
+// Planning reads little, so a server that barely sends must not hold a submission or a recovery.
+std::unique_ptr<Dataset> open_dataset_for_planning(const std::string& location, DatasetOptions options) {
+  options.request_timeout = std::chrono::minutes(2);
+  return open_dataset(location, options);
+}
+
 double get_wall_time() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
@@ -106,7 +112,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
   MachineListMirror machine_list_mirror(options.cluster, *store, arguments.directory);
   const std::unique_ptr<Coordinator> coordinator =
-      start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset, get_wall_time,
+      start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
                                   [&] { return machine_list_mirror.get_list(); }, is_api_reachable});
   ApiGateway gateway(options, arguments.name, *coordinator, *store);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
