@@ -55,7 +55,8 @@ bool is_http_url(std::string_view location) {
 
 std::unique_ptr<ByteSource> open_byte_source(const std::string& location, const DatasetOptions& options) {
   if (is_http_url(location)) {
-    return open_http_source(location, {.cache_directory = options.cache_directory, .request_timeout = options.request_timeout});
+    return open_http_source(
+        location, {.cache_directory = options.cache_directory, .request_timeout = options.request_timeout});
   }
   return std::make_unique<DirectorySource>(location, options.roots);
 }

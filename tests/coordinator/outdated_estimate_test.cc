@@ -52,5 +52,14 @@ TEST_F(OutdatedEstimateTest, BlockedDatasetDelaysOtherJobsForTheGracePeriod) {
   expect_stall("still reading the dataset");
 }
 
+TEST_F(RunningJobTest, JobThatContinuesAfterAnUpgradeIsEstimatedAgain) {
+  get_job().record.mutable_layout()->clear_version();
+  start_workers({"a"});
+  EXPECT_THAT(state_.pending.layout_request_job_ids, testing::ElementsAre(kJobId));
+  update_memory_reservation(state_, get_job(), make_test_layout(2, 1000));
+  update_memory_reservation(state_, get_job(), make_test_layout(3, 700));
+  EXPECT_EQ(get_job().record.layout().worker_memory_bytes(), 1000);
+}
+
 }  // namespace
 }  // namespace halograph

@@ -111,9 +111,9 @@ void run_coordinator(const CoordinatorArguments& arguments) {
       make_tcp_network({options.cluster.credentials_directory,
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
   MachineListMirror machine_list_mirror(options.cluster, *store, arguments.directory);
-  const std::unique_ptr<Coordinator> coordinator =
-      start_coordinator(options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
-                                  [&] { return machine_list_mirror.get_list(); }, is_api_reachable});
+  const std::unique_ptr<Coordinator> coordinator = start_coordinator(
+      options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
+                [&] { return machine_list_mirror.get_list(); }, is_api_reachable});
   ApiGateway gateway(options, arguments.name, *coordinator, *store);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));

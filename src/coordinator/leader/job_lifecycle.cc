@@ -4,6 +4,7 @@
 
 #include "checkpoint/piece_file.h"
 #include "common/backoff.h"
+#include "common/build_info.h"
 #include "common/error.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/job_replay.h"
@@ -183,6 +184,9 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   reset_generation_status(state, job, workers.size());
   job.generation.start_cause = cause;
   *job.record.mutable_layout() = std::move(layout);
+  if (job.record.layout().version() != get_version()) {
+    state.pending.layout_request_job_ids.push_back(job.record.job_id());
+  }
   record_cached_partitions(state, job);
   job.record.set_state(proto::JobRecord::ACTIVE);
   job.record.set_is_generation_running(true);

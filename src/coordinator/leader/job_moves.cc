@@ -66,7 +66,8 @@ void shrink_queued_job(ClusterState& state, Job& job, const proto::Layout& layou
   }
 }
 
-void apply_new_estimate(ClusterState& state, Job& job, const proto::Layout& layout, const std::string& error) {
+void apply_new_estimate(ClusterState& state, Job& job, const proto::Layout& layout,
+                        const std::string& error) {
   cancel_move(state, job);
   if (error.empty()) {
     *job.record.mutable_layout() = layout;
@@ -89,6 +90,14 @@ void request_new_estimate(ClusterState& state, Job& job) {
                                .cause = "estimating the job's memory",
                                .phase_start_time = state.now};
     state.pending.layout_request_job_ids.push_back(job.record.job_id());
+  }
+}
+
+void update_memory_reservation(ClusterState& state, Job& job, const proto::Layout& layout) {
+  if (is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
+    job.record.mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
+    job.record.mutable_layout()->set_version(layout.version());
+    mark_job_changed(state, job);
   }
 }
 

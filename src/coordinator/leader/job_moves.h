@@ -34,4 +34,7 @@ bool has_outdated_estimate(const Job& job);
 // Has the planner estimate such a job's layout again, as a move without workers.
 void request_new_estimate(ClusterState& state, Job& job);
 
+// Gives a job that continues across an upgrade the estimate in `layout`, if that has the job's partition map.
+void update_memory_reservation(ClusterState& state, Job& job, const proto::Layout& layout);
+
 }  // namespace halograph

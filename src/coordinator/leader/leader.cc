@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/build_info.h"
 #include "common/error.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
@@ -239,11 +240,15 @@ void Leader::start_layout_plans() {
       start_segment_plan(entry->second);
       continue;
     }
-    if (entry == state_.jobs.end() || !entry->second.generation.move) {
+    if (entry == state_.jobs.end()) {
       continue;
     }
     const Job& job = entry->second;
-    const Move& move = *job.generation.move;
+    if (!job.generation.move && job.record.layout().version() == get_version()) {
+      continue;
+    }
+    // Without a move, the plan only estimates the present layout again.
+    const Move move = job.generation.move.value_or(Move());
     planners_.submit_plan(
         job_id, [weak_leader = weak_from_this(), &environment = environment_, record = job.record,
                  config = job.config, move, roots = state_.config.dataset_roots] {
@@ -258,6 +263,8 @@ void Leader::start_layout_plans() {
             if (job != self->state_.jobs.end() && job->second.generation.move &&
                 job->second.generation.move->sequence_number == sequence_number) {
               self->apply_layout_result(job->second, result);
+            } else if (job != self->state_.jobs.end() && sequence_number == 0) {
+              update_memory_reservation(self->state_, job->second, result.layout);
             }
           });
         });
