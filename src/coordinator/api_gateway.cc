@@ -10,6 +10,7 @@
 #include "common/scope_exit.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/etcd/member_process.h"
+#include "coordinator/http/coordinator_client.h"
 #include "net/address.h"
 #include "net/credentials.h"
 
@@ -63,23 +64,17 @@ HttpResponse make_http_response(int status, const std::string& content_type, Byt
   return response;
 }
 
-HttpClientOptions make_client_options(const ClusterConfig& cluster) {
-  return {.ca_file = get_credential_paths(cluster.credentials_directory).authority_certificate,
-          .server_name = kCoordinatorCertificateName,
-          .connect_timeout = std::chrono::seconds(2)};
-}
-
 }  // namespace
 
-ApiGateway::ApiGateway(const CoordinatorOptions& options, const std::string& name, Coordinator& coordinator,
-                       EtcdStore& store)
+ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinator, EtcdStore& store, DatasetProbe& dataset_probe)
     : options_(options),
       coordinator_(coordinator),
       store_(store),
+      dataset_probe_(dataset_probe),
       dashboard_(options.cluster.coordinator_urls),
-      client_(make_client_options(options.cluster)),
+      client_(make_coordinator_client_options(options.cluster)),
       max_connection_count_(compute_connection_limit()) {
-  const CoordinatorConfig& self = get_coordinator_config(options.cluster, name);
+  const CoordinatorConfig& self = get_coordinator_config(options.cluster, options.name);
   HttpServerOptions server_options{
       .host = get_listen_host(self.host),
       .port = self.http_port,
@@ -99,6 +94,9 @@ ApiGateway::~ApiGateway() { client_.abort_requests(); }
 
 HttpResponse ApiGateway::handle_request(HttpServerRequest request) {
   std::optional<HttpResponse> response = dashboard_.handle_request(request);
+  if (!response) {
+    response = dataset_probe_.handle_request(request);
+  }
   if (!response) {
     response = handle_within_user_limit(request);
   }
@@ -159,8 +157,7 @@ HttpResponse ApiGateway::forward_request(HttpServerRequest& request, const Leade
   try {
     const CoordinatorConfig& leader = get_coordinator_config(options_.cluster, leadership.leader_name);
     HttpRequest forwarded{.method = request.method,
-                          .url = fmt::format("{}://{}{}", is_loopback_host(leader.host) ? "http" : "https",
-                                             format_address({leader.host, leader.http_port}), request.target),
+                          .url = format_coordinator_url(leader, request.target),
                           .headers = {{kForwardedHeader, "1"}},
                           .body = std::move(request.body),
                           .timeout = kForwardTimeout};

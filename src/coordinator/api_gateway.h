@@ -10,16 +10,16 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/etcd/etcd_store.h"
 #include "coordinator/http/dashboard.h"
+#include "coordinator/http/dataset_probe.h"
 #include "net/http_server.h"
 
 namespace halograph {
 
-// Thread-safe. Serves on the HTTP port of the coordinator `name` until it is destroyed, with TLS unless its
+// Thread-safe. Serves on the HTTP port of the coordinator options.name until it is destroyed, with TLS unless its
 // host is a loopback address. The arguments must outlive it.
 class ApiGateway {
  public:
-  ApiGateway(const CoordinatorOptions& options, const std::string& name, Coordinator& coordinator,
-             EtcdStore& store);
+  ApiGateway(const CoordinatorOptions& options, Coordinator& coordinator, EtcdStore& store, DatasetProbe& dataset_probe);
   ApiGateway(const ApiGateway&) = delete;
   ApiGateway& operator=(const ApiGateway&) = delete;
   ~ApiGateway();
@@ -37,6 +37,7 @@ class ApiGateway {
   const CoordinatorOptions& options_;
   Coordinator& coordinator_;
   EtcdStore& store_;
+  DatasetProbe& dataset_probe_;
   Dashboard dashboard_;
   HttpClient client_;
   const size_t max_connection_count_;

@@ -88,9 +88,26 @@ def test_leadership_settles_if_no_coordinator_can_read_the_dataset(cluster, smal
         assert cluster.get_log_path(name).read_text().count("another coordinator may") <= 1
 
 
-@pytest.mark.xfail(
-    reason="only the leader reads the dataset of a submission; passes if it is replaced meanwhile"
-)
 def test_submission_is_accepted_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):
     hide_directory_from_leader(cluster, small_dataset)
-    cluster.submit_job(small_dataset, 2)
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
+    cluster.run_command("wait", job_id)
+
+
+def test_job_resumes_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
+    cluster.run_command("wait", job_id)
+    hide_directory_from_leader(cluster, small_dataset)
+    cluster.run_command("resume", job_id, "--steps", 10)
+    cluster.wait_for_saved_step(job_id, 10)
+
+
+def test_dataset_that_no_coordinator_can_read_is_refused_without_a_failover(cluster, small_dataset, tmp_path):
+    damaged_dataset = shutil.copytree(small_dataset, tmp_path / "damaged")
+    (damaged_dataset / "shard_graph.bin").unlink()
+    for dataset in (damaged_dataset, tmp_path / "absent"):
+        response = cluster.send_request("POST", "/v1/jobs", body={"dataset": str(dataset), "workers": 2})
+        assert response.status == 400
+        assert "(on coordinator-" in response.parse_json()["error"]
+    for name in cluster.get_process_names("coordinator"):
+        assert "(on coordinator-" not in cluster.get_log_path(name).read_text()

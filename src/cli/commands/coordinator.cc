@@ -98,6 +98,7 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   raise_descriptor_limit();
   ::mallopt(M_ARENA_MAX, kMaxArenaCount);
   CoordinatorOptions options = read_coordinator_options(arguments.cluster_file);
+  options.name = arguments.name;
   const std::string machine = arguments.machine.empty() ? get_host_name() : arguments.machine;
   if (options.cluster.coordinators.size() == 1 && arguments.etcd_urls.empty()) {
     options.store_machine = machine;
@@ -111,10 +112,11 @@ void run_coordinator(const CoordinatorArguments& arguments) {
       make_tcp_network({options.cluster.credentials_directory,
                         format_address({get_listen_host(self.host), self.control_port}), self.host});
   MachineListMirror machine_list_mirror(options.cluster, *store, arguments.directory);
+  DatasetProbe dataset_probe(options);
   const std::unique_ptr<Coordinator> coordinator = start_coordinator(
       options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
-                [&] { return machine_list_mirror.get_list(); }, is_api_reachable});
-  ApiGateway gateway(options, arguments.name, *coordinator, *store);
+                [&] { return machine_list_mirror.get_list(); }, is_api_reachable, std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe)});
+  ApiGateway gateway(options, *coordinator, *store, dataset_probe);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));
 

@@ -128,6 +128,11 @@ std::any ApiCall::run_dataset_task(std::string subject,
        .compute_result = std::move(compute_result)});
 }
 
+void ApiCall::hand_over_request(const std::string& reason) {
+  leader_.hand_over_term(reason);
+  throw_error(ErrorCode::kUnavailable, "{}; another coordinator takes over, so retry the request", reason);
+}
+
 void ApiCall::register_attempt(ClusterState& state) {
   const std::string& attempt = request_.request_attempt;
   if (attempt.empty() || request_.method == "GET") {

@@ -56,6 +56,9 @@ class ApiCall {
   std::any run_dataset_task(std::string subject,
                             std::function<std::any(DatasetTasks::Controls&)> compute_result);
 
+  // Resigns, and throws kUnavailable so that the client repeats the request with the next leader.
+  [[noreturn]] void hand_over_request(const std::string& reason);
+
   // For a change that must not be repeated, within access_state: whether an earlier attempt of this request
   // has made it, and the record that this one has.
   bool is_request_applied() const { return request_record_.is_applied(); }

@@ -10,9 +10,16 @@
 #include <string>
 #include <vector>
 
+#include "common/error.h"
 #include "common/runtime.h"
 
 namespace halograph {
+
+// This coordinator cannot read a dataset. Its own copy or mount may be the cause.
+class UnreadableDatasetError : public Error {
+ public:
+  using Error::Error;
+};
 
 // Thread-safe. Each task has a thread, so it outlasts an attempt of its request. The destructor cancels the
 // tasks and waits for them.
@@ -24,6 +31,8 @@ class DatasetTasks {
     std::atomic<bool> is_cancelled = false;
     // Set by a task whose remaining reads time out and retry by themselves. Disables inactivity_timeout.
     std::atomic<bool> has_read_timeout = false;
+    // While it is set, the task's inactivity is an UnreadableDatasetError.
+    std::atomic<bool> is_opening_dataset = false;
   };
 
   struct Request {

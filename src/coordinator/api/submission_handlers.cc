@@ -99,22 +99,56 @@ std::string find_repeated_submission(const ClusterState& state, const ApiCall& c
   return entry->first;
 }
 
-// A dataset that cannot be read is the request's fault, whatever the cause, so clients must not retry.
+// Resolves `location`. A dataset that cannot be read is the request's fault, whatever the cause, so no error
+// has a code that clients retry.
 template <typename Function>
-void read_dataset(const CoordinatorEnvironment& environment, const std::string& location,
+void read_dataset(const CoordinatorEnvironment& environment, std::string& location,
                   DatasetOptions options, DatasetTasks::Controls& controls, const Function& use_dataset) {
   options.read_block_count = &controls.read_block_count;
   options.is_cancelled = &controls.is_cancelled;
   controls.has_read_timeout = is_http_url(location);
+  controls.is_opening_dataset = true;
   try {
-    use_dataset(*environment.open_dataset(location, options));
+    location = resolve_allowed_location("dataset", location, options.roots);
+    const std::unique_ptr<Dataset> dataset = environment.open_dataset(location, options);
+    controls.is_opening_dataset = false;
+    try {
+      use_dataset(*dataset);
+    } catch (const Error& error) {
+      // Only an error that the other coordinators' probe would also find may cause a failover.
+      if (is_dataset_read_error(error)) {
+        controls.is_opening_dataset = true;
+        verify_planning_files(*dataset);
+        controls.is_opening_dataset = false;
+      }
+      throw;
+    }
   } catch (const Error& error) {
-    const ErrorCode code = error.get_code();
-    throw Error(
-        code == ErrorCode::kConflict || code == ErrorCode::kPermissionDenied || code == ErrorCode::kInternal
-            ? code
-            : ErrorCode::kInvalidArgument,
-        error.what());
+    ErrorCode code = error.get_code();
+    if (code != ErrorCode::kConflict && code != ErrorCode::kPermissionDenied && code != ErrorCode::kInternal) {
+      code = ErrorCode::kInvalidArgument;
+    }
+    if (controls.is_opening_dataset) {
+      throw UnreadableDatasetError(code, error.what());
+    }
+    throw Error(code, error.what());
+  }
+}
+
+// As ApiCall::run_dataset_task, for a task that calls read_dataset. The leader resigns if only it cannot read.
+std::any run_planning_task(ApiCall& call, const std::string& location, const std::string& expected_checksum,
+                           const std::string& archive_directory,
+                           std::function<std::any(DatasetTasks::Controls&)> compute_result) {
+  try {
+    return call.run_dataset_task(
+        "dataset " + location + (archive_directory.empty() ? "" : " and archive_directory " + archive_directory),
+        std::move(compute_result));
+  } catch (const UnreadableDatasetError& error) {
+    const std::string message = fmt::format("{} (on {})", error.what(), call.get_options().name);
+    if (call.get_environment().can_others_read_dataset(location, expected_checksum)) {
+      call.hand_over_request(message);
+    }
+    throw Error(error.get_code(), message);
   }
 }
 
@@ -178,13 +212,10 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
 }
 
 Submission examine_locations(ApiCall& call, const Submission& request) {
-  const std::string& archive_directory = request.config.archive_directory;
-  return std::any_cast<Submission>(call.run_dataset_task(
-      "dataset " + request.dataset_location +
-          (archive_directory.empty() ? "" : " and archive_directory " + archive_directory),
+  return std::any_cast<Submission>(run_planning_task(
+      call, request.dataset_location, request.upload.upload_manifest().dataset_checksum(), request.config.archive_directory,
       [submission = request, &environment = call.get_environment(),
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
-        submission.dataset_location = resolve_allowed_location("dataset", submission.dataset_location, roots);
         if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
           directory = resolve_allowed_location("archive_directory", directory, roots);
           require_writable_archive_directory(directory);
@@ -291,8 +322,8 @@ void require_unchanged_replay(const Job& job, const Resumption& resumption) {
 
 // Returns the job's record with the layout on which it continues.
 proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
-  return std::any_cast<proto::JobRecord>(call.run_dataset_task(
-      "dataset " + request.record.dataset_location(),
+  return std::any_cast<proto::JobRecord>(run_planning_task(
+      call, request.record.dataset_location(), request.record.dataset_checksum(), /*archive_directory=*/"",
       [request, &environment = call.get_environment(),
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) {
         proto::JobRecord record = request.record;
@@ -310,8 +341,8 @@ proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
                 compute_partition_map(dataset, request.worker_count, can_split_hubs(request.config)));
           }
         };
-        resolve_allowed_location("dataset", record.dataset_location(), roots);
-        read_dataset(environment, record.dataset_location(),
+        std::string location = record.dataset_location();
+        read_dataset(environment, location,
                      {.expected_checksum = record.dataset_checksum(), .roots = roots}, controls, plan_layout);
         return std::any(std::move(record));
       }));

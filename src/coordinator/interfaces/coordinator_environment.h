@@ -23,6 +23,7 @@ struct CoordinatorOptions {
   std::string token_signing_key;
   // The machine with the only copy of the metadata store. Empty if the store is replicated or external.
   std::string store_machine;
+  std::string name;  // of this coordinator
 };
 
 // Everything that a coordinator takes from outside. The references must outlive it.
@@ -39,6 +40,10 @@ struct CoordinatorEnvironment {
   std::function<proto::MachineList()> get_machine_list;
   // Whether this coordinator can connect to the HTTP port of `other` within `timeout`.
   std::function<bool(const CoordinatorConfig& other, Duration timeout)> is_api_reachable;
+  // Whether another coordinator can read the dataset for planning, and none answers that it cannot. It blocks for
+  // a few seconds at most.
+  std::function<bool(const std::string& location, const std::string& expected_checksum)> can_others_read_dataset =
+      [](const std::string&, const std::string&) { return false; };
 };
 
 }  // namespace halograph

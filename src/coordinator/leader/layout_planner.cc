@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/build_info.h"
+#include "dataset/partition/shard_graph.h"
+#include "dataset/partition/stored_maps.h"
 #include "model/architecture.h"
 #include "training/resource_estimate.h"
 #include "training/trainer.h"
@@ -61,6 +63,16 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
   return layout;
 }
 
+void verify_planning_files(const Dataset& dataset) {
+  read_shard_graph(dataset, read_shard_table(dataset));
+  read_stored_map(dataset, /*partition_count=*/0);  // No map matches, so all are parsed.
+}
+
+bool is_dataset_read_error(const Error& error) {
+  return error.get_code() == ErrorCode::kIo || error.get_code() == ErrorCode::kCorruption ||
+         error.get_code() == ErrorCode::kNotFound;
+}
+
 LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
                               const JobConfig& config, std::span<const PartitionTarget> targets,
                               const std::vector<std::string>& dataset_roots) {
@@ -75,10 +87,7 @@ LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const p
     return {make_layout(*dataset, config,
                         choose_partition_map(*dataset, previous, targets, can_split_hubs(config)), targets)};
   } catch (const Error& error) {
-    const bool is_read_error = error.get_code() == ErrorCode::kIo ||
-                               error.get_code() == ErrorCode::kCorruption ||
-                               error.get_code() == ErrorCode::kNotFound;
-    return {.error = error.what(), .is_dataset_unreadable = !dataset || is_read_error};
+    return {.error = error.what(), .is_dataset_unreadable = !dataset || is_dataset_read_error(error)};
   } catch (const std::exception& error) {
     return {.error = error.what()};
   }

@@ -21,7 +21,13 @@ struct LayoutResult {
   bool is_dataset_unreadable = false;
 };
 
-// Rebalances the layout of `record` for `targets`. Never throws.
+// Throws unless every file that planning reads is intact.
+void verify_planning_files(const Dataset& dataset);
+
+// Whether an error of planning on an open dataset comes from its files.
+bool is_dataset_read_error(const Error& error);
+
+// Rebalances the layout of `record` for `targets`. Without any, only its estimates change. Never throws.
 LayoutResult plan_move_layout(const CoordinatorEnvironment& environment, const proto::JobRecord& record,
                               const JobConfig& config, std::span<const PartitionTarget> targets,
                               const std::vector<std::string>& dataset_roots);

@@ -89,6 +89,13 @@ void Leader::stop_term() {
   event_condition_->notify_all();
 }
 
+void Leader::hand_over_term(std::string reason) {
+  post_event([this, reason = std::move(reason)] {
+    environment_.store.suspend_campaigns(kHandoverDuration);
+    throw Error(ErrorCode::kUnavailable, reason);
+  });
+}
+
 void Leader::post_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat) {
   post_event([this, connection, heartbeat = std::move(heartbeat)]() mutable {
     sessions_->handle_heartbeat(connection, std::move(heartbeat));

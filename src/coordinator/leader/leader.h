@@ -37,6 +37,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // the term too.
   void run_term();
   void stop_term();
+  // Ends the term, and lets another coordinator win the election.
+  void hand_over_term(std::string reason);
 
   // For the network's thread. They do not block.
   void post_heartbeat(const std::shared_ptr<Connection>& connection, proto::Heartbeat heartbeat);

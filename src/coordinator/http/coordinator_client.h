@@ -1,0 +1,14 @@
+// How one coordinator reaches the HTTP port of another.
+#pragma once
+
+#include "common/cluster_config.h"
+#include "common/http_client.h"
+
+namespace halograph {
+
+HttpClientOptions make_coordinator_client_options(const ClusterConfig& cluster);
+
+// `target` is a path with an optional query.
+std::string format_coordinator_url(const CoordinatorConfig& coordinator, std::string_view target);
+
+}  // namespace halograph

@@ -1,0 +1,32 @@
+// Lets a leader ask the other coordinators whether they can read a dataset that it cannot.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/http_client.h"
+#include "coordinator/api/dataset_tasks.h"
+#include "coordinator/interfaces/coordinator_environment.h"
+#include "net/http_server.h"
+
+namespace halograph {
+
+// Thread-safe. `options` must outlive it.
+class DatasetProbe {
+ public:
+  explicit DatasetProbe(const CoordinatorOptions& options);
+
+  // As CoordinatorEnvironment::can_others_read_dataset.
+  bool can_others_read_dataset(const std::string& location, const std::string& expected_checksum);
+
+  // Returns nothing unless `request` is another coordinator's probe.
+  std::optional<HttpResponse> handle_request(const HttpServerRequest& request);
+
+ private:
+  const CoordinatorOptions& options_;
+  const std::string secret_;
+  HttpClient client_;
+  DatasetTasks tasks_{get_system_runtime()};
+};
+
+}  // namespace halograph
