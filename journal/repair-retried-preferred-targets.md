@@ -8,4 +8,6 @@
 
 **Fix.** The second attempt draws from other jobs' workers too, and later ones also from excluded workers whose disks work. The same holds for manifests.
 
-**Test.** `RetainedCheckpointTest.RepairTriesAWorkerOfAnotherJobIfTheIdleOneCannotCopy`, which failed without the fix.
+An independent test of that fix found that each commit restarted the attempts, so a job that saves often never left the first. Each piece now has its own start time.
+
+**Test.** `LeaderTest.NewCheckpointsDoNotKeepARepairOnItsFirstTarget` and `RetainedCheckpointTest.RepairTriesAWorkerOfAnotherJobIfTheIdleOneCannotCopy`, which failed without the fix.

@@ -66,7 +66,8 @@ HttpResponse make_http_response(int status, const std::string& content_type, Byt
 
 }  // namespace
 
-ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinator, EtcdStore& store, DatasetProbe& dataset_probe)
+ApiGateway::ApiGateway(const CoordinatorOptions& options, Coordinator& coordinator, EtcdStore& store,
+                       DatasetProbe& dataset_probe)
     : options_(options),
       coordinator_(coordinator),
       store_(store),

@@ -15,11 +15,12 @@
 
 namespace halograph {
 
-// Thread-safe. Serves on the HTTP port of the coordinator options.name until it is destroyed, with TLS unless its
-// host is a loopback address. The arguments must outlive it.
+// Thread-safe. Serves on the HTTP port of the coordinator options.name until it is destroyed, with TLS unless
+// its host is a loopback address. The arguments must outlive it.
 class ApiGateway {
  public:
-  ApiGateway(const CoordinatorOptions& options, Coordinator& coordinator, EtcdStore& store, DatasetProbe& dataset_probe);
+  ApiGateway(const CoordinatorOptions& options, Coordinator& coordinator, EtcdStore& store,
+             DatasetProbe& dataset_probe);
   ApiGateway(const ApiGateway&) = delete;
   ApiGateway& operator=(const ApiGateway&) = delete;
   ~ApiGateway();

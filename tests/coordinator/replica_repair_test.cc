@@ -26,5 +26,37 @@ TEST_F(RetainedCheckpointTest, RepairTriesAWorkerOfAnotherJobIfTheIdleOneCannotC
   EXPECT_THAT(list_replicated_steps({"b", "d"}), testing::ElementsAre(10, 20));
 }
 
+TEST_F(LeaderTest, NewCheckpointsDoNotKeepARepairOnItsFirstTarget) {
+  start_workers({"a", "b"});
+  JobConfig config{.steps = 1000};
+  config.keep_checkpoints = 100;
+  submit_job(2, config);
+  save_checkpoint(1);
+  save_checkpoint(2);
+  start_workers({"c", "d"});
+  auto& pieces = *edit_stored_job("b").mutable_pieces();
+  pieces.erase(pieces.begin());
+
+  std::set<std::string> targets;
+  for (Step step = 3; step < 80; ++step) {
+    advance_seconds(5);
+    for (const char* name : {"b", "c", "d"}) {
+      if (!get_directive(name).copy_orders().empty()) {
+        targets.insert(name);
+      }
+    }
+    store_piece("b", take_checkpoint("a", step));
+    store_piece("a", take_checkpoint("b", step));
+    for (const char* name : {"a", "b", "c", "d"}) {
+      if (!get_directive(name).manifests().empty()) {
+        store_ordered_manifest(name);
+      }
+    }
+    ASSERT_EQ(get_saved_step(get_job()), step);
+  }
+
+  EXPECT_GT(targets.size(), 1);
+}
+
 }  // namespace
 }  // namespace halograph

@@ -91,8 +91,8 @@ void DatasetTasks::throw_if_blocked(Task& task) const {
   if (!task.is_finished && !task.controls.has_read_timeout &&
       runtime_.get_time() - task.progress_time >= inactivity_timeout_) {
     const std::string message = fmt::format(
-                "the leader's access to {} has made no progress for {:g} s; check the file system or server",
-                task.subject, convert_to_seconds(inactivity_timeout_));
+        "the leader's access to {} has made no progress for {:g} s; check the file system or server",
+        task.subject, convert_to_seconds(inactivity_timeout_));
     if (task.controls.is_opening_dataset) {
       throw UnreadableDatasetError(ErrorCode::kInvalidArgument, message);
     }

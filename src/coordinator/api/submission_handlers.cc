@@ -102,8 +102,8 @@ std::string find_repeated_submission(const ClusterState& state, const ApiCall& c
 // Resolves `location`. A dataset that cannot be read is the request's fault, whatever the cause, so no error
 // has a code that clients retry.
 template <typename Function>
-void read_dataset(const CoordinatorEnvironment& environment, std::string& location,
-                  DatasetOptions options, DatasetTasks::Controls& controls, const Function& use_dataset) {
+void read_dataset(const CoordinatorEnvironment& environment, std::string& location, DatasetOptions options,
+                  DatasetTasks::Controls& controls, const Function& use_dataset) {
   options.read_block_count = &controls.read_block_count;
   options.is_cancelled = &controls.is_cancelled;
   controls.has_read_timeout = is_http_url(location);
@@ -125,7 +125,8 @@ void read_dataset(const CoordinatorEnvironment& environment, std::string& locati
     }
   } catch (const Error& error) {
     ErrorCode code = error.get_code();
-    if (code != ErrorCode::kConflict && code != ErrorCode::kPermissionDenied && code != ErrorCode::kInternal) {
+    if (code != ErrorCode::kConflict && code != ErrorCode::kPermissionDenied &&
+        code != ErrorCode::kInternal) {
       code = ErrorCode::kInvalidArgument;
     }
     if (controls.is_opening_dataset) {
@@ -135,13 +136,15 @@ void read_dataset(const CoordinatorEnvironment& environment, std::string& locati
   }
 }
 
-// As ApiCall::run_dataset_task, for a task that calls read_dataset. The leader resigns if only it cannot read.
+// As ApiCall::run_dataset_task, for a task that calls read_dataset. The leader resigns if only it cannot
+// read.
 std::any run_planning_task(ApiCall& call, const std::string& location, const std::string& expected_checksum,
                            const std::string& archive_directory,
                            std::function<std::any(DatasetTasks::Controls&)> compute_result) {
   try {
     return call.run_dataset_task(
-        "dataset " + location + (archive_directory.empty() ? "" : " and archive_directory " + archive_directory),
+        "dataset " + location +
+            (archive_directory.empty() ? "" : " and archive_directory " + archive_directory),
         std::move(compute_result));
   } catch (const UnreadableDatasetError& error) {
     const std::string message = fmt::format("{} (on {})", error.what(), call.get_options().name);
@@ -213,7 +216,8 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
 
 Submission examine_locations(ApiCall& call, const Submission& request) {
   return std::any_cast<Submission>(run_planning_task(
-      call, request.dataset_location, request.upload.upload_manifest().dataset_checksum(), request.config.archive_directory,
+      call, request.dataset_location, request.upload.upload_manifest().dataset_checksum(),
+      request.config.archive_directory,
       [submission = request, &environment = call.get_environment(),
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
         if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
@@ -342,8 +346,8 @@ proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
           }
         };
         std::string location = record.dataset_location();
-        read_dataset(environment, location,
-                     {.expected_checksum = record.dataset_checksum(), .roots = roots}, controls, plan_layout);
+        read_dataset(environment, location, {.expected_checksum = record.dataset_checksum(), .roots = roots},
+                     controls, plan_layout);
         return std::any(std::move(record));
       }));
 }

@@ -21,7 +21,8 @@ DatasetProbe::DatasetProbe(const CoordinatorOptions& options)
       secret_(encode_hex(compute_hmac(options.administrator_token_hash, kProbeHeader))),
       client_(make_coordinator_client_options(options.cluster)) {}
 
-bool DatasetProbe::can_others_read_dataset(const std::string& location, const std::string& expected_checksum) {
+bool DatasetProbe::can_others_read_dataset(const std::string& location,
+                                           const std::string& expected_checksum) {
   bool has_reader = false;
   for (const CoordinatorConfig& coordinator : options_.cluster.coordinators) {
     if (coordinator.name == options_.name) {
@@ -30,7 +31,8 @@ bool DatasetProbe::can_others_read_dataset(const std::string& location, const st
     try {
       const HttpResponse response = client_.send_request(
           {.method = "POST",
-           .url = format_coordinator_url(coordinator, "/dataset-probe?checksum=" + encode_url_component(expected_checksum)),
+           .url = format_coordinator_url(
+               coordinator, "/dataset-probe?checksum=" + encode_url_component(expected_checksum)),
            .headers = {{kProbeHeader, secret_}},
            .body = location,
            .timeout = kProbeTimeout / (std::ssize(options_.cluster.coordinators) - 1)});
@@ -51,15 +53,17 @@ std::optional<HttpResponse> DatasetProbe::handle_request(const HttpServerRequest
     return std::nullopt;
   }
   const DatasetOptions options{.expected_checksum = request.query.at("checksum"),
-                         .roots = options_.cluster.dataset_roots,
-                         .request_timeout = kProbeTimeout};
+                               .roots = options_.cluster.dataset_roots,
+                               .request_timeout = kProbeTimeout};
   try {
-    tasks_.run_task({.subject = "dataset " + request.body,
-                     .deadline = get_system_runtime().get_time() + kProbeTimeout,
-                     .compute_result = [location = request.body, options](DatasetTasks::Controls& /*controls*/) {
-                       verify_planning_files(*open_dataset(resolve_allowed_location("dataset", location, options.roots), options));
-                       return std::any();
-                     }});
+    tasks_.run_task(
+        {.subject = "dataset " + request.body,
+         .deadline = get_system_runtime().get_time() + kProbeTimeout,
+         .compute_result = [location = request.body, options](DatasetTasks::Controls& /*controls*/) {
+           verify_planning_files(
+               *open_dataset(resolve_allowed_location("dataset", location, options.roots), options));
+           return std::any();
+         }});
     return HttpResponse();
   } catch (const Error& error) {
     return make_error_response(404, error.what());

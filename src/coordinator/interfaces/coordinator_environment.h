@@ -40,10 +40,10 @@ struct CoordinatorEnvironment {
   std::function<proto::MachineList()> get_machine_list;
   // Whether this coordinator can connect to the HTTP port of `other` within `timeout`.
   std::function<bool(const CoordinatorConfig& other, Duration timeout)> is_api_reachable;
-  // Whether another coordinator can read the dataset for planning, and none answers that it cannot. It blocks for
-  // a few seconds at most.
-  std::function<bool(const std::string& location, const std::string& expected_checksum)> can_others_read_dataset =
-      [](const std::string&, const std::string&) { return false; };
+  // Whether another coordinator can read the dataset for planning, and none answers that it cannot. It blocks
+  // for a few seconds at most.
+  std::function<bool(const std::string& location, const std::string& expected_checksum)>
+      can_others_read_dataset = [](const std::string&, const std::string&) { return false; };
 };
 
 }  // namespace halograph

@@ -129,6 +129,8 @@ struct RepairStatus {
   std::set<std::string> manifest_targets;
   std::map<std::string, std::vector<proto::Piece>> piece_copies;      // by target worker
   std::map<std::string, std::vector<proto::Piece>> pieces_to_verify;  // by holder
+  // By the piece's checksum. Unlike start_time, they outlast a commit.
+  std::map<std::string, Instant> copy_start_times;
 };
 
 struct Job {

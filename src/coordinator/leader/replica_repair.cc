@@ -49,10 +49,10 @@ Duration get_copy_timeout(const ClusterState& state, uint64_t byte_count) {
 
 // Rises at doubling intervals, so that a target that cannot store is replaced and a long copy still ends.
 // A replaced target finishes its copy, so the first interval leaves time for `byte_count`.
-uint64_t compute_copy_attempt(const ClusterState& state, const Job& job, uint64_t byte_count = 0) {
-  return job.repair.deferral_count +
-         std::bit_width(static_cast<uint64_t>((state.now - job.repair.start_time) /
-                                              get_copy_timeout(state, byte_count)));
+uint64_t compute_copy_attempt(const ClusterState& state, const Job& job, Instant start_time,
+                              uint64_t byte_count = 0) {
+  return job.repair.deferral_count + std::bit_width(static_cast<uint64_t>(
+                                         (state.now - start_time) / get_copy_timeout(state, byte_count)));
 }
 
 // The preferred workers may all be cut off from the holders, so later attempts draw from every worker that
@@ -112,7 +112,7 @@ void update_replica_lists(ClusterState& state, Job& job) {
   }
 }
 
-void plan_piece_copies(const ClusterState& state, const Job& job, const std::vector<proto::Piece>& pieces,
+void plan_piece_copies(const ClusterState& state, Job& job, const std::vector<proto::Piece>& pieces,
                        std::map<std::string, std::vector<proto::Piece>>& copies) {
   std::optional<std::vector<StorageCandidate>> candidates;
   for (const proto::Piece& piece : pieces) {
@@ -123,9 +123,12 @@ void plan_piece_copies(const ClusterState& state, const Job& job, const std::vec
     if (!candidates) {
       candidates = list_storage_candidates(state, job);
     }
-    for (const std::string& target : select_attempt_targets(
-             job.record.job_id() + piece.name(), compute_copy_attempt(state, job, piece.byte_count()),
-             select_staying_holders(state, holders), 2, *candidates)) {
+    const Instant start_time =
+        job.repair.copy_start_times.try_emplace(piece.checksum(), state.now).first->second;
+    for (const std::string& target :
+         select_attempt_targets(job.record.job_id() + piece.name(),
+                                compute_copy_attempt(state, job, start_time, piece.byte_count()),
+                                select_staying_holders(state, holders), 2, *candidates)) {
       if (!holders.contains(target)) {
         copies[target].emplace_back(piece).clear_replicas();
       }
@@ -156,6 +159,15 @@ bool plan_history_copies(const ClusterState& state, const Job& job,
     }
   }
   return is_complete;
+}
+
+void erase_ended_copy_times(RepairStatus& repair) {
+  std::map<std::string, Instant> start_times = std::exchange(repair.copy_start_times, {});
+  for (const auto& [worker, pieces] : repair.piece_copies) {
+    for (const proto::Piece& piece : pieces) {
+      repair.copy_start_times.insert(start_times.extract(piece.checksum()));
+    }
+  }
 }
 
 void mark_copy_targets_outdated(ClusterState& state, const Job& job) {
@@ -221,6 +233,7 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   }
   mark_copy_targets_outdated(state, job);
   job.repair.piece_copies = std::move(copies);
+  erase_ended_copy_times(job.repair);
   job.repair.pieces_to_verify.clear();
   mark_copy_targets_outdated(state, job);
   const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty();
@@ -285,8 +298,8 @@ bool plan_manifest_copies(ClusterState& state, Job& job) {
   const auto order_copies = [&](const Holders& counted_holders, size_t machine_count,
                                 std::span<const StorageCandidate> targets) {
     for (const std::string& target :
-         select_attempt_targets(job.record.job_id(), compute_copy_attempt(state, job), counted_holders,
-                                machine_count, targets)) {
+         select_attempt_targets(job.record.job_id(), compute_copy_attempt(state, job, job.repair.start_time),
+                                counted_holders, machine_count, targets)) {
       // A draining holder is selected again if no other machine is left.
       if (!holders.contains(target)) {
         job.repair.manifest_targets.insert(target);
