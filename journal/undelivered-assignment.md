@@ -6,6 +6,8 @@ An independent test of the core gave one port an MTU of 1,500 among others at 9,
 
 **Fix.** The leader excludes a worker whose heartbeats arrive while the kernel has retransmitted the same bytes to it for two timeouts. That covers every directive, also to idle workers. The connection stays open, so the exclusion lasts as long as the fault.
 
+An independent test of that fix put the fault on the leader's side, which then excluded every worker. So a leader also resigns if most workers have been blocked for three timeouts.
+
 A deadline for the first report was rejected without a trial: a slow link or an overloaded leader would miss it too. `is_host_responsive` cannot tell, because each heartbeat carries an acknowledgment.
 
-**Test.** `test_job_replaces_a_worker_whose_link_drops_its_assignment`, which timed out before the fix.
+**Tests.** `test_job_replaces_a_worker_whose_link_drops_its_assignment` and `test_leader_resigns_if_its_assignments_reach_no_worker`, which timed out before the fix.

@@ -4,7 +4,7 @@ import subprocess
 from functools import partial
 
 import pytest
-from e2e_support import wait_until
+from e2e_support import EndlessJob, wait_until
 from e2e_support.store_faults import get_directory, kill_processes, restart_processes
 
 pytestmark = pytest.mark.private_namespaces
@@ -30,6 +30,27 @@ def test_job_replaces_a_worker_whose_link_drops_its_assignment(start_cluster, sm
 
     cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "succeeded")
     assert "check the MTU" in get_worker(cluster, "worker-1")["exclusion_reason"]
+
+
+def test_leader_resigns_if_its_assignments_reach_no_worker(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", 2, machines=4, coordinators=3)
+    job = EndlessJob(cluster, small_dataset, 4)
+    job.advance_steps(1)
+    _, leader = max(
+        (line, name)
+        for name in cluster.get_process_names("coordinator")
+        for line in cluster.get_log_path(name).read_text().splitlines()
+        if "leading term" in line
+    )
+    (port,) = (entry["control_port"] for entry in cluster.config["coordinators"] if entry["name"] == leader)
+    add_input_rule(f"tcp sport {port} meta length > 600 drop")
+    cluster.kill_process("worker-3")
+    cluster.restart_process("worker-3")
+
+    cluster.wait_for_progress(job.job_id, lambda progress: progress["recovery_count"])
+    job.advance_steps(10)
+
+    assert "do not receive this coordinator's packets" in cluster.get_log_path(leader).read_text()
 
 
 @pytest.mark.parametrize("fault", ["firewall", "small disk"])

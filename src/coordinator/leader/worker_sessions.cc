@@ -17,6 +17,8 @@ constexpr size_t kMaxReplacedIncarnationCount = 16;
 constexpr Duration kMemberSilenceDelay = std::chrono::milliseconds(450);
 // The assignments of a wide job take seconds in all, during which heartbeats and requests must be handled.
 constexpr size_t kMaxDirectiveBatchBytes = size_t{4} << 20;
+// The retransmission interval doubles, so a cut delays the delivery by up to twice its duration.
+constexpr int kDeliveryTimeouts = 2;
 
 void close_and_reset(std::shared_ptr<Connection>& connection) {
   if (connection) {
@@ -43,7 +45,9 @@ WorkerSessions::~WorkerSessions() {
   proto::Directive resignation;
   resignation.set_keep_previous(true);
   for (auto& [name, session] : sessions_) {
-    if (session.connection && session.directive_hash != 0) {
+    if (session.retransmission_start_time != kNoDeadline) {
+      close_and_reset(session.connection);  // It would block the next term's directives too.
+    } else if (session.connection && session.directive_hash != 0) {
       session.connection->send_message(resignation.SerializeAsString());
     }
     close_and_reset(session.probe);
@@ -82,8 +86,7 @@ void WorkerSessions::handle_heartbeat(const std::shared_ptr<Connection>& connect
 void WorkerSessions::check_directive_delivery(Worker& worker, Session& session) {
   Instant& start_time = session.retransmission_start_time;
   start_time = session.connection->is_retransmitting() ? std::min(start_time, state_.now) : kNoDeadline;
-  // The retransmission interval doubles, so a cut delays the delivery by up to twice its duration.
-  if (has_lasted(state_, start_time, 2 * get_failure_timeout(state_))) {
+  if (has_lasted(state_, start_time, kDeliveryTimeouts * get_failure_timeout(state_))) {
     exclude_worker(state_, worker,
                    fmt::format("worker {} does not receive the leader's packets; check the MTU of its link",
                                worker.info.name()));
@@ -168,6 +171,21 @@ void WorkerSessions::check_failures(Duration input_delay) {
   const FailureDetector::Verdict verdict = failure_detector_.check_timeouts(state_.now, input_delay);
   if (verdict.is_leader_isolated && state_.config.coordinators.size() > 1) {
     throw_error(ErrorCode::kUnavailable, "no heartbeat has arrived for the failure timeout");
+  }
+  // Those workers are excluded by now, so the next leader avoids them if the fault is theirs after all.
+  size_t connected_count = 0;
+  size_t blocked_count = 0;
+  for (const auto& [name, session] : sessions_) {
+    connected_count += session.connection ? 1 : 0;
+    blocked_count += has_lasted(state_, session.retransmission_start_time,
+                                (kDeliveryTimeouts + 1) * get_failure_timeout(state_))
+                         ? 1
+                         : 0;
+  }
+  if (2 * blocked_count > connected_count && state_.config.coordinators.size() > 1) {
+    throw_error(ErrorCode::kUnavailable,
+                "{} of {} workers do not receive this coordinator's packets; check its MTU", blocked_count,
+                connected_count);
   }
   for (const std::string& name : verdict.silent_workers) {
     evict_worker(name, fmt::format("it was silent for {} s", state_.config.failure_timeout_seconds));
