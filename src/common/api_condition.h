@@ -13,6 +13,8 @@ namespace halograph {
 constexpr std::string_view kInProgressCondition = "in_progress";
 // A worker that received a part of the upload is gone. A new upload goes to other workers.
 constexpr std::string_view kUploadLostCondition = "upload_lost";
+// The change is in effect, but too few workers have stored it to survive a rollback of the metadata store.
+constexpr std::string_view kUnconfirmedCondition = "unconfirmed";
 
 class ApiConditionError : public Error {
  public:

@@ -21,8 +21,12 @@ from e2e_support import (
 JOB = ("--steps", 2, "--hidden", 8, "--threads", 1)
 
 
-@pytest.mark.parametrize("command", ["predict", "compare"])
-def test_an_interrupted_command_deletes_its_job(command, start_cluster, small_dataset, tmp_path):
+@pytest.mark.parametrize(
+    ("command", "loses_machine"), [("predict", False), ("compare", False), ("compare", True)]
+)
+def test_an_interrupted_command_deletes_its_job(
+    command, loses_machine, start_cluster, small_dataset, tmp_path
+):
     cluster = start_cluster()
     arguments = [train_graph(small_dataset, tmp_path / "run", 1, *JOB).path] if command == "predict" else []
     # The job cannot start, because the cluster has two workers.
@@ -37,6 +41,8 @@ def test_an_interrupted_command_deletes_its_job(command, start_cluster, small_da
     ]
     with start_halograph(command, *arguments, log_path=tmp_path / "log") as process:
         wait_until(lambda: "step" in (tmp_path / "log").read_text(), "the job")
+        if loses_machine:
+            cluster.kill_process("worker-1")
         process.send_signal(signal.SIGINT)
         assert process.wait() == 130
     assert cluster.get_json("/v1/jobs")["jobs"] == []

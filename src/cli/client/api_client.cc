@@ -18,8 +18,6 @@
 namespace halograph {
 namespace {
 
-// Short, because a paused coordinator accepts the connection and never answers.
-constexpr Duration kFirstAttemptTimeout = std::chrono::seconds(3);
 constexpr Duration kMaxAttemptTimeout = std::chrono::seconds(300);
 // Enough for a coordinator that is just starting, but a stopped cluster is reported quickly.
 constexpr Duration kStoppedClusterTimeout = std::chrono::seconds(3);
@@ -115,7 +113,8 @@ ApiClient::ApiClient(ClientOptions options)
   }
 }
 
-ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest()>& make_attempt) {
+ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest()>& make_attempt,
+                                                 bool accepts_unconfirmed) {
   Round round;
   const size_t first_index = preferred_index_;
   for (size_t offset = 0; offset < cluster_.coordinator_urls.size() && !round.response; ++offset) {
@@ -129,6 +128,9 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
     try {
       HttpResponse response = http_client_.send_request(attempt);
       has_reached_cluster_ = true;
+      if (accepts_unconfirmed && get_condition(response) == kUnconfirmedCondition) {
+        response.status = 202;
+      }
       // A proxy answers 502 or 504 for a coordinator that is down.
       if (response.status >= 502 && response.status <= 504 &&
           get_condition(response) != kInProgressCondition) {
@@ -155,7 +157,7 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
   return round;
 }
 
-Bytes ApiClient::send_request(HttpRequest request, Instant deadline) {
+Bytes ApiClient::send_request(HttpRequest request, Instant deadline, bool accepts_unconfirmed) {
   request.headers["Authorization"] = "Bearer " + token_;
   Runtime& runtime = get_system_runtime();
   Instant start_time = runtime.get_time();
@@ -174,7 +176,7 @@ Bytes ApiClient::send_request(HttpRequest request, Instant deadline) {
     return attempt;
   };
   for (int failure_count = 0;; ++failure_count) {
-    Round round = try_each_coordinator(make_attempt);
+    Round round = try_each_coordinator(make_attempt, accepts_unconfirmed);
     if (round.response && round.response->status / 100 == 2) {
       return std::move(round.response->body);
     }

@@ -12,6 +12,9 @@
 
 namespace halograph {
 
+// Short, because a paused coordinator accepts the connection and never answers.
+constexpr Duration kFirstAttemptTimeout = std::chrono::seconds(3);
+
 struct ClientOptions {
   std::string cluster_file;
   // Overrides the token_file of the cluster file.
@@ -29,8 +32,9 @@ class ApiClient {
   // `request.url` is a path, and `request.timeout` is that of a first attempt. Tries each coordinator in turn
   // until one gives an answer other than 502, 503 or 504. It numbers the attempts of a POST or DELETE, so
   // that the request takes effect once. Returns the body. Throws Error with the coordinator's message,
-  // kTimeout at `deadline`, or CommandExit when interrupted or out of retries.
-  Bytes send_request(HttpRequest request, Instant deadline = kNoDeadline);
+  // kTimeout at `deadline`, or CommandExit when interrupted or out of retries. With `accepts_unconfirmed`, it
+  // also returns for kUnconfirmedCondition.
+  Bytes send_request(HttpRequest request, Instant deadline = kNoDeadline, bool accepts_unconfirmed = false);
 
   nlohmann::json get_json(const std::string& path, Instant deadline = kNoDeadline);
 
@@ -44,7 +48,7 @@ class ApiClient {
  private:
   struct Round;
 
-  Round try_each_coordinator(const std::function<HttpRequest()>& make_attempt);
+  Round try_each_coordinator(const std::function<HttpRequest()>& make_attempt, bool accepts_unconfirmed);
 
   const ClientOptions options_;
   const ClusterConfig cluster_;

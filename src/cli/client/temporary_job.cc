@@ -21,11 +21,19 @@ TemporaryJob::~TemporaryJob() {
 }
 
 void TemporaryJob::delete_job() {
-  nlohmann::json progress = client_.get_json(get_job_path(job_id_, "/progress"));
-  while (!has_job_ended(progress)) {
-    progress = client_.send_json("POST", get_job_path(job_id_, "/cancel?wait_seconds=2"), {{"save", false}});
+  const auto send_change = [&](const std::string& method, std::string_view suffix, const Bytes& body) {
+    client_.send_request({.method = method,
+                          .url = get_job_path(job_id_, suffix),
+                          .headers = {{"Content-Type", "application/json"}},
+                          .body = body,
+                          .timeout = 3 * kFirstAttemptTimeout},
+                         kNoDeadline,
+                         /*accepts_unconfirmed=*/true);
+  };
+  while (!has_job_ended(client_.get_json(get_job_path(job_id_, "/progress")))) {
+    send_change("POST", "/cancel?wait_seconds=2", R"({"save": false})");
   }
-  client_.send_json("DELETE", get_job_path(job_id_));
+  send_change("DELETE", "", "{}");
   is_deleted_ = true;
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "common/api_condition.h"
 #include "common/checksum.h"
 #include "coordinator/api/tokens.h"
 #include "coordinator/leader/machine_list.h"
@@ -106,9 +107,10 @@ void ApiCall::wait_for_replicas(const HolderQuery& list_holders, const HolderQue
         throw_if_guard_is_active(state);
         if (!has_write_quorum(state, list_holders(state))) {
           const std::string error = describe_missing_quorum(state, list_candidates(state));
-          throw_error(ErrorCode::kUnavailable,
-                      "the change is in effect, but a rollback of the metadata store could still undo it: {}",
-                      error.empty() ? "too few workers have stored it yet; retry the request" : error);
+          throw ApiConditionError(
+              ErrorCode::kUnavailable, kUnconfirmedCondition,
+              "the change is in effect, but a rollback of the metadata store could still undo it: " +
+                  (error.empty() ? "too few workers have stored it yet; retry the request" : error));
         }
       },
       [&](const ClusterState& state) {
