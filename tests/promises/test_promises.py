@@ -48,9 +48,18 @@ def test_promises_hold_under_network_cuts_full_disks_and_hangs(tmp_path, workloa
 
 
 def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_path):
-    flags = ["--workload", "quorum", "--config", json.dumps({"precision": "int8", "optimizer": "whitened"})]
+    """At the default rate, int8 falls back."""
+    config = {"model": "sage", "precision": "int8", "optimizer": "whitened", "learning_rate": 0.002}
+    flags = ["--workload", "quorum", "--config", json.dumps(config)]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
-    run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    summaries = run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
+
+
+def test_promises_hold_for_damped_jobs(tmp_path):
+    flags = ["--no-namespaces", "--workload", "damped", "--config", json.dumps({"rebalance": False})]
+    summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3)
+    assert any(summary["damped_step_count"] for summary in summaries)
 
 
 def test_promises_hold_under_a_quorum_with_int8_and_the_guard(tmp_path):

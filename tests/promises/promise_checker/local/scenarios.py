@@ -80,10 +80,11 @@ def run_soak(
     """The undisturbed run has its own cluster. Without `names`, one machine's nodes never restart."""
     dataset = prepare_graph(make_community_graph(node_count=40_000, seed=seed), directory)
     config = {"steps": 1_000_000, "hidden": 32, "threads": 1, "dropout": 0.2, "seed": seed}
-    config |= {"checkpoint_interval": 50, "rebalance": False} | overrides
-    has_quorum = config.get("quorum", "1") not in ("1", "auto")
+    has_quorum = overrides.get("quorum", "1") not in ("1", "auto")
     if has_quorum:
-        config.setdefault("guard", False)  # The guard allows no late pass on a graph this small.
+        # On a graph this small, the guard allows late passes only without dropout and at a low rate.
+        config |= {"dropout": 0, "learning_rate": 1e-6, "synchronous_steps": 8}
+    config |= {"checkpoint_interval": 50, "rebalance": False} | overrides
     options = RecorderOptions(BINARY, poll_interval=0.5)
     protected_machines = [] if names else MACHINES[:1]
     names = names or [

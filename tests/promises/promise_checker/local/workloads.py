@@ -70,11 +70,11 @@ SHAPES = {
         (600,),
         config={"hidden": 128, "guard": True, "synchronous_steps": 128},
     ),
-    # Loss spikes, and checkpoints inside them. The other models have none, or diverge in every mode.
+    # The warm-up raises the rate until the loss spikes, and checkpoints fall inside the damped steps.
     "damped": Shape(
         make_low_cut_graph,
         (150,),
-        config={"model": "gcn", "layers": 5, "learning_rate": 0.05, "dropout": 0.05}
+        config={"model": "gcn", "layers": 5, "learning_rate": 0.3, "warmup_steps": 40, "dropout": 0}
         | {"guard": True, "synchronous_steps": 0, "checkpoint_interval": 3},
     ),
     # The first updates overshoot. With --seed 41, GIN without normalization is the hardest case.
