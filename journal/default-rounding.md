@@ -31,6 +31,13 @@
 
 On 5 million nodes and 16 workers, a job took 98 to 108 s with bf16 and 4-bit rows, and [148 to 159 s](../docs/benchmarks.md#the-cost-of-the-defaults) with fp32 and the synchronous start.
 
-**Still open.** Nothing checks `--precision bf16` or fewer `--wire-bits` where a user asks for them.
+**Still open** where a user asks for `--precision bf16` or fewer `--wire-bits`. Over 10 seeds of the tree, which now [stays synchronous](damping-costs-generalization.md), the worst gaps are -2.9 with bf16, -2.9 with 4 bits, and -1.5 for fp32 on another worker count.
+
+**Tried and failed: [int8's measurement](int8-error-measurement.md) and fallback.**
+
+- **The error does not predict the miss.** Measured on one partition, bf16 stayed within int8's limits on both seeds that miss (gradient errors of 0.22 and 0.23). It exceeded them on five of the eight that do not, and never before step 225.
+- **A fallback comes too late.** With fp32 and 32 bits from step 5 on, the worst gaps were still -2.8 and -3.2.
+
+Only fp32 from the first step avoids it, with the memory that these flags are meant to save.
 
 **Tests.** `test_defaults.py` and `JobConfigTest.JobsDefaultToFp32AndUnroundedRows`. `test_rounding_sensitivity.py` passes with the defaults, and is expected to fail with the former ones. One job of each pair in the promise checker keeps those.

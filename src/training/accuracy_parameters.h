@@ -34,6 +34,11 @@ struct AccuracyParameters {
   double max_window_loss_ratio = 1.5;
   Step window_loss_ratio_step_count = 32;
 
+  // A curvature is about the loss by which the job is behind synchronous training, and 1% of the loss scale
+  // can be a point of accuracy (journal/late-curvature-alarm.md). A job with an automatic synchronous start
+  // therefore has the limit at which the delay compensation saturates.
+  double default_max_curvature = 0.007;
+  // A job that sets synchronous_steps may read stale rows in its first phase, whose curvatures are higher.
   double max_curvature = 0.04;
   // Dropout noise in stale rows makes the curvature negative. Its magnitude is then the part of the loss that
   // this noise causes and that stale gradients, which belong to other masks, cannot reduce. It is a lasting

@@ -31,6 +31,13 @@ Step get_synchronous_step_count(const JobConfig& config, const OptimizerTraits& 
                                                       parameters.max_synchronous_step_count));
 }
 
+AccuracyParameters select_curvature_limit(const JobConfig& config, AccuracyParameters parameters) {
+  if (config.synchronous_steps == kAutomatic) {
+    parameters.max_curvature = parameters.default_max_curvature;
+  }
+  return parameters;
+}
+
 // The variance that the masks of stale rows would add to a layer's messages, relative to their square. It
 // predicts the negative curvature, which only stale steps measure. Beyond that limit, a few of them can
 // deactivate units for good (journal/stale-dropout-noise.md).
@@ -43,7 +50,7 @@ double estimate_dropout_noise(const JobConfig& config, double cut_edge_share) {
 AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                                double cut_edge_share, const AccuracyParameters& parameters)
     : traits_(traits),
-      parameters_(parameters),
+      parameters_(select_curvature_limit(spec.config, parameters)),
       has_stale_rows_(has_stale_rows),
       is_enabled_(is_guard_enabled(spec.config)),
       may_stay_synchronous_(may_stay_synchronous(spec.config)),
@@ -51,7 +58,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       phase_count_(get_phase_count(spec.config)),
       synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
       dropout_noise_(estimate_dropout_noise(spec.config, cut_edge_share)),
-      signals_(spec, traits, parameters) {}
+      signals_(spec, traits, parameters_) {}
 
 // A trained model needs caches of mixed ages, which only a stale period that starts after step 0 has; see
 // schedule.h.

@@ -1,5 +1,6 @@
 """A quick part of the accuracy matrix, on the project's own graphs."""
 
+import json
 import statistics
 
 import pytest
@@ -52,6 +53,14 @@ def test_short_job_with_a_low_cut_is_within_the_limit(runner):
     assert run_cell(runner, cell).get_worst_gap() > -1
 
 
+def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_last_step(runner):
+    settings = {"hidden": 16, "steps": 350, "evaluation_interval": 5}
+    result = run_cell(runner, Cell("last-steps", "critical-bridges", settings, first_compared_step=5))
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 0.9
+
+
 def test_default_job_reads_stale_rows_on_a_graph_that_plain_staleness_fails(runner):
     result = run_cell(runner, Cell("last-steps", "river-network", {"hidden": 32, "steps": 300}))
 
@@ -70,9 +79,41 @@ def test_quorum_with_slow_owners_of_a_class_is_within_the_limit_at_any_last_step
     assert runner.get_outcome(job)["late_pass_count"] > 0
 
 
+def test_quorum_after_the_synchronous_start_is_within_the_limit_at_any_last_step(runner):
+    settings = {"hidden": 16, "learning_rate": 0.0005, "synchronous_steps": 128, "evaluation_interval": 5}
+    settings |= {"quorum": 0.7, "timing": "fixed"}
+    cell = Cell("last-steps", "class-regions", settings, 8, first_compared_step=130)
+    assert runner.prepare_graph(cell.graph)
+    graph = runner.graphs[cell.graph]
+    outcome = runner.run_job(runner.list_pending_jobs([cell])[0])
+    scores = graph.list_scores(outcome, cell.first_compared_step)
+
+    assert run_cell(runner, cell).get_worst_gap() > -1
+    assert outcome["fresh_step_count"] >= 128
+    assert outcome["late_pass_count"] > 100
+    assert scores[-1] > scores[0] + 10
+
+
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
     assert run_cell(runner, Cell("last-steps", "keyword-links", settings, 4)).get_worst_gap() > -1
+
+
+@pytest.mark.xfail(
+    reason="training becomes unstable after the synchronous start; the gap depends on the instruction set",
+    strict=False,
+    raises=AssertionError,
+)
+def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner):
+    settings = {"model": "gat", "class_weights": "balanced", **SHORT_JOB}
+    assert runner.prepare_graph("rare-fraud")
+    score, expected = (
+        runner.graphs["rare-fraud"].get_score(
+            runner.run_job(json.dumps(["rare-fraud", 4, job, []]))["metrics"]
+        )
+        for job in (settings, {**settings, "staleness": 0})
+    )
+    assert score > expected - 1
 
 
 def test_int8_job_that_logs_its_fallback_is_within_the_limit(runner):

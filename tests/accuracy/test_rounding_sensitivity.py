@@ -8,7 +8,7 @@ from e2e_support import run_halograph
 
 NODE_COUNT = 6000
 MODEL = ("--model", "gcn", "--input-projection", "--linear-head", "on", "--hidden", 32, "--layers", 5)
-JOB = (*MODEL, "--dropout", 0.3, "--seed", 3, "--workers", 4, "--threads", 1, "--rebalance", "off")
+JOB = (*MODEL, "--dropout", 0.3, "--seed", 7, "--workers", 4, "--threads", 1, "--rebalance", "off")
 
 
 def prepare_tree(directory):
@@ -44,7 +44,7 @@ def prepare_tree(directory):
             ("--precision", "bf16", "--wire-bits", 4),
             id="rounded",
             marks=pytest.mark.xfail(
-                reason="rounding delays the end of the plateau; the gap depends on the instruction set",
+                reason="this training amplifies rounding; the gap depends on the instruction set",
                 strict=False,
             ),
         ),
