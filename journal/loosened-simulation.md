@@ -6,7 +6,7 @@
 
 | Change | Failures without it | Now |
 |---|---|---|
-| The operator removed a destroyed machine whenever any message named it. | Seed 130: one machine was destroyed, another emptied, and the store rolled back. Later 27,000,042: the last witness was destroyed. | The guard may wait only if a sole store shares a worker's disk, or a fault has left another worker without a list. A last witness is excused only for such a store, during or soon after another fault, with at most one other undrained machine. |
+| The operator removed a destroyed machine whenever any message named it. | Seed 130: one machine was destroyed, another emptied, and the store rolled back. Later 27,000,042: the last witness was destroyed. | The guard may wait only if a fault has left another worker without a list, or if a sole store shares a worker's disk and that worker has restarted or the store was rolled back. A last witness is excused only for such a store, after recent faults of all other machines, at most one of them undrained. |
 | Lasting faults waited until the job was accepted. | Seeds 54, 169, 431 and 793: a fault left one machine before the submission was confirmed. | Faults do not wait. A refusal passes only if the injected fault leaves no two machines that can write and reach the coordinators. |
 | A rollback that would resemble a new cluster used a later backup. | None | It is skipped again. |
 | A replica that a fault had destroyed justified the deletion of a surplus one. | Seeds 27,000,237 and 28,000,028 | A bug: the leader now has the kept replicas verified first. |

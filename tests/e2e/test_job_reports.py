@@ -94,7 +94,8 @@ def test_a_cancellation_saves_after_a_stall(start_cluster, small_dataset):
     cluster.pause_process("worker-1")
     step = job.wait_for_fields(state="stalled")["step"]
     url, path = cluster.config["coordinator_urls"][0], f"/v1/jobs/{job.job_id}/cancel?wait_seconds=0"
-    assert b"the change is in effect" in send_request(url, "POST", path, token=cluster.token).body
+    response = send_request(url, "POST", path, token=cluster.token)
+    assert (response.status, response.parse_json()["condition"]) == (503, "unconfirmed")
     cluster.resume_process("worker-1")
     progress = job.wait_for_fields(state="cancelled")
     assert progress["saved_step"] == progress["step"] >= step

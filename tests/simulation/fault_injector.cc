@@ -163,6 +163,11 @@ void FaultInjector::inject_fault(Node* suggested_node) {
       backups_[worker->name].copy_from(worker->disk.get_files());
     }
   }
+  if (pending_undo_count_ == 0 && scheduler_.get_time() >= last_fault_time_ + (kMaxTimeoutsUntilRestart + 2) *
+                                                                                  scenario_.failure_timeout) {
+    recently_faulty_machines_.clear();
+    recently_drained_machines_.clear();
+  }
   const std::set<const Node*> empty_workers = list_workers_without_machine_list();
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
     const bool follows_suggestion =
@@ -173,6 +178,7 @@ void FaultInjector::inject_fault(Node* suggested_node) {
       spdlog::warn("FAULT {}: {} (worker: {} on {})", remaining_fault_count_, kind.name, worker.name,
                    worker.machine);
       record_event(get_fault_event(kind.name));
+      record_faulty_machines(kind, worker);
       break;
     }
   }
@@ -198,7 +204,7 @@ Duration FaultInjector::draw_fault_duration() {
     return random_.draw_duration(timeout / 20, get_max_brief_duration(scenario_));
   }
   return random_.draw_chance(0.5) ? random_.draw_duration(10ms, timeout)
-                                  : random_.draw_duration(timeout / 2, 8 * timeout);
+                                  : random_.draw_duration(timeout / 2, kMaxFaultTimeouts * timeout);
 }
 
 bool FaultInjector::can_finish_without_faulty_machines() const {

@@ -37,6 +37,9 @@ class FaultInjector {
     uint64_t first_seed = 0;
   };
 
+  // The longest duration of a fault that is not lasting.
+  static constexpr int kMaxFaultTimeouts = 8;
+
   static const std::vector<FaultKind>& get_fault_kinds();
 
   void schedule_next_fault();
@@ -75,6 +78,9 @@ class FaultInjector {
   bool may_other_disk_be_lost(const Nodes& destroyed_nodes);
   bool may_be_last_witness(const Nodes& destroyed_nodes);
   std::set<const Node*> list_workers_without_machine_list();
+  void record_faulty_machines(const FaultKind& kind, const Node& worker);
+  // Of a sole coordinator.
+  const std::string& get_store_machine();
   bool terminate_worker(Node& worker);
   bool terminate_all_workers(Node& worker);
   bool pause_worker(Node& worker);
@@ -131,6 +137,9 @@ class FaultInjector {
   int step_count_ = 0;
   Duration total_fault_time_{};
   Instant last_fault_time_ = Instant::min();  // of its start or end
+  // Since the cluster last had the time to recover from all faults.
+  std::set<std::string> recently_faulty_machines_;
+  std::set<std::string> recently_drained_machines_;
   // Those whose list of machines a fault has destroyed, or that had none before the first fault.
   std::set<const Node*> emptied_workers_;
   bool has_destroyed_machine_ = false;

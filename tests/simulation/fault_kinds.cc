@@ -251,27 +251,61 @@ bool FaultInjector::destroy_machine(Node& worker) {
 // A leader that cannot exclude a rollback must then wait for `destroyed_nodes`: it sees the same if they are
 // only down, and hold the last copy of a saved step.
 bool FaultInjector::may_other_disk_be_lost(const Nodes& destroyed_nodes) {
-  return scenario_.has_shared_store_disk() ||
-         std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [&](Node* node) {
-           return node->process != nullptr && emptied_workers_.contains(node) &&
-                  lacks_machine_list(node->disk.get_files());
-         });
+  // The leader may not have recorded a process that a fault has cut off since its start.
+  const auto is_new_process = [&](const Node* node) {
+    return node->start_time + (kMaxFaultTimeouts + 1) * scenario_.failure_timeout >
+           workload_.get_last_reply_time();
+  };
+  if (scenario_.has_shared_store_disk() &&
+      (!workload_.has_recovered_from_rollback() ||
+       std::ranges::any_of(select_workers(get_machine_nodes(get_store_machine())), is_new_process))) {
+    return true;
+  }
+  return std::ranges::any_of(select_workers(get_other_nodes(destroyed_nodes)), [&](Node* node) {
+    return node->process != nullptr && emptied_workers_.contains(node) &&
+           lacks_machine_list(node->disk.get_files());
+  });
 }
 
 // The leader must then wait for `destroyed_nodes`, because an old copy of the store would trust their reply
-// alone. It takes an earlier fault that the cluster has not recovered from, and too few undrained machines to
-// keep two witnesses.
+// alone. It takes a recent fault or drain of every other machine, and too few undrained ones to keep two
+// witnesses.
 bool FaultInjector::may_be_last_witness(const Nodes& destroyed_nodes) {
-  std::set<std::string> other_machines;
+  std::set<std::string> undrained_machines;
   for (const Node* node : get_other_nodes(destroyed_nodes)) {
-    if (!workload_.was_machine_drained(node->machine)) {
-      other_machines.insert(node->machine);
+    if (node->machine == get_store_machine() || recently_drained_machines_.contains(node->machine)) {
+      continue;
     }
+    if (!recently_faulty_machines_.contains(node->machine)) {
+      return false;
+    }
+    undrained_machines.insert(node->machine);
   }
-  other_machines.erase(cluster_.select_nodes(&Node::is_coordinator).front()->machine);
-  const Duration recovery_time = (kMaxTimeoutsUntilRestart + 2) * scenario_.failure_timeout;
-  return scenario_.has_shared_store_disk() && other_machines.size() <= 1 &&
-         (pending_undo_count_ > 0 || scheduler_.get_time() < last_fault_time_ + recovery_time);
+  return scenario_.has_shared_store_disk() && undrained_machines.size() <= 1;
+}
+
+void FaultInjector::record_faulty_machines(const FaultKind& kind, const Node& worker) {
+  using Self = FaultInjector;
+  const auto is_any_of = [&](std::initializer_list<bool (Self::*)(Node&)> functions) {
+    return std::ranges::count(functions, kind.inject) > 0;
+  };
+  if (is_any_of({&Self::slow_down_worker, &Self::hang_training_thread, &Self::shift_clock,
+                 &Self::request_checkpoint, &Self::cancel_job, &Self::kill_coordinator,
+                 &Self::interrupt_store, &Self::make_commit_ambiguous})) {
+    return;
+  }
+  const bool may_affect_others =
+      is_any_of({&Self::cut_all_power, &Self::terminate_all_workers, &Self::pause_coordinator,
+                 &Self::isolate_machine, &Self::isolate_minority, &Self::cut_one_direction,
+                 &Self::block_coordinator_port, &Self::reset_connections, &Self::damage_replica,
+                 &Self::fill_several_disks, &Self::roll_back_store, &Self::roll_back_shared_disk});
+  for (const Node* node : may_affect_others ? cluster_.get_workers() : get_machine_nodes(worker.machine)) {
+    recently_faulty_machines_.insert(node->machine);
+  }
+}
+
+const std::string& FaultInjector::get_store_machine() {
+  return cluster_.select_nodes(&Node::is_coordinator).front()->machine;
 }
 
 std::set<const Node*> FaultInjector::list_workers_without_machine_list() {
@@ -520,6 +554,7 @@ bool FaultInjector::shift_clock(Node& /*worker*/) {
 
 bool FaultInjector::drain_machine(Node& worker) {
   workload_.set_draining(worker.machine, true);
+  recently_drained_machines_.insert(worker.machine);
   undo_later([this, &worker] { workload_.set_draining(worker.machine, false); });
   return true;
 }

@@ -94,6 +94,7 @@ void SimulatedCluster::release_node(Node& node, bool has_lost_power) {
 }
 
 void SimulatedCluster::start_node(Node& node) {
+  node.start_time = scheduler_.get_time();
   spdlog::info("starting {} on {}", node.name, node.machine);
   Process& process = processes_.emplace_back(scheduler_, node.name);
   node.process = &process;

@@ -26,6 +26,7 @@ struct Node {
   bool is_coordinator = false;
   // Null while the node is down.
   Process* process = nullptr;
+  Instant start_time;  // of the latest process
   // The reasons for which the node must stay down, and those among them that leave it without power.
   int stop_count = 0;
   int power_loss_count = 0;

@@ -105,6 +105,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
     spdlog::debug("progress: {}", progress.dump());
   }
   job.progress = progress;
+  last_reply_time_ = start_time;
   if (std::exchange(job.is_unseen_since_rollback, false) && before.saved_step >= 0) {
     record_event("saved step survived a rollback");
   }

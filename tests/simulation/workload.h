@@ -26,7 +26,6 @@ class Workload {
     jobs_.at(job_index).action = action;
   }
   void set_draining(const std::string& machine, bool is_draining) { drain_requests_[machine] = is_draining; }
-  bool was_machine_drained(const std::string& machine) const { return drain_requests_.contains(machine); }
 
   // The operator removes `machine` only if the leader names it, as its last witness or in its rollback guard,
   // and the matching argument permits that.
@@ -51,6 +50,8 @@ class Workload {
   bool is_complete_since(Instant time) const;
   // When a job's step last changed.
   Instant get_last_progress_time() const { return last_progress_time_; }
+  // When the latest request for progress that a leader answered was sent.
+  Instant get_last_reply_time() const { return last_reply_time_; }
   std::string describe_jobs() const;
 
   void check_results(const UpdateChecker& update_checker);
@@ -98,6 +99,7 @@ class Workload {
   std::map<std::string, bool> drain_requests_;
   bool is_deleting_ = false;
   Instant last_progress_time_;
+  Instant last_reply_time_ = Instant::min();
   std::string last_refusal_;
   bool has_new_refusal_ = false;
 };
