@@ -1,6 +1,7 @@
 """The pages and filters of the job list."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 
 def test_pages_cover_each_job_once_and_filters_select_jobs(start_cluster, small_dataset):
@@ -34,3 +35,19 @@ def test_a_resumed_job_keeps_its_position(start_cluster, small_dataset):
         cluster.run_command("resume", job_ids[0])
 
     assert [job["job_id"] for job in cluster.get_json("/v1/jobs")["jobs"]] == job_ids
+
+
+def test_rows_match_the_filter_and_the_count_while_jobs_change(start_cluster, small_dataset):
+    cluster = start_cluster()
+    path = f"/v1/jobs/{cluster.submit_job(small_dataset, 3)}"
+
+    def change_state():
+        for action in 50 * ["cancel", "resume"]:
+            assert cluster.send_request("POST", f"{path}/{action}").status == 200
+
+    with ThreadPoolExecutor() as executor:
+        changes = executor.submit(change_state)
+        while not changes.done():
+            reply = cluster.get_json("/v1/jobs?state=cancelled")
+            assert [job["state"] for job in reply["jobs"]] == ["cancelled"] * reply["job_count"]
+        changes.result()

@@ -113,18 +113,21 @@ ApiResponse handle_list_jobs(ApiCall& call) {
   for (size_t offset = 0; offset < page.size(); offset += kBatchJobCount) {
     call.access_state([&](ClusterState& state) {
       for (const ListEntry& entry : page.subspan(offset, std::min(kBatchJobCount, page.size() - offset))) {
-        if (const auto job = state.jobs.find(entry.second); job != state.jobs.end()) {
+        if (const auto job = state.jobs.find(entry.second);
+            job != state.jobs.end() && filter.matches_job(job->second)) {
           jobs.push_back(report_job_progress(state, job->second));
           jobs.back()["settings"] = format_settings(job->second);
         }
       }
     });
   }
+  // A job may have left the selection between the accesses.
+  const size_t job_count = entries.size() - page.size() + jobs.size();
   const bool has_older_jobs = !page.empty() && page.front() != entries.front();
   const std::vector<std::string> differing_settings = keep_differing_settings(jobs);
   return make_json_response({{"jobs", std::move(jobs)},
                              {"differing_settings", differing_settings},
-                             {"job_count", entries.size()},
+                             {"job_count", job_count},
                              {"next_before", has_older_jobs ? json(page.front().first) : json()}});
 }
 
