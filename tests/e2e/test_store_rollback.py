@@ -112,6 +112,15 @@ def test_remove_machine_gives_up_the_absent_workers_that_a_new_leader_waits_for(
     assert "live worker" in cluster.run_command("remove-machine", "machine-0", exit_status=1).stderr
 
 
+def test_remove_machine_gives_up_a_worker_without_which_the_guard_ended(start_cluster):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, workers_per_machine=2)
+    kill_processes(cluster, [*COORDINATOR, "worker-3"])
+    restart_processes(cluster, COORDINATOR)
+    wait_for_service(cluster)
+    cluster.run_command("remove-machine", "machine-1")
+    assert len(cluster.get_json("/v1/workers")["workers"]) == 3
+
+
 def test_remove_machine_gives_up_the_dead_holders_that_a_drain_waits_for(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3, workers_per_machine=2)
     job_id = run_job(cluster, small_dataset)
@@ -214,6 +223,14 @@ def test_event_index_is_not_reused_after_a_rollback(cluster, small_dataset):
     last_index = get_events()[-1]["index"]
     roll_back_store(cluster)
     assert min(event["index"] for event in get_events() if "rolled back" in event["message"]) > last_index
+
+
+def test_event_index_of_a_job_without_a_saved_step_is_not_reused(cluster, small_dataset):
+    back_up_directories(cluster, COORDINATOR)
+    path = f"/v1/jobs/{cluster.submit_job(small_dataset, 3)}/logs"
+    last_index = cluster.get_json(path)["events"][-1]["index"]
+    roll_back_store(cluster)
+    assert cluster.get_json(path)["events"][0]["index"] > last_index
 
 
 @pytest.mark.parametrize("has_cluster_id_file", [True, False])

@@ -104,13 +104,20 @@ void remove_absent_workers(ClusterState& state, const std::string& machine) {
     throw_error(ErrorCode::kUnavailable, "the workers of machine {} are still connecting to the leader",
                 machine);
   }
-  const bool was_awaited = (!has_live_worker || is_guard_blocked) && forget_awaited_workers(state, machine);
+  // The removal of one machine that the guard names may end it before that of the next.
+  const bool is_unverified = std::ranges::any_of(workers, [&](const Worker* worker) {
+    return std::ranges::count(state.record.unverified_workers(), worker->info.name(),
+                              &proto::Member::worker) > 0;
+  });
+  const bool was_awaited =
+      (!has_live_worker || is_guard_blocked || is_unverified) && forget_awaited_workers(state, machine);
   const std::set<std::string> awaited_holders = list_awaited_holders(state);
   const bool may_block_drain = std::ranges::any_of(workers, [&](const Worker* worker) {
     return worker->status == WorkerStatus::kLost &&
            (awaited_holders.contains(worker->info.name()) || is_machine_draining(state, machine));
   });
-  const bool is_blocked = is_guard_blocked || may_block_drain || !describe_missing_witnesses(state).empty();
+  const bool is_blocked =
+      is_guard_blocked || is_unverified || may_block_drain || !describe_missing_witnesses(state).empty();
   if (has_live_worker && (!is_blocked || (workers.empty() && !was_awaited))) {
     throw_error(ErrorCode::kConflict, "machine {} has a live worker; drain and stop it first", machine);
   }

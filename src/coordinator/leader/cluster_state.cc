@@ -142,7 +142,8 @@ void add_job_event(ClusterState& state, Job& job, const std::string& message) {
   auto& events = *job.record.mutable_events();
   uint64_t index = events.empty() ? 0 : events.rbegin()->index() + 1;
   // A rollback has lost an unknown number of events. Epochs count milliseconds, so they rise faster.
-  if (job.record.store_epoch() != state.record.store_epoch() && (index > 0 || job.manifest)) {
+  if (job.record.store_epoch() != state.record.store_epoch() &&
+      (index > 0 || job.manifest || job.record.record_revision() > 0)) {
     index = std::max(index, state.record.store_epoch());
   }
   job.record.set_store_epoch(state.record.store_epoch());
