@@ -38,5 +38,15 @@ TEST_F(WorkerPoolTest, CgroupsTogetherHaveAtMostTheMemoryOfTheirHost) {
   EXPECT_LT(capacity.count_fitting_workers(5 * kGibibyte), 2U);
 }
 
+TEST_F(RunningJobTest, WorkerThatReturnsWithTooLittleMemoryIsReplacedIfASpareFits) {
+  get_job().record.mutable_layout()->set_worker_memory_bytes(2 * kGibibyte);
+  heartbeats_.at("b").mutable_worker()->set_memory_limit_bytes(kGibibyte);
+  start_workers({"b", "c"});
+  EXPECT_EQ(get_progress()["generation"], 2);
+  EXPECT_EQ(get_member_name(get_job(), 1), "b");
+  start_workers({"b"});
+  EXPECT_EQ(get_member_name(get_job(), 1), "c");
+}
+
 }  // namespace
 }  // namespace halograph

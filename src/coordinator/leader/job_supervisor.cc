@@ -75,6 +75,22 @@ void retry_on_another_machine(const ClusterState& state, const Job& job, Partiti
   }
 }
 
+// Without a spare such a worker keeps its partition, because the reservation has a margin.
+void release_workers_without_memory(const ClusterState& state, const Job& job,
+                                    std::vector<std::string>& workers) {
+  for (PartitionId partition = 0; partition < workers.size(); ++partition) {
+    const Worker* worker = find_worker(state, workers[partition]);
+    if (worker == nullptr || get_memory_limit(worker->info) >= job.record.layout().worker_memory_bytes()) {
+      continue;
+    }
+    std::vector<std::string> replaced = workers;
+    replaced[partition].clear();
+    if (fill_vacancies(state, job, replaced)) {
+      workers[partition].clear();
+    }
+  }
+}
+
 // Survivors and returned workers keep their partitions, and spares take the others.
 std::vector<std::string> choose_recovery_workers(const ClusterState& state, const Job& job,
                                                  const Fault& fault) {
@@ -90,6 +106,7 @@ std::vector<std::string> choose_recovery_workers(const ClusterState& state, cons
   for (const BrokenLink& link : find_broken_links(state, job)) {
     workers[link.suspect].clear();
   }
+  release_workers_without_memory(state, job, workers);
   if (fault.kind == Fault::Kind::kFailedRun && !workers[fault.partition].empty()) {
     retry_on_another_machine(state, job, fault.partition, workers);
   }
