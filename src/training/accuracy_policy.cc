@@ -47,6 +47,11 @@ double estimate_dropout_noise(const JobConfig& config, double cut_edge_share) {
 
 }  // namespace
 
+bool stays_synchronous(const proto::ModelState& model_state) {
+  const proto::LevelSuspension& suspension = model_state.accuracy_policy().stale_rows();
+  return suspension.end_step() == kPermanentEndStep && suspension.backoff() == 0;
+}
+
 AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                                double cut_edge_share, const AccuracyParameters& parameters)
     : traits_(traits),

@@ -46,6 +46,9 @@ inline bool limits_dropout_noise(const JobConfig& config) {
   return may_stay_synchronous(config) && config.dropout > 0;
 }
 
+// Whether the policy has decided never to end the synchronous start, so that it damps no spike.
+bool stays_synchronous(const proto::ModelState& model_state);
+
 class AccuracyPolicy {
  public:
   // With --guard off or --staleness 0, only the initial

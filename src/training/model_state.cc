@@ -8,6 +8,7 @@
 
 #include "dataset/job_view.h"
 #include "model/optimizer_defaults.h"
+#include "training/accuracy_policy.h"
 #include "training/evaluation_schedule.h"
 #include "training/trainer.h"
 
@@ -63,6 +64,19 @@ bool should_stop_early(const ModelSpec& spec, const google::protobuf::Map<std::s
   const bool has_reached_target =
       target != 0 && (selection.is_higher_better ? metric->second >= target : metric->second <= target);
   return has_reached_target || (limit > 0 && state.evaluations_since_best() >= limit);
+}
+
+// The best validated model of a job that merely overfits has a higher training loss than the last one.
+bool ends_in_undamped_spike(const JobConfig& config, const proto::ModelState& state) {
+  constexpr double kMinSpikeLossRatio = 1.25;
+  if (!stays_synchronous(state) || state.step() < config.steps || state.history().empty()) {
+    return false;
+  }
+  const proto::StepRecord& record = *state.history().rbegin();
+  const auto loss = record.metrics().find("train_loss");
+  const auto best_loss = state.best_metrics().find("train_loss");
+  return loss != record.metrics().end() && best_loss != state.best_metrics().end() &&
+         loss->second > kMinSpikeLossRatio * best_loss->second;
 }
 
 }  // namespace
@@ -137,7 +151,8 @@ bool returns_best_model(const JobConfig& config) {
 }
 
 bool has_best_model_as_result(const JobConfig& config, const proto::ModelState& state) {
-  return returns_best_model(config) && is_training_finished(config, state) && !state.best_weights().empty();
+  return (returns_best_model(config) || ends_in_undamped_spike(config, state)) &&
+         is_training_finished(config, state) && !state.best_weights().empty();
 }
 
 std::vector<float> load_result_weights(const ModelSpec& spec, const proto::ModelState& state) {

@@ -30,7 +30,8 @@ bool is_training_finished(const JobConfig& config, const proto::ModelState& stat
 // Whether the result of the job is its best validated model instead of its last one.
 bool returns_best_model(const JobConfig& config);
 
-// Whether that applies and the job has finished with such a model.
+// Whether the job has finished with that model as its result. So does a job that the guard kept synchronous,
+// if its last step is inside a loss spike.
 bool has_best_model_as_result(const JobConfig& config, const proto::ModelState& state);
 
 // The weights of the job's result or, until it has finished, of its current model.

@@ -1,7 +1,7 @@
 """Jobs in which the guard's own trials of stale rows, or its damping, can cost accuracy."""
 
 import numpy as np
-from e2e_support import run_halograph, train_graph
+from e2e_support import make_community_graph, prepare_graph, run_halograph, train_graph
 
 NODE_COUNT = 6000
 
@@ -43,3 +43,26 @@ def test_overfitting_model_with_loss_spikes_is_within_the_limit(tmp_path):
     run_halograph("prepare", tmp_path / "graph", "--output", tmp_path / "dataset")
 
     assert_within_limit(tmp_path / "dataset", tmp_path, "--model", "gin", "--hidden", 32, "--steps", 600)
+
+
+def test_synchronous_job_that_ends_in_a_loss_spike_returns_its_best_model(tmp_path):
+    dataset = prepare_graph(make_community_graph(node_count=3000), tmp_path)
+    flags = ("--model", "gcn", "--layers", 5, "--hidden", 32, "--learning-rate", 1, "--warmup-steps", 100)
+    flags += ("--evaluation-interval", 1, "--rebalance", "off")
+    synchronous = train_graph(dataset, tmp_path / "synchronous", 2, *flags, "--steps", 100, "--staleness", 0)
+    history = synchronous.read_history()
+    spike = min(history[20:], key=lambda record: record["validation_accuracy"])
+
+    archive = tmp_path / "archive"
+    run = train_graph(
+        dataset, tmp_path / "job", 2, *flags, "--steps", spike["step"], "--archive-directory", archive
+    )
+    replay = train_graph(dataset, tmp_path / "replay", 2, "--replay", run.path)
+    extension_flags = ("--resume-from", archive, "--archive-directory", "", "--steps", 101)
+    extension = train_graph(dataset, tmp_path / "extension", 2, *extension_flags)
+
+    summary = run.read_summary()
+    assert summary["validation_accuracy"] > spike["validation_accuracy"] + 0.1
+    assert summary["exported_model"] == "best"
+    assert run.read_digest() == replay.read_digest() == history[summary["best_step"] - 1]["weights_digest"]
+    assert extension.read_history()[99]["weights_digest"] == synchronous.read_digest()
