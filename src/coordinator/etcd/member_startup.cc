@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kFailedStartsOfDamagedDirectory = 3;
 constexpr Duration kDamagedDirectoryRetryInterval = std::chrono::seconds(30);
+// Reached if the source has recorded no members and another directory is an old copy.
+constexpr Duration kLogReplayTimeout = std::chrono::seconds(60);
 constexpr Duration kWriteProbeInterval = std::chrono::seconds(5);
 
 uint64_t generate_nonzero_id() { return get_system_runtime().generate_random_number() | 1; }
@@ -164,12 +166,36 @@ void join_as_learner(SupervisedMember& member, const std::vector<EtcdMember>& ol
   member.learner_id = member.find_own_member(members)->id;
 }
 
-// Returns the members once they have stopped changing, or none if the process ends.
-std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member) {
+// Whether `applied_member` is a voter whose ID contradicts the recorded one or that of its coordinator's log,
+// and equals neither.
+bool is_outdated_voter(const SupervisedMember& member, const SupervisorStatuses& statuses,
+                       const EtcdMember& applied_member) {
+  const std::string& name = find_coordinator(member.cluster, applied_member).name;
+  const MemberIds& recorded_ids = statuses.at(member.self.name).member_ids;
+  std::set<uint64_t> known_ids;
+  if (recorded_ids.contains(name)) {
+    known_ids.insert(recorded_ids.at(name));
+  }
+  if (statuses.contains(name) && !statuses.at(name).log.is_empty()) {
+    known_ids.insert(statuses.at(name).log.member_id);
+  }
+  return !applied_member.is_learner && !known_ids.empty() && !known_ids.contains(applied_member.id);
+}
+
+// Returns the members once they are current and have stopped changing, or none if the process ends. etcd
+// lists earlier members during the replay, and a partner that is listed with another ID discards its
+// directory.
+std::vector<EtcdMember> wait_for_log_replay(SupervisedMember& member, const SupervisorStatuses& statuses) {
+  Runtime& runtime = get_system_runtime();
+  const Instant deadline = runtime.get_time() + kLogReplayTimeout;
+  const auto is_outdated = [&](const EtcdMember& other) {
+    return is_outdated_voter(member, statuses, other);
+  };
   std::vector<EtcdMember> members;
   while (member.process->is_running() && member.stop_signal.sleep_for(kSupervisorWaitInterval)) {
     const std::vector<EtcdMember> previous = std::exchange(members, member.fetch_members_of(member.self));
-    if (members.size() > 1 && members == previous) {
+    if (members.size() > 1 && members == previous &&
+        (std::ranges::none_of(members, is_outdated) || runtime.get_time() >= deadline)) {
       return members;
     }
   }
@@ -181,7 +207,7 @@ void start_as_source(SupervisedMember& member, SupervisorStatuses statuses) {
   ++member.cluster_restart_count;
   start_process(member, member.cluster.coordinators);
   const SupervisorStatus* partner = nullptr;
-  for (const EtcdMember& other : wait_for_log_replay(member)) {
+  for (const EtcdMember& other : wait_for_log_replay(member, statuses)) {
     const auto entry = statuses.find(find_coordinator(member.cluster, other).name);
     // Such a partner would discard its directory, perhaps only because these members are outdated.
     if (entry != statuses.end() && entry->second.log.member_id != other.id) {
