@@ -53,11 +53,11 @@ TEST(EtcdLogReplayTest, SourceInvitesNoPartnerWhileItsMembersAreOutdated) {
                                        .key_file = credentials.node_key},
                                       list_members));
   for (const uint64_t index : {1, 2}) {
-    const SupervisorStatus status{.wait_id = index,
-                                  .log = {.cluster_id = source.directory.read_log().cluster_id,
-                                          .member_id = member_ids.at(config.coordinators[index].name),
-                                          .position = {.term = 1, .index = index}},
-                                  .member_ids = member_ids};
+    SupervisorStatus status{.wait_id = index,
+                            .log = {.cluster_id = source.directory.read_log().cluster_id,
+                                    .member_id = member_ids.at(config.coordinators[index].name),
+                                    .position = {.term = 1, .index = index}},
+                            .member_ids = member_ids};
     servers.push_back(serve_supervisor_status(config, config.coordinators[index], [=] { return status; }));
   }
 
