@@ -8,6 +8,8 @@
 
 **Fix.** A worker deletes no entry of a later generation. The highest step stays until the job reaches it again, and a final one until the job passes it: the first attempt let the repeated run's results replace the original ones. `--resume-from` warns if the latest generation's entry is not the highest step.
 
-**Test.** `ArchiveCleanupTest.EntryStaysUntilALaterGenerationReachesItsStep` and `EntryOfAForgottenGenerationDisplacesNoNewOne`, which failed without the fix.
+A review of that fix noted that such a job can use a forgotten generation again, and then took an old entry of the same step for its own. Each worker now looks for its pieces there, and reports an `archive_error` without them.
+
+**Test.** `FullArchiveTest.EntryWithOtherPiecesDoesNotCountAsArchived`, `ArchiveCleanupTest.EntryStaysUntilALaterGenerationReachesItsStep` and `EntryOfAForgottenGenerationDisplacesNoNewOne`, which failed without the fix.
 
 **Cost.** An entry that a crash left unsaved keeps its space until the job reaches its step again.

@@ -93,6 +93,16 @@ bool ArchiveWriter::is_published(Step step) const {
               .empty();
 }
 
+void ArchiveWriter::require_published_piece(Step step, const proto::Piece& piece) const {
+  const std::filesystem::path directory =
+      directory_ / get_archive_entry_name(step, job_manifest_.generation());
+  if (!file_system_.get_file_size(directory / get_piece_file_name(piece))) {
+    throw_error(ErrorCode::kConflict,
+                "{} lacks this checkpoint's piece {}; if another run of the job wrote it, move it away",
+                directory.native(), piece.name());
+  }
+}
+
 bool ArchiveWriter::sync_published_checkpoint(Step step) {
   if (!is_published(step)) {
     return false;

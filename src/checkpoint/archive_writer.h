@@ -39,6 +39,9 @@ class ArchiveWriter {
 
   bool is_published(Step step) const;
 
+  // Throws kConflict unless the published checkpoint of `step` has `piece`.
+  void require_published_piece(Step step, const proto::Piece& piece) const;
+
   // Whether the checkpoint is published, with a name that this call has made durable.
   bool sync_published_checkpoint(Step step);
 

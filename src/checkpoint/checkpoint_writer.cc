@@ -459,6 +459,16 @@ bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const Piece
       publish_archive(checkpoint);
     }
     const bool is_published = archive.sync_published_checkpoint(checkpoint.step);
+    for (const auto& pending : pieces) {
+      if (is_published && pending->input.is_sent_to_others) {
+        archive.require_published_piece(checkpoint.step, pending->encoded->piece);
+      }
+    }
+    for (const proto::Piece& piece : checkpoint.saved_pieces) {
+      if (is_published && !is_history_piece(piece)) {
+        archive.require_published_piece(checkpoint.step, piece);
+      }
+    }
     publish_status(checkpoint, [&](CheckpointStatus& status) {
       status.archive_error.clear();
       status.archived_step = is_published ? checkpoint.step : status.archived_step;

@@ -68,6 +68,16 @@ TEST_F(FullArchiveTest, NothingIsDeletedWithoutASavedEntry) {
   expect_entries(get_archive_entry_name(10, 1), get_archive_entry_name(20, 1));
 }
 
+// A restored cluster may use a generation again that it has forgotten.
+TEST_F(FullArchiveTest, EntryWithOtherPiecesDoesNotCountAsArchived) {
+  start_generation(1);
+  writer_.begin_checkpoint(20, /*is_final=*/false);
+  writer_.add_pieces({{"model", "other weights"}, {"cache-0", cache_.payload}}, /*is_last=*/true);
+  ASSERT_TRUE(wait_until([&] { return writer_.get_status(kJobId, 1).attempted_step == 20; }));
+  EXPECT_EQ(writer_.get_status(kJobId, 1).archived_step, -1);
+  EXPECT_THAT(writer_.get_status(kJobId, 1).archive_error, testing::HasSubstr("another run"));
+}
+
 TEST_F(FullArchiveTest, SameStepOfAnotherGenerationDoesNotConfirmAPublication) {
   proto::Retention retention;
   retention.set_job_id(kJobId);
