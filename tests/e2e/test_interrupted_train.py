@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -14,13 +15,14 @@ from e2e_support import (
     BINARY,
     LocalCluster,
     RunDirectory,
+    find_processes_using,
     make_community_graph,
     run_halograph,
     start_halograph,
     train_graph,
     wait_until,
 )
-from e2e_support.tables import GRAPH, NODE_COUNT
+from e2e_support.tables import GRAPH, NODE_COUNT, write_tables
 
 MODEL = ("--workers", 2, "--threads", 1, "--hidden", 8, "--synchronous-steps", 0)
 ENDLESS_JOB = (*MODEL, "--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
@@ -241,3 +243,50 @@ def test_an_archive_may_have_an_unreadable_subdirectory(small_dataset, tmp_path)
     ]
     subprocess.run(command, check=True)
     assert RunDirectory(tmp_path / "run").read_summary()["steps"] == 2
+
+
+@pytest.mark.parametrize("has_succeeded", [False, True])
+def test_a_renamed_run_directory_continues_with_the_same_weights(has_succeeded, tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    with start_job(graph, tmp_path / "old", "--rebalance=off") as (process, cluster, job_id):
+        if has_succeeded:
+            with pause_and_end_job(process, cluster, job_id):
+                process.kill()
+        else:
+            process.send_signal(signal.SIGINT)
+        process.wait()
+    wait_until(lambda: not find_processes_using(cluster.directory), "the end of the cluster")
+    run = RunDirectory((tmp_path / "old").rename(tmp_path / "new"))
+
+    if has_succeeded:
+        run_halograph("train", graph, "--output", run.path, *ENDLESS_JOB, "--rebalance=off")
+    else:
+        with start_job(graph, run.path, "--rebalance=off") as training:
+            assert end_job(*training) == 0
+
+    summary = run.read_summary()
+    run_halograph(
+        "train",
+        graph,
+        "--output",
+        tmp_path / "expected",
+        *MODEL,
+        "--rebalance=off",
+        "--steps",
+        summary["steps"],
+    )
+    assert (summary["job_id"], run.read_digest()) == (
+        job_id,
+        RunDirectory(tmp_path / "expected").read_digest(),
+    )
+
+
+def test_a_job_resumes_only_on_its_own_dataset_below_the_roots(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster("--dataset-root", small_dataset, "--dataset-root", tmp_path / "other")
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 1)
+    cluster.run_command("wait", job_id)
+    run_halograph("prepare", write_tables(tmp_path / "graph"), "--output", tmp_path / "other")
+    shutil.copytree(small_dataset, tmp_path / "copy")
+    for name, status in (("other", 409), ("copy", 403)):
+        body = {"steps": 2, "dataset": str(tmp_path / name)}
+        assert cluster.send_request("POST", f"/v1/jobs/{job_id}/resume", body=body).status == status

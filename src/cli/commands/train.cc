@@ -275,20 +275,17 @@ class TrainingRun {
     nlohmann::json job = jobs.front();
     const std::string job_id = job.at("job_id");
     const nlohmann::json description = client.get_json(get_job_path(job_id));
-    const std::string dataset_location = description.at("dataset");
-    if (dataset_location != submission.dataset_location) {
-      throw_error(ErrorCode::kConflict,
-                  "the run in {} reads its dataset from {}, not from {}; move it back to continue the run",
-                  run_directory_.native(), dataset_location, submission.dataset_location);
-    }
     const double learning_rate = settings_.at(kLearningRateKey);
-    while (description.at("config").at("learning_rate") != learning_rate && !has_job_ended(job)) {
+    const bool has_changed = description.at("config").at("learning_rate") != learning_rate ||
+                             description.at("dataset") != submission.dataset_location;
+    while (has_changed && !has_job_ended(job)) {
       job = client.send_json("POST", get_job_path(job_id, "/cancel?wait_seconds=2"), {{"save", false}});
     }
     const nlohmann::json& saved_step = job.at("saved_step");
     print_notice("Resuming from step {}.", saved_step.is_null() ? "0" : saved_step.dump());
     if (has_job_ended(job) && job.at("state") != "succeeded") {
-      client.send_json("POST", get_job_path(job_id, "/resume"), {{"learning_rate", learning_rate}});
+      client.send_json("POST", get_job_path(job_id, "/resume"),
+                       {{"learning_rate", learning_rate}, {"dataset", submission.dataset_location}});
     }
     return job_id;
   }
@@ -333,6 +330,8 @@ class TrainingRun {
     } else {
       state_.adopt_new_dataset();
       submission.dataset_location = resolve_location(state_.get_dataset_directory());
+      // A job that succeeded before RUN_DIR was moved keeps the former location.
+      options.dataset_location = submission.dataset_location;
     }
     TemporaryCluster cluster(state_.get_cluster_directory(), submission.worker_count,
                              submission.dataset_location);

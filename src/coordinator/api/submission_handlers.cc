@@ -345,7 +345,7 @@ proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
                 compute_partition_map(dataset, request.worker_count, can_split_hubs(request.config)));
           }
         };
-        std::string location = record.dataset_location();
+        std::string& location = *record.mutable_dataset_location();
         read_dataset(environment, location, {.expected_checksum = record.dataset_checksum(), .roots = roots},
                      controls, plan_layout);
         return std::any(std::move(record));
@@ -396,7 +396,8 @@ ApiResponse handle_submit_job(ApiCall& call) {
 
 ApiResponse handle_resume_job(ApiCall& call) {
   const Instant request_time = call.get_environment().runtime.get_time();
-  const json body = call.parse_json_body({"steps", "learning_rate", "workers"});
+  const json body = call.parse_json_body({"steps", "learning_rate", "workers", "dataset"});
+  const std::optional<std::string> dataset_location = get_json_string(body, "dataset", kMaxLocationBytes);
   const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
   if (body.contains("learning_rate") && !body.at("learning_rate").is_number()) {
     throw_error(ErrorCode::kInvalidArgument, "learning_rate has type {}, expected a finite number",
@@ -420,6 +421,7 @@ ApiResponse handle_resume_job(ApiCall& call) {
         .predicted_config = predict_resolved_config(config),
         .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
         .had_no_steps = job.config.steps == 0};
+    resumption.record.set_dataset_location(dataset_location.value_or(job.record.dataset_location()));
     if (is_replay(job.record)) {
       require_unchanged_replay(job, resumption);
     }
@@ -442,6 +444,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
     }
     set_job_config(job, config);
+    if (dataset_location) {
+      job.record.set_dataset_location(record.dataset_location());
+    }
     job.record.set_requested_worker_count(resumption.worker_count);
     job.record.set_accepts_fewer_workers(!worker_count && job.record.generation() > 0);
     *job.record.mutable_layout() = layout;
