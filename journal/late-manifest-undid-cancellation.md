@@ -6,6 +6,8 @@
 
 **Cause.** The manifest with the highest step and revision replaced the job's whole record, and revisions restarted from the old store's.
 
-**Fix.** A revision is at least the leader's term, so it exceeds the lost ones. A manifest of a higher step is still adopted, but a cancellation or resumption of a later term is carried over to it. If such a resumption has succeeded, the manifest is ignored. If it has not, and asked for fewer steps than the manifest has, the earlier settings return.
+**Fix.** A revision is at least the leader's term, so it exceeds the lost ones. A manifest of a higher step is still adopted, but a cancellation or resumption of a later term is carried over to it.
 
-**Test.** `LateManifestTest`.
+**What remains.** A resumption that asked for fewer steps than the late manifest has is replaced by it. Ignoring that manifest was tried. An independent test showed that its worker then stored no other manifest of the job, which blocked a drain, and that it was adopted much later. Deleting it instead would lower a step that may have been reported as saved. `test_late_machine_undoes_no_successful_resumption` is expected to fail.
+
+**Test.** `LateManifestTest` and `test_higher_manifest_of_a_late_machine_blocks_no_drain`.

@@ -439,10 +439,9 @@ def test_changes_are_confirmed_only_once_they_survive_a_rollback(cluster, small_
     assert cluster.get_json("/v1/workers")["workers"][1]["state"].startswith("drain")
 
 
-@pytest.fixture
-def revived_token(cluster):
-    """After a rollback, only the stopped worker "replacement" holds its revocation."""
-    token = cluster.run_command("user", "add", "ada").stdout.strip()
+@contextlib.contextmanager
+def hide_change_on_replacement(cluster, make_change):
+    """After a rollback, only the stopped worker "replacement" holds the change."""
     machine_processes = cluster.get_process_names(machine="machine-0")
     kill_processes(cluster, ["worker-1"])
     back_up_directories(cluster, machine_processes)
@@ -451,13 +450,48 @@ def revived_token(cluster):
     for flag in ("--name", "--machine", "--directory"):
         process["command"][process["command"].index(flag) + 1] += "-replacement"
     cluster.restart_process("replacement")
-    cluster.run_command("user", "remove", "ada")
+    make_change()
     kill_processes(cluster, [*machine_processes, "replacement"])
     restore_directories(cluster, machine_processes)
     restart_processes(cluster, [*machine_processes, "worker-1"])
-    yield token
-    with contextlib.suppress(ProcessLookupError):
-        cluster.kill_process("replacement")
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            cluster.kill_process("replacement")
+
+
+@pytest.fixture
+def revived_token(cluster):
+    token = cluster.run_command("user", "add", "ada").stdout.strip()
+    with hide_change_on_replacement(cluster, lambda: cluster.run_command("user", "remove", "ada")):
+        yield token
+
+
+@pytest.fixture
+def diverged_job_id(cluster, small_dataset):
+    """The replacement has just returned with step 20 of a job that succeeded at step 10 without it."""
+    job_id = run_job(cluster, small_dataset)
+
+    def extend_job(step_count):
+        cluster.run_command("resume", job_id, "--steps", step_count)
+        cluster.run_command("wait", job_id)
+
+    with hide_change_on_replacement(cluster, lambda: extend_job(20)):
+        extend_job(10)
+        cluster.restart_process("replacement")
+        wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 3, "the replacement")
+        yield job_id
+
+
+def test_higher_manifest_of_a_late_machine_blocks_no_drain(cluster, diverged_job_id):
+    cluster.run_command("drain", "machine-1", timeout=30)
+    assert cluster.get_progress(diverged_job_id)["saved_step"] == 20
+
+
+@pytest.mark.xfail(reason="a job keeps only the higher step", strict=True, raises=AssertionError)
+def test_late_machine_undoes_no_successful_resumption(cluster, diverged_job_id):
+    assert cluster.get_progress(diverged_job_id)["total_steps"] == 10
 
 
 def test_late_machine_restores_a_revocation_that_an_undetected_rollback_lost(cluster, revived_token):
@@ -513,7 +547,8 @@ def test_deletion_is_not_confirmed_by_machines_that_are_no_witnesses(start_clust
 def test_revocation_without_workers_takes_effect_but_is_not_confirmed(cluster):
     token = cluster.run_command("user", "add", "ada").stdout.strip()
     kill_processes(cluster, cluster.get_process_names("worker"))
-    cluster.run_command("user", "remove", "ada", "--retry-timeout", 1, exit_status=5)
+    for _ in range(2):
+        cluster.run_command("user", "remove", "ada", "--retry-timeout", 1, exit_status=5)
     assert cluster.send_request("GET", "/v1/user", token=token).status == 401
 
 

@@ -285,6 +285,7 @@ ApiResponse handle_create_user(ApiCall& call) {
 ApiResponse handle_delete_user(ApiCall& call) {
   const std::string& name = call.get_path_parameter(0);
   bool needs_quorum = false;
+  bool is_unknown = false;
   call.access_state([&](ClusterState& state) {
     needs_quorum = needs_quorum_for_users(state);
     if (call.is_request_applied()) {
@@ -292,13 +293,18 @@ ApiResponse handle_delete_user(ApiCall& call) {
     }
     if (!state.users.contains(name)) {
       require_initialized_store(state);
-      throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
+      is_unknown = true;
+      return;
     }
     delete_user(state, name);
     call.mark_request_applied(state);
   });
   if (needs_quorum) {
     call.wait_for_machine_list_replicas();
+  }
+  // This reply confirms an earlier revocation too.
+  if (is_unknown) {
+    throw_error(ErrorCode::kNotFound, "user '{}' does not exist", name);
   }
   return make_json_response({{"name", name}, {"is_deleted", true}});
 }

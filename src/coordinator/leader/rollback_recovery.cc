@@ -23,11 +23,6 @@ namespace {
 // The step, generation and revision.
 using ManifestVersion = std::tuple<Step, Generation, uint64_t>;
 
-// Whether the job was cancelled or resumed in a later term than that of a manifest's `revision`.
-bool has_later_request(const Job& job, uint64_t revision) {
-  return job.record.request_leader_term() > revision;
-}
-
 bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
                          const ManifestVersion& version) {
   if (std::get<0>(version) < 0 || state.tombstones.contains(job_id)) {
@@ -39,11 +34,6 @@ bool is_manifest_unknown(const ClusterState& state, const std::string& job_id,
   }
   if (!entry->second.manifest) {
     return version > ManifestVersion(0, 0, entry->second.record.record_revision());
-  }
-  // A resumption may have ended the job below the step of a manifest that a late worker holds.
-  if (entry->second.record.state() == proto::JobRecord::SUCCEEDED &&
-      has_later_request(entry->second, std::get<2>(version))) {
-    return false;
   }
   const proto::Manifest& manifest = *entry->second.manifest;
   return version > ManifestVersion(manifest.step(), manifest.generation(), manifest.revision());
@@ -159,7 +149,9 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
   Job& job = state.jobs[manifest.job_id()];
   end_generation(state, job);
   const Generation known_generation = job.record.generation();
-  if (has_later_request(job, manifest.revision())) {
+  // A revision is at least the term in which it was written.
+  if (job.record.request_leader_term() > manifest.revision() &&
+      job.record.state() != proto::JobRecord::SUCCEEDED) {
     copy_latest_request(job, manifest, record);
   }
   record.mutable_events()->Swap(job.record.mutable_events());
