@@ -5,7 +5,7 @@ import os
 import re
 
 import pytest
-from e2e_support import run_halograph, start_halograph
+from e2e_support import run_halograph, start_halograph, wait_until
 
 ENDLESS = ("--steps", 1_000_000, "--hidden", 16, "--threads", 1)
 SHORT = ("--steps", 2, "--threads", 1)
@@ -131,6 +131,8 @@ def test_a_drained_machine_can_stop_without_a_recovery(start_cluster, small_data
     cluster.kill_process(*cluster.get_process_names("worker", machine))
     later = cluster.wait_for_saved_step(job_id, progress["step"] + 1)
     assert later["generation"] == progress["generation"]
+    wait_until(lambda: "lost" in cluster.run_command("workers").stdout, "the loss of the worker")
+    assert cluster.get_progress(job_id)["generation"] == progress["generation"]
     cluster.run_command("remove-machine", machine)
     assert machine not in cluster.run_command("workers").stdout
 
