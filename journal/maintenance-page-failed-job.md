@@ -6,6 +6,6 @@
 
 **Cause.** Any reply that did not parse counted as damage, and every machine confirmed it.
 
-**Fix.** A reply without the manifest's key `checksum` counts as status 404, which only stalls a job.
+**Fix.** A reply without the manifest's key `checksum` counts as status 404, which only stalls a job. A second test found that a page that began during the download still failed the job. A damaged range now causes another request for the manifest, and then one more for the range.
 
 **Test.** `HttpSourceTest.DoesNotReportAMaintenancePageAsDamage`.

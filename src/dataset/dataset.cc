@@ -207,7 +207,16 @@ class ShardedDataset final : public Dataset {
     if (is_cancelled_ != nullptr && *is_cancelled_) {
       throw_error(ErrorCode::kAborted, "the read of dataset {} was cancelled", location_);
     }
-    source_->read_range(request);
+    try {
+      source_->read_range(request);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kCorruption || !is_http_url(location_)) {
+        throw;
+      }
+      // The reply may have been a maintenance page. It is damage only if the server still has the manifest.
+      read_manifest_text();
+      source_->read_range(request);
+    }
   }
 
   void verify_block(const std::string& file_name, uint64_t offset, ByteView bytes, uint64_t hash) const {

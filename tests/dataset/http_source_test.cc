@@ -136,8 +136,17 @@ TEST_F(HttpSourceTest, RefusesAServerThatIgnoresRange) {
 }
 
 TEST_F(HttpSourceTest, DoesNotReportAMaintenancePageAsDamage) {
-  write_file_atomically(root_ / "files/dataset.json", "<html>Down for maintenance</html>");
-  EXPECT_THAT([&] { open_dataset(get_url("files")); }, throws_error(ErrorCode::kNotFound, "another page"));
+  write_file_atomically(root_ / "edges.csv", "src,dst\n0,1\n1,2\n2,0\n");
+  prepare_dataset(
+      {.input_path = root_ / "edges.csv", .output_directory = root_ / "graph", .thread_count = 1});
+  const std::unique_ptr<Dataset> dataset = open_dataset(get_url("graph"));
+  for (const char* name : {"dataset.json", "edges.bin"}) {
+    write_file_atomically(root_ / "graph" / name, "<html>Down for maintenance</html>");
+  }
+  ThreadPool pool(1);
+  EXPECT_THAT([&] { dataset->read_shards(std::vector<ShardId>{0}, pool); },
+              throws_error(ErrorCode::kNotFound, "another page"));
+  EXPECT_THAT([&] { open_dataset(get_url("graph")); }, throws_error(ErrorCode::kNotFound, "another page"));
 }
 
 TEST_F(HttpSourceTest, ReportsEachKindOfFailure) {
