@@ -6,6 +6,8 @@
 
 **Cause.** The tables decide whether the rows count from 0, but ignored label tables were not read, and the model did not record the choice.
 
-**Fix.** The IDs of ignored tables still count. If no table decides, the model's `matrix_first_id` does. A model without that record gets 1 if there are no tables, as before.
+**Fix.** The IDs of ignored tables still count. If no table decides, the model's `matrix_first_id` does.
 
-**Test.** The first two tests of tests/e2e/test_matrix_market.py, which failed without the fix.
+A test of the fix found that the classes of an ignored file without IDs were read as IDs, so such a table needs two columns and distinct IDs. It also found that release 0.2.0 counted from 0 beside an array, against its documentation. Its models and unfinished runs now keep that.
+
+**Test.** The tests of `predict` in tests/e2e/test_matrix_market.py, which failed without the fix.

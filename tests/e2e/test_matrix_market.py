@@ -1,5 +1,7 @@
 """Matrix Market files beside tables and arrays."""
 
+import json
+
 import numpy as np
 import pytest
 from e2e_support import run_halograph, train_graph
@@ -54,3 +56,21 @@ def test_features_in_matrix_market_format_are_refused(graph, tmp_path):
     write_rows(graph / "labels.csv", "id,label", enumerate(LABELS, 1))
     flags = ("--features", path, "--feature-format=sparse", "--output", tmp_path / "dataset")
     assert "may hold only the edges" in run_halograph("prepare", graph, *flags, exit_status=1).stderr
+
+
+def test_classes_without_ids_do_not_decide_the_first_id(graph, tmp_path):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    write_rows(graph / "labels.csv", "id,label", enumerate(LABELS, 1))
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    np.savetxt(graph / "labels.csv", np.sort(LABELS)[::-1], "%d")
+    assert predict_ids(run, graph)[0] == 1
+
+
+def test_a_model_of_0_2_0_counts_from_0_beside_an_array(graph, tmp_path):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    summary = run.read_summary()
+    del summary["dataset_info"]["feature_name_hashes"]["preparation"]
+    (run.path / "summary.json").write_text(json.dumps(summary))
+    (graph / "labels.csv").unlink()
+    assert predict_ids(run, graph)[0] == 0

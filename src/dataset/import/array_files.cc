@@ -1,6 +1,7 @@
 #include "dataset/import/array_files.h"
 
 #include "common/error.h"
+#include "dataset/import/columns.h"
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
 #include "dataset/import/sparse_matrices.h"
@@ -56,7 +57,12 @@ int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const Tab
     }
     try {
       const NodeTable table = open_table(role, path, options, context);
-      collector.add_ids(table.table, table.get_id_columns());
+      // Otherwise the column holds classes.
+      if (!table.id_column || (table.table.get_column_count() > 1 &&
+                               describe_values(table.table, *table.id_column).distinct_count ==
+                                   table.table.get_layout().sample_rows.size())) {
+        collector.add_ids(table.table, table.get_id_columns());
+      }
     } catch (const Error& error) {
       if (needs_ignored_ids || error.get_code() != ErrorCode::kInvalidArgument) {
         throw;
@@ -103,6 +109,11 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
   } else if (is_matrix_market_file(path)) {
     add_file(path, import_matrix_market(path, context), "edges lead from row to column");
     rows->is_numbered_from_one = true;
+    // Release 0.2.0 counted from 0 beside an array.
+    if (context.uses_legacy_values && (options.features_file.extension().native().starts_with(".np") ||
+                                       options.labels_file.extension() == ".npy")) {
+      context.model_matrix_first_id = context.model_matrix_first_id.value_or(0);
+    }
   }
   if (fs::path& path = options.features_file; path.extension() == ".npz") {
     add_file(path, import_sparse_features(NpzFile(path), "", context), "features");
