@@ -8,6 +8,8 @@
 
 **Fix.** The last comment of the parts without rows passes to the next part, and those parts are checked for ambiguous comments like any other. A later part with another commented header is refused.
 
-Variants of a sample file showed the same reversal in one file, if the commented header had a title above it or a trailing delimiter. The header is now the last comment with text above the first row, so a rule below it does not hide it either. They also showed that errors about node IDs in a later part had line numbers above 2^44.
+Variants of a sample file showed the same reversal in one file, if the commented header had a title above it or a trailing delimiter. The header is now the last comment above the first row. They also showed that errors about node IDs in a later part had line numbers above 2^44.
 
-**Tests.** tests/e2e/test_commented_part_header.py; ten of its cases failed without the fix.
+A first version also skipped comments without text. A test of the fix showed that titles such as `# source -> target` then became headers, so that was undone. It also found headers that were still ignored: above another comment, with another delimiter, or among the rows. Any such comment that names the endpoints in the other order is now refused.
+
+**Tests.** tests/e2e/test_commented_part_header.py, each of whose tests failed without the fix.

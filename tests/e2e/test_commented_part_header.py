@@ -27,7 +27,6 @@ def prepare_parts(directory, parts, has_nodes=True, **options):
         [HEADER, HEADER + ROWS, HEADER, "# no more edges\n"],
         ["destination,source\n", "# no rows\n", ROWS],
         ["Roads\n" + HEADER + ROWS],
-        [HEADER + "# ------\n" + ROWS],
         [(HEADER + ROWS).replace("\n", ",\n")],
     ],
 )
@@ -45,6 +44,10 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
         (["# source,destination\n3,1\n", HEADER + ROWS], "has the commented header"),
         (["source,destination\n3,1\n", HEADER + ROWS], "has the commented header"),
         ([ROWS, HEADER], "has the commented header"),
+        ([HEADER + "# exported today\n" + ROWS], "reverses the edges"),
+        ([HEADER, "# part 1\n" + ROWS], "reverses the edges"),
+        (["# source,destination\n3,1\n" + HEADER + ROWS], "reverses the edges"),
+        (["#" + HEADER + ROWS.replace(",", " ")], "reverses the edges"),
         (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
     ],
 )
@@ -57,3 +60,9 @@ def test_error_in_a_node_id_names_the_part_and_its_line(tmp_path):
         "part-1.csv, line 36:"
         in prepare_parts(tmp_path, [HEADER, ROWS + "NaN,1\n"], has_nodes=False, exit_status=1).stderr
     )
+
+
+@pytest.mark.parametrize("title", ["# Source to destination\n#\n", "# source -> target\n"])
+def test_title_with_endpoint_names_is_no_header(tmp_path, title):
+    rows = ROWS.replace(",", " ").replace("\n", " 0.5\n")
+    assert "from column 1 to column 2" in prepare_parts(tmp_path, [title + rows]).stderr

@@ -153,6 +153,7 @@ def test_row_counter_is_no_default_feature(graph):
     [
         {"train_mask_0": SPLITS == 1, "test_mask_0": SPLITS == 3},
         {"split_id": SPLITS},
+        {"traintestsplit": SPLITS == 1},
         {"myTestSet": SPLITS == 3},
         {"fold0_train": SPLITS == 1},
         {"part": np.array(["train", "eval", "test"])[NODE_IDS % 3]},

@@ -209,7 +209,7 @@ std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
   return columns.empty() ? std::nullopt : std::optional(columns[0]);
 }
 
-// Matches whole words, as in train_mask_0 or isTestSet, but not in latest_setting.
+// Matches traintestsplit, fold0_train and isTestSet, but not latest_setting.
 bool has_split_name(const Table& table, size_t column) {
   if (!has_column_name(table, column, ".*(train|test|split).*")) {
     return false;
@@ -222,6 +222,7 @@ bool has_split_name(const Table& table, size_t column) {
   const std::string& name = table.get_layout().column_names[column];
   return std::regex_search(std::regex_replace(name, kCaseChange, "$1_$2"), kSplitWords) ||
          has_column_name(table, column,
+                         R"(.*(train(ing)?|test)(mask|split).*|)"
                          R"((is|in)?train(ing)?\d+|(data(set)?|node)?split(id|idx|index|code|num)?\d*)");
 }
 

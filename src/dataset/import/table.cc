@@ -168,6 +168,9 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
   }
+  if (const std::string cause = find_comment_error_ ? find_comment_error_(line) : ""; !cause.empty()) {
+    throw_line_error(line_number, cause);
+  }
   return true;
 }
 

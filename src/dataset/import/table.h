@@ -67,6 +67,11 @@ class Table {
   // Throws kInvalidArgument if the first row may be a header as well as data.
   void require_unambiguous_header() const;
 
+  // read_rows throws for a comment for which `find_error` returns a cause. It may be called concurrently.
+  void set_comment_check(std::function<std::string(std::string_view comment)> find_error) {
+    find_comment_error_ = std::move(find_error);
+  }
+
   // Whether the column has only missing values in the sample.
   bool is_empty_column(size_t column) const;
 
@@ -123,6 +128,7 @@ class Table {
   std::filesystem::path path_;
   TableFormat format_;
   TableLayout layout_;
+  std::function<std::string(std::string_view)> find_comment_error_;
   std::vector<Part> parts_;
   // The part that decided layout_. Earlier ones have no rows.
   size_t layout_part_index_ = 0;

@@ -21,7 +21,7 @@ struct Sample {
   // The first lines that are neither blank nor comments.
   std::vector<std::string> lines;
   std::vector<uint64_t> line_numbers;
-  // By the index in `lines`, the last comment with text between that line and the previous, without its
+  // By the index in `lines`, the last comment between that line and the previous, without its
   // prefix.
   std::map<size_t, std::string> comments;
 };
@@ -46,7 +46,7 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
       sample.lines.emplace_back(line);
       sample.line_numbers.push_back(line_number);
       byte_count += line.size();
-    } else if (line.find_first_not_of("#% \t,;|-=_*") != std::string_view::npos) {
+    } else {
       sample.comments[sample.lines.size()] = trim_spaces(line).substr(1);
     }
   };
@@ -258,7 +258,12 @@ std::vector<std::string> parse_commented_header(std::string_view comment, const 
                                                 const TableFormat& format) {
   Fields names = split_fields(trim_spaces(comment), layout.delimiter);
   names.resize(std::clamp(layout.column_count, count_used_fields(names), names.size()));
-  return names.size() == layout.column_count && is_known_header(names, format) ? names : Fields();
+  // "source -> target" is a title.
+  const bool has_arrow = std::ranges::any_of(names, [](const std::string& name) {
+    return name.ends_with("->") || name == "=>" || name == "--" || name == "-" || name == "→";
+  });
+  return !has_arrow && names.size() == layout.column_count && is_known_header(names, format) ? names
+                                                                                             : Fields();
 }
 
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format,
