@@ -1,13 +1,18 @@
-"""The checks of cache rebuilds and of resources, on constructed records."""
+"""The checks of cache rebuilds, deletions and resources, on constructed records."""
 
+import shutil
+import time
 from types import SimpleNamespace
 
 import pytest
+from promise_checker.auditor import PIECE_HEADER, Auditor
+from promise_checker.checks.checkpoints import check_deletions
+from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.resources import check_resources
 from promise_checker.checks.results import was_cache_lost
-from promise_checker.evidence import JobEvidence
+from promise_checker.evidence import Evidence, JobEvidence, load_records
 from promise_checker.local.network import enter_namespaces
-from promise_checker.report import Report
+from promise_checker.report import Promise, Report
 
 
 def make_reply(route, time, **body):
@@ -37,6 +42,31 @@ def test_only_a_copy_after_the_restart_justifies_a_cache_rebuild(copy_time, is_j
 
     holdings = SimpleNamespace(by_job_and_step={("job", 5): copies})
     assert was_cache_lost(evidence, holdings, job, 5, 2) == is_justified
+
+
+@pytest.mark.parametrize("is_removal_late", [False, True])
+def test_deletion_is_judged_by_the_time_of_the_removal_and_not_of_the_next_scan(tmp_path, is_removal_late):
+    directory = tmp_path / "jobs/job"
+    directory.mkdir(parents=True)
+    path = directory / "unnamed.piece"
+    path.write_bytes(PIECE_HEADER.pack(b"HALOPIEC", 1, PIECE_HEADER.size, 5, 1, 0))
+    auditor = Auditor(tmp_path, "worker", "machine", tmp_path / "records")
+    auditor.record_scans(1)
+    checksum = load_records(tmp_path)[0]["pieces"][0]["checksum"]
+    path.rename(directory / f"model.step-5.generation-1.{checksum}.piece")
+    earlier_time = time.time()
+    auditor.record_scans(2)
+    shutil.rmtree(directory)
+    deadline = earlier_time if is_removal_late else time.time()
+    auditor.record_scans(1)
+    evidence = Evidence(load_records(tmp_path), 0)
+    evidence.jobs["job"] = SimpleNamespace(deletion_time=deadline, submission={"failure_timeout": 0})
+    report = Report()
+
+    check_deletions(evidence, Holdings(evidence), report)
+
+    assert report.confirmed_counts[Promise.FILES_DELETED] == (not is_removal_late)
+    assert len(report.violations[Promise.FILES_DELETED]) == is_removal_late
 
 
 @pytest.mark.parametrize(

@@ -34,6 +34,7 @@ class Auditor:
         self._hash_bytes.argtypes = (ctypes.c_char_p, ctypes.c_size_t)
         self._hash_bytes.restype = Hash128
         self._identities: dict[str, tuple[int, ...]] = {}
+        self._directory_descriptors: dict[str, int] = {}  # by job ID
         self._is_first_scan = True
         self._rename_watcher = RenameWatcher()
         self._trace_files: dict[str, BinaryIO] = {}
@@ -85,6 +86,7 @@ class Auditor:
                 if identities[path] != self._identities.get(path):
                     pieces.append(self._describe_piece(path, file.read(), status))
         removed_paths = sorted(self._identities.keys() - identities.keys())
+        directory_removal_times = self._reopen_directories({os.path.dirname(path) for path in identities})
         if pieces or removed_paths or self._is_first_scan:
             self._writer.write_record(
                 "audit",
@@ -93,9 +95,23 @@ class Auditor:
                 is_first_scan=self._is_first_scan,
                 pieces=pieces,
                 removed_paths=removed_paths,
+                directory_removal_times=directory_removal_times,
             )
         self._identities = identities
         self._is_first_scan = False
+
+    def _reopen_directories(self, job_ids: set[str]) -> dict[str, float]:
+        """Returns when the previous scan's job directories were removed, perhaps long before this scan."""
+        removal_times = {}
+        for job_id, descriptor in self._directory_descriptors.items():
+            if (status := os.fstat(descriptor)).st_nlink == 0:
+                removal_times[job_id] = status.st_ctime
+            os.close(descriptor)
+        self._directory_descriptors = {}
+        for job_id in job_ids:
+            with contextlib.suppress(FileNotFoundError):
+                self._directory_descriptors[job_id] = os.open(self._jobs_directory / job_id, os.O_PATH)
+        return removal_times
 
     def _describe_piece(self, path: str, content: bytes, status: os.stat_result) -> Record:
         checksum = self._hash_bytes(content, len(content))

@@ -52,6 +52,8 @@ def correct_clock(record: Record, clock_offsets: dict[str, float]) -> Record:
             record[key] -= offset
         for piece in record.get("pieces", []):
             piece["stored_time"] -= offset
+        for job_id in record.get("directory_removal_times", {}):
+            record["directory_removal_times"][job_id] -= offset
         for interval in record.get("intervals", []):
             interval[:] = [endpoint - offset for endpoint in interval]
     return record

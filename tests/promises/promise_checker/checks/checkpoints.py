@@ -158,7 +158,9 @@ def check_deletions(evidence: Evidence, holdings: Holdings, report: Report) -> N
             if copy.loss_time == math.inf and holdings.last_scan_times[copy.machine] <= deadline:
                 report.undecided_counts[Promise.FILES_DELETED] += 1
             else:
-                report.check_promise(Promise.FILES_DELETED, copy.loss_time <= deadline, job_id, "left", copy)
+                report.check_promise(
+                    Promise.FILES_DELETED, copy.removal_time <= deadline, job_id, "left", copy
+                )
 
 
 def check_checkpoints(evidence: Evidence, holdings: Holdings, report: Report) -> None:

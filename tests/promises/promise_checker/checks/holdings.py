@@ -22,6 +22,8 @@ class Holding:
     checksum: str
     stored_time: float
     loss_time: float = math.inf
+    # The file system's time of the loss if the job's directory went with it, and otherwise `loss_time`.
+    removal_time: float = math.inf
 
 
 class Holdings:
@@ -64,7 +66,9 @@ class Holdings:
                 self.by_job_and_step[match[1], piece["step"]].append(holding)
         changed_paths = {*audit["removed_paths"], *(piece["path"] for piece in audit["pieces"])}
         for path in (set(current) if audit["is_first_scan"] else changed_paths & set(current)) - intact_paths:
-            current.pop(path).loss_time = audit["time"]
+            holding = current.pop(path)
+            holding.loss_time = audit["time"]
+            holding.removal_time = audit["directory_removal_times"].get(path.split("/")[0], audit["time"])
 
     def was_scanned(self, worker: str, start_time: float, end_time: float) -> bool:
         """Whether a whole scan of the worker's directory ran within the interval."""
