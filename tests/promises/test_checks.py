@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from promise_checker.auditor import PIECE_HEADER, Auditor
-from promise_checker.checks.checkpoints import check_deletions
+from promise_checker.checks.checkpoints import check_deletions, compute_deletion_deadline
 from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.resources import check_resources
 from promise_checker.checks.results import was_cache_lost
@@ -67,6 +67,25 @@ def test_deletion_is_judged_by_the_time_of_the_removal_and_not_of_the_next_scan(
 
     assert report.confirmed_counts[Promise.FILES_DELETED] == (not is_removal_late)
     assert len(report.violations[Promise.FILES_DELETED]) == is_removal_late
+
+
+@pytest.mark.parametrize(
+    ("frozen_worker", "start_time", "end_time", "expected_deadline"),
+    [
+        ("holder", 90, 170, 230),
+        ("holder", 110, 115, 165),
+        ("holder", 20, 99, 160),
+        ("holder", 161, 200, 160),
+        ("other", 90, 170, 160),
+    ],
+)
+def test_deletion_timeout_stops_only_while_the_holder_has_a_frozen_disk(
+    frozen_worker, start_time, end_time, expected_deadline
+):
+    job = SimpleNamespace(deletion_time=100, submission={"failure_timeout": 3})
+    copy = SimpleNamespace(worker="holder", stored_time=0)
+    freeze = {"frozen_workers": [frozen_worker], "start_time": start_time, "end_time": end_time}
+    assert compute_deletion_deadline(job, copy, [freeze]) == expected_deadline
 
 
 @pytest.mark.parametrize(

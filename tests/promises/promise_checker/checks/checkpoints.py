@@ -9,7 +9,7 @@ from ..report import Promise, Report
 from .holdings import Holding, Holdings
 from .replies import get_saved_step
 
-# In failure timeouts. It is several times the longest fault of a run on one host.
+# In failure timeouts. It is several times the longest outage of a worker in a run on one host.
 DELETION_TIMEOUT = 20
 
 
@@ -146,15 +146,25 @@ class ReplicaChecker:
         )
 
 
+def compute_deletion_deadline(job: JobEvidence, copy: Holding, freezes: list[Record]) -> float:
+    """An old directory brings files back, so the timeout also starts when a file appears. It does not run
+    while the file's disk is frozen, which permits no removal and lasts until the jobs recover."""
+    start_time = max(job.deletion_time, copy.stored_time)
+    deadline: float = start_time + DELETION_TIMEOUT * job.submission["failure_timeout"]
+    for freeze in freezes:
+        if copy.worker in freeze["frozen_workers"] and freeze["start_time"] < deadline:
+            deadline += max(0, freeze["end_time"] - max(start_time, freeze["start_time"]))
+    return deadline
+
+
 def check_deletions(evidence: Evidence, holdings: Holdings, report: Report) -> None:
-    """An old directory brings files back, so the timeout also starts when a file appears."""
+    freezes = [fault for fault in evidence.records["fault"] if fault.get("frozen_workers")]
     for (job_id, _), copies in holdings.by_job_and_step.items():
         job = evidence.jobs.get(job_id)
         if job is None or job.deletion_time == math.inf:
             continue
-        timeout = DELETION_TIMEOUT * job.submission["failure_timeout"]
         for copy in copies:
-            deadline = max(job.deletion_time, copy.stored_time) + timeout
+            deadline = compute_deletion_deadline(job, copy, freezes)
             if copy.loss_time == math.inf and holdings.last_scan_times[copy.machine] <= deadline:
                 report.undecided_counts[Promise.FILES_DELETED] += 1
             else:

@@ -16,6 +16,7 @@ PIECE_PATH = re.compile(r"(.+)/(.+)\.step-(\d+)\.generation-(\d+)\.([0-9a-f]{32}
 class Holding:
     """An intact piece file, which was gone or damaged by `loss_time`."""
 
+    worker: str
     machine: str
     name: str
     generation: int
@@ -36,7 +37,12 @@ class Holdings:
         for record in evidence.records["transient_piece"]:
             if match := PIECE_PATH.fullmatch(record["path"]):
                 holding = Holding(
-                    record["machine"], match[2], int(match[4]), match[5], record["earliest_time"]
+                    record["worker"],
+                    record["machine"],
+                    match[2],
+                    int(match[4]),
+                    match[5],
+                    record["earliest_time"],
                 )
                 self.transient_by_job_and_step[match[1], int(match[3])].append(holding)
         self.last_scan_times: dict[str, float] = defaultdict(float)  # by machine
@@ -60,7 +66,12 @@ class Holdings:
             intact_paths.add(piece["path"])
             if piece["path"] not in current:
                 holding = Holding(
-                    audit["machine"], match[2], piece["generation"], piece["checksum"], piece["stored_time"]
+                    audit["worker"],
+                    audit["machine"],
+                    match[2],
+                    piece["generation"],
+                    piece["checksum"],
+                    piece["stored_time"],
                 )
                 current[piece["path"]] = holding
                 self.by_job_and_step[match[1], piece["step"]].append(holding)

@@ -82,6 +82,7 @@ class FaultDriver:
             start_time=start_time,
             end_time=time.time(),
             damages_disk=fault.damages_disk,
+            frozen_workers=[node.name for node in nodes if fault.freezes_disk],
         )
 
     def _wait_for_recovery(self) -> None:

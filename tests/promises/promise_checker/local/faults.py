@@ -366,6 +366,7 @@ class Fault:
     # The range of its duration, in seconds.
     durations: tuple[float, float] = ANY
     damages_disk: bool = False
+    freezes_disk: bool = False
     needs_namespaces: bool = False
     # Whether it may start while another fault lasts. Such a fault needs no reply from the cluster.
     can_overlap: bool = False
@@ -453,7 +454,9 @@ FAULTS = {
     "keep_disk_full": Fault(
         lambda t: fill_worker_disks(t, 1), SHORT, needs_namespaces=True, lasts_until_recovery=True
     ),
-    "freeze_disk": Fault(freeze_disk, SHORT, needs_namespaces=True, lasts_until_recovery=True),
+    "freeze_disk": Fault(
+        freeze_disk, SHORT, freezes_disk=True, needs_namespaces=True, lasts_until_recovery=True
+    ),
     "flap_worker": Fault(flap_worker, LONG, lasts_until_recovery=True),
     "damage_dataset_copy": Fault(
         damage_dataset_copy, SHORT, needs_namespaces=True, lasts_until_recovery=True
