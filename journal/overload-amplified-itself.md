@@ -19,7 +19,9 @@ All ran on eight cores.
 
 | Run | Result |
 |---|---|
-| `test_wide_failover.py` with 1,000 workers, before the last fix in the table | The set-up took 109 s. A killed and a paused leader lost no worker and caused no further election. The test failed because of the exclusion in the last row. It was not rerun with that fix. |
+| `test_wide_failover.py` with 1,000 workers, before the last fix in the table | The set-up took 109 s. A killed and a paused leader lost no worker and caused no further election. The test failed because of the exclusion in the last row. |
+| The same with that fix | Passes in 290 s, without a transfer's timeout. On 32 cores it passes in 88 s. |
+| The same on eight cores shared with compilers and other tests | Fails. Before any fault, four workers were lost as silent for 10 s, and needed 8 to 16 s to join again. The workers run at the lowest priority. A heartbeat also takes the mesh's lock three times; whether it waited there was not measured. No fix was tried. |
 | Three killed leaders of 1,000 mostly idle workers, and three killed followers | No worker lost, in two runs of each. The workers had four of the cores. On two, they had not joined within 120 s. |
 
 ## Cost

@@ -13,7 +13,7 @@ HOST = "10.77.0.1"
 
 @pytest.mark.xfail(
     100 * len(os.sched_getaffinity(0)) < WORKER_COUNT,
-    reason="with over 100 workers per core, a replica transfer may time out and exclude a healthy worker",
+    reason="with over 100 workers per core, other load may silence a healthy worker for the failure timeout",
     strict=False,
 )
 @pytest.mark.private_namespaces

@@ -75,7 +75,7 @@ def add_transient_replicas(evidence, job, name, edit_path=str, earliest_time=0):
     for audit, piece in list_audited_pieces(evidence, job, name):
         piece["stored_time"] += 1000
         evidence.records["transient_piece"].append(
-            {"machine": audit["machine"], "path": edit_path(piece["path"]), "earliest_time": earliest_time}
+            audit | {"path": edit_path(piece["path"]), "earliest_time": earliest_time}
         )
 
 
