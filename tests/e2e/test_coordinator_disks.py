@@ -65,7 +65,8 @@ def cluster(start_cluster):
 def hide_directory_from_leader(cluster, directory):
     pid = cluster.processes[cluster.get_json("/v1/health")["leader"]]["pid"]
     subprocess.run(
-        ["nsenter", f"--mount=/proc/{pid}/ns/mnt", "mount", "-t", "tmpfs", "tmpfs", directory], check=True
+        ["nsenter", f"--mount=/proc/{pid}/ns/mnt", "mount", "-r", "-t", "tmpfs", "tmpfs", directory],
+        check=True,
     )
 
 
@@ -92,6 +93,15 @@ def test_submission_is_accepted_although_the_leader_has_lost_its_copy_of_the_dat
     hide_directory_from_leader(cluster, small_dataset)
     job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
     cluster.run_command("wait", job_id)
+
+
+def test_submission_is_accepted_although_the_leader_lacks_the_dataset_and_the_archive(
+    cluster, small_dataset, tmp_path
+):
+    dataset = shutil.copytree(small_dataset, tmp_path / "shared/dataset")
+    hide_directory_from_leader(cluster, dataset.parent)
+    flags = ("--steps", 5, "--threads", 1, "--archive-directory", dataset.parent / "archive")
+    cluster.run_command("wait", cluster.submit_job(dataset, 2, *flags))
 
 
 def test_job_resumes_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):

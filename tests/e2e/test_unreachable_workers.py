@@ -19,6 +19,28 @@ def get_worker(cluster, name):
     return next(worker for worker in cluster.get_json("/v1/workers")["workers"] if worker["name"] == name)
 
 
+def reject_connections(cluster, names):
+    ports = ", ".join(get_worker(cluster, name)["address"].rpartition(":")[2] for name in names)
+    add_input_rule(f"tcp dport {{ {ports} }} reject with tcp reset")
+
+
+def replace_disks(request, cluster, names, size):
+    def wait_for_workers(worker_count):
+        wait_until(
+            lambda: cluster.get_json("/v1/health")["worker_count"] == worker_count, f"{worker_count} workers"
+        )
+
+    worker_count = len(cluster.get_process_names("worker"))
+    kill_processes(cluster, names)
+    wait_for_workers(worker_count - len(names))
+    for name in names:
+        directory = get_directory(cluster, name)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory], check=True)
+        request.addfinalizer(partial(subprocess.run, ["umount", "--lazy", directory], check=True))
+    restart_processes(cluster, names)
+    wait_for_workers(worker_count)
+
+
 def test_job_replaces_a_worker_whose_link_drops_its_assignment(start_cluster, small_dataset):
     cluster = start_cluster("--failure-timeout", 2, machines=4)
     control_port = cluster.config["coordinators"][0]["control_port"]
@@ -62,16 +84,9 @@ def test_upload_avoids_a_faulty_target(fault, start_cluster, small_dataset, tmp_
     cluster.run_command("delete", job_id)
     names = cluster.get_process_names("worker", cluster.processes["worker-11"]["machine"])
     if fault == "small disk":
-        kill_processes(cluster, names)
-        for name in names:
-            directory = get_directory(cluster, name)
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1500k", "tmpfs", directory], check=True)
-            request.addfinalizer(partial(subprocess.run, ["umount", "--lazy", directory], check=True))
-        restart_processes(cluster, names)
-        wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 12, "the restarted workers")
+        replace_disks(request, cluster, names, "1500k")
     else:
-        ports = ", ".join(get_worker(cluster, name)["address"].rpartition(":")[2] for name in names)
-        add_input_rule(f"tcp dport {{ {ports} }} reject with tcp reset")
+        reject_connections(cluster, names)
 
     # Each of the 13 pieces draws two of the three machines.
     job_id = cluster.submit_job(small_dataset, 2, "--resume-from", run.path, "--steps", 10)
@@ -98,3 +113,34 @@ def test_upload_outlasts_a_short_cut(flag, entry, start_cluster, small_dataset, 
 
     assert "starts again" not in result.stderr
     assert "used 1440 bytes" in subprocess.check_output(["nft", "list ruleset"], text=True)
+
+
+def test_upload_starts_again_if_a_disk_fills_after_the_first_chunk(
+    start_cluster, small_dataset, tmp_path, request
+):
+    cluster = start_cluster(machines=2)
+    # The model piece has over 12 MB, and a chunk has 8 MiB.
+    job_id = cluster.submit_job(
+        small_dataset, 1, "--steps", 1, "--threads", 1, "--layers", 3, "--hidden", 700
+    )
+    run = cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")
+    cluster.run_command("delete", job_id)
+    replace_disks(request, cluster, ["worker-1"], "10m")
+
+    # With two machines, that disk is certain to be a target, and no later upload can succeed.
+    flags = ("--workers", 1, "--resume-from", run.path, "--retry-timeout", 5)
+    result = cluster.run_command("submit", small_dataset, *flags, exit_status=None)
+
+    assert "starts again" in result.stderr
+
+
+def test_upload_of_weights_avoids_an_unreachable_idle_worker(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=5)
+    job_id = cluster.submit_job(small_dataset, 1, "--steps", 5, "--threads", 1)
+    weights = cluster.finish_job(job_id, tmp_path / "run").path / "model.safetensors"
+    busy_names = EndlessJob(cluster, small_dataset, 4).get_workers()
+    reject_connections(cluster, set(cluster.get_process_names("worker")) - set(busy_names))
+
+    job_id = cluster.submit_job(small_dataset, 2, "--initial-weights", weights)
+
+    assert cluster.get_progress(job_id)["state"] == "queued"

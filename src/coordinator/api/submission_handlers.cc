@@ -220,14 +220,17 @@ Submission examine_locations(ApiCall& call, const Submission& request) {
       request.config.archive_directory,
       [submission = request, &environment = call.get_environment(),
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
-        if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
-          directory = resolve_allowed_location("archive_directory", directory, roots);
-          require_writable_archive_directory(directory);
-        }
         read_dataset(
             environment, submission.dataset_location,
             {.expected_checksum = submission.upload.upload_manifest().dataset_checksum(), .roots = roots},
             controls, [&](const Dataset& dataset) { plan_submission(dataset, submission); });
+        // This comes second, so that a leader without a file system that holds both resigns.
+        ++controls.read_block_count;  // Restarts the inactivity timeout.
+        controls.has_read_timeout = false;
+        if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
+          directory = resolve_allowed_location("archive_directory", directory, roots);
+          require_writable_archive_directory(directory);
+        }
         return std::any(std::move(submission));
       }));
 }

@@ -96,8 +96,10 @@ std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, 
   }
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, upload);
   for (StorageCandidate& candidate : candidates) {
+    // A preference for the few idle workers would give every retry the same targets.
+    candidate.rank = std::max<int>(candidate.rank, kOtherJob);
     if (failed_machines.contains(candidate.machine)) {
-      candidate.rank += std::numeric_limits<int>::max() / 2;
+      candidate.rank += kStorageError;
     }
   }
   return candidates;
@@ -159,24 +161,26 @@ UploadTargets find_upload_targets(ApiCall& call, const std::string& upload_id,
   return targets;
 }
 
-// Returns whether this write has been failing for the failure timeout.
+// Returns whether the upload must start again: this write has been failing for the failure timeout, or it
+// `is_invalid` after a failure, which has removed the worker's partial file.
 bool record_upload_failure(ApiCall& call, const std::string& upload_id, const std::string& piece_name,
-                           uint64_t offset, const std::string& worker_name) {
-  bool is_overdue = false;
+                           uint64_t offset, const std::string& worker_name, bool is_invalid) {
+  bool is_lost = false;
   call.access_state([&](ClusterState& state) {
     Job& upload = get_upload(state, upload_id, call.get_caller().name());
-    auto& [failed_offset, start_time] =
-        upload.failed_upload_writes.try_emplace(piece_name, offset, upload.queue_time).first->second;
-    if (std::exchange(failed_offset, offset) != offset) {
-      start_time = upload.queue_time;
+    const auto entry = upload.failed_upload_writes.find(piece_name);
+    const bool is_repeated = entry != upload.failed_upload_writes.end() && entry->second.first == offset;
+    const Instant start_time = is_repeated ? entry->second.second : upload.queue_time;
+    is_lost = is_invalid ? is_repeated : has_lasted(state, start_time, get_failure_timeout(state));
+    if (!is_invalid) {
+      upload.failed_upload_writes[piece_name] = {offset, start_time};
     }
-    is_overdue = has_lasted(state, start_time, get_failure_timeout(state));
-    if (Worker* worker = find_worker(state, worker_name); worker != nullptr && is_overdue) {
+    if (Worker* worker = find_worker(state, worker_name); worker != nullptr && is_lost) {
       worker->faults.last_fault_time = state.now;
       worker->faults.has_failed_upload = true;
     }
   });
-  return is_overdue;
+  return is_lost;
 }
 
 void write_upload_range(ApiCall& call, const std::string& upload_id, const UploadTargets& targets,
@@ -185,14 +189,13 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const Uploa
   for (const proto::WorkerInfo& worker : targets.workers) {
     try {
       client.write_range({worker.address(), upload_id, targets.piece}, offset, segments);
-    } catch (const InvalidWriteError& error) {
-      throw Error(ErrorCode::kConflict, error.what());
     } catch (const Error& error) {
-      if (record_upload_failure(call, upload_id, targets.piece.name(), offset, worker.name())) {
+      const bool is_invalid = dynamic_cast<const InvalidWriteError*>(&error) != nullptr;
+      if (record_upload_failure(call, upload_id, targets.piece.name(), offset, worker.name(), is_invalid)) {
         throw ApiConditionError(ErrorCode::kConflict, kUploadLostCondition,
                                 fmt::format("{}; start the upload again", error.what()));
       }
-      throw Error(ErrorCode::kUnavailable, error.what());
+      throw Error(is_invalid ? ErrorCode::kConflict : ErrorCode::kUnavailable, error.what());
     }
   }
 }

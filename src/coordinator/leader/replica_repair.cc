@@ -25,8 +25,6 @@ constexpr size_t kHistoryMachineCount = 5;
 constexpr int kBacklogPieceCount = 2000;
 constexpr ptrdiff_t kMaxFinishedRepairCount = 32;
 
-enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kSlowNetwork, kExcluded, kLeaving, kStorageError };
-
 StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Worker& worker) {
   if (!worker.storage_error.empty()) {
     return kStorageError;

@@ -8,6 +8,8 @@
 
 namespace halograph {
 
+enum StorageRank : uint8_t { kOwnOrIdle, kOtherJob, kSlowNetwork, kExcluded, kLeaving, kStorageError };
+
 // The live workers, ranked for storing files of `job`.
 std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state, const Job& job);
 
