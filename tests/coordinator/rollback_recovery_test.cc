@@ -111,6 +111,13 @@ TEST_F(RollbackRecoveryTest, EmptiedStoreAcceptsNoJobBeforeLiveWorkersCanConnect
   EXPECT_NO_THROW(require_known_machines(state_));
 }
 
+TEST_F(RollbackRecoveryTest, SecondLeaderOfAnEmptiedStoreWaitsForLiveWorkersToo) {
+  restart_on_store({});
+  restart_on_store(store_);
+  start_workers({"c", "d"});
+  EXPECT_THROW(require_known_machines(state_), Error);
+}
+
 TEST_F(RollbackRecoveryTest, OnlyAMachineListWithAValidSignatureRestoresUsers) {
   proto::UserRecord user;
   user.set_name("ada");

@@ -608,6 +608,26 @@ bool FaultInjector::would_resemble_new_cluster(const Nodes& restored_workers,
          });
 }
 
+// Later faults may still take away every worker that knows the cluster.
+void FaultInjector::register_new_cluster_test() {
+  const std::set<const Node*> empty_workers = list_workers_without_machine_list();
+  std::set<std::string> empty_machines;
+  for (const Node* worker : empty_workers) {
+    empty_machines.insert(worker->machine);
+  }
+  if (cluster_.get_etcd().has_key("machines") || empty_machines.size() < 2) {
+    return;
+  }
+  workload_.set_new_cluster_test([this, empty_workers] {
+    Fabric& fabric = cluster_.get_fabric();
+    const std::string leader = cluster_.get_etcd().get_leader_name();
+    return std::ranges::all_of(cluster_.get_workers(), [&](const Node* worker) {
+      return empty_workers.contains(worker) || worker->process == nullptr || worker->process->is_paused() ||
+             !fabric.can_deliver(worker->name, leader) || !fabric.can_deliver(leader, worker->name);
+    });
+  });
+}
+
 // The machine of `worker` may hold the only other copy of the latest manifest, and returns late.
 bool FaultInjector::roll_back_shared_disk(Node& worker) {
   const Nodes workers = select_workers(get_machine_nodes(draw_coordinator().machine));
@@ -627,6 +647,7 @@ bool FaultInjector::roll_back_shared_disk(Node& worker) {
     target_node->disk.get_files().copy_from(backups_[target_node->name]);
   }
   stop_temporarily(select_workers(get_machine_nodes(worker.machine)), /*loses_power=*/false);
+  register_new_cluster_test();
   return true;
 }
 

@@ -28,6 +28,7 @@ class SimulatedEtcd {
   void make_next_commit_ambiguous() { is_next_commit_ambiguous_ = true; }
   // Returns to an earlier state, or to none. No coordinator may be running.
   void roll_back(bool is_emptied, bool keeps_terms_rising);
+  bool has_key(const std::string& key) const { return state_.values.contains(key); }
 
  private:
   class Client;

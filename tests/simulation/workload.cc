@@ -79,6 +79,7 @@ void Workload::submit_job(Coordinator& coordinator, Job& job) {
     return;
   }
   if (!job.id.empty() && response.body.at("job_id") != job.id) {
+    exit_if_cluster_looks_new(job);
     report_violation("progress", "one submission made the jobs {} and {}", job.id, response.body.dump());
   }
   job.id = response.body.at("job_id");
@@ -89,6 +90,7 @@ void Workload::poll_job(Process& process, Coordinator& coordinator, Job& job) {
   const ReportedProgress before = job.progress_checker.get_reported();
   const auto [status, progress] = send_request(coordinator, {"GET", get_job_path(job.id, "/progress")});
   if (status == 404 && !is_deleting_) {
+    exit_if_cluster_looks_new(job);
     report_violation("progress", "job {} vanished after saved_step={}", job.id, before.saved_step);
   }
   if (status != 200) {
@@ -203,7 +205,15 @@ void Workload::check_exclusions(Coordinator& coordinator) const {
   }
 }
 
+void Workload::exit_if_cluster_looks_new(const Job& job) const {
+  if (job.is_unseen_since_rollback && resembles_new_cluster_ && resembles_new_cluster_()) {
+    record_event("cluster looked new");
+    exit_with_outcome();
+  }
+}
+
 void Workload::handle_store_rollback() {
+  resembles_new_cluster_ = nullptr;
   retention_checker_.handle_store_rollback();
   for (Job& job : jobs_) {
     job.progress_checker.forget_unsaved_progress();

@@ -37,6 +37,11 @@ class Workload {
     remaining_worker_count_ -= worker_count;
   }
   void handle_store_rollback();
+  // Until the next rollback, a job that is lost while `resembles_new_cluster` holds ends the seed without a
+  // violation.
+  void set_new_cluster_test(std::function<bool()> resembles_new_cluster) {
+    resembles_new_cluster_ = std::move(resembles_new_cluster);
+  }
   // Whether a leader has reported every job since the latest rollback.
   bool has_recovered_from_rollback() const;
 
@@ -84,6 +89,7 @@ class Workload {
   bool poll_checkpoint(Coordinator& coordinator, Job& job);
   void send_drain_requests(Coordinator& coordinator);
   void remove_awaited_machine(Coordinator& coordinator);
+  void exit_if_cluster_looks_new(const Job& job) const;
   void record_refusal(const nlohmann::json& body);
   // For a scenario without random faults.
   void check_exclusions(Coordinator& coordinator) const;
@@ -93,6 +99,7 @@ class Workload {
   RetentionChecker& retention_checker_;
   int remaining_worker_count_;
   std::string destroyed_machine_;
+  std::function<bool()> resembles_new_cluster_;
   bool may_be_last_witness_ = false;
   std::function<bool()> may_guard_await_machine_;
   std::deque<Job> jobs_;

@@ -81,6 +81,7 @@ using WorkerLocation = std::pair<std::string, std::string>;
 struct RollbackGuard {
   StoreTrust trust = StoreTrust::kUnknown;
   uint64_t store_term = 0;
+  bool is_store_new = false;  // It had no MachineList at the start of the term.
   Instant start_time;
   // While it is active, the API answers 503 and workers keep their previous directives.
   bool is_active = true;

@@ -542,7 +542,7 @@ void update_rollback_guard(ClusterState& state) {
 
 bool is_new_store_awaiting_workers(const ClusterState& state) {
   // Simulated machines share one disk.
-  return state.guard.previous_leader_term == 0 && !state.config.is_simulated &&
+  return state.guard.is_store_new && !state.config.is_simulated &&
          !has_lasted(state, state.guard.start_time, get_failure_timeout(state) / 4);
 }
 

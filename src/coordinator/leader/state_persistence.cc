@@ -258,6 +258,7 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
       load_worker(state, parse_record<proto::WorkerRecord>(key, value));
     }
   }
+  state.guard.is_store_new = state.record.machine_list_version() == 0;
   for (auto& [job_id, job] : state.jobs) {
     initialize_job_from_record(state, job);
     if (job.record.is_generation_running()) {
