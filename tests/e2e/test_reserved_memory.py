@@ -46,3 +46,18 @@ def test_job_with_many_threads_or_classes_stays_within_its_reservation(
     }
 
     assert_within_reservation(tmp_path, arrays, "--workers", 2, "--steps", 3, *flags.split())
+
+
+@pytest.mark.xfail(reason="the last layer is counted for one mode only", strict=False, raises=AssertionError)
+def test_job_stays_within_its_reservation_when_stale_rows_begin(tmp_path):
+    generator, nodes = np.random.default_rng(0), np.arange(60_000)
+    arrays = {
+        "edge_index": np.stack([np.roll(nodes, 1), nodes]),
+        "features": generator.standard_normal((len(nodes), 16), np.float32),
+        "labels": generator.integers(0, 172, len(nodes)),
+        "train_mask": nodes % 5 > 0,
+        "valid_mask": nodes % 5 == 0,
+    }
+    flags = ("--workers", 2, "--threads", 1, "--hidden", 256, "--synchronous-steps", 8, "--steps", 12)
+
+    assert_within_reservation(tmp_path, arrays, *flags)
