@@ -78,6 +78,18 @@ size_t DurabilityChecker::count_presumed_machines(const StoredPiece& stored) {
   return count_with_destroyed(list_holding_machines(stored), match_piece(stored));
 }
 
+std::set<std::string> DurabilityChecker::list_recently_damaged_machines(const StoredPiece& stored,
+                                                                        Duration duration) const {
+  std::set<std::string> machines;
+  for (size_t index = 0; index < destroyed_pieces_.size(); ++index) {
+    const auto& [machine, destroyed] = destroyed_pieces_[index];
+    if (match_piece(stored)(destroyed) && cluster_.get_time() < destruction_times_[index] + duration) {
+      machines.insert(machine);
+    }
+  }
+  return machines;
+}
+
 void DurabilityChecker::check_saved_checkpoint(const std::string& job_id, const json& checkpoint) {
   const AtomicSection atomic_section;
   const auto is_manifest_replicated = [&](const Version& minimum_version) {
@@ -145,6 +157,7 @@ bool DurabilityChecker::permit_destruction(const std::vector<Node*>& target_node
     for (Node* target_node : target_nodes) {
       if (target_node->disk.has_durable_piece(stored)) {
         destroyed_pieces_.emplace_back(target_node->machine, stored);
+        destruction_times_.push_back(cluster_.get_time());
       }
     }
   }

@@ -33,6 +33,8 @@ class DurabilityChecker {
                                               const std::vector<Node*>& ignored_nodes = {});
   // Includes those on which a fault destroyed the piece.
   size_t count_presumed_machines(const StoredPiece& stored);
+  // Those on which a fault has destroyed the piece within the last `duration`.
+  std::set<std::string> list_recently_damaged_machines(const StoredPiece& stored, Duration duration) const;
 
   bool has_destroyed_pieces() const { return !destroyed_pieces_.empty(); }
 
@@ -53,6 +55,7 @@ class DurabilityChecker {
   bool may_lose_caches_;
   // With the machine.
   std::vector<std::pair<std::string, StoredPiece>> destroyed_pieces_;
+  std::vector<Instant> destruction_times_;  // by index in destroyed_pieces_
 };
 
 }  // namespace halograph::simulation

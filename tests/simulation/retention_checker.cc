@@ -47,8 +47,13 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
   }
   const std::string file_name = get_piece_file_name(stored.piece);
   if (is_retained(stored)) {
-    if (stored.piece.name() == kModelPieceName || is_history_piece(stored.piece) ||
-        durability_checker_.list_holding_machines(stored, {&worker}).size() < 2) {
+    // No system can notice a fault between its verification of the kept replicas and the deletion.
+    constexpr Duration kMaxDeletionDelay = 2s;
+    std::set<std::string> machines = durability_checker_.list_holding_machines(stored, {&worker});
+    if (!machines.empty()) {
+      machines.merge(durability_checker_.list_recently_damaged_machines(stored, kMaxDeletionDelay));
+    }
+    if (stored.piece.name() == kModelPieceName || is_history_piece(stored.piece) || machines.size() < 2) {
       report_violation("retention", "{} deletes the intact, retained {}, which is no surplus replica",
                        worker.name, file_name);
     }

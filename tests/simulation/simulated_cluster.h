@@ -56,6 +56,7 @@ class SimulatedCluster {
 
   void start_all_nodes(ClusterHooks hooks);
 
+  Instant get_time() const { return scheduler_.get_time(); }
   Fabric& get_fabric() { return fabric_; }
   SimulatedEtcd& get_etcd() { return etcd_; }
   std::vector<Node*> select_nodes(const std::function<bool(const Node&)>& is_selected);
