@@ -242,10 +242,13 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
       kBytesPerListedEdge * ((job.points > 1 ? 2 : 1) + 2 * job.training_share) * job.edges;
   // An int8 job keeps its 8-bit features and their aggregate during its floating-point passes.
   const double quantized_input_bytes = spec.config.precision == "int8" ? 2 * rows * job.features : 0;
+  // The last layer has two matrices of training rows for fresh passes, and two for stale ones.
+  const double training_matrix_count = job.is_stale ? 4 : 2;
   const double activation_bytes =
       quantized_input_bytes +
-      job.value_bytes * (job.owned_rows * (job.features + 2 * job.training_share * job.hidden) +
-                         rows * job.hidden * job.points);
+      job.value_bytes *
+          (job.owned_rows * (job.features + training_matrix_count * job.training_share * job.hidden) +
+           rows * job.hidden * job.points);
   const double setup_bytes =
       std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
       (job.is_stale && spec.config.precision != "fp32" ? 4 : 8) * job.edges * spec.edge_feature_count;

@@ -48,7 +48,6 @@ def test_job_with_many_threads_or_classes_stays_within_its_reservation(
     assert_within_reservation(tmp_path, arrays, "--workers", 2, "--steps", 3, *flags.split())
 
 
-@pytest.mark.xfail(reason="the last layer is counted for one mode only", strict=False, raises=AssertionError)
 def test_job_stays_within_its_reservation_when_stale_rows_begin(tmp_path):
     generator, nodes = np.random.default_rng(0), np.arange(60_000)
     arrays = {
