@@ -7,11 +7,14 @@
 
 namespace halograph {
 
+constexpr size_t kMaxStaticRoundBytes = 30'000'000;
+
 class TransportStaticExchange final : public StaticExchange {
  public:
   // `layout` and `transport` must outlive the object. In one round, the partitions send at most about
   // `max_round_bytes` on average, so that the buffers of a large halo are reused instead of touched anew.
-  TransportStaticExchange(const HaloLayout& layout, Transport& transport, size_t max_round_bytes = 30'000'000)
+  TransportStaticExchange(const HaloLayout& layout, Transport& transport,
+                          size_t max_round_bytes = kMaxStaticRoundBytes)
       : layout_(layout), transport_(transport), max_round_bytes_(max_round_bytes) {}
 
   void fetch_halo_rows(std::span<const std::byte> owned_rows, std::span<std::byte> halo_rows,

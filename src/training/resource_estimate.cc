@@ -9,6 +9,7 @@
 #include "exchange/drift_predictor.h"
 #include "exchange/row_codec.h"
 #include "exchange/schedule.h"
+#include "exchange/static_exchange.h"
 #include "kernels/instruction_set.h"
 #include "model/architecture.h"
 #include "model/halo_inputs.h"
@@ -249,7 +250,9 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
       job.value_bytes *
           (job.owned_rows * (job.features + training_matrix_count * job.training_share * job.hidden) +
            rows * job.hidden * job.points);
+  const double feature_frame_bytes = std::min<double>(4 * job.halo_rows * job.features, kMaxStaticRoundBytes);
   const double setup_bytes =
+      kFrameCopyCount * feature_frame_bytes +
       std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
       (job.is_stale && spec.config.precision != "fp32" ? 4 : 8) * job.edges * spec.edge_feature_count;
 

@@ -8,7 +8,7 @@ from e2e_support import run_halograph
 
 NODE_COUNT = 6000
 MODEL = ("--model", "gcn", "--input-projection", "--linear-head", "on", "--hidden", 32, "--layers", 5)
-JOB = (*MODEL, "--dropout", 0.3, "--seed", 7, "--workers", 4, "--threads", 1, "--rebalance", "off")
+JOB = (*MODEL, "--dropout", 0.3, "--workers", 4, "--threads", 1, "--rebalance", "off")
 
 
 def prepare_tree(directory):
@@ -50,11 +50,12 @@ def prepare_tree(directory):
         ),
     ],
 )
-def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path, format_flags):
+@pytest.mark.parametrize("seed", [3, 7])
+def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path, format_flags, seed):
     dataset = prepare_tree(tmp_path)
 
     def measure_accuracy(name, *flags):
-        run_halograph("train", dataset, *JOB, *flags, "--output", tmp_path / name)
+        run_halograph("train", dataset, *JOB, "--seed", seed, *flags, "--output", tmp_path / name)
         return json.loads((tmp_path / name / "summary.json").read_text())["validation_accuracy"]
 
     assert measure_accuracy("job", *format_flags) > measure_accuracy("synchronous", "--staleness", 0) - 0.01

@@ -60,3 +60,14 @@ def test_job_stays_within_its_reservation_when_stale_rows_begin(tmp_path):
     flags = ("--workers", 2, "--threads", 1, "--hidden", 256, "--synchronous-steps", 8, "--steps", 12)
 
     assert_within_reservation(tmp_path, arrays, *flags)
+
+
+def test_job_with_wide_halo_features_stays_within_its_reservation(tmp_path):
+    node_count, generator = 120_000, np.random.default_rng(0)
+    arrays = {
+        "edge_index": generator.integers(0, node_count, (2, 8 * node_count)),
+        "features": generator.standard_normal((node_count, 256), np.float32),
+        "labels": generator.integers(0, 6, node_count),
+    }
+
+    assert_within_reservation(tmp_path, arrays, "--workers", 2, "--threads", 1, "--layers", 1, "--steps", 3)
