@@ -9,3 +9,5 @@
 **Fix.** It polls the job every 30 s. If Slurm reports a lost node, it requeues at once on two nodes, and otherwise once the job has been stalled for two minutes, which exceeds the grace period.
 
 **Test.** `test_the_script_requeues_if_the_job_cannot_continue_without_a_node`, which failed without the fix.
+
+**Two gaps.** An independent test of that fix killed a worker on a live node, and the allocation still idled. It also noticed that the requeue deleted replicas whose step was not archived. The script now requeues whenever a stalled job lacks a worker, but never with an archive error. The last two tests of `test_slurm_script.py` failed before.

@@ -21,6 +21,8 @@ shopt -s extglob nullglob
 save_timeout_seconds=480
 # The job starts on the workers that have joined once their number has not changed for this long.
 join_timeout_seconds=${HALOGRAPH_JOIN_TIMEOUT:-30}
+# No command of halograph has this status.
+stalled_exit_status=75
 
 is_ending=false
 trap 'is_ending=true' USR1
@@ -188,19 +190,23 @@ wait_for_start() {
   done
 }
 
-# Slurm replaces no failed node. The job may be unable to shrink, and one of two nodes cannot save a step.
+# Slurm replaces no failed node or worker. The job may be unable to shrink, and one of two nodes cannot save a step.
 wait_for_job() {
-  local stalled_poll_count=0
+  local stalled_poll_count=0 progress
   halograph wait "$job_id" &
   while kill -0 $! 2>/dev/null && is_unfinished_after_timeout; do
-    if [[ $(halograph status "$job_id" --json) =~ \"state\":\ *\"stalled\" ]]; then
+    progress=$(halograph status "$job_id" --json) || continue
+    if [[ $progress =~ \"state\":\ *\"stalled\" ]]; then
       ((++stalled_poll_count))
     else
       stalled_poll_count=0
     fi
-    if ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; then
+    # A requeue deletes the replicas. An uploaded step still has its source.
+    [[ $progress =~ \"archive_error\":\ *\"(\"|step\ [0-9]+\ was\ uploaded) ]] || continue
+    if { ((stalled_poll_count > 4)) && [[ $progress == *" have no worker"* ]]; } ||
+      { ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; }; then
       kill $!
-      return 5
+      return "$stalled_exit_status"
     fi
   done
   wait $!
@@ -270,7 +276,8 @@ fi
 remove_cluster || echo "The nodes may still have the directories $state_prefix-*." >&2
 kill "$monitor_process_id" 2>/dev/null || true
 # Status 1 is a refused request, and 5 means that the cluster cannot continue.
-if { $is_ending && ((exit_status != 0)); } || { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
+if ((exit_status == stalled_exit_status)) || { $is_ending && ((exit_status != 0)); } ||
+  { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
   scontrol requeue "$SLURM_JOB_ID"
   exit
 fi

@@ -234,3 +234,35 @@ def test_the_script_requeues_if_the_job_cannot_continue_without_a_node(
         assert script.wait(timeout=60) == 0
     assert (tmp_path / "requeued").exists()
     assert list_archived_steps(tmp_path)
+
+
+def test_the_script_requeues_if_the_job_cannot_continue_without_a_crashed_worker(start_allocation, tmp_path):
+    wrap_binary(tmp_path, '[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"')
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", "off")
+    with start_allocation(0, *flags) as script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        os.kill(int((tmp_path / f"worker-{HOSTS[-1]}").read_text()), signal.SIGKILL)
+        assert script.wait(timeout=60) == 0
+    assert (tmp_path / "requeued").exists()
+
+
+def test_a_stalled_job_keeps_its_allocation_while_its_saved_step_is_not_archived(start_allocation, tmp_path):
+    wrap_binary(
+        tmp_path,
+        f"""[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"
+        [[ $1 != status ]] || {BINARY} "$@" >>statuses""",
+    )
+    archive = tmp_path / "work/archive-1-0"
+    archive.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", "off")
+    with (tmp_path / "statuses").open("w") as log, start_allocation(0, *flags):
+        wait_for_match(log, r'"saved_step": *\d')
+        os.kill(int((tmp_path / f"worker-{HOSTS[-1]}").read_text()), signal.SIGKILL)
+        (tmp_path / "live-hosts").write_text("\n".join(HOSTS[:-1]))
+        wait_until(
+            lambda: (tmp_path / "requeued").exists() or Path(log.name).read_text().count('"stalled"') > 7,
+            "8 polls of the stalled job",
+        )
+        assert not (tmp_path / "requeued").exists()
+        assert list(tmp_path.glob("tmp/*/worker/jobs/*/model.*.piece"))
