@@ -618,7 +618,16 @@ void FaultInjector::register_new_cluster_test() {
   if (cluster_.get_etcd().has_key("machines") || empty_machines.size() < 2) {
     return;
   }
-  workload_.set_new_cluster_test([this, empty_workers] {
+  const auto list_registered_holders = [this, empty_workers] {
+    return cluster_.select_nodes([&](const Node& node) {
+      return !empty_workers.contains(&node) && cluster_.get_etcd().has_key("workers/" + node.name);
+    });
+  };
+  workload_.set_new_cluster_test([=, this, restored_holders = list_registered_holders()] {
+    // A leader has then received an earlier list.
+    if (list_registered_holders() != restored_holders) {
+      return false;
+    }
     Fabric& fabric = cluster_.get_fabric();
     const std::string leader = cluster_.get_etcd().get_leader_name();
     return std::ranges::all_of(cluster_.get_workers(), [&](const Node* worker) {

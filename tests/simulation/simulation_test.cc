@@ -85,6 +85,10 @@ EventCounts expect_no_violation(const std::vector<Scenario>& scenarios) {
       total_counts[name] += count;
     }
   }
+  // Such seeds end early, so they must stay rare.
+  if (const auto entry = seed_counts.find("cluster looked new"); entry != seed_counts.end()) {
+    EXPECT_LE(entry->second, 1 + outcomes.size() / 200);
+  }
   if (outcomes.size() >= kDefaultSeedCount) {
     fmt::print("{} seeds, {:.1f} simulated hours\n{:>8} {:>10}  event\n", outcomes.size(),
                simulated_seconds / 3600, "seeds", "times");
