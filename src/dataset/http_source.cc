@@ -4,6 +4,8 @@
 #include <condition_variable>
 #include <cstdlib>
 #include <optional>
+#include <regex>
+#include <set>
 
 #include "common/backoff.h"
 #include "common/http_client.h"
@@ -42,6 +44,16 @@ ErrorCode get_status_error_code(int status) {
       "GET {}: the server ignores the Range header; serve the dataset with a server that supports range "
       "requests, such as nginx",
       url);
+}
+
+// The distinct file sizes in the Content-Range headers of responses.
+using FileSizes = std::set<std::string>;
+
+void add_file_size(const std::string& content_range, FileSizes& file_sizes) {
+  if (const size_t index = content_range.find('/');
+      index != std::string::npos && !content_range.ends_with('*')) {
+    file_sizes.insert(content_range.substr(index + 1));
+  }
 }
 
 // A lock that kMaxConnectionCount threads can hold. std::counting_semaphore can lose wake-ups in GCC 12.
@@ -93,8 +105,16 @@ class HttpSource final : public ByteSource {
     if (cache_ && cache_->load_range(request)) {
       return;
     }
-    download_range(request);
-    request.verify_output();
+    FileSizes file_sizes;
+    try {
+      download_range(request, file_sizes);
+      request.verify_output();
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kCorruption) {
+        check_file_is_served(request.file_name, file_sizes);
+      }
+      throw;
+    }
     if (cache_) {
       cache_->store_range(request);
     }
@@ -152,7 +172,26 @@ class HttpSource final : public ByteSource {
     }
   }
 
-  void download_part(const std::string& file_name, uint64_t offset, std::span<char> output) const {
+  // Throws kNotFound if an invalid range may have come from a maintenance page. One request decides,
+  // whichever backend answers it: the response is that page, or it has another file size than the page had.
+  void check_file_is_served(const std::string& file_name, FileSizes& file_sizes) const {
+    constexpr uint64_t kPrefixBytes = 256;
+    static const std::regex kHtmlTag("<(!doctype )?html", std::regex::icase);
+    HttpRequest request = make_request(file_name, kPrefixBytes);
+    request.range = {0, kPrefixBytes};
+    std::optional<HttpResponse> response = send_with_retries(request);
+    if (response) {
+      add_file_size(response->headers["content-range"], file_sizes);
+    }
+    if (!response || file_sizes.size() > 1 ||
+        (response->status != 416 && std::regex_search(response->body, kHtmlTag))) {
+      throw_error(ErrorCode::kNotFound,
+                  "GET {}: the server answers with another page than the dataset's file", request.url);
+    }
+  }
+
+  void download_part(const std::string& file_name, uint64_t offset, std::span<char> output,
+                     FileSizes& file_sizes) const {
     HttpRequest request = make_request(file_name, output.size());
     request.range = {offset, output.size()};
     std::optional<HttpResponse> response = send_with_retries(request);
@@ -160,6 +199,7 @@ class HttpSource final : public ByteSource {
       throw_range_ignored(request.url);
     }
     const std::string& content_range = response->headers["content-range"];
+    add_file_size(content_range, file_sizes);
     if (response->status == 416 || response->body.size() != output.size() ||
         !content_range.starts_with(fmt::format("bytes {}-{}/", offset, offset + output.size() - 1))) {
       throw_error(ErrorCode::kCorruption,
@@ -170,10 +210,11 @@ class HttpSource final : public ByteSource {
     response->body.copy(output.data(), output.size());
   }
 
-  void download_range(const RangeRequest& request) const {
+  void download_range(const RangeRequest& request, FileSizes& file_sizes) const {
     for (uint64_t offset = 0; offset < request.output.size(); offset += kPartBytes) {
       download_part(request.file_name, request.offset + offset,
-                    request.output.subspan(offset, std::min(request.output.size() - offset, kPartBytes)));
+                    request.output.subspan(offset, std::min(request.output.size() - offset, kPartBytes)),
+                    file_sizes);
     }
   }
 

@@ -37,6 +37,10 @@ http {{
     location /slower/ {{ alias files/; limit_rate 256k; }}
     location /moved/ {{ return 302 /files/data.bin; }}
     location /no-ranges/ {{ alias files/; max_ranges 0; }}
+    location /page-first/ {{
+      if ($http_range ~ "=0-") {{ rewrite ^ /files/data.bin last; }}
+      rewrite ^ /page.html last;
+    }}
     location /forbidden/ {{ return 403; }}
     location /overloaded/ {{ error_page 503 /files/data.bin; return 503; }}
   }}
@@ -147,6 +151,16 @@ TEST_F(HttpSourceTest, DoesNotReportAMaintenancePageAsDamage) {
   EXPECT_THAT([&] { dataset->read_shards(std::vector<ShardId>{0}, pool); },
               throws_error(ErrorCode::kNotFound, "another page"));
   EXPECT_THAT([&] { open_dataset(get_url("graph")); }, throws_error(ErrorCode::kNotFound, "another page"));
+}
+
+TEST_F(HttpSourceTest, RecognizesAMaintenancePageWhicheverBackendAnswersNext) {
+  for (const char* name : {"page.html", "data.bin"}) {
+    write_file_atomically(root_ / name, "<html>Down for maintenance</html>");
+  }
+  for (const uint64_t byte_count : {10, 1000}) {
+    expect_error(get_url("page-first"), byte_count, ErrorCode::kNotFound, "another page");
+    expect_error(get_url(""), byte_count, ErrorCode::kNotFound, "another page");
+  }
 }
 
 TEST_F(HttpSourceTest, ReportsEachKindOfFailure) {
