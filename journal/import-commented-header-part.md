@@ -12,4 +12,6 @@ Variants of a sample file showed the same reversal in one file, if the commented
 
 A first version also skipped comments without text. A test of the fix showed that titles such as `# source -> target` then became headers, so that was undone. It also found headers that were still ignored: above another comment, with another delimiter, or among the rows. Any such comment that names the endpoints in the other order is now refused.
 
+A third test, of tables, found that `# weight src dst`, names with spaces and a prefix `Columns:` were still ignored, while equal headers and `# written by node 2` were refused in later parts. `is_conflicting_header` replaced both comparisons: a comment with one name per column must agree with the columns in use, and words between spaces must identify two columns to count. The same change refuses a first row `#tag,a` of a later part, which had been dropped.
+
 **Tests.** tests/e2e/test_commented_part_header.py, each of whose tests failed without the fix.

@@ -4,9 +4,12 @@ import json
 
 import pytest
 from e2e_support import run_halograph
+from e2e_support.tables import write_rows
 
 HEADER = "# destination,source\n"
 ROWS = "".join(f"{node},{node // 2}\n" for node in range(5, 40))
+WEIGHTED_ROWS = "".join(f"{node % 9} {node // 2} {1 + node % 3}\n" for node in range(5, 40))
+CONFLICT = "contradicts the table's column order"
 
 
 def prepare_parts(directory, parts, has_nodes=True, **options):
@@ -41,18 +44,30 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
 @pytest.mark.parametrize(
     ("parts", "message"),
     [
-        (["# source,destination\n3,1\n", HEADER + ROWS], "has the commented header"),
-        (["source,destination\n3,1\n", HEADER + ROWS], "has the commented header"),
-        ([ROWS, HEADER], "has the commented header"),
-        ([HEADER + "# exported today\n" + ROWS], "reverses the edges"),
-        ([HEADER, "# part 1\n" + ROWS], "reverses the edges"),
-        (["# source,destination\n3,1\n" + HEADER + ROWS], "reverses the edges"),
-        (["#" + HEADER + ROWS.replace(",", " ")], "reverses the edges"),
+        (["# source,destination\n3,1\n", HEADER + ROWS], CONFLICT),
+        (["source,destination\n3,1\n", HEADER + ROWS], CONFLICT),
+        ([ROWS, HEADER], CONFLICT),
+        ([HEADER + "# exported today\n" + ROWS], CONFLICT),
+        ([HEADER, "# part 1\n" + ROWS], CONFLICT),
+        (["# source,destination\n3,1\n" + HEADER + ROWS], CONFLICT),
+        (["#" + HEADER + ROWS.replace(",", " ")], CONFLICT),
+        (["# weight src dst\n# -----\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# target id\tsource id\tweight\n# 35 edges\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# Columns: dst src weight\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# src dst weight\n" + WEIGHTED_ROWS, "# src dst time\n3 1 2\n"], CONFLICT),
         (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
     ],
 )
 def test_comment_that_changes_the_meaning_of_a_part_is_refused(tmp_path, parts, message):
     assert message in prepare_parts(tmp_path, parts, exit_status=1).stderr
+
+
+def test_first_row_of_a_later_part_is_not_dropped_as_a_comment(tmp_path):
+    (tmp_path / "edges").mkdir()
+    (tmp_path / "edges/part-0.csv").write_text("src,dst\na,b\nb,a\n")
+    (tmp_path / "edges/part-1.csv").write_text("#tag,a\nb,c\n")
+    result = run_halograph("prepare", tmp_path, "--output", tmp_path / "dataset", exit_status=1)
+    assert "may be a comment or data" in result.stderr
 
 
 def test_error_in_a_node_id_names_the_part_and_its_line(tmp_path):
@@ -66,3 +81,23 @@ def test_error_in_a_node_id_names_the_part_and_its_line(tmp_path):
 def test_title_with_endpoint_names_is_no_header(tmp_path, title):
     rows = ROWS.replace(",", " ").replace("\n", " 0.5\n")
     assert "from column 1 to column 2" in prepare_parts(tmp_path, [title + rows]).stderr
+
+
+def test_equal_headers_are_accepted_above_different_comments(tmp_path):
+    parts = ["# src dst weight\n# 35 edges\n" + WEIGHTED_ROWS, "# src dst weight\n3 1 2\n"]
+    assert "to column 2, with weights in column 3" in prepare_parts(tmp_path, parts).stderr
+
+
+@pytest.mark.parametrize(
+    ("comment", "is_refused"),
+    [("# written by node 2", False), ("# node x y label", False), ("# id y x label\n#", True)],
+)
+def test_comment_in_a_later_part_of_the_nodes_must_agree_with_the_header(tmp_path, comment, is_refused):
+    rows = [(node, node % 7, node % 5, node % 2) for node in range(40)]
+    write_rows(tmp_path / "input/nodes/part-0.txt", "id x y label", rows[:20], " ")
+    write_rows(tmp_path / "input/nodes/part-1.txt", comment, rows[20:], " ")
+    (tmp_path / "input/edges.csv").write_text(ROWS)
+    result = run_halograph(
+        "prepare", tmp_path / "input", "--output", tmp_path / "dataset", exit_status=int(is_refused)
+    )
+    assert (CONFLICT in result.stderr) == is_refused

@@ -1,8 +1,6 @@
 #include "dataset/import/edge_table.h"
 
 #include <algorithm>
-#include <iterator>
-#include <sstream>
 
 #include "common/error.h"
 #include "dataset/import/columns.h"
@@ -130,31 +128,6 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   }
 }
 
-// Covers commented headers that the layout omits, such as one with another delimiter or among the rows.
-std::string find_reversed_header_error(std::string_view comment, size_t column_count, bool is_source_first) {
-  std::string text(comment);
-  std::ranges::replace_if(
-      text, [](char byte) { return std::string_view("#%,;|").find(byte) != std::string_view::npos; }, ' ');
-  std::istringstream stream(text);
-  const std::vector<std::string> names(std::istream_iterator<std::string>(stream), {});
-  const auto find_name = [&](std::string_view pattern) {
-    return std::ranges::find_if(
-        names, [&](const std::string& name) { return ColumnRole{"", "", pattern}.is_named_in({&name, 1}); });
-  };
-  if (names.size() != column_count) {
-    return "";
-  }
-  const auto source = find_name(kSourceNames);
-  const auto destination = find_name(kDestinationNames);
-  if (source == names.end() || destination == names.end() || (source < destination) == is_source_first) {
-    return "";
-  }
-  return fmt::format(
-      "the comment {} may be a header that reverses the edges; remove it, or select the endpoints with "
-      "--source-column and --destination-column",
-      quote_text(comment));
-}
-
 // A first row such as "600 4000" may state the numbers of nodes and edges.
 void check_first_row_is_an_edge(const Table& table, uint64_t node_count, uint64_t row_count) {
   if (row_count < kMinEvidenceRowCount || !table.is_header_undecided()) {
@@ -207,12 +180,9 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
     table.refuse_table(": --edge-feature-columns includes the edge's source or destination");
   }
   check_positional_columns(edges, options);
-  if (source.selector.empty() && std::ranges::count(options.roles_without_header, "edges") == 0) {
-    edges.table.set_comment_check(
-        [column_count = table.get_column_count(),
-         is_source_first = edges.endpoint_columns[0] < edges.endpoint_columns[1]](std::string_view comment) {
-          return find_reversed_header_error(comment, column_count, is_source_first);
-        });
+  if (source.selector.empty()) {
+    edges.table.set_role_pattern(edges.endpoint_columns[0], kSourceNames);
+    edges.table.set_role_pattern(edges.endpoint_columns[1], kDestinationNames);
   }
 
   std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);

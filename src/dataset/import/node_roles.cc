@@ -338,6 +338,9 @@ NodeTable open_table(const std::string& role, const std::filesystem::path& path,
   NodeTable nodes{Table(path, std::move(format))};
   nodes.table.sample_empty_columns(context);
   nodes.id_column = select_id_column(nodes.table, id_role);
+  if (nodes.id_column && id_role.selector.empty()) {
+    nodes.table.set_role_pattern(*nodes.id_column, kIdNames);
+  }
   nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
   return nodes;
 }

@@ -49,7 +49,7 @@ void Table::add_part(const std::filesystem::path& path) {
     TableLayout layout = detect_table_layout(path, format_, has_header() ? "" : layout_.last_comment);
     if (has_header() && layout.column_names.empty() && layout.header_line.empty()) {
       // The earlier parts have only the header.
-      parts_.push_back({path, layout.first_data_line});
+      parts_.push_back({path, layout.first_data_line, /*inherits_header=*/true});
       layout_.sample_rows = std::move(layout.sample_rows);
       for (std::vector<std::string>& row : layout_.sample_rows) {
         row.resize(layout_.column_count);
@@ -70,13 +70,12 @@ void Table::add_part(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{} has the header {}, but {} has {}", path.native(),
                 quote_text(layout.header_line), layout_path, quote_text(layout_.header_line));
   }
-  if (const std::vector<std::string> names = parse_commented_header(layout.last_comment, layout_, format_);
-      layout.header_line.empty() && !names.empty() && names != layout_.column_names) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "{} has the commented header {}, but {} does not; give the part files the same header",
-                path.native(), quote_text(trim_spaces(layout.last_comment)), layout_path);
+  const std::vector<std::string> names = parse_commented_header(layout.last_comment, layout_, format_);
+  if (aliases_.part_names.empty()) {
+    aliases_.part_names = names;
   }
-  parts_.push_back({path, layout.first_data_line});
+  parts_.push_back({path, layout.first_data_line,
+                    /*inherits_header=*/layout.header_line.empty() && names != layout_.column_names});
 }
 
 bool Table::is_empty_column(size_t column) const {
@@ -168,8 +167,12 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
   }
-  if (const std::string cause = find_comment_error_ ? find_comment_error_(line) : ""; !cause.empty()) {
-    throw_line_error(line_number, cause);
+  if (is_conflicting_header(line, layout_, format_, aliases_)) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "{}: the comment {} may be a header that contradicts the table's column order; write it as the "
+        "uncommented header of every part file, or remove it if it is no header",
+        describe_line(line_number), quote_text(line));
   }
   return true;
 }
@@ -179,12 +182,13 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
   FieldSplitter splitter(layout_.delimiter);
   const uint64_t part = line_offset >> kPartShift;
   const uint64_t first_data_line = (part << kPartShift) + parts_[part].first_data_line;
+  const bool has_own_header = has_header() && !parts_[part].inherits_header;
   visit_records(
       block, layout_.delimiter == kWhitespaceDelimiter, [&](std::string_view line, uint64_t line_count) {
         const uint64_t line_number = std::exchange(line_offset, line_offset + line_count) + 1;
         const bool is_preamble = part < layout_part_index_ || line_number < first_data_line;
-        // Without a header, a line such as "#tag,other" may be data even above the first row.
-        if (is_preamble && has_header() ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
+        // In a part without a header, a line such as "#tag,other" may be data even above the first row.
+        if (is_preamble && has_own_header ? line_count == 1 : is_comment(line, line_number, is_preamble)) {
           return;
         }
         if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {

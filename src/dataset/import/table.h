@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "dataset/import/comment_check.h"
 #include "dataset/import/import.h"
 #include "dataset/import/table_layout.h"
 
@@ -67,10 +68,9 @@ class Table {
   // Throws kInvalidArgument if the first row may be a header as well as data.
   void require_unambiguous_header() const;
 
-  // read_rows throws for a comment for which `find_error` returns a cause. It may be called concurrently.
-  void set_comment_check(std::function<std::string(std::string_view comment)> find_error) {
-    find_comment_error_ = std::move(find_error);
-  }
+  // read_rows throws for a commented header that has a name of `pattern` in another column only. `pattern`
+  // must outlive the table.
+  void set_role_pattern(size_t column, std::string_view pattern) { aliases_.role_patterns[column] = pattern; }
 
   // Whether the column has only missing values in the sample.
   bool is_empty_column(size_t column) const;
@@ -109,6 +109,8 @@ class Table {
   struct Part {
     std::filesystem::path path;
     uint64_t first_data_line = 1;
+    // Whether it relies on the header of an earlier part.
+    bool inherits_header = false;
   };
 
   using RowCallback = std::function<void(const Row&, size_t slot)>;
@@ -128,7 +130,7 @@ class Table {
   std::filesystem::path path_;
   TableFormat format_;
   TableLayout layout_;
-  std::function<std::string(std::string_view)> find_comment_error_;
+  ColumnAliases aliases_;
   std::vector<Part> parts_;
   // The part that decided layout_. Earlier ones have no rows.
   size_t layout_part_index_ = 0;

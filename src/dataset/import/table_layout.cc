@@ -57,13 +57,6 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
   return sample;
 }
 
-// A line with malformed quotes is one field.
-Fields split_fields(std::string_view line, char delimiter) {
-  FieldSplitter splitter(delimiter);
-  return splitter.split_line(line) ? Fields(splitter.get_fields().begin(), splitter.get_fields().end())
-                                   : Fields{std::string(line)};
-}
-
 size_t count_delimited_lines(const Sample& sample, char delimiter) {
   return std::ranges::count_if(
       sample.lines, [&](const std::string& line) { return split_fields(line, delimiter).size() > 1; });
@@ -254,14 +247,22 @@ std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t colum
 
 }  // namespace
 
+std::vector<std::string> split_fields(std::string_view line, char delimiter) {
+  FieldSplitter splitter(delimiter);
+  return splitter.split_line(line) ? Fields(splitter.get_fields().begin(), splitter.get_fields().end())
+                                   : Fields{std::string(line)};
+}
+
+bool is_arrow(std::string_view field) {
+  return field.ends_with("->") || field == "=>" || field == "--" || field == "-" || field == "→";
+}
+
 std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
                                                 const TableFormat& format) {
   Fields names = split_fields(trim_spaces(comment), layout.delimiter);
   names.resize(std::clamp(layout.column_count, count_used_fields(names), names.size()));
   // "source -> target" is a title.
-  const bool has_arrow = std::ranges::any_of(names, [](const std::string& name) {
-    return name.ends_with("->") || name == "=>" || name == "--" || name == "-" || name == "→";
-  });
+  const bool has_arrow = std::ranges::any_of(names, is_arrow);
   return !has_arrow && names.size() == layout.column_count && is_known_header(names, format) ? names
                                                                                              : Fields();
 }

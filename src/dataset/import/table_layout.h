@@ -50,6 +50,11 @@ struct TableLayout {
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format,
                                 const std::string& preceding_comment = "");
 
+// A line with malformed quotes is one field.
+std::vector<std::string> split_fields(std::string_view line, char delimiter);
+
+bool is_arrow(std::string_view field);
+
 // The column names in `comment`, as SNAP and numpy.savetxt write them. Empty if it is no header for `layout`.
 std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
                                                 const TableFormat& format);
