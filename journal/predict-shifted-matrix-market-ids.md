@@ -10,4 +10,6 @@
 
 A test of the fix found that the classes of an ignored file without IDs were read as IDs, so such a table needs two columns and distinct IDs. It also found that release 0.2.0 counted from 0 beside an array, against its documentation. Its models and unfinished runs now keep that.
 
-**Test.** The tests of `predict` in tests/e2e/test_matrix_market.py, which failed without the fix.
+A third test, of tables, found that ID lists did not count: beside arrays every split held the rows before the listed ones, so test nodes were trained on. Runs of 0.2.0 with ambiguous IDs were refused, because `train` tried the old values only after a checksum mismatch, not after an error. One rule replaced the cases: ID 0 or N in any table or list decides, else the model does, else any ID is ambiguous and refused. Without IDs the numbering of 0.2.0 applies again. Cost: the lists are read twice.
+
+**Test.** The tests in tests/e2e/test_matrix_market.py, which failed without the fix.

@@ -1,6 +1,7 @@
 """Matrix Market files beside tables and arrays."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -72,5 +73,62 @@ def test_a_model_of_0_2_0_counts_from_0_beside_an_array(graph, tmp_path):
     summary = run.read_summary()
     del summary["dataset_info"]["feature_name_hashes"]["preparation"]
     (run.path / "summary.json").write_text(json.dumps(summary))
+    write_rows(graph / "labels.csv", "id,label", LABEL_ROWS[1:])
+    assert (
+        "no metrics" not in run_halograph("predict", run.path, graph, "--output", tmp_path / "partial").stderr
+    )
     (graph / "labels.csv").unlink()
     assert predict_ids(run, graph)[0] == 0
+
+
+@pytest.mark.parametrize("suffix", ["txt", "npy"])
+def test_split_lists_decide_the_first_id_or_are_refused(graph, tmp_path, suffix):
+    def write_list(node_ids):
+        if suffix == "npy":
+            np.save(graph / "train.npy", node_ids)
+        else:
+            np.savetxt(graph / "train.txt", node_ids, "%d")
+        return ("--train-ids", graph / f"train.{suffix}")
+
+    def read_first_id(name, *flags):
+        run_halograph("prepare", graph, *flags, "--output", tmp_path / name)
+        return int(re.search(r'"matrix_first_id": ?(\d)', (tmp_path / name / "dataset.json").read_text())[1])
+
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    (graph / "labels.csv").unlink()
+    np.save(graph / "labels.npy", LABELS)
+    assert read_first_id("no-list") == 0
+    assert read_first_id("from-0", *write_list(range(99, -1, -1))) == 0
+    assert read_first_id("from-1", *write_list(range(100, NODE_COUNT + 1))) == 1
+    flags = (*write_list(range(1, 100)), "--output", tmp_path / "ambiguous")
+    assert "neither node 0" in run_halograph("prepare", graph, *flags, exit_status=1).stderr
+
+
+def test_initial_weights_do_not_resolve_ambiguous_ids(graph, tmp_path):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    write_rows(graph / "labels.csv", "id,label", LABEL_ROWS[1:])
+    flags = (
+        "--workers=1",
+        "--initial-weights",
+        run.path / "model.safetensors",
+        "--output",
+        tmp_path / "tuned",
+    )
+    assert "neither node 0" in run_halograph("train", graph, *flags, exit_status=1).stderr
+
+
+def test_a_run_of_0_2_0_continues_with_ambiguous_ids(graph, tmp_path):
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    write_rows(graph / "labels.csv", "id,label", LABEL_ROWS[1:])
+    nodes_path = write_rows(graph / "nodes.csv", "id", [(node,) for node in range(NODE_COUNT)])
+    arguments = ("train", graph, "--output", tmp_path / "run", "--workers=1", "--threads=1", "--steps=1")
+    run_halograph(*arguments)
+    nodes_path.unlink()
+    settings_path = tmp_path / "run/.halograph/settings.json"
+    settings = json.loads(settings_path.read_text())
+    del settings["release"]
+    settings_path.write_text(json.dumps(settings))
+    assert "already finished" in run_halograph(*arguments).stderr
+    write_rows(graph / "labels.csv", "id,label", LABEL_ROWS[2:])
+    assert "neither node 0" in run_halograph(*arguments, "--overwrite", exit_status=1).stderr

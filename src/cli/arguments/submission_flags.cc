@@ -135,6 +135,7 @@ PrepareOptions SubmissionFlags::adapt_prepare_options(const Submission& submissi
     return options;
   }
   options = repeat_preparation(read_input_description(weights_path), std::move(options));
+  options.is_fine_tuning = !submission.checkpoint && !submission.replay;
   if (has_new_output_layer_) {
     options.model_class_names.clear();
   }

@@ -176,28 +176,39 @@ class TrainingRun {
     }
     const PrepareOptions options =
         flags_.submission.adapt_prepare_options(submission, flags_.input.get_prepare_options());
-    std::string location = flags_.input.make_dataset(directory, options);
     if (expected_checksum.empty()) {
+      std::string location = flags_.input.make_dataset(directory, options);
       flags_.submission.check_implied_preparation(location, options);
-    }
-    const auto has_expected_checksum = [&] {
-      return open_dataset(location)->get_info().checksum == expected_checksum;
-    };
-    if (expected_checksum.empty() || has_expected_checksum()) {
       return location;
     }
     PrepareOptions other_options = options;
     other_options.uses_legacy_values = !options.uses_legacy_values;
+    other_options.is_fine_tuning = false;
     if (!submission.checkpoint && !submission.replay) {
       // Those releases never implied --undirected for --initial-weights.
       other_options.uses_legacy_values = true;
       other_options.is_undirected = flags_.input.get_prepare_options().is_undirected;
     }
-    flags_.input.make_dataset(directory, other_options);
+    std::string location;
+    std::exception_ptr input_error;
+    for (const PrepareOptions* candidate : {&options, &std::as_const(other_options)}) {
+      try {
+        location = flags_.input.make_dataset(directory, *candidate);
+        if (open_dataset(location)->get_info().checksum == expected_checksum) {
+          return location;
+        }
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kInvalidArgument) {
+          throw;
+        }
+        input_error = candidate == &options ? std::current_exception() : input_error;
+      }
+    }
+    if (input_error) {
+      std::rethrow_exception(input_error);
+    }
     // With another checksum, the command is refused unless it begins a new run.
-    return has_expected_checksum() || !flags_.export_options.overwrites
-               ? location
-               : flags_.input.make_dataset(directory, options);
+    return flags_.export_options.overwrites ? flags_.input.make_dataset(directory, options) : location;
   }
 
   // Completes `submission`, and returns all of its settings.

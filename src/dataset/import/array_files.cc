@@ -5,6 +5,7 @@
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_collector.h"
 #include "dataset/import/sparse_matrices.h"
+#include "dataset/input/node_sets.h"
 #include "dataset/input/text_lines.h"
 
 namespace halograph {
@@ -40,50 +41,83 @@ void import_names(const TableOptions& options, ImportContext& context) {
   }
 }
 
-// scipy.io.mmwrite adds 1 to each index, so the tables beside its file may count from 0.
-int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
-                      ImportContext& context) {
-  NodeCollector collector(/*has_text_ids=*/false, context);
-  for (const NodeTable& table : tables.tables) {
-    collector.add_ids(table.table, table.get_id_columns());
-  }
-  const bool may_follow_model = context.model_matrix_first_id && collector.get_node_count() == 0;
-  const bool needs_ignored_ids = !context.model_matrix_first_id && collector.get_node_count() == 0;
-  // Ignoring the labels must not change the IDs of the predictions.
+// Adds the IDs of the text files of labels and splits that open_node_tables omits. With ignores_labels, an
+// invalid file is skipped unless `is_required`.
+void add_target_ids(const TableOptions& options, bool is_required, NodeCollector& collector,
+                    ImportContext& context) {
   for (const auto& [role, path] :
-       {std::pair("labels", options.labels_file), std::pair("splits", options.splits_file)}) {
-    if (!context.ignores_labels || path.empty() || path.extension() == ".npy") {
+       {std::pair("labels", options.labels_file), std::pair("splits", options.splits_file),
+        std::pair("", options.train_ids_file), std::pair("", options.validation_ids_file),
+        std::pair("", options.test_ids_file)}) {
+    const bool is_list = std::string_view(role).empty();
+    if (path.empty() || path.extension() == ".npy" || (!is_list && !context.ignores_labels)) {
       continue;
     }
     try {
-      const NodeTable table = open_table(role, path, options, context);
-      // Otherwise the column holds classes.
-      if (!table.id_column || (table.table.get_column_count() > 1 &&
-                               describe_values(table.table, *table.id_column).distinct_count ==
-                                   table.table.get_layout().sample_rows.size())) {
+      const NodeTable table = is_list ? open_id_list(path, make_table_format("splits", options))
+                                      : open_table(role, path, options, context);
+      // Otherwise the column holds classes or a mask.
+      if (!context.ignores_labels || !table.id_column ||
+          ((is_list || table.table.get_column_count() > 1) &&
+           describe_values(table.table, *table.id_column).distinct_count ==
+               table.table.get_layout().sample_rows.size())) {
         collector.add_ids(table.table, table.get_id_columns());
       }
     } catch (const Error& error) {
-      if (needs_ignored_ids || error.get_code() != ErrorCode::kInvalidArgument) {
+      if (!context.ignores_labels || is_required || error.get_code() != ErrorCode::kInvalidArgument) {
         throw;
       }
     }
   }
+}
+
+// scipy.io.mmwrite adds 1 to each index, so the files beside its file may count from 0. ID 0 or ID node_count
+// in any table or list decides, and else the model. Without both, any other ID is ambiguous.
+int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
+                      ImportContext& context) {
+  std::optional<int64_t> model_first_id = context.model_matrix_first_id;
+  // Release 0.2.0 always counted from 0 beside an array.
+  if (!model_first_id && context.uses_legacy_values && rows.default_first_id == 0) {
+    model_first_id = 0;
+  }
+  NodeCollector collector(/*has_text_ids=*/false, context);
+  for (const NodeTable& table : tables.tables) {
+    collector.add_ids(table.table, table.get_id_columns());
+  }
+  add_target_ids(options, /*is_required=*/!model_first_id && collector.get_node_count() == 0, collector,
+                 context);
   const NodeDictionary ids = std::move(collector).finish_dictionary("", /*checks_spelling=*/false);
-  if (ids.find_node({0})) {
-    return 0;
+  bool has_ids = ids.get_node_count() > 0;
+  bool has_zero = ids.find_node({0}).has_value();
+  bool has_node_count = ids.find_node({static_cast<int64_t>(rows.node_count)}).has_value();
+  const bool needs_evidence = !model_first_id || context.is_fine_tuning;
+  // An array may list row indices beside tables with IDs from 1, so it is the last evidence.
+  if (!has_ids && needs_evidence) {
+    for (const char* name : {"train_index.npy", "valid_index.npy", "test_index.npy"}) {
+      if (!context.has_output(name)) {
+        continue;
+      }
+      if (const NpyReader list(context.output_directory / name);
+          list.get_header().type.kind != NpyKind::kBool) {
+        scan_integers(list, [&](uint64_t /*row*/, int64_t value) {
+          has_ids = true;
+          has_zero |= value == 0;
+          has_node_count |= std::cmp_equal(value, rows.node_count);
+        });
+      }
+    }
   }
-  if (ids.find_node({static_cast<int64_t>(rows.node_count)})) {
-    return 1;
+  if (has_zero || has_node_count) {
+    return has_zero ? 0 : 1;
   }
-  if (ids.get_node_count() > 0 && !may_follow_model) {
+  if (has_ids && needs_evidence) {
     throw_error(
         ErrorCode::kInvalidArgument,
-        "the tables have neither node 0 nor node {}, so they may count the rows of {} from 0 or from 1; "
-        "list every node with --nodes",
+        "the tables and ID lists have neither node 0 nor node {}, so they may count the rows of {} from 0 "
+        "or from 1; list every node with --nodes",
         rows.node_count, rows.path.native());
   }
-  return context.model_matrix_first_id.value_or(1);
+  return model_first_id.value_or(rows.default_first_id.value());
 }
 
 }  // namespace
@@ -95,7 +129,7 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
       check_row_count(path, row_count, rows->node_count, rows->path);
     }
     context.findings.notes.push_back(fmt::format("{}: {}, one row per node.", path.native(), contents));
-    rows = {row_count, std::exchange(path, {}), rows && rows->is_numbered_from_one};
+    rows = {row_count, std::exchange(path, {}), rows ? rows->default_first_id : std::nullopt};
   };
   // A flag that selects columns refers to a table.
   for (const auto& [path, selectors] : {std::pair(&options.features_file, &options.feature_columns),
@@ -108,12 +142,9 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
     add_file(path, import_sparse_adjacency(NpzFile(path), "", context), "edges lead from row to column");
   } else if (is_matrix_market_file(path)) {
     add_file(path, import_matrix_market(path, context), "edges lead from row to column");
-    rows->is_numbered_from_one = true;
-    // Release 0.2.0 counted from 0 beside an array.
-    if (context.uses_legacy_values && (options.features_file.extension().native().starts_with(".np") ||
-                                       options.labels_file.extension() == ".npy")) {
-      context.model_matrix_first_id = context.model_matrix_first_id.value_or(0);
-    }
+    const bool has_array = options.features_file.extension().native().starts_with(".np") ||
+                           options.labels_file.extension() == ".npy";
+    rows->default_first_id = has_array ? 0 : 1;
   }
   if (fs::path& path = options.features_file; path.extension() == ".npz") {
     add_file(path, import_sparse_features(NpzFile(path), "", context), "features");
@@ -159,7 +190,7 @@ std::optional<ArrayRows> import_array_files(TableOptions& options, ImportContext
 
 NodeSet number_array_rows(const ArrayRows& rows, const NodeTables& tables, const TableOptions& options,
                           ImportContext& context) {
-  if (rows.is_numbered_from_one) {
+  if (rows.default_first_id) {
     context.findings.matrix_first_id = find_first_id(rows, tables, options, context);
   }
   const int64_t first_id = context.findings.matrix_first_id.value_or(0);

@@ -12,8 +12,8 @@ namespace halograph {
 struct ArrayRows {
   uint64_t node_count = 0;
   std::filesystem::path path;
-  // Only a Matrix Market file counts its rows from 1.
-  bool is_numbered_from_one = false;
+  // Only for a Matrix Market file: the ID of the first row if no other file has IDs.
+  std::optional<int64_t> default_first_id;
 };
 
 // Imports the .npy, SciPy .npz and Matrix Market files of `options`, and clears their paths. Returns nothing

@@ -113,6 +113,8 @@ struct ImportContext {
   uint32_t min_sparse_feature_count = 0;
   std::vector<std::string> model_class_names;
   std::optional<int64_t> model_matrix_first_id;
+  // As in PrepareOptions.
+  bool is_fine_tuning = false;
   std::filesystem::path assignment_file;
   bool uses_legacy_values = false;
   // Whether PrepareOptions::is_undirected has a value.

@@ -53,6 +53,8 @@ struct PrepareOptions {
   ReplacementRecord edge_feature_replacements;
   // As in a model's DatasetInfo. It applies if no table decides.
   std::optional<int64_t> model_matrix_first_id;
+  // The model gives only initial weights, so its first ID does not resolve ambiguous IDs.
+  bool is_fine_tuning = false;
   // Refuses a missing value that needs a mean from column kMaxRecordedReplacementCount on.
   bool requires_recorded_means = false;
   // Selects from masks that hold several splits.
