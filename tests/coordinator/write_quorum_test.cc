@@ -81,6 +81,18 @@ TEST_F(WriteQuorumTest, MachineThatStoppedLastNeedNotReturn) {
   EXPECT_NO_THROW(require_write_quorum(state_));
 }
 
+TEST_F(WriteQuorumTest, WorkerThatRestartsSoonStaysTheSecondWitness) {
+  lose_worker("d");
+  state_.workers.erase("d");
+  remove_witness(state_, "d");
+  write_machine_lists({"a", "b", "c"});
+  lose_worker("c");
+  write_machine_lists({"a", "b"});
+  lose_worker("b");
+  start_workers({"c"});
+  EXPECT_NO_THROW(require_write_quorum(state_));
+}
+
 TEST_F(WriteQuorumTest, ReplicatedStoreDoesNotDependOnHalfOfItsMachines) {
   state_.store_machine.clear();
   write_machine_lists({"a", "b", "c", "d"});

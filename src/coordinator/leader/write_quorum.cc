@@ -62,7 +62,14 @@ Holders propose_witnesses_beside_store(const ClusterState& state,
     }
     return {};
   }
-  return proposed;
+  // Only a witness can approve its successor, so a worker gets time to restart before one machine remains.
+  const bool has_recent_loss =
+      std::ranges::any_of(select_witness_holders(current, eligible_workers), [&](const auto& witness) {
+        const Worker& worker = state.workers.at(witness.first);
+        return worker.status == WorkerStatus::kLost &&
+               !has_lasted(state, worker.status_time, get_failure_timeout(state));
+      });
+  return has_recent_loss && !spans_two_machines(proposed) ? current : proposed;
 }
 
 Holders propose_witnesses(const ClusterState& state) {
