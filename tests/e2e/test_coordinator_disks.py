@@ -104,6 +104,13 @@ def test_submission_is_accepted_although_the_leader_lacks_the_dataset_and_the_ar
     cluster.run_command("wait", cluster.submit_job(dataset, 2, *flags))
 
 
+@pytest.mark.xfail(reason="the other coordinators probe only the dataset", strict=True, raises=AssertionError)
+def test_submission_is_accepted_although_the_leader_lacks_only_the_archive(cluster, small_dataset, tmp_path):
+    (tmp_path / "archive").mkdir()
+    hide_directory_from_leader(cluster, tmp_path / "archive")
+    cluster.submit_job(small_dataset, 2, "--steps", 5, "--archive-directory", tmp_path / "archive")
+
+
 def test_job_resumes_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):
     job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
     cluster.run_command("wait", job_id)

@@ -290,3 +290,20 @@ def test_a_job_resumes_only_on_its_own_dataset_below_the_roots(start_cluster, sm
     for name, status in (("other", 409), ("copy", 403)):
         body = {"steps": 2, "dataset": str(tmp_path / name)}
         assert cluster.send_request("POST", f"/v1/jobs/{job_id}/resume", body=body).status == status
+
+
+@pytest.mark.xfail(reason="a resumption cannot change archive_directory", strict=True, raises=AssertionError)
+def test_a_run_directory_that_is_renamed_with_its_archive_continues(tmp_path):
+    graph, old, new = write_tables(tmp_path / "graph"), tmp_path / "old", tmp_path / "new"
+    with start_job(graph, old, "--archive-directory", old / "archive") as (process, cluster, _):
+        process.send_signal(signal.SIGINT)
+        process.wait()
+    wait_until(lambda: not find_processes_using(cluster.directory), "the end of the cluster")
+    old.rename(new)
+
+    arguments = ("train", graph, "--output", new, *ENDLESS_JOB, "--archive-directory", new / "archive")
+    with subprocess.Popen([BINARY, *map(str, arguments)], stderr=subprocess.PIPE, text=True) as process:
+        has_resumed = any("Resuming from step" in line for line in process.stderr)
+        process.kill()
+
+    assert has_resumed
