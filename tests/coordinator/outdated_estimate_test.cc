@@ -61,5 +61,13 @@ TEST_F(RunningJobTest, JobThatContinuesAfterAnUpgradeIsEstimatedAgain) {
   EXPECT_EQ(get_job().record.layout().worker_memory_bytes(), 1000);
 }
 
+TEST_F(RunningJobTest, NewEstimateAboveTheMembersMemoryDoesNotPreventARecovery) {
+  update_memory_reservation(state_, get_job(), make_test_layout(2, uint64_t{1} << 60));
+  start_workers({"c"});
+  lose_worker("b");
+  advance_seconds(1);
+  EXPECT_EQ(get_member_name(get_job(), 1), "c");
+}
+
 }  // namespace
 }  // namespace halograph

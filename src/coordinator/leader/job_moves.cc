@@ -95,7 +95,21 @@ void request_new_estimate(ClusterState& state, Job& job) {
 
 void update_memory_reservation(ClusterState& state, Job& job, const proto::Layout& layout) {
   if (is_same_partition_map(layout.partition_map(), job.record.layout().partition_map())) {
-    job.record.mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
+    std::vector<std::string> workers;
+    for (const proto::JobMember& member : job.record.members()) {
+      if (state.workers.contains(member.member().worker())) {
+        workers.push_back(member.member().worker());
+      }
+    }
+    // A reservation above the members' memory would also refuse every equal spare.
+    if (has_memory_for_layout(state, job, workers, layout)) {
+      job.record.mutable_layout()->set_worker_memory_bytes(layout.worker_memory_bytes());
+    } else {
+      add_job_event(state, job,
+                    fmt::format("this release would reserve {} per worker, which its workers do not have; if "
+                                "they run out of memory, cancel the job and resume it on more workers",
+                                format_byte_count(layout.worker_memory_bytes())));
+    }
     job.record.mutable_layout()->set_version(layout.version());
     mark_job_changed(state, job);
   }
