@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 import pytest
-from e2e_support import EndlessJob, wait_until
+from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
 from e2e_support.store_faults import get_directory, kill_coordinator, kill_processes, restart_processes
 
 pytestmark = pytest.mark.private_namespaces
@@ -109,6 +109,28 @@ def test_submission_is_accepted_although_the_leader_lacks_only_the_archive(clust
     (tmp_path / "archive").mkdir()
     hide_directory_from_leader(cluster, tmp_path / "archive")
     cluster.submit_job(small_dataset, 2, "--steps", 5, "--archive-directory", tmp_path / "archive")
+
+
+@pytest.mark.parametrize(
+    "has_checksum",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="the leader's copy counts", strict=True))],
+)
+def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(
+    has_checksum, cluster, small_dataset, tmp_path
+):
+    outdated_dataset = prepare_graph(make_community_graph(node_count=500), tmp_path)
+    pid = cluster.processes[cluster.get_json("/v1/health")["leader"]]["pid"]
+    command = ["nsenter", f"--mount=/proc/{pid}/ns/mnt", "mount", "--bind", outdated_dataset, small_dataset]
+    subprocess.run(command, check=True)
+
+    if has_checksum:
+        job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
+    else:
+        body = {"dataset": str(small_dataset), "workers": 2}
+        job_id = cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"]
+
+    assert cluster.get_json(f"/v1/jobs/{job_id}")["dataset_info"]["node_count"] != 500
+    cluster.run_command("wait", job_id)
 
 
 def test_job_resumes_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):

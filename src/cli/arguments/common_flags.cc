@@ -52,7 +52,9 @@ void add_output_flags(CLI::App& command, ExportOptions& options) {
 
 void add_result_flags(CLI::App& command, ResultSelection& selection) {
   command
-      .add_option("--model", selection.model, "The last weights, or those with the best validation metric")
+      .add_option(
+          "--model", selection.model,
+          "The model that the job returns, usually its last, or the one with the best validation metric")
       ->type_name("final|best")
       ->capture_default_str()
       ->check(CLI::IsMember({"final", "best"}).description(""));

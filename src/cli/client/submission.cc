@@ -97,6 +97,9 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
                          {"workers", submission.worker_count},
                          {"name", submission.name},
                          {"config", format_job_config(submission.config)}};
+  if (!submission.dataset_checksum.empty()) {
+    body["dataset_checksum"] = submission.dataset_checksum;
+  }
   if (submission.checkpoint) {
     require_effective_extension(*submission.checkpoint, submission.config);
     body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);

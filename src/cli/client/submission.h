@@ -14,6 +14,8 @@ namespace halograph {
 struct Submission {
   // An absolute path or a URL.
   std::string dataset_location;
+  // Of the client's own copy, or empty.
+  std::string dataset_checksum;
   int worker_count = 0;
   std::string name;
   JobConfig config;

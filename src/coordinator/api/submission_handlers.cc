@@ -36,6 +36,7 @@ constexpr size_t kMaxDatasetInfoBytes = size_t{168} << 10;
 
 struct Submission {
   std::string dataset_location;
+  std::string expected_dataset_checksum;  // empty for any
   uint32_t worker_count = 0;
   std::string name;
   JobConfig config;
@@ -60,7 +61,7 @@ struct Submission {
 
 Submission parse_submission(const ApiCall& call) {
   const json body = call.parse_json_body(
-      {"dataset", "workers", "name", "config", "initial_state_upload", "partition_maps"});
+      {"dataset", "dataset_checksum", "workers", "name", "config", "initial_state_upload", "partition_maps"});
   const std::optional<std::string> dataset = get_json_string(body, "dataset", kMaxLocationBytes);
   const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
   const json config = body.value("config", json::object());
@@ -73,6 +74,7 @@ Submission parse_submission(const ApiCall& call) {
                 kMaxIdempotencyKeyBytes, kMaxConfigBytes);
   }
   return {.dataset_location = *dataset,
+          .expected_dataset_checksum = get_json_string(body, "dataset_checksum", kMaxNameBytes).value_or(""),
           .worker_count = static_cast<uint32_t>(*worker_count),
           .name = get_json_string(body, "name", kMaxNameBytes).value_or(""),
           .config = parse_job_config(config),
@@ -215,15 +217,15 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
 }
 
 Submission examine_locations(ApiCall& call, const Submission& request) {
+  const std::string& upload_checksum = request.upload.upload_manifest().dataset_checksum();
+  const std::string& checksum = upload_checksum.empty() ? request.expected_dataset_checksum : upload_checksum;
   return std::any_cast<Submission>(run_planning_task(
-      call, request.dataset_location, request.upload.upload_manifest().dataset_checksum(),
-      request.config.archive_directory,
-      [submission = request, &environment = call.get_environment(),
+      call, request.dataset_location, checksum, request.config.archive_directory,
+      [submission = request, checksum, &environment = call.get_environment(),
        roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
-        read_dataset(
-            environment, submission.dataset_location,
-            {.expected_checksum = submission.upload.upload_manifest().dataset_checksum(), .roots = roots},
-            controls, [&](const Dataset& dataset) { plan_submission(dataset, submission); });
+        read_dataset(environment, submission.dataset_location,
+                     {.expected_checksum = checksum, .roots = roots}, controls,
+                     [&](const Dataset& dataset) { plan_submission(dataset, submission); });
         // This comes second, so that a leader without a file system that holds both resigns.
         ++controls.read_block_count;  // Restarts the inactivity timeout.
         controls.has_read_timeout = false;
