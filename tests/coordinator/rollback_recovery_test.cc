@@ -58,6 +58,18 @@ TEST_F(RollbackRecoveryTest, PiecesAboveTheSavedStepAreKeptUntilTheMissingWorker
   EXPECT_TRUE(is_released("a", piece));
 }
 
+TEST_F(RollbackRecoveryTest, RestoredGenerationExceedsThatOfAWorkerThatRepliesLater) {
+  save_checkpoint(10);
+  restart_on_store(store_);
+  edit_stored_job("a").set_highest_generation(2);
+  send_heartbeat("a");
+  const Generation restored_generation = get_job().record.generation();
+  edit_stored_job("b").set_highest_generation(restored_generation);
+  lose_worker("a");
+  send_heartbeat("b");
+  EXPECT_GT(get_job().record.generation(), restored_generation);
+}
+
 TEST_F(RollbackRecoveryTest, JobStaysDeletedAfterTheEvictionOfItsTombstone) {
   save_checkpoint(10);
   const proto::Manifest manifest = *get_job().manifest;

@@ -48,14 +48,16 @@ def test_an_interrupted_command_deletes_its_job(
     assert cluster.get_json("/v1/jobs")["jobs"] == []
 
 
+@pytest.mark.parametrize("has_replacement", [True, False])
 def test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset(
-    shared_cluster, small_graph, tmp_path
+    has_replacement, shared_cluster, small_graph, tmp_path
 ):
     dataset = prepare_graph(small_graph, tmp_path)
     job_id = shared_cluster.submit_job(dataset, 2, *JOB)
     expected = shared_cluster.finish_job(job_id, tmp_path / "expected", "--scores")
     copy = dataset.rename(tmp_path / "copy")
-    prepare_graph(make_community_graph(seed=1), tmp_path)
+    if has_replacement:
+        prepare_graph(make_community_graph(seed=1), tmp_path)
 
     shared_cluster.run_command("export", job_id, "--output", tmp_path / "run", "--scores", exit_status=1)
     run = shared_cluster.export_job(job_id, tmp_path / "run", "--scores", "--dataset", copy)

@@ -52,15 +52,19 @@ std::vector<float> select_weights(const SavedJob& job, const ResultSelection& se
                                    : load_result_weights(job.spec, job.state);
 }
 
-// The job's own location, unless that has another dataset by now and the user has named a copy.
+// The job's own location, unless that has no or another dataset by now and the user has named a copy.
 std::string select_inference_dataset(const SavedJob& job, const ExportOptions& options) {
   try {
     if (!options.dataset_location.empty()) {
       open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
     }
   } catch (const Error& error) {
-    // After any other error, the workers may still be able to read it.
-    if (error.get_code() == ErrorCode::kConflict) {
+    // After any other error, or without the parent directory, the workers may still be able to read it.
+    std::error_code status_error;
+    const bool is_moved = error.get_code() == ErrorCode::kNotFound &&
+                          std::filesystem::is_directory(
+                              std::filesystem::path(job.dataset_location).parent_path(), status_error);
+    if (error.get_code() == ErrorCode::kConflict || is_moved) {
       return resolve_location(options.dataset_location);
     }
   }

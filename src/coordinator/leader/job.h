@@ -144,6 +144,8 @@ struct Job {
   std::map<std::string, std::set<std::string>> stored_keys;
   // The manifest was committed by an earlier leader, which may have reported it as saved.
   bool is_manifest_inherited = false;
+  // Given to the job after a rollback and never started, so a worker can know it only from the lost records.
+  std::optional<Generation> restored_generation;
 
   // Of record.queue_time; for an upload, of its latest request.
   Instant queue_time;

@@ -110,6 +110,7 @@ void merge_skipped_machine_list(ClusterState& state, const Worker& worker, const
 void restart_job(ClusterState& state, Job& job, Generation known_generation) {
   end_generation(state, job);
   job.record.set_generation(std::max(job.record.generation(), known_generation) + 1);
+  job.restored_generation = job.record.generation();
   job.record.set_minimum_step(get_committed_step(job));
   job.record.set_is_manifest_outdated(true);
   if (is_job_unfinished(job)) {
@@ -130,6 +131,7 @@ void copy_latest_request(const Job& job, const proto::Manifest& manifest, proto:
   record.set_first_generation(
       std::max(job.record.first_generation(), manifest.is_final() ? manifest.generation() + 1 : 0));
   record.set_accepts_fewer_workers(job.record.accepts_fewer_workers());
+  record.set_dataset_location(job.record.dataset_location());
   if (manifest.step() <= job.config.steps) {
     record.set_config_json(job.record.config_json());
   }
@@ -393,7 +395,12 @@ void compare_stored_job_with_store(ClusterState& state, Worker& worker, const st
     }
   }
   const auto entry = state.jobs.find(job_id);
-  if (entry != state.jobs.end() && stored.highest_generation() > entry->second.record.generation()) {
+  if (entry == state.jobs.end()) {
+    return;
+  }
+  const Generation generation = entry->second.record.generation();
+  if (stored.highest_generation() > generation ||
+      (stored.highest_generation() == generation && entry->second.restored_generation == generation)) {
     report_rollback(state, describe_worker(worker),
                     fmt::format("generation={} of job {}", stored.highest_generation(), job_id));
     restart_job(state, entry->second, stored.highest_generation());
