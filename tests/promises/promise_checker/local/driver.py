@@ -7,9 +7,11 @@ from collections.abc import Iterator
 from e2e_support import wait_until
 
 from ..recorder import JobRecorder
+from .cluster import FAILURE_TIMEOUT
 from .faults import FAULTS, Targets
 
 RECOVERY_TIMEOUT = 180
+MAX_EXCLUSION_DURATION = 256 * FAILURE_TIMEOUT
 
 
 class FaultDriver:
@@ -92,8 +94,26 @@ class FaultDriver:
     def _wait_for_saved_steps(self) -> None:
         """The second new saved step began after the fault, so no replica of it is lost yet."""
         expected_counts = [(recorder, recorder.save_count + 2) for recorder in self._recorders]
-        wait_until(
-            lambda: all(recorder.save_count >= count for recorder, count in expected_counts),
-            "each job to save two more steps",
-            RECOVERY_TIMEOUT,
-        )
+        exclusion_deadline = time.monotonic() + MAX_EXCLUSION_DURATION
+        while True:
+            try:
+                wait_until(
+                    lambda: all(recorder.save_count >= count for recorder, count in expected_counts),
+                    "each job to save two more steps",
+                    RECOVERY_TIMEOUT,
+                )
+                return
+            except TimeoutError:
+                delayed = [recorder for recorder, count in expected_counts if recorder.save_count < count]
+                if time.monotonic() >= exclusion_deadline or not self._is_queued_by_exclusions(delayed):
+                    raise
+
+    def _is_queued_by_exclusions(self, delayed_recorders: list[JobRecorder]) -> bool:
+        """Whether one job waits behind another, which has recovered, only because workers are excluded."""
+        progress = delayed_recorders[0].latest_progress
+        if len(delayed_recorders) == len(self._recorders) or progress.get("state") != "queued":
+            return False
+        workers = self._cluster.client.retry_request("GET", "/v1/workers").body["workers"]
+        states = [worker["state"] for worker in workers]
+        missing_count: int = progress["requested_workers"] - states.count("idle")
+        return 0 < missing_count <= states.count("excluded")
