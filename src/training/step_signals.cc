@@ -113,6 +113,13 @@ double StepSignals::get_overshoot() const {
   return max_curvature - get_explained_curvature();
 }
 
+// Dropout masks raise the loss of single steps while the weights improve steadily, so the smoothed loss must
+// confirm a fluctuation.
+double StepSignals::get_fluctuation() const {
+  const bool is_confirmed = dropout_ == 0 || state_.average_loss() > state_.baseline_loss();
+  return is_confirmed ? state_.average_step_increase() / get_loss_scale() : 0;
+}
+
 // An exponential average over n steps lags by n - 1.
 double StepSignals::get_decrease_per_step() const {
   return (state_.window_loss() - state_.average_loss()) / (window_step_count_ - 1) / get_loss_scale();

@@ -46,8 +46,8 @@ class StepSignals {
   // explain.
   double get_overshoot() const;
 
-  // The average increase of the loss from one step to the next.
-  double get_fluctuation() const { return state_.average_step_increase() / get_loss_scale(); }
+  // The average increase of the loss from one step to the next. Zero if dropout alone can explain it.
+  double get_fluctuation() const;
 
   // Negative while the smoothed loss rises.
   double get_decrease_per_step() const;

@@ -1,6 +1,7 @@
 """Jobs in which the guard's own trials of stale rows, or its damping, can cost accuracy."""
 
 import numpy as np
+import pytest
 from e2e_support import make_community_graph, prepare_graph, run_halograph, train_graph
 
 NODE_COUNT = 6000
@@ -66,3 +67,38 @@ def test_synchronous_job_that_ends_in_a_loss_spike_returns_its_best_model(tmp_pa
     assert summary["exported_model"] == "best"
     assert run.read_digest() == replay.read_digest() == history[summary["best_step"] - 1]["weights_digest"]
     assert extension.read_history()[99]["weights_digest"] == synchronous.read_digest()
+
+
+@pytest.mark.xfail(
+    reason="any deviation shifts the step at which the plateau ends; the gap depends on the instruction set",
+    strict=False,
+    raises=AssertionError,
+)
+def test_job_that_ends_as_it_leaves_a_late_plateau_is_within_the_limit(tmp_path):
+    spatial = pytest.importorskip("scipy.spatial")
+    node_count = 20_000
+    random = np.random.default_rng(61)
+    positions = random.random((node_count, 2))
+    neighbors = spatial.KDTree(positions).query(positions, 4)[1][:, 1:].ravel()
+    edges = np.stack([np.repeat(np.arange(node_count), 3), neighbors])
+    edges = np.unique(np.hstack([edges, edges[::-1]]), axis=1)
+    bits = random.integers(2, size=(node_count, 20))
+    features = (2 * bits - 1).astype(np.float32)
+    majorities = np.bincount(edges[1], features[edges[0], 3]) > 0
+    train_index, valid_index = np.split(random.permutation(node_count), 2)
+    np.savez(
+        tmp_path / "graph.npz",
+        edge_index=edges,
+        features=features,
+        labels=bits[:, 0] ^ bits[:, 1] ^ bits[:, 2] ^ majorities,
+        train_index=train_index,
+        valid_index=valid_index,
+    )
+    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
+    flags = ("--hidden", 32, "--dropout", 0.5, "--seed", 308, "--steps", 300, "--rebalance", "off")
+
+    synchronous = train_graph(tmp_path / "dataset", tmp_path / "synchronous", 2, *flags, "--staleness", 0)
+    run = train_graph(tmp_path / "dataset", tmp_path / "job", 2, *flags)
+
+    expected = synchronous.read_summary()["validation_accuracy"]
+    assert run.read_summary()["validation_accuracy"] > expected - 0.01

@@ -308,6 +308,17 @@ TEST(AccuracyPolicyTest, TheAverageLagsOnlyWhileTheLossFallsSlowly) {
   EXPECT_THAT(std::span(rates).subspan(150), Each(testing::Le(0.125)));
 }
 
+TEST(AccuracyPolicyTest, DropoutNoiseLengthensTheAverageOnlyWhileTheLossIsAboveItsBaseline) {
+  // Every second step raises the loss, but the smoothed loss falls in every step before the spike.
+  const Scenario scenario = observe_losses(
+      [](Step step) { return get_falling_loss(step) + (step % 2 == 0 ? 0.06 : 0) + (step == 80 ? 1 : 0); });
+  const std::vector<double> rates = run_policy(100, scenario, {.dropout = 0.5}).averaging_rates;
+  const std::vector<double> rates_without_dropout = run_policy(100, scenario).averaging_rates;
+  EXPECT_THAT(std::span(rates).subspan(40, 40), Each(testing::Gt(0.7)));
+  EXPECT_THAT(std::span(rates).subspan(80, 4), Each(testing::Lt(0.4)));
+  EXPECT_THAT(std::span(rates_without_dropout).subspan(40, 44), Each(testing::Lt(0.4)));
+}
+
 TEST(AccuracyPolicyTest, CompensationStartsWithTheCurvatureAndOutlastsIt) {
   const Scenario scenario = observe_curvatures([](Step step) { return step / 10 == 10 ? 0.03 : -0.001; });
   const PolicyRun run = run_policy(20'000, scenario);
