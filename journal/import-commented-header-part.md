@@ -14,4 +14,10 @@ A first version also skipped comments without text. A test of the fix showed tha
 
 A third test, of tables, found that `# weight src dst`, names with spaces and a prefix `Columns:` were still ignored, while equal headers and `# written by node 2` were refused in later parts. `is_conflicting_header` replaced both comparisons: a comment with one name per column must agree with the columns in use, and words between spaces must identify two columns to count. The same change refuses a first row `#tag,a` of a later part, which had been dropped.
 
-**Tests.** tests/e2e/test_commented_part_header.py, each of whose tests failed without the fix.
+A fourth test, of headers, found that patterns for the endpoints and IDs were too little: parts with `# sensor_id,speed,slope` and `# sensor_id,slope,speed` swapped features, and `# src,dst,distance` above another comment made distances weights. Descriptions below a real header, and `# Directed: source -> target`, were refused. A table without a header now repeats its column selection with the comment as the header and compares the results, and all comments above each part's rows are compared. Below an uncommented header, only a name in another column conflicts.
+
+**Cost.** `# source target count` above another comment now needs `--weight-column`, because as a header it gives no weights.
+
+**Still open.** Comments with spaces that identify at most one column: `# community id` above another comment cannot be told from the title `# Community IDs`.
+
+**Tests.** tests/e2e/test_commented_part_header.py.

@@ -55,6 +55,12 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
         (["# target id\tsource id\tweight\n# 35 edges\n" + WEIGHTED_ROWS], CONFLICT),
         (["# Columns: dst src weight\n" + WEIGHTED_ROWS], CONFLICT),
         (["# src dst weight\n" + WEIGHTED_ROWS, "# src dst time\n3 1 2\n"], CONFLICT),
+        (["# src,dst,distance\n# -----\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# Columns: src dst distance\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# columns = dst src weight\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# dst src weight (km)\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# dst_ip src_ip\n" + ROWS], CONFLICT),
+        (["# user item\n" + ROWS, "# item user\n3,1\n"], CONFLICT),
         (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
     ],
 )
@@ -77,7 +83,17 @@ def test_error_in_a_node_id_names_the_part_and_its_line(tmp_path):
     )
 
 
-@pytest.mark.parametrize("title", ["# Source to destination\n#\n", "# source -> target\n"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "# Source to destination\n#\n",
+        "# source -> target\n",
+        "# Directed: source -> target\n",
+        "# Topology from sensors\n",
+        "# weight in km\n# src dst weight\n#\n",
+        "# Roads, sensors, counts\n",
+    ],
+)
 def test_title_with_endpoint_names_is_no_header(tmp_path, title):
     rows = ROWS.replace(",", " ").replace("\n", " 0.5\n")
     assert "from column 1 to column 2" in prepare_parts(tmp_path, [title + rows]).stderr
@@ -101,3 +117,67 @@ def test_comment_in_a_later_part_of_the_nodes_must_agree_with_the_header(tmp_pat
         "prepare", tmp_path / "input", "--output", tmp_path / "dataset", exit_status=int(is_refused)
     )
     assert (CONFLICT in result.stderr) == is_refused
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "src,dst,weight\n# source node, target node, metres\n",
+        "# Columns: source node, target node, length in m\nsrc,dst,weight\n",
+        "# source node, target node, metres\n# src,dst,weight\n",
+    ],
+)
+def test_column_descriptions_are_accepted_in_concatenated_files(tmp_path, header):
+    text = 2 * (header + WEIGHTED_ROWS.replace(" ", ","))
+    assert 'to column "dst", with weights in column "weight"' in prepare_parts(tmp_path, [text]).stderr
+
+
+def test_parts_may_have_different_titles_with_a_comma(tmp_path):
+    parts = ["# Roads, north\n" + ROWS, "# Roads, south\n3,1\n"]
+    assert "from column 1 to column 2" in prepare_parts(tmp_path, parts).stderr
+
+
+def prepare_node_parts(directory, headers, exit_status, rows=None):
+    rows = rows or [(node, node % 7, node % 5, node % 2) for node in range(40)]
+    for index, header in enumerate(headers):
+        write_rows(directory / f"input/nodes/part-{index}.csv", header, rows[index :: len(headers)], ",")
+    (directory / "input/edges.csv").write_text(ROWS)
+    return run_halograph(
+        "prepare", directory / "input", "--output", directory / "dataset", exit_status=exit_status
+    )
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        ["# sensor_id,speed,slope,lit", "# sensor_id,slope,speed,lit"],
+        ["# sensor_id,speed,slope,lit", "# sensor_id,Slope,width,lit"],
+        ["# id,speed,slope,lit\n# 20 rows", "# id,slope,speed,lit\n# 20 rows"],
+        ["# id,speed,slope,label\n# 40 rows"],
+        ["# sensor_id,speed,slope,class"],
+        ["# sensor_id speed slope class"],
+        ["# sensor_id,speed,slope,lit", "# sensor_id,width,lanes,lit"],
+    ],
+)
+def test_unused_commented_header_that_changes_the_node_columns_is_refused(tmp_path, headers):
+    assert CONFLICT in prepare_node_parts(tmp_path, headers, exit_status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="Words between spaces that identify only one column are read as prose")
+@pytest.mark.parametrize("headers", [["# lit id\n#"], ["# sensor_id speed", "# sensor_id width"]])
+def test_header_that_resembles_prose_is_refused(tmp_path, headers):
+    rows = [(node, 7 * node % 40) for node in range(40)]
+    assert CONFLICT in prepare_node_parts(tmp_path, headers, exit_status=1, rows=rows).stderr
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "id,lon,lat,label\n# id, degrees, degrees, class",
+        "# sensor_id,speed,slope,lit\n# 20 rows",
+        "# Labels, roads, Boston, 2020\n#",
+        "# id,speed,slope,lit\n# -,km/h,%,-",
+    ],
+)
+def test_comments_that_agree_with_the_node_columns_are_accepted(tmp_path, header):
+    assert "node IDs in column" in prepare_node_parts(tmp_path, [header, header], exit_status=0).stderr

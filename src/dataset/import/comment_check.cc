@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "dataset/import/columns.h"
 #include "dataset/import/fields.h"
 
@@ -18,59 +19,158 @@ std::vector<std::string> split_names(std::string text, char delimiter) {
   return names;
 }
 
-// `names` are prose unless they identify at least `min_match_count` columns.
-bool has_conflicting_names(std::span<const std::string> names, size_t min_match_count,
-                           const TableLayout& layout, const ColumnAliases& aliases) {
-  const bool has_header = !layout.column_names.empty();
-  size_t match_count = 0;
-  bool has_conflict = false;
-  for (size_t column = 0; column < layout.column_count; ++column) {
-    const auto role = aliases.role_patterns.find(column);
-    const auto is_match = [&](const std::string& name) {
-      return (has_header && normalize_name(name) == normalize_name(layout.column_names[column])) ||
-             (role != aliases.role_patterns.end() &&
-              ColumnRole{"", "", role->second}.is_named_in({&name, 1}));
+// One way to read a comment as column names. A title such as "u -> v" names only the first columns.
+struct HeaderCandidate {
+  std::vector<std::string> names;
+  bool is_space_delimited = false;
+  bool is_known = false;
+  // As in SelectionCheck.
+  bool may_be_prose = false;
+};
+
+std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, const TableLayout& layout,
+                                                    const TableFormat& format) {
+  std::vector<HeaderCandidate> candidates;
+  if (format.has_header == false || !format.is_known_header || layout.column_count < 2) {
+    return candidates;
+  }
+  const auto add_candidate = [&](std::string_view text, char delimiter) {
+    const bool is_space_delimited = delimiter == kWhitespaceDelimiter;
+    std::vector<std::string> names = split_names(std::string(text), delimiter);
+    const size_t arrow_count = std::erase_if(names, is_arrow);
+    if (names.size() > layout.column_count) {
+      // A unit, as in "weight (km)", is no column.
+      std::erase_if(names,
+                    [](const std::string& name) { return name.starts_with('(') && name.ends_with(')'); });
+    }
+    if (names.size() != layout.column_count && names.size() + arrow_count != layout.column_count) {
+      return;
+    }
+    // Names with a number are a disabled row or prose, unless they identify the columns.
+    const auto is_value = [&](const std::string& name) {
+      return parse_number(name) && std::ranges::count(layout.column_names, name) == 0;
     };
-    if (column < names.size() && is_match(names[column])) {
-      ++match_count;
-    } else if (std::ranges::any_of(names, is_match)) {
-      ++match_count;
-      has_conflict = true;
-    } else {
-      has_conflict |= has_header && column < names.size();
+    const bool is_known = format.is_known_header(names);
+    const auto is_known_alone = [&](const std::string& name) { return format.is_known_header({&name, 1}); };
+    const bool may_be_prose = (is_space_delimited || trim_spaces(text).find(' ') != std::string_view::npos) &&
+                              (!is_known || std::ranges::count_if(names, is_known_alone) == 1);
+    if ((is_known && !may_be_prose) || std::ranges::none_of(names, is_value)) {
+      candidates.push_back({std::move(names), is_space_delimited, is_known, may_be_prose});
+    }
+  };
+  comment.remove_prefix(std::min(comment.find_first_not_of("#% \t"), comment.size()));
+  const size_t prefix_end = comment.find_first_of(":=");
+  const std::string suffix(prefix_end == std::string_view::npos ? "" : comment.substr(prefix_end + 1));
+  for (const char delimiter : {'\t', ',', ';', '|', kWhitespaceDelimiter}) {
+    // The words of a prefix before known names are no columns.
+    if (delimiter != kWhitespaceDelimiter || !format.is_known_header(split_names(suffix, delimiter))) {
+      add_candidate(comment, delimiter);
+    }
+    add_candidate(suffix, delimiter);
+  }
+  return candidates;
+}
+
+// The key in ColumnAliases::columns_by_name.
+std::string make_name_key(const std::string& name) {
+  const std::string key = normalize_name(name);
+  return key.empty() ? name : key;
+}
+
+struct NameMatches {
+  // The names that belong to their own column, and those that belong only to another.
+  size_t same_column_count = 0;
+  size_t other_column_count = 0;
+};
+
+NameMatches match_names(std::span<const std::string> names, const ColumnAliases& aliases,
+                        bool uses_role_patterns) {
+  NameMatches matches;
+  for (size_t column = 0; column < names.size(); ++column) {
+    const auto entry = aliases.columns_by_name.find(make_name_key(names[column]));
+    bool has_match = entry != aliases.columns_by_name.end();
+    bool is_same_column = has_match && entry->second.contains(column);
+    for (const auto& [role_column, pattern] : aliases.role_patterns) {
+      const ColumnRole role{"", "", pattern};
+      // A second name of a role, as in "source to destination", does not move the role.
+      if (uses_role_patterns && role.is_named_in(names.subspan(column, 1)) &&
+          (role_column == column || role_column >= names.size() ||
+           !role.is_named_in(names.subspan(role_column, 1)))) {
+        has_match = true;
+        is_same_column = role_column == column;
+      }
+    }
+    if (has_match) {
+      ++(is_same_column ? matches.same_column_count : matches.other_column_count);
     }
   }
-  return has_conflict && match_count >= min_match_count;
+  return matches;
+}
+
+bool has_conflicting_names(const HeaderCandidate& candidate, bool is_below_header_line,
+                           const TableLayout& layout, const ColumnAliases& aliases) {
+  const std::vector<std::string>& names = candidate.names;
+  if (const auto order = aliases.name_orders.find({names.begin(), names.end()});
+      order != aliases.name_orders.end() && order->second != names) {
+    return true;
+  }
+  const bool is_known = candidate.is_known;
+  const NameMatches matches = match_names(names, aliases, is_known);
+  // Prose has spaces too, and words such as "node".
+  const size_t min_match_count =
+      candidate.is_space_delimited ? (is_known ? 2 : layout.column_count) : (is_known ? 0 : 2);
+  const bool is_header = matches.same_column_count + matches.other_column_count >= min_match_count;
+  if (is_header && matches.other_column_count > 0) {
+    return true;
+  }
+  // Part files with different headers are refused.
+  const bool has_other_names = !is_below_header_line && matches.same_column_count < names.size();
+  if (!layout.column_names.empty()) {
+    return is_header && is_known && has_other_names;
+  }
+  if (!aliases.changes_selection || names.size() < layout.column_count) {
+    return false;
+  }
+  const auto is_recorded = [&](const std::string& name) {
+    return aliases.columns_by_name.contains(make_name_key(name));
+  };
+  try {
+    return aliases.changes_selection(names, candidate.may_be_prose) ||
+           (has_other_names && !candidate.may_be_prose && std::ranges::any_of(names, is_recorded));
+  } catch (const Error&) {
+    // Most prose would be refused as a header too.
+    return is_known && !candidate.is_space_delimited && !candidate.may_be_prose;
+  }
 }
 
 }  // namespace
 
-bool is_conflicting_header(std::string_view comment, const TableLayout& layout, const TableFormat& format,
-                           const ColumnAliases& aliases) {
-  if (format.has_header == false || !format.is_known_header || layout.column_count < 2) {
-    return false;
-  }
-  const std::vector<std::string>& header =
-      layout.column_names.empty() ? aliases.part_names : layout.column_names;
-  comment.remove_prefix(std::min(comment.find_first_not_of("#% \t"), comment.size()));
-  const size_t colon_index = comment.find(':');
-  for (const std::string_view text :
-       {comment, colon_index == std::string_view::npos ? "" : comment.substr(colon_index + 1)}) {
-    for (const char delimiter : {'\t', ',', ';', '|', kWhitespaceDelimiter}) {
-      std::vector<std::string> names = split_names(std::string(text), delimiter);
-      const size_t arrow_count = std::erase_if(names, is_arrow);
-      if (names.size() != layout.column_count && names.size() + arrow_count != layout.column_count) {
-        continue;
+void ColumnAliases::add_part_names(std::span<const std::string> comments, const TableLayout& layout,
+                                   const TableFormat& format) {
+  const bool is_first_part = columns_by_name.empty();
+  const auto add_names = [&](const HeaderCandidate& candidate) {
+    const std::vector<std::string>& names = candidate.names;
+    name_orders.try_emplace({names.begin(), names.end()}, names);
+    if (is_first_part && !candidate.may_be_prose) {
+      std::map<std::string, std::set<size_t>> columns;
+      for (size_t column = 0; column < names.size(); ++column) {
+        columns[make_name_key(names[column])].insert(column);
       }
-      // Prose has spaces too, and words such as "node".
-      const size_t min_match_count = delimiter == kWhitespaceDelimiter ? 2 : 0;
-      if ((names != header && std::ranges::is_permutation(names, header)) ||
-          (format.is_known_header(names) && has_conflicting_names(names, min_match_count, layout, aliases))) {
-        return true;
-      }
+      columns_by_name.merge(columns);
     }
+  };
+  add_names({layout.column_names});
+  for (const std::string& comment : comments) {
+    std::ranges::for_each(list_header_candidates(comment, layout, format), add_names);
   }
-  return false;
+}
+
+bool is_conflicting_header(std::string_view comment, bool is_below_header_line, const TableLayout& layout,
+                           const TableFormat& format, const ColumnAliases& aliases) {
+  return std::ranges::any_of(list_header_candidates(comment, layout, format),
+                             [&](const HeaderCandidate& candidate) {
+                               return has_conflicting_names(candidate, is_below_header_line, layout, aliases);
+                             });
 }
 
 }  // namespace halograph

@@ -66,10 +66,14 @@ void check_endpoints_are_not_times(const Table& table, size_t source, size_t des
   }
 }
 
-// Throws if names such as dst_ip and src_ip contradict the direction that the positions give.
+// Whether names such as dst_ip and src_ip contradict the direction that the positions give.
+bool has_reversed_names(const Table& table, size_t source, size_t destination) {
+  return has_column_name(table, source, ".*(dest|dst|target|tgt).*|(to|end).*|.*(to|end)") &&
+         has_column_name(table, destination, ".*(source|src|orig).*|(from|start).*|.*(from|start)");
+}
+
 void check_names_agree_with_positions(const Table& table, size_t source, size_t destination) {
-  if (has_column_name(table, source, ".*(dest|dst|target|tgt).*|(to|end).*|.*(to|end)") &&
-      has_column_name(table, destination, ".*(source|src|orig).*|(from|start).*|.*(from|start)")) {
+  if (has_reversed_names(table, source, destination)) {
     table.refuse_table(
         ": column {} is the edge's source by its position, but its destination by its name; select the "
         "endpoints with --source-column and --destination-column",
@@ -128,6 +132,36 @@ void check_positional_columns(const EdgeTable& edges, const TableOptions& option
   }
 }
 
+// Returns the unused columns.
+std::vector<size_t> select_edge_columns(EdgeTable& edges, const ColumnRole& source,
+                                        const ColumnRole& destination, const ColumnRole& weight,
+                                        const TableOptions& options) {
+  const Table& table = edges.table;
+  edges.weight_column = find_column(table, weight);
+  edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
+  const auto is_feature = [&](std::optional<size_t> column) {
+    return std::ranges::count(edges.feature_columns, column) > 0;
+  };
+  if (edges.weight_column && weight.selector.empty() &&
+      (is_feature(edges.weight_column) || table.is_empty_column(*edges.weight_column))) {
+    edges.weight_column.reset();
+  }
+  edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
+  if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {
+    table.refuse_table(": --edge-feature-columns includes the edge's source or destination");
+  }
+  check_positional_columns(edges, options);
+
+  std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);
+  std::erase_if(other_columns, is_feature);
+  if (!table.has_header() && weight.selector.empty() && other_columns == std::vector<size_t>{2} &&
+      describe_values(table, 2).width > 0) {
+    edges.weight_column = 2;
+  }
+  std::erase(other_columns, edges.weight_column);
+  return other_columns;
+}
+
 // A first row such as "600 4000" may state the numbers of nodes and edges.
 void check_first_row_is_an_edge(const Table& table, uint64_t node_count, uint64_t row_count) {
   if (row_count < kMinEvidenceRowCount || !table.is_header_undecided()) {
@@ -163,35 +197,29 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
         "write one edge per row, or select the endpoints with --source-column and --destination-column",
         table.get_column_count());
   }
-  edges.weight_column = find_column(table, weight);
-  edges.feature_columns = select_columns(table, "--edge-feature-columns", options.edge_feature_columns);
-  const auto is_feature = [&](std::optional<size_t> column) {
-    return std::ranges::count(edges.feature_columns, column) > 0;
-  };
-  if (edges.weight_column && table.is_empty_column(*edges.weight_column)) {
+  if (const std::optional<size_t> column = find_column(table, weight);
+      column && table.is_empty_column(*column)) {
     edges.table.sample_empty_columns(context);
   }
-  if (edges.weight_column && weight.selector.empty() &&
-      (is_feature(edges.weight_column) || table.is_empty_column(*edges.weight_column))) {
-    edges.weight_column.reset();
-  }
-  edges.endpoint_columns = select_endpoint_columns(edges, source, destination);
-  if (std::ranges::any_of(edges.endpoint_columns, is_feature)) {
-    table.refuse_table(": --edge-feature-columns includes the edge's source or destination");
-  }
-  check_positional_columns(edges, options);
+  const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
   if (source.selector.empty()) {
     edges.table.set_role_pattern(edges.endpoint_columns[0], kSourceNames);
     edges.table.set_role_pattern(edges.endpoint_columns[1], kDestinationNames);
   }
-
-  std::vector<size_t> other_columns = list_other_columns(table, edges.endpoint_columns);
-  std::erase_if(other_columns, is_feature);
-  if (!table.has_header() && weight.selector.empty() && other_columns == std::vector<size_t>{2} &&
-      describe_values(table, 2).width > 0) {
-    edges.weight_column = 2;
-  }
-  std::erase(other_columns, edges.weight_column);
+  edges.table.set_selection_check(
+      [=, sample = table.copy_sample({}), endpoints = edges.endpoint_columns,
+       weight_column = edges.weight_column](const std::vector<std::string>& names, bool may_be_prose) {
+        EdgeTable candidate{sample.copy_sample(names)};
+        if (source.selector.empty() && !source.is_named_in(names) && !destination.is_named_in(names) &&
+            has_reversed_names(candidate.table, endpoints[0], endpoints[1])) {
+          return true;
+        }
+        if (may_be_prose) {
+          return false;
+        }
+        select_edge_columns(candidate, source, destination, weight, options);
+        return candidate.endpoint_columns != endpoints || candidate.weight_column != weight_column;
+      });
   context.findings.notes.push_back(fmt::format(
       "{}: edges lead from column {} to column {}{}{}{}.", table.get_path().native(),
       table.describe_column(edges.endpoint_columns[0]), table.describe_column(edges.endpoint_columns[1]),

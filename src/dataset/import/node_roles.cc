@@ -1,5 +1,6 @@
 #include "dataset/import/node_roles.h"
 
+#include <memory>
 #include <ranges>
 #include <regex>
 #include <set>
@@ -316,6 +317,90 @@ void report_roles(const NodeTable& nodes, std::vector<std::string>& notes) {
   }
 }
 
+// A file of labels has features only if its name or the user says so, as for node_feature_label.txt.
+bool may_have_features(std::string_view role, const std::filesystem::path& path) {
+  return role == "nodes" || role == "features" || path.filename().native().find("feat") != std::string::npos;
+}
+
+ColumnRole make_id_role(const std::string& role, const TableOptions& options) {
+  return role == "features" ? ColumnRole{"--feature-id-column", options.feature_id_column, kIdNames}
+                            : ColumnRole{"--id-column", options.id_column, kIdNames};
+}
+
+// Selects the labels, features and splits. `has_feature_count` is true if a model gives the feature count.
+void select_value_columns(NodeTables& tables, const TableOptions& options, bool needs_features,
+                          bool has_feature_count, ImportFindings& findings) {
+  const NodeTable* label_table = select_target_columns(tables, options);
+  const NodeTable* split_table = find_flag_table(tables, "splits", "--split-column", {options.split_column});
+  const NodeTable* feature_table =
+      find_flag_table(tables, "features", "--feature-columns", options.feature_columns);
+  for (NodeTable& nodes : tables.tables) {
+    if (needs_features &&
+        (feature_table == nullptr ? may_have_features(nodes.table.get_role(), nodes.table.get_path())
+                                  : &nodes == feature_table)) {
+      select_feature_columns(nodes, options, label_table);
+      needs_features = !nodes.has_features();
+      findings.has_default_feature_columns =
+          options.feature_columns.empty() && !needs_features && !nodes.feature_index_column;
+      // A table's only feature is used as given, and a model's feature count decides for its input.
+      if (findings.has_default_feature_columns && nodes.feature_columns.size() > 1 && !has_feature_count) {
+        check_no_feature_counts_rows(nodes);
+      }
+    }
+    nodes.label_columns.resize(&nodes == label_table ? nodes.label_columns.size() : 0);
+    if (!options.split_column.empty()) {
+      nodes.split_columns.clear();
+      if (&nodes == split_table) {
+        nodes.split_columns[find_column(nodes.table, {"--split-column", options.split_column}).value()] =
+            Split::kNone;
+      }
+    }
+    find_possible_split_columns(nodes, options, findings);
+    report_roles(nodes, findings.notes);
+  }
+}
+
+// The samples of `tables`, with only their ID columns and ignored columns selected.
+NodeTables copy_samples(const NodeTables& tables) {
+  NodeTables samples;
+  for (const NodeTable& nodes : tables.tables) {
+    samples.tables.push_back({nodes.table.copy_sample(nodes.table.get_layout().column_names)});
+    samples.tables.back().id_column = nodes.id_column;
+    samples.tables.back().ignored_columns = nodes.ignored_columns;
+  }
+  return samples;
+}
+
+// Makes each table repeat the selection of its columns for a comment that may be its header.
+void set_selection_checks(NodeTables& tables, const TableOptions& options, bool needs_features,
+                          bool has_feature_count) {
+  const auto get_selection = [](const NodeTable& nodes) {
+    return std::tuple(nodes.id_column, nodes.feature_index_column, nodes.feature_columns, nodes.label_columns,
+                      nodes.split_columns);
+  };
+  const auto samples = std::make_shared<const NodeTables>(copy_samples(tables));
+  for (size_t index = 0; index < tables.tables.size(); ++index) {
+    tables.tables[index].table.set_selection_check(
+        [=, selection = get_selection(tables.tables[index])](const std::vector<std::string>& names,
+                                                             bool may_be_prose) {
+          NodeTables candidates = copy_samples(*samples);
+          NodeTable& nodes = candidates.tables[index];
+          nodes.table = nodes.table.copy_sample(names);
+          const ColumnRole id_role = make_id_role(nodes.table.get_role(), options);
+          const std::optional<size_t> id_column = select_id_column(nodes.table, id_role);
+          // Words count only if they name the ID column in use, unlike the title "Community IDs".
+          if (may_be_prose && (!id_role.selector.empty() || id_column != nodes.id_column)) {
+            return false;
+          }
+          nodes.id_column = id_column;
+          nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
+          ImportFindings findings;
+          select_value_columns(candidates, options, needs_features, has_feature_count, findings);
+          return get_selection(nodes) != selection;
+        });
+  }
+}
+
 }  // namespace
 
 NodeTable open_table(const std::string& role, const std::filesystem::path& path, const TableOptions& options,
@@ -327,9 +412,7 @@ NodeTable open_table(const std::string& role, const std::filesystem::path& path,
                 "for features, scipy.sparse.save_npz",
                 role, path.native());
   }
-  const ColumnRole id_role = role == "features"
-                                 ? ColumnRole{"--feature-id-column", options.feature_id_column, kIdNames}
-                                 : ColumnRole{"--id-column", options.id_column, kIdNames};
+  const ColumnRole id_role = make_id_role(role, options);
   const ColumnRole label_role{"", options.label_columns.empty() ? "" : options.label_columns[0], "labels?"};
   TableFormat format = make_table_format(role, options);
   format.is_known_header = [=](std::span<const std::string> fields) {
@@ -359,11 +442,6 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
   if (context.ignores_labels || context.has_output("labels.npy")) {
     options.label_columns = {std::string(kNoColumn)};
   }
-  // A file of labels has features only if its name or the user says so, as for node_feature_label.txt.
-  const auto may_have_features = [&](std::string_view role, const std::filesystem::path& path) {
-    return role == "nodes" || role == "features" ||
-           path.filename().native().find("feat") != std::string::npos;
-  };
   NodeTables tables;
   for (const auto& [role, path] :
        {std::pair("nodes", options.nodes_file), std::pair("features", options.features_file),
@@ -376,36 +454,10 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
   for (const std::string& selector : context.ignores_labels ? Selectors() : options.ignored_columns) {
     find_flag_table(tables, "", "--ignore-columns", {selector});
   }
-  const NodeTable* label_table = select_target_columns(tables, options);
-  const NodeTable* split_table = find_flag_table(tables, "splits", "--split-column", {options.split_column});
-  const NodeTable* feature_table =
-      find_flag_table(tables, "features", "--feature-columns", options.feature_columns);
-  bool needs_features = !is_none(options.feature_columns) && !context.has_output("features.npy");
-  for (NodeTable& nodes : tables.tables) {
-    if (needs_features &&
-        (feature_table == nullptr ? may_have_features(nodes.table.get_role(), nodes.table.get_path())
-                                  : &nodes == feature_table)) {
-      select_feature_columns(nodes, options, label_table);
-      needs_features = !nodes.has_features();
-      context.findings.has_default_feature_columns =
-          options.feature_columns.empty() && !needs_features && !nodes.feature_index_column;
-      // A table's only feature is used as given, and a model's feature count decides for its input.
-      if (context.findings.has_default_feature_columns && nodes.feature_columns.size() > 1 &&
-          context.min_sparse_feature_count == 0) {
-        check_no_feature_counts_rows(nodes);
-      }
-    }
-    nodes.label_columns.resize(&nodes == label_table ? nodes.label_columns.size() : 0);
-    if (!options.split_column.empty()) {
-      nodes.split_columns.clear();
-      if (&nodes == split_table) {
-        nodes.split_columns[find_column(nodes.table, {"--split-column", options.split_column}).value()] =
-            Split::kNone;
-      }
-    }
-    find_possible_split_columns(nodes, options, context.findings);
-    report_roles(nodes, context.findings.notes);
-  }
+  const bool needs_features = !is_none(options.feature_columns) && !context.has_output("features.npy");
+  const bool has_feature_count = context.min_sparse_feature_count != 0;
+  select_value_columns(tables, options, needs_features, has_feature_count, context.findings);
+  set_selection_checks(tables, options, needs_features, has_feature_count);
   // Where nothing else lists every node, the IDs of ignored labels still add the isolated ones.
   if (context.ignores_labels && !options.labels_file.empty() && tables.find_node_list() == nullptr &&
       !context.has_output("features.npy")) {

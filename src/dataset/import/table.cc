@@ -36,13 +36,27 @@ float Row::parse_optional_value(size_t column) const {
 
 Table::Table(std::filesystem::path path, TableFormat format)
     : path_(std::move(path)), format_(std::move(format)) {
+  // The comments of parts without rows are kept until column_count is known.
+  std::vector<std::string> comments;
   for (const std::filesystem::path& part_path : list_part_files(path_)) {
-    add_part(part_path);
+    std::ranges::move(add_part(part_path), std::back_inserter(comments));
+    if (layout_.column_count > 0) {
+      aliases_.add_part_names(std::exchange(comments, {}), layout_, format_);
+    }
   }
 }
 
+Table Table::copy_sample(std::vector<std::string> column_names) const {
+  Table table;
+  table.path_ = path_;
+  table.format_ = format_;
+  table.layout_ = layout_;
+  table.layout_.column_names = std::move(column_names);
+  return table;
+}
+
 // The first part with a header or rows decides the layout. A later one repeats its header, or has none.
-void Table::add_part(const std::filesystem::path& path) {
+std::vector<std::string> Table::add_part(const std::filesystem::path& path) {
   if (layout_.sample_rows.empty() ||
       (layout_.is_header_ambiguous && layout_.sample_rows.size() == 1 &&
        layout_.sample_rows[0] == detect_table_layout(path, format_).column_names)) {
@@ -54,12 +68,13 @@ void Table::add_part(const std::filesystem::path& path) {
       for (std::vector<std::string>& row : layout_.sample_rows) {
         row.resize(layout_.column_count);
       }
-      return;
+      return layout.preamble_comments;
     }
     layout_ = std::move(layout);
     layout_part_index_ = parts_.size();
-    parts_.push_back({path, layout_.first_data_line});
-    return;
+    parts_.push_back({path, layout_.first_data_line, /*inherits_header=*/false,
+                      /*has_header_line=*/!layout_.header_line.empty()});
+    return layout_.preamble_comments;
   }
   TableFormat format = format_;
   format.delimiter = layout_.delimiter;
@@ -71,11 +86,10 @@ void Table::add_part(const std::filesystem::path& path) {
                 quote_text(layout.header_line), layout_path, quote_text(layout_.header_line));
   }
   const std::vector<std::string> names = parse_commented_header(layout.last_comment, layout_, format_);
-  if (aliases_.part_names.empty()) {
-    aliases_.part_names = names;
-  }
   parts_.push_back({path, layout.first_data_line,
-                    /*inherits_header=*/layout.header_line.empty() && names != layout_.column_names});
+                    /*inherits_header=*/layout.header_line.empty() && names != layout_.column_names,
+                    /*has_header_line=*/!layout.header_line.empty()});
+  return layout.preamble_comments;
 }
 
 bool Table::is_empty_column(size_t column) const {
@@ -167,12 +181,13 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
   }
-  if (is_conflicting_header(line, layout_, format_, aliases_)) {
-    throw_error(
-        ErrorCode::kInvalidArgument,
-        "{}: the comment {} may be a header that contradicts the table's column order; write it as the "
-        "uncommented header of every part file, or remove it if it is no header",
-        describe_line(line_number), quote_text(line));
+  if (is_conflicting_header(line, parts_[line_number >> kPartShift].has_header_line, layout_, format_,
+                            aliases_)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: the comment {} may be a header that contradicts the table's column order or roles; "
+                "write it as the "
+                "uncommented header of every part file, or remove it if it is no header",
+                describe_line(line_number), quote_text(line));
   }
   return true;
 }

@@ -72,6 +72,12 @@ class Table {
   // must outlive the table.
   void set_role_pattern(size_t column, std::string_view pattern) { aliases_.role_patterns[column] = pattern; }
 
+  // In a table without a header, read_rows throws for a commented header that fails `check`.
+  void set_selection_check(SelectionCheck check) { aliases_.changes_selection = std::move(check); }
+
+  // A table with this one's sample, the header `column_names` and no part files, to select columns in.
+  Table copy_sample(std::vector<std::string> column_names) const;
+
   // Whether the column has only missing values in the sample.
   bool is_empty_column(size_t column) const;
 
@@ -111,14 +117,19 @@ class Table {
     uint64_t first_data_line = 1;
     // Whether it relies on the header of an earlier part.
     bool inherits_header = false;
+    // Whether it has an uncommented header.
+    bool has_header_line = false;
   };
 
   using RowCallback = std::function<void(const Row&, size_t slot)>;
 
+  Table() = default;
+
   static size_t count_blocks_per_round(const ImportContext& context) {
     return std::clamp<uint64_t>(context.memory_limit_bytes >> 26, 1, 32);
   }
-  void add_part(const std::filesystem::path& path);
+  // Returns the part's TableLayout::preamble_comments.
+  std::vector<std::string> add_part(const std::filesystem::path& path);
   void read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
                    const std::function<void(size_t slot)>& consume_slot) const;
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot,

@@ -24,6 +24,8 @@ struct Sample {
   // By the index in `lines`, the last comment between that line and the previous, without its
   // prefix.
   std::map<size_t, std::string> comments;
+  // The first kMaxSampleLines comments, with the same keys.
+  std::multimap<size_t, std::string> first_comments;
 };
 
 Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is_space_delimited) {
@@ -48,6 +50,9 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
       byte_count += line.size();
     } else {
       sample.comments[sample.lines.size()] = trim_spaces(line).substr(1);
+      if (sample.first_comments.size() < kMaxSampleLines) {
+        sample.first_comments.insert(*sample.comments.rbegin());
+      }
     }
   };
   do {
@@ -55,6 +60,16 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
     visit_records(block, is_space_delimited, add_line);
   } while (!block.empty() && !is_full());
   return sample;
+}
+
+std::vector<std::string> list_comments_above(const Sample& sample, size_t line_index) {
+  std::vector<std::string> comments;
+  for (const auto& [next_line_index, comment] : sample.first_comments) {
+    if (next_line_index <= line_index) {
+      comments.push_back(comment);
+    }
+  }
+  return comments;
 }
 
 size_t count_delimited_lines(const Sample& sample, char delimiter) {
@@ -273,6 +288,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   TableLayout layout;
   layout.last_comment = sample.comments.contains(0) ? sample.comments[0] : preceding_comment;
   if (sample.lines.empty()) {
+    layout.preamble_comments = list_comments_above(sample, 0);
     return layout;
   }
   layout.delimiter = format.delimiter ? *format.delimiter : detect_delimiter(path, sample, format.is_list);
@@ -299,6 +315,7 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
   rows.erase(rows.begin(), rows.begin() + first_row);
   layout.first_data_line = sample.line_numbers[first_row];
+  layout.preamble_comments = list_comments_above(sample, first_row);
   if (const auto end = sample.comments.upper_bound(first_row); end != sample.comments.begin()) {
     layout.last_comment = std::prev(end)->second;
   }

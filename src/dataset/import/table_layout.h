@@ -34,6 +34,8 @@ struct TableLayout {
   std::vector<std::string> column_names;
   // The last comment above the first row, without its prefix.
   std::string last_comment;
+  // The first comments above the first row, without their prefix.
+  std::vector<std::string> preamble_comments;
   // Lines are numbered from 1.
   uint64_t first_data_line = 1;
   // The first row is read as data, but nothing shows that it is not a header.
