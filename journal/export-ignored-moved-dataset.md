@@ -4,6 +4,8 @@
 
 **Cause.** The named copy was used only if another dataset had replaced the job's.
 
-**Fix.** It is also used if the job's dataset is missing from a directory that the client sees. Without that directory, the client may merely lack the cluster's file system.
+**Fix.** The export submits the job's location with its checksum, and the named copy if the cluster refuses that.
 
-**Test.** `test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset[False]`, which failed before the fix.
+**Failed attempt.** The client first guessed from its own file system whether the dataset had moved. An independent test made it guess wrongly in both directions.
+
+**Tests.** Those of a replaced dataset and of a renamed parent in `test_temporary_jobs.py`, which failed before.

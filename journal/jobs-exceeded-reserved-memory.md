@@ -2,7 +2,7 @@
 
 **Found by** independent tests of accuracy and of the clients.
 
-**Symptom and causes.** The estimate omitted seven terms. The figures are a worker's peak over its reservation.
+**Symptom and causes.** The estimate omitted these terms. The figures are a worker's peak over its reservation.
 
 | Job | Omitted | Before | After |
 |---|---|---|---|
@@ -13,6 +13,7 @@
 | `--staleness 64` | The predictors' samples in snapshots | 1.06 | 0.98 |
 | A low cut and 80% training nodes, once stale rows begin | The last layer's second pair of matrices | 1.18, 1.28 | 0.97, 0.98 |
 | One layer, 256 features and a high cut | The frames of the halo's features at set-up, up to 90 MB | 1.16 | Below 1 |
+| Two layers with a head and norms; GCN at degree 400 | The head's matrices for stale passes; edge weights at set-up | 1.15, 1.09 | Below 1 |
 
 **Wrong guess:** that int8 lacked only the final pass's exchange of point 0. It is now counted, but the peak is in training.
 

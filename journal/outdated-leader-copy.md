@@ -4,7 +4,7 @@ An independent test gave five machines their own copies, of which the leader's h
 
 **Cause.** A job got the checksum of the leader's copy.
 
-**Fix.** `submit` sends the checksum of the dataset at that path on the client. A leader with another one [hands over](leader-dataset-copy.md) if the other coordinators have it, and otherwise refuses. Comparing the coordinators' copies at each submission was rejected: a silent follower would delay every one, and a sole coordinator has none.
+**Fix.** Every command that submits a job sends the checksum of the dataset at that path on the client. A leader with another one [hands over](leader-dataset-copy.md) if the other coordinators have it, and otherwise refuses. Comparing the coordinators' copies at each submission was rejected: a silent follower would delay every one, and a sole coordinator has none.
 
 **Limit.** If the client cannot read the path, nothing says which copy is meant, and the leader's counts. So does it for the tester's script, which calls the API without a checksum.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The witnesses shrink to one machine only once the other has been lost for a failure timeout.
 
-**Cost.** If the coordinator's machine restarts within that timeout, it waits for the crashed one.
+**Cost.** If the coordinator's machine restarts within that timeout, it waits for the other one, also after an orderly stop.
 
 **Test.** `WriteQuorumTest.WorkerThatRestartsSoonStaysTheSecondWitness`, which failed before the fix.

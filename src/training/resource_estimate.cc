@@ -171,6 +171,12 @@ double estimate_result_bytes(const ModelSpec& spec, const JobShape& job) {
   return job.owned_rows * (4 + prediction_bytes + 4 * static_cast<double>(value_count));
 }
 
+double estimate_edge_weight_bytes(const ModelSpec& spec, const JobShape& job) {
+  const bool has_edge_weights =
+      spec.config.model == "gcn" || (spec.config.edge_weights && spec.dataset_has_edge_weights);
+  return has_edge_weights ? 12 * job.edges : 0;
+}
+
 // What other layer types and options store beyond GraphSAGE in training.
 double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
   const double value_bytes = job.value_bytes;
@@ -180,14 +186,13 @@ double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
   const double matrix_bytes = job.owned_rows * job.hidden * value_bytes;
   const bool is_gine = config.model == "gine";
   const bool is_gin = is_gine || config.model == "gin";
-  const bool has_edge_weights =
-      config.model == "gcn" || (config.edge_weights && spec.dataset_has_edge_weights);
   const double matrix_count = (is_gin ? layers : 0) + (config.layer_norm ? layers * (is_gin ? 2 : 1) : 0) +
                               (config.residual || config.linear_residual ? job.points : 0) +
                               (has_linear_head(spec) ? 1 : 0);
   // The last layer has separate matrices for fresh and for stale passes. Those of GAT, and of GIN without a
   // head, are as wide as the scores.
   const double mode_count = job.is_stale ? 2 : 1;
+  const double last_matrix_count = has_linear_head(spec) ? (is_gin ? 2 : 1) * (config.layer_norm ? 2 : 1) : 0;
   const double score_matrix_count = is_gin && !has_linear_head(spec) ? (config.layer_norm ? 2 : 1) : 0;
   const double score_matrix_bytes =
       mode_count * job.training_share * job.owned_rows * job.outputs * value_bytes;
@@ -200,9 +205,10 @@ double estimate_extra_layer_bytes(const ModelSpec& spec, const JobShape& job) {
   const double edge_copy_count =
       uses_edge_features(spec) ? 2 * (1 + job.training_share) + (is_gine ? 0 : 1) : 0;
   const double projection_bytes = config.input_projection ? rows * job.hidden * value_bytes : 0;
-  return matrix_count * matrix_bytes + score_matrix_count * score_matrix_bytes + projection_bytes +
-         (is_gine ? layers * matrix_bytes : 0) + 4 * edge_copy_count * job.edges * spec.edge_feature_count +
-         (has_edge_weights ? 12 * job.edges : 0) + (config.model == "gat" ? attention_bytes : 0);
+  return (matrix_count + (mode_count - 1) * job.training_share * last_matrix_count) * matrix_bytes +
+         score_matrix_count * score_matrix_bytes + projection_bytes + (is_gine ? layers * matrix_bytes : 0) +
+         4 * edge_copy_count * job.edges * spec.edge_feature_count + estimate_edge_weight_bytes(spec, job) +
+         (config.model == "gat" ? attention_bytes : 0);
 }
 
 // The step time relative to GraphSAGE's.
@@ -253,7 +259,8 @@ double estimate_memory_bytes(const ModelSpec& spec, const JobShape& job) {
   const double feature_frame_bytes = std::min<double>(4 * job.halo_rows * job.features, kMaxStaticRoundBytes);
   const double setup_bytes =
       kFrameCopyCount * feature_frame_bytes +
-      std::max(4 * rows * job.features, edge_list_bytes + 8 * job.edges) +
+      std::max(4 * rows * job.features,
+               edge_list_bytes + 8 * job.edges + estimate_edge_weight_bytes(spec, job)) +
       (job.is_stale && spec.config.precision != "fp32" ? 4 : 8) * job.edges * spec.edge_feature_count;
 
   // The references, the caches and their snapshot, the predictors, the rows of a pass that sends every phase,

@@ -71,3 +71,27 @@ def test_job_with_wide_halo_features_stays_within_its_reservation(tmp_path):
     }
 
     assert_within_reservation(tmp_path, arrays, "--workers", 2, "--threads", 1, "--layers", 1, "--steps", 3)
+
+
+@pytest.mark.parametrize(
+    ("degree", "flags"),
+    [
+        (2, "--hidden 256 --layers 2 --layer-norm --linear-head on --linear-residual"),
+        (400, "--model gcn --hidden 16"),
+    ],
+)
+def test_job_with_a_head_or_edge_weights_stays_within_its_reservation(tmp_path, degree, flags):
+    generator, nodes = np.random.default_rng(0), np.arange(60_000)
+    sources = np.repeat(nodes, degree).astype(np.int32)
+    arrays = {
+        "edge_index": np.stack(
+            [sources, (sources + generator.integers(1, 50, len(sources), np.int32)) % len(nodes)]
+        ),
+        "features": generator.standard_normal((len(nodes), 16), np.float32),
+        "labels": generator.integers(0, 4, len(nodes)),
+        "train_mask": nodes % 10 > 0,
+        "valid_mask": nodes % 10 == 0,
+    }
+    job = ("--workers", 2, "--threads", 1, "--synchronous-steps", 4, "--steps", 12)
+
+    assert_within_reservation(tmp_path, arrays, *job, *flags.split())

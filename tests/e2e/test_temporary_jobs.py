@@ -65,6 +65,20 @@ def test_export_computes_scores_on_the_named_copy_of_a_replaced_dataset(
     np.testing.assert_array_equal(run.read_array("scores"), expected.read_array("scores"))
 
 
+def test_export_computes_scores_after_the_parent_of_the_dataset_was_renamed(
+    shared_cluster, small_graph, tmp_path
+):
+    (tmp_path / "old").mkdir()
+    dataset = prepare_graph(small_graph, tmp_path / "old")
+    job_id = shared_cluster.submit_job(dataset, 2, *JOB)
+    expected = shared_cluster.finish_job(job_id, tmp_path / "expected", "--scores")
+    copy = dataset.parent.rename(tmp_path / "new") / dataset.name
+
+    run = shared_cluster.export_job(job_id, tmp_path / "run", "--scores", "--dataset", copy)
+
+    np.testing.assert_array_equal(run.read_array("scores"), expected.read_array("scores"))
+
+
 def test_export_computes_scores_on_the_workers_that_remain(start_cluster, small_dataset, tmp_path):
     cluster = start_cluster(machines=3)
     job_id = cluster.submit_job(small_dataset, 3, *JOB)

@@ -144,3 +144,15 @@ def test_upload_of_weights_avoids_an_unreachable_idle_worker(start_cluster, smal
     job_id = cluster.submit_job(small_dataset, 2, "--initial-weights", weights)
 
     assert cluster.get_progress(job_id)["state"] == "queued"
+
+
+def test_upload_of_a_checkpoint_prefers_idle_workers(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=8)
+    job_id = cluster.submit_job(small_dataset, 8, "--steps", 5, "--threads", 1)
+    run = cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")
+    busy_names = EndlessJob(cluster, small_dataset, 6).get_workers()
+
+    job_id = cluster.submit_job(small_dataset, 8, "--resume-from", run.path)
+
+    holders = {path.parents[2].name for path in cluster.directory.glob(f"*/jobs/{job_id}/cache-*.piece")}
+    assert holders == set(cluster.get_process_names("worker")) - set(busy_names)

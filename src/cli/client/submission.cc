@@ -8,6 +8,7 @@
 #include "cli/notice.h"
 #include "common/api_condition.h"
 #include "common/checksum.h"
+#include "dataset/byte_source.h"
 #include "dataset/partition/partition_map_json.h"
 #include "training/model_state.h"
 
@@ -92,13 +93,25 @@ void require_effective_extension(const StoredCheckpoint& checkpoint, const JobCo
   }
 }
 
+// Empty for a URL, and for a dataset that only the cluster can read.
+std::string read_local_checksum(const std::string& location) {
+  try {
+    return is_http_url(location) ? "" : open_dataset(location)->get_info().checksum;
+  } catch (const Error&) {
+    return "";
+  }
+}
+
 std::string upload_and_submit(ApiClient& client, const Submission& submission) {
   nlohmann::json body = {{"dataset", submission.dataset_location},
                          {"workers", submission.worker_count},
                          {"name", submission.name},
                          {"config", format_job_config(submission.config)}};
-  if (!submission.dataset_checksum.empty()) {
-    body["dataset_checksum"] = submission.dataset_checksum;
+  const std::string checksum = submission.dataset_checksum.empty()
+                                   ? read_local_checksum(submission.dataset_location)
+                                   : submission.dataset_checksum;
+  if (!checksum.empty()) {
+    body["dataset_checksum"] = checksum;
   }
   if (submission.checkpoint) {
     require_effective_extension(*submission.checkpoint, submission.config);

@@ -14,7 +14,7 @@ namespace halograph {
 struct Submission {
   // An absolute path or a URL.
   std::string dataset_location;
-  // Of the client's own copy, or empty.
+  // If empty, that of the client's own copy is expected, if it has one.
   std::string dataset_checksum;
   int worker_count = 0;
   std::string name;

@@ -10,7 +10,6 @@
 #include "cli/interruption.h"
 #include "cli/notice.h"
 #include "cli/table.h"
-#include "dataset/byte_source.h"
 
 namespace halograph {
 namespace {
@@ -33,19 +32,9 @@ struct JobCommandFlags {
   ExportOptions export_options;
 };
 
-// Empty for a URL, and for a dataset that only the cluster can read.
-std::string read_local_checksum(const std::string& location) {
-  try {
-    return is_http_url(location) ? "" : open_dataset(location)->get_info().checksum;
-  } catch (const Error&) {
-    return "";
-  }
-}
-
 void submit_from_flags(ApiClient& client, const JobCommandFlags& flags) {
   Submission submission = flags.submission.read_submission();
   flags.submission.attach_dataset(submission, resolve_location(flags.dataset));
-  submission.dataset_checksum = read_local_checksum(submission.dataset_location);
   fmt::print("{}\n", submit_job(client, submission));
 }
 

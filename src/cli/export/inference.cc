@@ -40,17 +40,12 @@ SavedJob run_inference(ApiClient& client, const InferenceRequest& request,
                        const std::filesystem::path& directory) {
   TemporaryJob temporary_job(
       client, {.dataset_location = request.dataset_location,
+               .dataset_checksum = request.dataset_checksum,
                .worker_count = request.worker_count,
                .name = request.job_name,
                .config = make_inference_config(request.spec.config, request.selection),
                .initial_model_state = make_initial_model_state(request.spec, request.weights)});
   const std::string& job_id = temporary_job.get_job_id();
-  try {
-    check_job_dataset(client, job_id, request.dataset_checksum);
-  } catch (const Error&) {
-    temporary_job.delete_job();
-    throw;
-  }
   wait_for_job(client, job_id);
   SavedJob job = download_saved_job(client, job_id);
   download_node_results(client, job, directory);

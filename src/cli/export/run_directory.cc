@@ -12,6 +12,7 @@
 #include "cli/export/staged_results.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
+#include "common/api_condition.h"
 #include "dataset/input_description.h"
 #include "model/architecture.h"
 #include "model/export.h"
@@ -52,23 +53,20 @@ std::vector<float> select_weights(const SavedJob& job, const ResultSelection& se
                                    : load_result_weights(job.spec, job.state);
 }
 
-// The job's own location, unless that has no or another dataset by now and the user has named a copy.
-std::string select_inference_dataset(const SavedJob& job, const ExportOptions& options) {
+// The client's copy may be one that no worker can read, so it counts only if the cluster refuses the job's.
+SavedJob run_inference_on_either_dataset(ApiClient& client, InferenceRequest request,
+                                         const ExportOptions& options,
+                                         const std::filesystem::path& directory) {
   try {
-    if (!options.dataset_location.empty()) {
-      open_dataset(job.dataset_location, {.expected_checksum = job.dataset.checksum});
-    }
-  } catch (const Error& error) {
-    // After any other error, or without the parent directory, the workers may still be able to read it.
-    std::error_code status_error;
-    const bool is_moved = error.get_code() == ErrorCode::kNotFound &&
-                          std::filesystem::is_directory(
-                              std::filesystem::path(job.dataset_location).parent_path(), status_error);
-    if (error.get_code() == ErrorCode::kConflict || is_moved) {
-      return resolve_location(options.dataset_location);
+    return run_inference(client, request, directory);
+  } catch (const ApiConditionError&) {
+    if (options.dataset_location.empty() ||
+        resolve_location(options.dataset_location) == request.dataset_location) {
+      throw;
     }
   }
-  return job.dataset_location;
+  request.dataset_location = resolve_location(options.dataset_location);
+  return run_inference(client, request, directory);
 }
 
 // A new job waits for all of its workers, and the cluster may have lost some since `job` ran.
@@ -123,14 +121,14 @@ nlohmann::json write_node_files(ApiClient& client, SavedJob job, const std::vect
     selection.has_embeddings = job.spec.config.output_embeddings;
   }
   if (!has_saved_results || has_outdated_embeddings || !try_download_node_results(client, job, directory)) {
-    const InferenceRequest request{select_inference_dataset(job, options),
+    const InferenceRequest request{job.dataset_location,
                                    job.dataset.checksum,
                                    select_inference_worker_count(client, job),
                                    fmt::format("export of job {}", job.job_id),
                                    job.spec,
                                    weights,
                                    selection};
-    metrics = get_saved_metrics(run_inference(client, request, directory).state);
+    metrics = get_saved_metrics(run_inference_on_either_dataset(client, request, options, directory).state);
   }
   if (!options.dataset_location.empty()) {
     job.dataset_location = options.dataset_location;

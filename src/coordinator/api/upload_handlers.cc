@@ -87,7 +87,8 @@ uint64_t get_uploaded_weight_bytes(const Bytes& body) {
 }
 
 // Ranks machines with a failed upload last: a firewall or a full disk affects each of their workers.
-std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, const Job& upload) {
+std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, const Job& upload,
+                                                     bool has_only_weights) {
   std::set<std::string> failed_machines;
   for (const auto& [name, worker] : state.workers) {
     if (worker.faults.has_failed_upload) {
@@ -96,8 +97,11 @@ std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, 
   }
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, upload);
   for (StorageCandidate& candidate : candidates) {
-    // A preference for the few idle workers would give every retry the same targets.
-    candidate.rank = std::max<int>(candidate.rank, kOtherJob);
+    // Each retry of weights is a new upload, which a preference for the few idle workers would give the same
+    // targets.
+    if (has_only_weights) {
+      candidate.rank = std::max<int>(candidate.rank, kOtherJob);
+    }
     if (failed_machines.contains(candidate.machine)) {
       candidate.rank += kStorageError;
     }
@@ -113,7 +117,7 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t we
     }
     Job& job = create_job(state, call.get_caller().name(), call.get_environment().runtime);
     upload_id = job.record.job_id();
-    const std::vector<StorageCandidate> candidates = list_upload_candidates(state, job);
+    const std::vector<StorageCandidate> candidates = list_upload_candidates(state, job, weight_bytes > 0);
     for (proto::Piece& piece : *manifest.mutable_pieces()) {
       Holders targets;
       for (const std::string& name : select_copy_targets(upload_id + piece.name(), 0, {}, 2, candidates)) {

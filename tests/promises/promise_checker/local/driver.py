@@ -7,11 +7,9 @@ from collections.abc import Iterator
 from e2e_support import wait_until
 
 from ..recorder import JobRecorder
-from .cluster import FAILURE_TIMEOUT
 from .faults import FAULTS, Targets
 
 RECOVERY_TIMEOUT = 180
-MAX_EXCLUSION_DURATION = 256 * FAILURE_TIMEOUT
 
 
 class FaultDriver:
@@ -94,26 +92,33 @@ class FaultDriver:
     def _wait_for_saved_steps(self) -> None:
         """The second new saved step began after the fault, so no replica of it is lost yet."""
         expected_counts = [(recorder, recorder.save_count + 2) for recorder in self._recorders]
-        exclusion_deadline = time.monotonic() + MAX_EXCLUSION_DURATION
-        while True:
-            try:
-                wait_until(
-                    lambda: all(recorder.save_count >= count for recorder, count in expected_counts),
-                    "each job to save two more steps",
-                    RECOVERY_TIMEOUT,
-                )
-                return
-            except TimeoutError:
-                delayed = [recorder for recorder, count in expected_counts if recorder.save_count < count]
-                if time.monotonic() >= exclusion_deadline or not self._is_queued_by_exclusions(delayed):
-                    raise
 
-    def _is_queued_by_exclusions(self, delayed_recorders: list[JobRecorder]) -> bool:
-        """Whether one job waits behind another, which has recovered, only because workers are excluded."""
+        def list_delayed_recorders() -> list[JobRecorder]:
+            return [recorder for recorder, count in expected_counts if recorder.save_count < count]
+
+        def wait_for_jobs() -> None:
+            wait_until(
+                lambda: not list_delayed_recorders(), "each job to save two more steps", RECOVERY_TIMEOUT
+            )
+
+        try:
+            wait_for_jobs()
+        except TimeoutError:
+            if not self._end_blocking_exclusions(list_delayed_recorders()):
+                raise
+            wait_for_jobs()
+
+    def _end_blocking_exclusions(self, delayed_recorders: list[JobRecorder]) -> bool:
+        """Acts only if a job is queued behind a recovered one because workers are in their backoff."""
         progress = delayed_recorders[0].latest_progress
         if len(delayed_recorders) == len(self._recorders) or progress.get("state") != "queued":
             return False
         workers = self._cluster.client.retry_request("GET", "/v1/workers").body["workers"]
-        states = [worker["state"] for worker in workers]
-        missing_count: int = progress["requested_workers"] - states.count("idle")
-        return 0 < missing_count <= states.count("excluded")
+        machines = [worker["machine"] for worker in workers if worker["state"] == "excluded"]
+        missing_count = progress["requested_workers"] - sum(worker["state"] == "idle" for worker in workers)
+        if not 0 < missing_count <= len(machines):
+            return False
+        for machine in machines:
+            print(f"{time.strftime('%H:%M:%S')} ending the exclusions of {machine}", flush=True)
+            self._cluster.client.retry_request("DELETE", f"/v1/machines/{machine}/drain")
+        return True
