@@ -11,6 +11,7 @@ from promise_checker.checks.holdings import Holdings
 from promise_checker.checks.resources import check_resources
 from promise_checker.checks.results import was_cache_lost
 from promise_checker.evidence import Evidence, JobEvidence, load_records
+from promise_checker.local.driver import FaultDriver
 from promise_checker.local.network import enter_namespaces
 from promise_checker.report import Promise, Report
 
@@ -111,3 +112,29 @@ def test_checker_fails_without_namespaces_unless_told_to_skip_their_faults(monke
     monkeypatch.setenv("PATH", "")
     with pytest.raises(SystemExit, match="--no-namespaces"):
         enter_namespaces()
+
+
+@pytest.mark.parametrize(
+    ("job_state", "worker_state", "is_blocked"),
+    [
+        ("queued", "excluded", True),
+        ("queued", "idle", False),
+        ("queued", "lost", False),
+        ("stalled", "excluded", False),
+    ],
+)
+def test_driver_ends_only_exclusions_that_keep_a_job_queued(job_state, worker_state, is_blocked):
+    requests = []
+
+    def retry_request(method, path):
+        requests.append((method, path))
+        return SimpleNamespace(
+            body={"workers": [{"machine": "a", "state": "idle"}, {"machine": "b", "state": worker_state}]}
+        )
+
+    cluster = SimpleNamespace(client=SimpleNamespace(retry_request=retry_request))
+    delayed = SimpleNamespace(latest_progress={"state": job_state, "requested_workers": 2})
+    driver = FaultDriver(SimpleNamespace(cluster=cluster, random=None), [delayed, SimpleNamespace()], [], 0)
+
+    assert driver._end_blocking_exclusions([delayed]) == is_blocked
+    assert (("DELETE", "/v1/machines/b/drain") in requests) == is_blocked
