@@ -107,7 +107,7 @@ The third recipe was frozen in commit f4454a1, and the four graphs of `held_out_
 | Cells | Runs | Median gap to Adam | Over 0.5 points behind Adam (worst) | Over 1 behind synchronous (worst) | Median gain |
 |---|---|---|---|---|---|
 | Four graphs written after the tuning, with 3 models and 3 seeds | 36 | +3.3 | 3 (-1.8) | 0 (-0.4) | 3.4 |
-| The [matrix's](accuracy.md) graphs | 26 | +2.1 | 0 (0.0) | 0 (-0.2) | 3.1 |
+| The [matrix's](accuracy-matrix.md) graphs | 26 | +2.1 | 0 (0.0) | 0 (-0.2) | 3.1 |
 | Correlated, sparse and skewed features | 21 | +3.5 | 0 (0.0) | 0 (-0.9) | 2.9 |
 | Other dropout, depth, staleness, quorum or moves | 137 | +1.5 | 2 (-1.5) | 5 (-2.0) | 4.2 |
 | Random combinations of settings | 45 | +0.9 | 0 (-0.3) | 1 (-1.5) | 3.6 |
