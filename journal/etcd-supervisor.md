@@ -44,7 +44,7 @@ up to three times as fast.
 A heap profile of an undisturbed cluster had all growth in Raft entries of 48 and 90 KB. The soak's graph has 40,000
 shards, so its partition map takes 40 KB. Each checkpoint wrote it three times: in the job's record and the manifest at the
 commit, and in the record again when the step was saved. etcd 3.4 keeps 5,000 entries behind its latest snapshot for slow
-followers, and has no flag for that number (etcd's issue 17098 describes it).
+followers, and has no flag for that number.
 
 | Guess | Finding |
 |---|---|
