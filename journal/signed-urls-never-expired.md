@@ -1,6 +1,6 @@
 # Signed URLs outlived their user
 
-**Found by** the outside check of 0.2.0, in operations, from the design notes.
+**Found by** the outside check of 0.2.0, in operations.
 
 **Symptom.** A removed user could keep reading a piece by its URL.
 
