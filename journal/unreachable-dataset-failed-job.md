@@ -1,6 +1,6 @@
 # An unreachable dataset failed a job after an hour
 
-**Found by** a comparison of the documents with the requirements, which allow only a stall.
+**Found by** a comparison of the documents with each other: the guarantees allow only a stall.
 
 **Symptom.** The job failed at its 120th attempt.
 
