@@ -8,4 +8,4 @@
 
 **Fix.** They use bf16. `LayerStack::set_int8_enabled` replaces the layers and keeps the sparse matrices. The cost is a bf16 pass and new pages for the activations.
 
-**Test.** `Int8CheckTest.JobWithSmallErrorsTrainsInInt8AndEvaluatesInBf16`.
+**Test.** `Int8CheckTest.JobWithSmallErrorsTrainsInInt8AndEvaluatesInFp32`; these evaluations [later moved to fp32](int8-fallback-precision.md).
