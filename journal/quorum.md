@@ -180,3 +180,7 @@ Each row is three seeds on its own set of 64 machines.
 
 The estimate for the second row had been 43 s. Halving the owners per phase showed no gain in it: a job without that change took
 47.0 s on yet another set.
+
+**What remains.** Three times the speed of 0.1.0 would need a mean step of 80 ms instead of 100. [Event logs](#where-a-steps-time-went) from other sets of these machines show 45 ms of processor time per step in the training thread and 20 in the network. The slowest machines need twice that, so the pass that completes the last group's quorum ends after 77 ms. Waits for expiring rows add about 5 ms, the reduction's three hops 14, and checkpoints the rest. Steps also contain the evaluations that are deferred.
+
+Loading, set-up and results take 5.5 s. They move 50 MB per worker and wait for the slowest machine. A spare without the dataset must download 113 MB. The move after the power loss was away from two workers that were over five times slower for some seconds; the cause is unknown.
