@@ -66,7 +66,16 @@ On road-sensor with 200,000 nodes and 4 partitions, the final accuracy changed b
 
 ## Other commands
 
-`python -m bench.compare_versions` found `predict` 3 to 8% slower than in 0.1.0 on 300,000 nodes. A job without steps built its training layers, transposes and 8-bit features included, and then replaced them for the final evaluation. It now builds only the latter. `export` seemed 17% slower there, but 30 exports of 1.25 million nodes took equal CPU time. About a quarter of it went to `fmt` for the prediction table, which no longer parses format strings. [docs/models.md](../docs/models.md#speed) has the resulting figures.
+`python -m bench.compare_versions` found `predict` 3 to 8% slower than in 0.1.0 on 300,000 nodes. A job without steps built its training layers, transposes and 8-bit features included, and then replaced them for the final evaluation. It now builds only the latter. `export` seemed 17% slower there, but 30 exports of 1.25 million nodes took equal CPU time. About a quarter of it went to `fmt` for the prediction table, which no longer parses format strings.
+
+CPU time of whole commands, relative to 0.1.0, on four cores of a loaded Zen 5 (`python -m bench.compare_versions`). Jobs have 100 steps and 2 workers.
+
+| Nodes | GraphSAGE | GCN | GAT | GIN | Regression | Power law | `predict` | `export` |
+|---|---|---|---|---|---|---|---|---|
+| 5,000, median of 7 | 0.87 | 1.00 | 0.96 | 0.92 | 0.80 | 0.83 | 1.06 | 1.03 |
+| 300,000, median of 3 | 0.63 | 0.97 | 0.97 | 1.08 | 0.51 | 0.50 | 0.81 | 0.89 |
+
+GIN pays for its default layer normalization; with `--layer-norm=off` the large job takes 0.77.
 
 | Ratio to 0.1.0: CPU time; wall time | 5,000 nodes, 7 alternating runs | 300,000 nodes, 3 simultaneous runs |
 |---|---|---|
