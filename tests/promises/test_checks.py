@@ -1,8 +1,10 @@
 """The checks of cache rebuilds, deletions and resources, on constructed records."""
 
+import itertools
 import shutil
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock, PropertyMock
 
 import pytest
 from promise_checker.auditor import PIECE_HEADER, Auditor
@@ -115,26 +117,46 @@ def test_checker_fails_without_namespaces_unless_told_to_skip_their_faults(monke
 
 
 @pytest.mark.parametrize(
-    ("job_state", "worker_state", "is_blocked"),
+    ("job_state", "worker_state", "affected_machine", "has_finite_backoff", "expected_error"),
     [
-        ("queued", "excluded", True),
-        ("queued", "idle", False),
-        ("queued", "lost", False),
-        ("stalled", "excluded", False),
+        ("queued", "excluded", "b", True, None),
+        ("queued", "excluded", "b", False, "the exclusions of b to end"),
+        ("queued", "excluded", "a", True, "each job to save"),
+        ("queued", "idle", "b", True, "each job to save"),
+        ("queued", "lost", "b", True, "each job to save"),
+        ("stalled", "excluded", "b", True, "each job to save"),
     ],
 )
-def test_driver_ends_only_exclusions_that_keep_a_job_queued(job_state, worker_state, is_blocked):
-    requests = []
+def test_driver_accepts_only_a_delay_by_exclusions_that_end_by_themselves(
+    monkeypatch, job_state, worker_state, affected_machine, has_finite_backoff, expected_error
+):
+    monkeypatch.setattr("promise_checker.local.driver.RECOVERY_TIMEOUT", 0)
+    monkeypatch.setattr("promise_checker.local.driver.MAX_EXCLUSION_BACKOFF", 0)
+    workers = [
+        {"name": "a", "machine": "a", "state": "idle"},
+        {"name": "b", "machine": "b", "state": worker_state},
+    ]
 
-    def retry_request(method, path):
-        requests.append((method, path))
-        return SimpleNamespace(
-            body={"workers": [{"machine": "a", "state": "idle"}, {"machine": "b", "state": worker_state}]}
-        )
+    def end_exclusion():
+        workers[1]["state"] = "idle"
+        delayed.save_count += 2
 
+    def retry_request(method, _):
+        if method == "DELETE":
+            end_exclusion()
+        return SimpleNamespace(body={"workers": workers})
+
+    delayed = Mock(save_count=0, latest_progress={"state": job_state, "requested_workers": 2})
+    delayed.restart_progress_timeout.side_effect = end_exclusion if has_finite_backoff else None
+    running = Mock(latest_progress={"state": "running"})
+    type(running).save_count = PropertyMock(side_effect=itertools.count(step=2))
     cluster = SimpleNamespace(client=SimpleNamespace(retry_request=retry_request))
-    delayed = SimpleNamespace(latest_progress={"state": job_state, "requested_workers": 2})
-    driver = FaultDriver(SimpleNamespace(cluster=cluster, random=None), [delayed, SimpleNamespace()], [], 0)
+    driver = FaultDriver(SimpleNamespace(cluster=cluster, random=None), [delayed, running], [], 0)
+    driver._affected_machines = {affected_machine}
 
-    assert driver._end_blocking_exclusions([delayed]) == is_blocked
-    assert (("DELETE", "/v1/machines/b/drain") in requests) == is_blocked
+    if expected_error:
+        with pytest.raises(TimeoutError, match=expected_error):
+            driver._wait_for_saved_steps()
+    else:
+        driver._wait_for_saved_steps()
+        assert workers[1]["state"] == "idle"

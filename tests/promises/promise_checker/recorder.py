@@ -108,6 +108,9 @@ class JobRecorder:
         while not stop_request.is_set() and self.record_job("disturbed"):
             pass
 
+    def restart_progress_timeout(self) -> None:
+        self._save_time = time.monotonic()
+
     def wait_for_replays(self) -> None:
         self._replay_executor.shutdown()
 

@@ -2,14 +2,19 @@
 
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 from e2e_support import wait_until
 
 from ..recorder import JobRecorder
+from .cluster import FAILURE_TIMEOUT, Node
 from .faults import FAULTS, Targets
 
 RECOVERY_TIMEOUT = 180
+# docs/scheduling.md: 43 minutes with a failure timeout of 10 s.
+MAX_EXCLUSION_BACKOFF = 256 * FAILURE_TIMEOUT
+READMISSION_POLL_INTERVAL = 0.2
 
 
 class FaultDriver:
@@ -24,6 +29,7 @@ class FaultDriver:
         self._recorders = recorders
         self._names = [name for name in names if self._cluster.network or not FAULTS[name].needs_namespaces]
         self._overlap_probability = overlap_probability
+        self._affected_machines: set[str] = set()
 
     def inject_faults(self, duration: float) -> None:
         """Injects each fault once if `duration` is 0. Stops early if the jobs do not recover."""
@@ -66,6 +72,7 @@ class FaultDriver:
         delay = self._random.uniform(0, duration)
         start_time = time.time()
         with contextlib.contextmanager(fault.inject)(self._targets) as nodes:
+            self._affected_machines.update(node.machine for node in nodes)
             names = " ".join(node.name for node in nodes)
             print(
                 f"{time.strftime('%H:%M:%S')} {start_time:.3f} {name} {duration:.1f} s: {names}", flush=True
@@ -74,7 +81,7 @@ class FaultDriver:
             yield
             time.sleep(duration - delay)
             if fault.lasts_until_recovery:
-                self._wait_for_saved_steps()
+                self._wait_for_saved_steps(nodes)
         self._cluster.writer.write_record(
             "fault",
             kind=name,
@@ -89,7 +96,7 @@ class FaultDriver:
         self._cluster.start_nodes(self._cluster.nodes)
         self._wait_for_saved_steps()
 
-    def _wait_for_saved_steps(self) -> None:
+    def _wait_for_saved_steps(self, faulty_nodes: Sequence[Node] = ()) -> None:
         """The second new saved step began after the fault, so no replica of it is lost yet."""
         expected_counts = [(recorder, recorder.save_count + 2) for recorder in self._recorders]
 
@@ -104,21 +111,45 @@ class FaultDriver:
         try:
             wait_for_jobs()
         except TimeoutError:
-            if not self._end_blocking_exclusions(list_delayed_recorders()):
+            worker_names = self._list_blocking_workers(list_delayed_recorders(), faulty_nodes)
+            if not worker_names:
                 raise
+            self._wait_for_readmission(worker_names)
             wait_for_jobs()
 
-    def _end_blocking_exclusions(self, delayed_recorders: list[JobRecorder]) -> bool:
-        """Acts only if a job is queued behind a recovered one because workers are in their backoff."""
-        progress = delayed_recorders[0].latest_progress
-        if len(delayed_recorders) == len(self._recorders) or progress.get("state") != "queued":
-            return False
+    def _list_workers(self, state: str) -> list[dict[str, Any]]:
         workers = self._cluster.client.retry_request("GET", "/v1/workers").body["workers"]
-        machines = [worker["machine"] for worker in workers if worker["state"] == "excluded"]
-        missing_count = progress["requested_workers"] - sum(worker["state"] == "idle" for worker in workers)
-        if not 0 < missing_count <= len(machines):
-            return False
-        for machine in machines:
-            print(f"{time.strftime('%H:%M:%S')} ending the exclusions of {machine}", flush=True)
-            self._cluster.client.retry_request("DELETE", f"/v1/machines/{machine}/drain")
-        return True
+        return [worker for worker in workers if worker["state"] == state]
+
+    def _list_blocking_workers(
+        self, delayed_recorders: list[JobRecorder], faulty_nodes: Sequence[Node]
+    ) -> set[str]:
+        """The workers whose backoff after an earlier fault keeps a job queued behind a recovered one."""
+        if len(delayed_recorders) in (0, len(self._recorders)):
+            return set()
+        progress = delayed_recorders[0].latest_progress
+        if progress.get("state") != "queued":
+            return set()
+        worker_names = {
+            worker["name"]
+            for worker in self._list_workers("excluded")
+            if worker["machine"] in self._affected_machines
+        } - {node.name for node in faulty_nodes}
+        missing_count = progress["requested_workers"] - len(self._list_workers("idle"))
+        return worker_names if 0 < missing_count <= len(worker_names) else set()
+
+    def _wait_for_readmission(self, worker_names: set[str]) -> None:
+        """Every exclusion must end by itself, even if the queued job starts earlier."""
+        description = f"the exclusions of {' '.join(sorted(worker_names))} to end"
+        print(f"{time.strftime('%H:%M:%S')} waiting for {description}", flush=True)
+        excluded_names = set(worker_names)
+
+        def have_exclusions_ended() -> bool:
+            time.sleep(READMISSION_POLL_INTERVAL)
+            for recorder in self._recorders:
+                if recorder.latest_progress.get("state") == "queued":
+                    recorder.restart_progress_timeout()
+            excluded_names.intersection_update(worker["name"] for worker in self._list_workers("excluded"))
+            return not excluded_names
+
+        wait_until(have_exclusions_ended, description, MAX_EXCLUSION_BACKOFF)
