@@ -10,6 +10,6 @@
 
 **Test.** `LargeTransferTest`, `StorageFaultTest.RestoreContinuesAfterResets` and `test_a_transfer_of_several_timeouts_survives_repeated_resets`.
 
-**The original case** fails since the [synchronous start](synchronous-start.md), and a second review found no bug in that. It derives the link's rate from the first cache piece, which now has 65 bytes. At 2 bytes per second no handshake ends, so its control fails too. With `--synchronous-steps 0` the piece has 33 MB and the case passes. No test covered the renewed deadline; `test_a_restore_of_over_two_timeouts_survives_a_short_cut` does, and fails on 0.2.0.
+**The original case** fails since the [synchronous start](synchronous-start.md), and a second review found no bug in that. It derives the link's rate from the first cache piece, which now has 65 bytes. At 2 bytes per second no handshake ends, so its control fails too. With `--synchronous-steps 0` the piece has 33 MB and the case passes. No test covered the renewed deadline; `test_a_restore_of_over_two_timeouts_survives_a_short_cut` does, for a model piece, with which it fails on 0.2.0, and for a cache piece. It compares the digest with an undisturbed job's.
 
 **Not changed.** The default `--shutdown-timeout` has [its own entry](short-shutdown-timeout.md).

@@ -1,4 +1,4 @@
-"""Archiving and restoring through faults. The model piece has most of the bytes, in every step."""
+"""Archiving and restoring through faults, with pieces whose sizes do not depend on the step."""
 
 import shutil
 import subprocess
@@ -6,13 +6,13 @@ import time
 from pathlib import Path
 
 import pytest
-from e2e_support import wait_until
+from e2e_support import make_high_cut_graph, prepare_graph, wait_until
 from e2e_support.store_faults import kill_processes, restart_processes
 
 pytestmark = pytest.mark.private_namespaces
 
-JOB_FLAGS = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000, "--threads", 1, "--layers", 3)
-JOB_FLAGS += ("--staleness", 0, "--rebalance", "off")
+COMMON_FLAGS = ("--checkpoint-interval", 1_000_000, "--threads", 1, "--layers", 3, "--rebalance", "off")
+JOB_FLAGS = ("--steps", 1_000_000, *COMMON_FLAGS)
 
 
 def run_commands(*commands):
@@ -30,7 +30,7 @@ def test_archiving_resumes_after_one_machine_could_not_write(start_cluster, smal
     for name in workers:
         cluster.processes[name]["command"][:0] = ["unshare", "--mount"]
     restart_processes(cluster, workers)
-    flags = ("--hidden", 128, "--evaluation-interval", 1, "--archive-directory", archive)
+    flags = ("--staleness", 0, "--hidden", 128, "--evaluation-interval", 1, "--archive-directory", archive)
     job_id = cluster.submit_job(small_dataset, 2, *JOB_FLAGS, *flags)
     progress = cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 3)
     mount_prefix = f"nsenter --mount --target {cluster.processes[progress['partitions'][1]['worker']]['pid']}"
@@ -51,18 +51,30 @@ def test_archiving_resumes_after_one_machine_could_not_write(start_cluster, smal
     run_commands(f"umount --lazy {archive}")
 
 
-def test_a_restore_of_over_two_timeouts_survives_a_short_cut(start_cluster, small_dataset):
+@pytest.mark.parametrize(
+    ("piece_name", "flags"),
+    [
+        pytest.param("model", ("--staleness", 0, "--hidden", 700), id="model"),
+        pytest.param("cache-1", ("--synchronous-steps", 0, "--guard", "off", "--hidden", 160), id="cache"),
+    ],
+)
+def test_a_restore_of_over_two_timeouts_survives_a_short_cut(
+    start_cluster, small_dataset, tmp_path, piece_name, flags
+):
+    dataset = small_dataset if piece_name == "model" else prepare_graph(make_high_cut_graph(), tmp_path)
     timeout_seconds = 4
     cluster = start_cluster("--failure-timeout", timeout_seconds, machines=2)
-    job_id = cluster.submit_job(small_dataset, 2, *JOB_FLAGS, "--hidden", 700)
+    job_id = cluster.submit_job(dataset, 2, *JOB_FLAGS, *flags)
     cluster.wait_for_progress(job_id, lambda progress: progress["step"] >= 1)
     cluster.run_command("checkpoint", job_id)
     saved_step = cluster.get_progress(job_id)["saved_step"]
     port = cluster.get_json("/v1/workers")["workers"][0]["address"].rpartition(":")[2]
     cluster.kill_process("worker-1")
-    for path in Path(cluster.processes["worker-1"]["directory"]).glob("jobs/*/model.*"):
+    piece_paths = list(Path(cluster.processes["worker-1"]["directory"]).glob(f"jobs/*/{piece_name}.*"))
+    assert max(path.stat().st_size for path in piece_paths) > 11e6
+    for path in piece_paths:
         path.unlink()
-    # The model piece of over 12 MB would take six timeouts at this rate.
+    # The piece would take over five timeouts at this rate.
     run_commands(
         "tc qdisc add dev lo root handle 1: htb",
         "tc class add dev lo parent 1: classid 1:1 htb rate 500kbps burst 128k quantum 65536",
@@ -78,5 +90,40 @@ def test_a_restore_of_over_two_timeouts_survives_a_short_cut(start_cluster, smal
     time.sleep(0.4 * timeout_seconds)
     run_commands("nft delete table ip faults", "tc qdisc delete dev lo root")
 
-    progress = cluster.wait_for_progress(job_id, lambda progress: progress["step"] > saved_step)
+    progress = cluster.wait_for_progress(
+        job_id, lambda progress: progress["state"] == "running" and progress["step"] > saved_step
+    )
     assert progress["recovery_count"] == 1
+
+    cluster.run_command("cancel", job_id)
+    step_count = cluster.get_progress(job_id)["saved_step"] + 1
+    cluster.run_command("resume", job_id, "--steps", step_count)
+    restored = cluster.finish_job(job_id, tmp_path / "restored")
+    reference_id = cluster.submit_job(dataset, 2, "--steps", step_count, *COMMON_FLAGS, *flags)
+    assert restored.read_digest() == cluster.finish_job(reference_id, tmp_path / "reference").read_digest()
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="journal/probe-size-outlives-its-write.md")
+def test_worker_is_usable_after_an_abandoned_upload_that_exceeded_its_disk(
+    start_cluster, small_dataset, tmp_path
+):
+    timeout_seconds = 3
+    cluster = start_cluster("--failure-timeout", timeout_seconds, machines=2)
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 1, "--hidden", 700, *COMMON_FLAGS)
+    cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")
+    cluster.run_command("delete", job_id)
+    workers = cluster.get_process_names("worker")
+    kill_processes(cluster, workers)
+    for name in workers:
+        process = cluster.processes[name]
+        script = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
+        process["command"][:0] = ["unshare", "--mount", "sh", "-c", script, process["directory"]]
+    restart_processes(cluster, workers)
+    flags = ("--resume-from", tmp_path / "run", "--steps", 2, "--retry-timeout", 3 * timeout_seconds)
+    cluster.run_command("submit", small_dataset, *flags, exit_status=5)
+
+    wait_until(
+        lambda: all(worker["state"] == "idle" for worker in cluster.get_json("/v1/workers")["workers"]),
+        "the workers to be usable",
+        10 * timeout_seconds,
+    )
