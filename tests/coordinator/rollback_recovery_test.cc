@@ -70,6 +70,54 @@ TEST_F(RollbackRecoveryTest, RestoredGenerationExceedsThatOfAWorkerThatRepliesLa
   EXPECT_GT(get_job().record.generation(), restored_generation);
 }
 
+TEST_F(RollbackRecoveryTest, RestoredGenerationExceedsThatOfAWorkerThatRepliesToTheNextLeader) {
+  save_checkpoint(10);
+  restart_on_store(store_);
+  edit_stored_job("a").set_highest_generation(2);
+  send_heartbeat("a");
+  const Generation restored_generation = get_job().record.generation();
+  restart_on_store(store_);
+  edit_stored_job("b").set_highest_generation(restored_generation);
+  send_heartbeat("b");
+  EXPECT_GT(get_job().record.generation(), restored_generation);
+}
+
+TEST_F(RollbackRecoveryTest, GenerationThatStartedAfterARollbackIsNoEvidenceOfAnother) {
+  save_checkpoint(10);
+  restart_on_store(store_);
+  edit_stored_job("a").set_highest_generation(2);
+  start_workers({"a", "b"});
+  state_.now += get_failure_timeout(state_);
+  commit_changes();
+  ASSERT_TRUE(get_job().record.is_generation_running());
+  requeue_job(state_, get_job());
+  lose_worker("b");
+  edit_stored_job("a").set_highest_generation(get_job().record.generation());
+  restart_on_store(store_);
+  send_heartbeat("a");
+  EXPECT_EQ(state_.guard.trust, StoreTrust::kUnknown);
+}
+
+TEST_F(RollbackRecoveryTest, ResumedJobShrinksOnlyIfAWorkerShowsThatItHasRun) {
+  save_checkpoint(10);
+  const auto old_store = store_;
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  const proto::Manifest outdated_manifest = *get_job().manifest;
+  *get_job().record.mutable_layout() = make_test_layout(3);
+  enqueue_job(state_, get_job(), state_.now);
+  revise_manifest(state_, get_job());
+  const proto::Manifest manifest = *get_job().manifest;
+  const Generation first_generation = get_job().record.first_generation();
+  restart_on_store(old_store);
+  send_manifest("a", outdated_manifest);
+  send_manifest("b", manifest);
+  advance_seconds(60);
+  EXPECT_FALSE(get_job().generation.move);
+  edit_stored_job("b").set_highest_generation(first_generation);
+  advance_seconds(60);
+  EXPECT_TRUE(get_job().generation.move);
+}
+
 TEST_F(RollbackRecoveryTest, JobStaysDeletedAfterTheEvictionOfItsTombstone) {
   save_checkpoint(10);
   const proto::Manifest manifest = *get_job().manifest;
@@ -220,19 +268,25 @@ TEST_F(RollbackRecoveryTest, GenerationOfAFinishedJobDoesNotFallInASecondRollbac
 // Only worker "c" has stored the job's latest manifest, and the guard ends without it.
 class LateManifestTest : public RollbackRecoveryTest {
  protected:
-  void expect_lasting_cancellation(const std::function<void()>& make_unconfirmed_change) {
+  // Returns the manifest that only "c" holds.
+  proto::Manifest roll_back_change(const std::function<void()>& make_unconfirmed_change) {
     save_checkpoint(10);
     start_workers({"c"});
     const auto old_store = store_;
     const auto old_heartbeats = heartbeats_;
     make_unconfirmed_change();
-    const proto::Manifest late_manifest = *get_job().manifest;
+    proto::Manifest late_manifest = *get_job().manifest;
     heartbeats_ = old_heartbeats;
     restart_on_store(old_store);
     state_.record.set_leader_term(1000);
     start_workers({"a", "b"});
     advance_seconds(11);
-    ASSERT_FALSE(state_.guard.is_active);
+    EXPECT_FALSE(state_.guard.is_active);
+    return late_manifest;
+  }
+
+  void expect_lasting_cancellation(const std::function<void()>& make_unconfirmed_change) {
+    const proto::Manifest late_manifest = roll_back_change(make_unconfirmed_change);
     cancel_job(state_, get_job(), "ada", /*saves_first=*/false);
     send_manifest("c", late_manifest);
     advance_seconds(12);
@@ -254,6 +308,16 @@ TEST_F(LateManifestTest, HigherRevisionDoesNotUndoALaterCancellation) {
 TEST_F(LateManifestTest, HigherStepDoesNotUndoALaterCancellation) {
   expect_lasting_cancellation([&] { save_checkpoint(20); });
   EXPECT_EQ(get_committed_step(get_job()), 20);
+}
+
+TEST_F(LateManifestTest, HigherStepKeepsTheDatasetLocationOfALaterResumption) {
+  const proto::Manifest late_manifest = roll_back_change([&] { save_checkpoint(20); });
+  cancel_job(state_, get_job(), "ada", /*saves_first=*/false);
+  get_job().record.set_dataset_location("/moved");
+  enqueue_job(state_, get_job(), state_.now);
+  send_manifest("c", late_manifest);
+  EXPECT_EQ(get_committed_step(get_job()), 20);
+  EXPECT_EQ(get_job().record.dataset_location(), "/moved");
 }
 
 }  // namespace

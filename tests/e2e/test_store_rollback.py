@@ -175,6 +175,66 @@ def test_job_without_a_saved_step_keeps_its_worker_count_and_its_cancellation(cl
     assert "needs 3 workers" in cluster.get_progress(waiting_id)["reason"]
 
 
+@pytest.mark.parametrize("state_at_backup", ["running", "cancelled"])
+def test_waiting_job_keeps_the_worker_count_of_its_resumption(cluster, small_dataset, state_at_backup):
+    job = EndlessJob(cluster, small_dataset, 2)
+    job.advance_steps(1)
+    if state_at_backup == "cancelled":
+        cluster.run_command("cancel", job.job_id)
+    back_up_directories(cluster, COORDINATOR)
+    if state_at_backup == "cancelled":
+        cluster.run_command("resume", job.job_id)
+    job.advance_steps(1)
+    cluster.run_command("cancel", job.job_id)
+    cluster.run_command("resume", job.job_id, "--workers", 3)
+    roll_back_store(cluster)
+    wait_for_service(cluster)
+    # A job that has run would shrink after three failure timeouts.
+    time.sleep(4 * FAILURE_TIMEOUT)
+    assert "needs 3 workers" in cluster.get_progress(job.job_id)["reason"]
+
+
+def test_restored_job_keeps_the_dataset_location_of_its_resumption(cluster, small_dataset, tmp_path):
+    job_id = run_job(cluster, small_dataset)
+    back_up_directories(cluster, COORDINATOR)
+    location = str(shutil.copytree(small_dataset, tmp_path / "moved"))
+    body = {"steps": 10, "workers": 3, "dataset": location}
+    assert cluster.send_request("POST", f"/v1/jobs/{job_id}/resume", body=body).status == 200
+    roll_back_store(cluster)
+    assert cluster.get_json(f"/v1/jobs/{job_id}")["dataset"] == location
+
+
+@pytest.mark.xfail(reason="only the store holds the IDs of requests", strict=True, raises=AssertionError)
+def test_resumption_can_be_repeated_after_a_rollback(cluster, small_dataset):
+    job_id = run_job(cluster, small_dataset)
+    back_up_directories(cluster, COORDINATOR)
+
+    def resume_job(attempt):
+        body, headers = {"steps": 10}, {"Halograph-Attempt": attempt}
+        return cluster.send_request("POST", f"/v1/jobs/{job_id}/resume", body=body, headers=headers)
+
+    resume_job("request/0")
+    roll_back_store(cluster)
+    assert resume_job("request/1").status == 200
+
+
+def test_generation_rises_in_a_rollback_without_the_machine_of_a_resumed_job(start_cluster, small_dataset):
+    cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3, coordinators=3)
+    coordinators = cluster.get_process_names("coordinator")
+    back_up_directories(cluster, coordinators)
+    # This job keeps the other one in the queue after the rollback.
+    EndlessJob(cluster, small_dataset, 2).advance_steps(1)
+    job = EndlessJob(cluster, small_dataset, 1, "--checkpoint-interval", 1_000_000)
+    job.advance_steps(1)
+    cluster.run_command("cancel", job.job_id)
+    cluster.run_command("resume", job.job_id)
+    generation = job.advance_steps(1000)["generation"]
+    kill_processes(cluster, [*coordinators, *job.get_workers()])
+    restore_directories(cluster, coordinators)
+    restart_processes(cluster, coordinators)
+    assert cluster.get_progress(job.job_id)["generation"] > generation
+
+
 def test_last_confirmed_change_of_users_survives_a_rollback(start_cluster):
     cluster = start_cluster("--failure-timeout", 5)
     back_up_directories(cluster, COORDINATOR)
@@ -393,6 +453,22 @@ def test_rollback_does_not_wait_for_a_machine_that_was_removed_since(start_clust
     assert len(cluster.get_json("/v1/workers")["workers"]) == 2
 
 
+def test_remove_machine_replies_only_once_workers_have_stored_the_removal(start_cluster):
+    cluster = start_cluster("--failure-timeout", 60, machines=3, coordinators=3)
+    cluster.kill_process("worker-2")
+    wait_until(lambda: cluster.get_json("/v1/health")["worker_count"] == 2, "the worker's loss")
+    request = ("DELETE", "/v1/machines/machine-2")
+    options = {"token": cluster.token, "headers": {"Halograph-Attempt": "request/0"}}
+    cluster.pause_process("worker-1")
+    try:
+        with contextlib.suppress(TimeoutError):
+            url = cluster.config["coordinator_urls"][0]
+            assert send_request(url, *request, timeout=3, **options).status == 503
+    finally:
+        cluster.resume_process("worker-1")
+    assert cluster.send_request(*request, **options).parse_json()["is_removed"]
+
+
 def test_sole_coordinator_restarts_without_one_of_three_machines(start_cluster):
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=3)
     kill_processes(cluster, [*COORDINATOR, "worker-2"])
@@ -492,6 +568,15 @@ def test_higher_manifest_of_a_late_machine_blocks_no_drain(cluster, diverged_job
 @pytest.mark.xfail(reason="a job keeps only the higher step", strict=True, raises=AssertionError)
 def test_late_machine_undoes_no_successful_resumption(cluster, diverged_job_id):
     assert cluster.get_progress(diverged_job_id)["total_steps"] == 10
+
+
+@pytest.mark.xfail(reason="the job's later manifests take precedence", strict=True, raises=TimeoutError)
+def test_late_machine_restores_a_cancellation(cluster, small_dataset):
+    job = EndlessJob(cluster, small_dataset, 1)
+    with hide_change_on_replacement(cluster, lambda: cluster.run_command("cancel", job.job_id, "--no-save")):
+        job.save_checkpoint()
+        cluster.restart_process("replacement")
+        cluster.wait_for_progress(job.job_id, lambda progress: progress["state"] == "cancelled", 15)
 
 
 def test_late_machine_restores_a_revocation_that_an_undetected_rollback_lost(cluster, revived_token):

@@ -144,8 +144,10 @@ struct Job {
   std::map<std::string, std::set<std::string>> stored_keys;
   // The manifest was committed by an earlier leader, which may have reported it as saved.
   bool is_manifest_inherited = false;
-  // Given to the job after a rollback and never started, so a worker can know it only from the lost records.
+  // Given to the job after a rollback. The generations above generation_before_restoration and up to this one
+  // were never started, so a worker can know them only from the lost records.
   std::optional<Generation> restored_generation;
+  Generation generation_before_restoration = 0;
 
   // Of record.queue_time; for an upload, of its latest request.
   Instant queue_time;

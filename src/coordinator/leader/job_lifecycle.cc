@@ -198,10 +198,8 @@ void start_generation(ClusterState& state, Job& job, const std::vector<std::stri
   add_job_event(state, job,
                 fmt::format("generation {} starts at step {} on {} workers: {}", job.record.generation(),
                             get_committed_step(job), workers.size(), cause));
-  if (!job.manifest) {
-    revise_manifest(state, job);
-  }
-  mark_job_changed(state, job);
+  // The members may share one machine, without which the generation must survive a rollback of the store.
+  revise_manifest(state, job);
   mark_members_outdated(state, job);
 }
 

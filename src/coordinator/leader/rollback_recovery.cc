@@ -106,11 +106,18 @@ void merge_skipped_machine_list(ClusterState& state, const Worker& worker, const
   }
 }
 
+// The job's generation without the increments of restart_job.
+Generation get_known_generation(const Job& job) {
+  return job.restored_generation == job.record.generation() ? job.generation_before_restoration
+                                                            : job.record.generation();
+}
+
 // The lost records may have held a later step, so the generation rises past every known one.
 void restart_job(ClusterState& state, Job& job, Generation known_generation) {
   end_generation(state, job);
   job.record.set_generation(std::max(job.record.generation(), known_generation) + 1);
   job.restored_generation = job.record.generation();
+  job.generation_before_restoration = known_generation;
   job.record.set_minimum_step(get_committed_step(job));
   job.record.set_is_manifest_outdated(true);
   if (is_job_unfinished(job)) {
@@ -149,8 +156,9 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
     return;
   }
   Job& job = state.jobs[manifest.job_id()];
+  const Generation known_generation = std::max(get_known_generation(job), record.generation());
   end_generation(state, job);
-  const Generation known_generation = job.record.generation();
+  record.set_generation(std::max(record.generation(), job.record.generation()));
   // A revision is at least the term in which it was written.
   if (job.record.request_leader_term() > manifest.revision() &&
       job.record.state() != proto::JobRecord::SUCCEEDED) {
@@ -182,7 +190,7 @@ void adopt_manifest(ClusterState& state, const proto::Manifest& manifest) {
     }
   }
   set_referenced_workers(state, manifest.job_id(), holders);
-  const bool has_run = std::max(job.record.generation(), known_generation) >= job.record.first_generation();
+  const bool has_run = known_generation >= job.record.first_generation();
   restart_job(state, job, known_generation);
   // Otherwise the raised generation would let the job start on fewer workers than it asked for.
   if (!has_run) {
@@ -398,9 +406,7 @@ void compare_stored_job_with_store(ClusterState& state, Worker& worker, const st
   if (entry == state.jobs.end()) {
     return;
   }
-  const Generation generation = entry->second.record.generation();
-  if (stored.highest_generation() > generation ||
-      (stored.highest_generation() == generation && entry->second.restored_generation == generation)) {
+  if (stored.highest_generation() > get_known_generation(entry->second)) {
     report_rollback(state, describe_worker(worker),
                     fmt::format("generation={} of job {}", stored.highest_generation(), job_id));
     restart_job(state, entry->second, stored.highest_generation());

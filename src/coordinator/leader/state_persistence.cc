@@ -263,6 +263,10 @@ void load_cluster_state(const std::map<std::string, Bytes>& contents, ClusterSta
     initialize_job_from_record(state, job);
     if (job.record.is_generation_running()) {
       link_members(state, job);
+    } else if (job.record.is_manifest_outdated()) {
+      // Only a restoration sets this flag, and the start of a generation clears it.
+      job.restored_generation = job.record.generation();
+      job.generation_before_restoration = job.record.generation() - 1;
     }
     if (is_job_unfinished(job)) {
       state.unfinished_job_ids.insert(job_id);
