@@ -202,6 +202,35 @@ def test_refuses_to_resume_with_other_settings_or_another_dataset(small_dataset,
     assert "the dataset's checksum was" in message
 
 
+@pytest.mark.parametrize(("first_value", "second_value"), [("auto", 0), (0, "auto")])
+def test_refuses_a_change_of_a_setting_that_stays_automatic(
+    small_dataset, tmp_path, first_value, second_value
+):
+    arguments = get_train_arguments(small_dataset, tmp_path / "run", 1, "--steps", 2, "--synchronous-steps")
+    run_halograph(*arguments, first_value)
+
+    message = run_halograph(*arguments, second_value, exit_status=1).stderr
+
+    assert (
+        f"--synchronous-steps was {json.dumps(first_value)} and is now {json.dumps(second_value)}" in message
+    )
+    assert "already finished" in run_halograph(*arguments, first_value).stderr
+
+
+def test_refuses_a_setting_that_the_earlier_release_lacked(small_dataset, tmp_path):
+    arguments = get_train_arguments(small_dataset, tmp_path / "run", 1, "--steps", 2)
+    run_halograph(*arguments)
+    (path,) = (tmp_path / "run").glob(".*/settings.json")
+    settings = json.loads(path.read_text())
+    settings.pop("--synchronous-steps", None)
+    path.write_text(json.dumps(settings))
+
+    message = run_halograph(*arguments, "--synchronous-steps", 8, exit_status=1).stderr
+
+    assert '--synchronous-steps was "auto" and is now 8' in message
+    assert "already finished" in run_halograph(*arguments).stderr
+
+
 def test_keeps_finished_results_unless_told_to_overwrite(small_dataset, tmp_path):
     run = train_graph(small_dataset, tmp_path / "run", 2, "--steps", 2, "--scores", "--checkpoint")
     summary = run.read_summary()

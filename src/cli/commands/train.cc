@@ -42,14 +42,14 @@ struct TrainFlags {
   bool resumes = false;
 };
 
-// What must be equal for a second run to continue the first, by the name that a refusal shows. It omits
-// the numbers that are automatic, which depend on the dataset.
-nlohmann::json describe_settings(const Submission& submission) {
+// What must be equal for a second run to continue the first, by the name that a refusal shows. Unless
+// `has_dataset`, it omits the numbers that are automatic, because the dataset may decide them.
+nlohmann::json describe_settings(const Submission& submission, bool has_dataset) {
   nlohmann::json settings = {{"--workers", submission.worker_count}};
   const nlohmann::json config = format_job_config(submission.config);
   for (const JobConfigField& field : get_job_config_fields()) {
     const nlohmann::json& value = config.at(std::string(field.name));
-    if (!field.is_automatic_by_default || value != "auto") {
+    if (has_dataset || !field.is_automatic_by_default || value != "auto") {
       settings[get_flag_name(field.name)] = value;
     }
   }
@@ -112,7 +112,8 @@ class TrainingRun {
     check_archive_is_kept(run_directory_, submission.config.archive_directory,
                           flags_.export_options.has_checkpoint);
     // The settings are compared first by themselves, because preparing the input may take minutes.
-    bool continues = !settings_.empty() && can_continue_run(describe_settings(submission));
+    bool continues =
+        !settings_.empty() && can_continue_run(describe_settings(submission, /*has_dataset=*/false));
     const nlohmann::json settings = attach_dataset(
         submission,
         make_dataset(submission, continues && (state_.has_unfinished_job() || (is_finished && !overwrites))));
@@ -216,7 +217,7 @@ class TrainingRun {
     flags_.submission.attach_dataset(submission, dataset_location, !flags_.input.is_prepared());
     const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
     submission.config = make_model_spec(submission.config, dataset).config;
-    nlohmann::json settings = describe_settings(submission);
+    nlohmann::json settings = describe_settings(submission, /*has_dataset=*/true);
     settings.update(describe_inputs(submission, dataset));
     return settings;
   }
@@ -224,12 +225,19 @@ class TrainingRun {
   // Whether the earlier run has these settings. Unless it may be overwritten, a difference throws kConflict.
   bool can_continue_run(const nlohmann::json& settings) const {
     nlohmann::json previous = settings_;
+    // A setting that the earlier run's release lacked has its default in that run.
+    const nlohmann::json defaults = format_job_config(parse_job_config(nlohmann::json::object()));
+    for (const auto& [name, value] : defaults.items()) {
+      if (!previous.contains(get_flag_name(name)) && flags_.submission.has_setting(name)) {
+        previous[get_flag_name(name)] = value;
+      }
+    }
     if (flags_.resumes) {
       previous.erase(kLearningRateKey);
     }
     // Release 0.1.0, which had no --optimizer, had other defaults for these. Its runs keep them.
     for (const char* name : {"learning_rate", "layer_norm"}) {
-      if (!previous.contains("--optimizer") && !flags_.submission.has_setting(name)) {
+      if (!settings_.contains("--optimizer") && !flags_.submission.has_setting(name)) {
         previous.erase(get_flag_name(name));
       }
     }

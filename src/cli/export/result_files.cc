@@ -6,6 +6,7 @@
 #include "cli/export/entry_replacement.h"
 #include "cli/export/node_results.h"
 #include "common/files.h"
+#include "dataset/prepare/prepare.h"
 
 namespace halograph {
 namespace {
@@ -98,7 +99,16 @@ void check_archive_is_kept(const fs::path& directory, const fs::path& archive_di
   }
 }
 
+void check_dataset_is_kept(const fs::path& directory) {
+  if (is_prepared_dataset(directory) && has_directory_entry(directory / kNodeIdsFileName)) {
+    throw_error(ErrorCode::kConflict,
+                "{} belongs to a dataset and has the name of a result; choose another --output",
+                (directory / kNodeIdsFileName).native());
+  }
+}
+
 void check_input_is_kept(const fs::path& directory, const fs::path& input) {
+  check_dataset_is_kept(directory);
   std::error_code ignored_error;
   const fs::path relative_path = fs::relative(input, directory, ignored_error);
   if (input.empty() || relative_path.empty()) {

@@ -48,6 +48,9 @@ void check_no_other_results(const std::filesystem::path& directory, const std::s
 void check_archive_is_kept(const std::filesystem::path& directory,
                            const std::filesystem::path& archive_directory, bool writes_checkpoint);
 
+// Throws kConflict if `directory` is a prepared dataset whose node IDs results could replace or remove.
+void check_dataset_is_kept(const std::filesystem::path& directory);
+
 // Throws kConflict if results in `directory` could replace or remove `input`, a file or directory that the
 // command reads.
 void check_input_is_kept(const std::filesystem::path& directory, const std::filesystem::path& input);

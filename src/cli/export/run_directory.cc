@@ -169,6 +169,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
 
 nlohmann::json export_job(ApiClient& client, const std::string& job_id, const ExportOptions& options) {
   restore_interrupted_results(options.output_directory);
+  check_dataset_is_kept(options.output_directory);
   if (!options.overwrites) {
     check_no_other_results(options.output_directory, job_id, options.has_checkpoint);
   }
