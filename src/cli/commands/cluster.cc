@@ -61,19 +61,35 @@ std::vector<CoordinatorConfig> make_coordinators(const ClusterFlags& flags) {
   return coordinators;
 }
 
+// Locks a temporary subdirectory, because a running node may hold the lock of `directory` itself.
+void run_with_credentials_lock(const std::filesystem::path& directory,
+                               const std::function<void()>& write_files) {
+  DirectoryLock lock(directory / ".credentials-lock");
+  try {
+    write_files();
+  } catch (...) {
+    lock.remove_directory();
+    throw;
+  }
+  lock.remove_directory();
+}
+
 void initialize_cluster(const ClusterFlags& flags) {
   const std::filesystem::path directory = resolve_location(flags.directory);
-  ClusterConfig config = create_cluster_directory(directory, make_coordinators(flags));
-  config.dataset_roots = resolve_dataset_roots(flags.dataset_roots);
-  config.failure_timeout_seconds = flags.failure_timeout_seconds.value_or(config.failure_timeout_seconds);
-  const std::string cluster_file = directory / kClusterFileName;
-  save_cluster_file(directory, format_cluster_config(config));
+  const std::vector<CoordinatorConfig> coordinators = make_coordinators(flags);
+  run_with_credentials_lock(directory, [&] {
+    ClusterConfig config = create_cluster_directory(directory, coordinators);
+    config.dataset_roots = resolve_dataset_roots(flags.dataset_roots);
+    config.failure_timeout_seconds = flags.failure_timeout_seconds.value_or(config.failure_timeout_seconds);
+    save_cluster_file(directory, format_cluster_config(config));
+  });
 
+  const std::string cluster_file = directory / kClusterFileName;
   fmt::print(
       "Wrote {}. Copy it to every machine. Beside it, a coordinator's machine needs credentials/ "
       "without\nca-key.pem, and any other needs {}/ under the name credentials/. Then run\n",
       cluster_file, kWorkerDirectoryName);
-  for (const CoordinatorConfig& coordinator : config.coordinators) {
+  for (const CoordinatorConfig& coordinator : coordinators) {
     fmt::print("on {}:\n  halograph coordinator --cluster {} --name {} --directory STATE_DIRECTORY\n",
                coordinator.host, cluster_file, coordinator.name);
   }
@@ -84,7 +100,8 @@ void initialize_cluster(const ClusterFlags& flags) {
 void rotate_from_flags(const ClusterFlags& flags) {
   const std::filesystem::path directory = resolve_location(flags.directory);
   const CredentialParts parts = flags.rotated_parts;
-  rotate_credentials(directory, read_cluster_config(directory / kClusterFileName), parts);
+  const ClusterConfig config = read_cluster_config(directory / kClusterFileName);
+  run_with_credentials_lock(directory, [&] { rotate_credentials(directory, config, parts); });
   fmt::print("Replaced the files in {}. {}\n", directory.native(),
              parts.has_certificates || parts.has_secret
                  ? "Stop all nodes, copy the files to every machine, and start the nodes."
