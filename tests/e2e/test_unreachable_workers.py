@@ -75,9 +75,13 @@ def test_leader_resigns_if_its_assignments_reach_no_worker(start_cluster, small_
     assert "do not receive this coordinator's packets" in cluster.get_log_path(leader).read_text()
 
 
-@pytest.mark.parametrize("fault", ["firewall", "small disk"])
-def test_upload_avoids_a_faulty_target(fault, start_cluster, small_dataset, tmp_path, request):
-    cluster = start_cluster(machines=3, workers_per_machine=4)
+@pytest.mark.parametrize(
+    ("fault", "failure_timeout"), [("firewall", 10), ("small disk", 10), ("firewall", 600)]
+)
+def test_upload_avoids_a_faulty_target(
+    fault, failure_timeout, start_cluster, small_dataset, tmp_path, request
+):
+    cluster = start_cluster("--failure-timeout", failure_timeout, machines=3, workers_per_machine=4)
     flags = ("--threads", 1, "--synchronous-steps", 0, "--layers", 3, "--hidden", 256)
     job_id = cluster.submit_job(small_dataset, 12, "--steps", 5, *flags)
     run = cluster.finish_job(job_id, tmp_path / "run", "--checkpoint")

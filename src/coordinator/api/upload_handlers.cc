@@ -23,6 +23,8 @@ constexpr size_t kMaxManifestBytes = size_t{384} << 10;
 constexpr int kMaxPieceCount = 1200;
 constexpr int kMaxNonTensorBytes = 64 << 10;
 constexpr Generation kMaxGeneration = Generation{1} << 48;
+// Half of a client's default --retry-timeout, which does not grow with the failure timeout.
+constexpr Duration kMaxWriteFailureDuration = std::chrono::seconds(30);
 
 // Keeps what a job restores: its results are computed again.
 proto::Manifest parse_uploaded_manifest(const Bytes& body) {
@@ -165,8 +167,8 @@ UploadTargets find_upload_targets(ApiCall& call, const std::string& upload_id,
   return targets;
 }
 
-// Returns whether the upload must start again: this write has been failing for the failure timeout, or it
-// `is_invalid` after a failure, which has removed the worker's partial file.
+// Returns whether the upload must start again: this write has been failing for the failure timeout or
+// kMaxWriteFailureDuration, or it `is_invalid` after a failure, which has removed the worker's partial file.
 bool record_upload_failure(ApiCall& call, const std::string& upload_id, const std::string& piece_name,
                            uint64_t offset, const std::string& worker_name, bool is_invalid) {
   bool is_lost = false;
@@ -175,7 +177,8 @@ bool record_upload_failure(ApiCall& call, const std::string& upload_id, const st
     const auto entry = upload.failed_upload_writes.find(piece_name);
     const bool is_repeated = entry != upload.failed_upload_writes.end() && entry->second.first == offset;
     const Instant start_time = is_repeated ? entry->second.second : upload.queue_time;
-    is_lost = is_invalid ? is_repeated : has_lasted(state, start_time, get_failure_timeout(state));
+    const Duration timeout = std::min(get_failure_timeout(state), kMaxWriteFailureDuration);
+    is_lost = is_invalid ? is_repeated : has_lasted(state, start_time, timeout);
     if (!is_invalid) {
       upload.failed_upload_writes[piece_name] = {offset, start_time};
     }
