@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from e2e_support import EndlessJob
+from e2e_support import EndlessJob, start_halograph, wait_until
 from e2e_support.blocked_mount import block_directory
 
 
@@ -22,3 +22,13 @@ def test_blocked_dataset_delays_no_job_on_another(start_cluster, small_dataset, 
         cluster.run_command("cancel", blocked_job.job_id, "--no-save")
 
         cluster.run_command("wait", cluster.submit_job(small_dataset, 2, "--steps", 5), "--timeout", 60)
+
+
+@pytest.mark.private_namespaces
+def test_submit_names_a_dataset_that_blocks_the_client(start_cluster, small_dataset, tmp_path):
+    dataset, log_path = shutil.copytree(small_dataset, tmp_path / "blocked"), tmp_path / "log"
+    arguments = ("submit", dataset, "--workers", 1, "--cluster", start_cluster().cluster_file)
+    with block_directory(dataset), start_halograph(*arguments, log_path=log_path) as process:
+        wait_until(lambda: f"still reading dataset {dataset}" in log_path.read_text(), "the warning")
+        process.terminate()
+        wait_until(process.poll, "the end of submit")

@@ -1,6 +1,7 @@
 #include "cli/client/submission.h"
 
 #include <algorithm>
+#include <future>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
@@ -107,9 +108,11 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
                          {"workers", submission.worker_count},
                          {"name", submission.name},
                          {"config", format_job_config(submission.config)}};
-  const std::string checksum = submission.dataset_checksum.empty()
-                                   ? read_local_checksum(submission.dataset_location)
-                                   : submission.dataset_checksum;
+  std::string checksum = submission.dataset_checksum;
+  if (checksum.empty()) {
+    run_with_delay_warning(submission.dataset_location,
+                           [&] { checksum = read_local_checksum(submission.dataset_location); });
+  }
   if (!checksum.empty()) {
     body["dataset_checksum"] = checksum;
   }
@@ -136,6 +139,16 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
 }
 
 }  // namespace
+
+void run_with_delay_warning(const std::string& dataset_location, const std::function<void()>& read_dataset) {
+  constexpr std::chrono::seconds kWarningDelay{10};
+  std::future<void> result = std::async(std::launch::async, read_dataset);
+  if (result.wait_for(kWarningDelay) == std::future_status::timeout) {
+    print_notice("warning: this host is still reading dataset {} after {} s; check its mount or server",
+                 dataset_location, kWarningDelay.count());
+  }
+  result.get();
+}
 
 std::string submit_job(ApiClient& client, const Submission& submission) {
   constexpr int kMaxUploadCount = 5;

@@ -33,4 +33,7 @@ std::string submit_job(ApiClient& client, const Submission& submission);
 // location had at the submission.
 void check_job_dataset(ApiClient& client, const std::string& job_id, const std::string& expected_checksum);
 
+// Prints a warning if `read_dataset` blocks, as it does without a timeout on a hard NFS mount.
+void run_with_delay_warning(const std::string& dataset_location, const std::function<void()>& read_dataset);
+
 }  // namespace halograph

@@ -34,7 +34,8 @@ struct JobCommandFlags {
 
 void submit_from_flags(ApiClient& client, const JobCommandFlags& flags) {
   Submission submission = flags.submission.read_submission();
-  flags.submission.attach_dataset(submission, resolve_location(flags.dataset));
+  run_with_delay_warning(
+      flags.dataset, [&] { flags.submission.attach_dataset(submission, resolve_location(flags.dataset)); });
   fmt::print("{}\n", submit_job(client, submission));
 }
 
