@@ -67,12 +67,36 @@ def test_classes_without_ids_do_not_decide_the_first_id(graph, tmp_path):
     assert predict_ids(run, graph)[0] == 1
 
 
+def remove_preparation_record(run, **name_hashes):
+    summary = run.read_summary()
+    del summary["dataset_info"]["feature_name_hashes"]["preparation"]
+    summary["dataset_info"]["feature_name_hashes"].update(name_hashes)
+    (run.path / "summary.json").write_text(json.dumps(summary))
+
+
+@pytest.mark.parametrize("first_id", [0, 1])
+def test_a_model_of_0_2_0_does_not_shift_the_ids_of_a_matrix_without_other_files(graph, tmp_path, first_id):
+    (graph / "features.npy").unlink()
+    write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
+    write_rows(graph / "labels.csv", "id,label", enumerate(LABELS, first_id))
+    run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
+    # The hashes that 0.2.0 wrote for generated features.
+    remove_preparation_record(run, ordered=101486270, unordered=2342981001)
+    (graph / "labels.csv").unlink()
+
+    if first_id == 0:
+        arguments = ("predict", run.path, graph, "--output", tmp_path / "shifted")
+        assert "would count from 1" in run_halograph(*arguments, exit_status=1).stderr
+        run_halograph(*arguments, "--allow-mismatch")
+        write_rows(graph / "nodes.csv", "id", [(node,) for node in range(NODE_COUNT)])
+
+    assert predict_ids(run, graph) == list(range(first_id, first_id + NODE_COUNT))
+
+
 def test_a_model_of_0_2_0_counts_from_0_beside_an_array(graph, tmp_path):
     write_matrix(graph / "adj.mtx", NODE_COUNT, EDGES)
     run = train_graph(graph, tmp_path / "run", 1, "--steps=1")
-    summary = run.read_summary()
-    del summary["dataset_info"]["feature_name_hashes"]["preparation"]
-    (run.path / "summary.json").write_text(json.dumps(summary))
+    remove_preparation_record(run)
     write_rows(graph / "labels.csv", "id,label", LABEL_ROWS[1:])
     assert (
         "no metrics" not in run_halograph("predict", run.path, graph, "--output", tmp_path / "partial").stderr

@@ -41,13 +41,17 @@ void check_graph_matches_training(const DatasetInfo& training, const DatasetInfo
 }
 
 // Returns the options with which input files get the shape and the edge directions of `training`.
-PrepareOptions adapt_prepare_options(const GraphInput& input, const DatasetInfo& training) {
+PrepareOptions adapt_prepare_options(const PredictFlags& flags, const DatasetInfo& training) {
+  const GraphInput& input = flags.input;
   if (input.is_prepared()) {
     return input.get_prepare_options();
   }
   PrepareOptions options = repeat_preparation(training, input.get_prepare_options());
   options.requires_recorded_means =
       input.get_prepare_options().import_options.missing_features.empty() && !training.has_legacy_values;
+  // Release 0.2.0 did not record whether the training graph was a Matrix Market file.
+  options.requires_known_first_id =
+      options.uses_legacy_values && !training.has_node_ids && !flags.allows_mismatch;
   options.task = options.task.value_or(training.task);
   options.output_count = training.output_count;
   options.draws_split = training.split_seed.has_value();
@@ -149,7 +153,7 @@ void run_predict_command(const PredictFlags& flags) {
   // Again under the lock, for which this command may have waited.
   check_no_training_results(flags.output_directory);
   const std::unique_ptr<JobEnvironment> environment =
-      make_environment(flags, adapt_prepare_options(flags.input, training), staging.get_path().parent_path());
+      make_environment(flags, adapt_prepare_options(flags, training), staging.get_path().parent_path());
   const std::string& location = environment->get_dataset_location();
   const DatasetInfo graph = open_dataset(location)->get_info();
   if (!flags.allows_mismatch) {

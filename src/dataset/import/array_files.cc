@@ -117,6 +117,13 @@ int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const Tab
         "or from 1; list every node with --nodes",
         rows.node_count, rows.path.native());
   }
+  if (!model_first_id && context.requires_known_first_id) {
+    throw_error(
+        ErrorCode::kInvalidArgument,
+        "the rows of {} would count from 1, but the node IDs of the model's training graph began at 0; "
+        "list every node with --nodes, or pass --allow-mismatch to count from 1",
+        rows.path.native());
+  }
   return model_first_id.value_or(rows.default_first_id.value());
 }
 

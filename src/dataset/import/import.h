@@ -113,6 +113,7 @@ struct ImportContext {
   uint32_t min_sparse_feature_count = 0;
   std::vector<std::string> model_class_names;
   std::optional<int64_t> model_matrix_first_id;
+  bool requires_known_first_id = false;
   // As in PrepareOptions.
   bool is_fine_tuning = false;
   std::filesystem::path assignment_file;

@@ -53,6 +53,8 @@ struct PrepareOptions {
   ReplacementRecord edge_feature_replacements;
   // As in a model's DatasetInfo. It applies if no table decides.
   std::optional<int64_t> model_matrix_first_id;
+  // Refuses a Matrix Market file whose first ID neither a table nor the model decides.
+  bool requires_known_first_id = false;
   // The model gives only initial weights, so its first ID does not resolve ambiguous IDs.
   bool is_fine_tuning = false;
   // Refuses a missing value that needs a mean from column kMaxRecordedReplacementCount on.
