@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -46,6 +47,21 @@ def test_an_interrupted_command_deletes_its_job(
         process.send_signal(signal.SIGINT)
         assert process.wait() == 130
     assert cluster.get_json("/v1/jobs")["jobs"] == []
+
+
+def test_compare_refuses_a_dataset_that_is_replaced_between_its_jobs(start_cluster, small_graph, tmp_path):
+    cluster, dataset, log_path = start_cluster(), prepare_graph(small_graph, tmp_path), tmp_path / "log"
+    blocking_job_id = cluster.submit_job(dataset, 2, "--steps", 1_000_000, "--threads", 1)
+    arguments = ("compare", dataset, "--workers", 2, *JOB, "--cluster", cluster.cluster_file)
+    with start_halograph(*arguments, log_path=log_path) as process:
+        job_id = wait_until(lambda: re.search(r"Running (\S+) as", log_path.read_text()), "the first job")[1]
+        process.send_signal(signal.SIGSTOP)
+        cluster.run_command("cancel", blocking_job_id, "--no-save")
+        cluster.run_command("wait", job_id)
+        prepare_graph(make_community_graph(seed=1), tmp_path)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 1
+    assert "checksum" in log_path.read_text()
 
 
 @pytest.mark.parametrize("has_replacement", [True, False])

@@ -61,10 +61,11 @@ std::filesystem::path get_run_directory(const CompareFlags& flags, std::string_v
 }
 
 // Returns one row of the report.
-nlohmann::json run_variant(JobEnvironment& environment, const CompareFlags& flags, std::string_view variant,
-                           const JobConfig& config) {
+nlohmann::json run_variant(JobEnvironment& environment, const std::string& dataset_checksum,
+                           const CompareFlags& flags, std::string_view variant, const JobConfig& config) {
   ApiClient& client = environment.get_client();
   TemporaryJob job(client, {.dataset_location = environment.get_dataset_location(),
+                            .dataset_checksum = dataset_checksum,
                             .worker_count = flags.worker_count,
                             .name = fmt::format("compare: {}, seed {}", variant, config.seed),
                             .config = config});
@@ -192,7 +193,8 @@ void run_compare_command(const CompareFlags& flags) {
   nlohmann::json runs = nlohmann::json::array();
   for (int index = 0; index < flags.seed_count; ++index, ++config.seed) {
     for (const std::string_view variant : variants) {
-      runs.push_back(run_variant(environment, flags, variant, make_variant_config(config, variant)));
+      runs.push_back(
+          run_variant(environment, dataset.checksum, flags, variant, make_variant_config(config, variant)));
     }
   }
   const SelectionMetric metric = get_selection_metric(make_model_spec(config, dataset));
