@@ -46,6 +46,22 @@ def test_partition_directories_are_columns(tmp_path, columns):
         np.testing.assert_allclose(stored.features, FEATURES)
 
 
+def test_a_linked_partition_is_read_once_or_refused(tmp_path):
+    edges = pa.table(EDGE_COLUMNS | {"day": np.arange(len(EDGES)) % 2})
+    pq.write_to_dataset(edges, "edges", partition_cols=["day"])
+    link, target = tmp_path / "edges/day=1", tmp_path / "other-disk"
+    link.symlink_to(link.rename(target))
+    assert halograph.prepare_parquet("dataset", edges="edges").edge_count == len(EDGES)
+
+    (tmp_path / "edges/latest").symlink_to("day=1")
+    with pytest.raises(halograph.InputError, match="are the same directory"):
+        halograph.prepare_parquet("dataset", edges="edges")
+
+    target.rename(tmp_path / "unmounted")
+    with pytest.raises(halograph.InputError, match="cannot read edges/day=1"):
+        halograph.prepare_parquet("dataset", edges="edges")
+
+
 @pytest.mark.parametrize(
     "columns",
     [

@@ -69,23 +69,37 @@ def convert_data_frame(frame: Any, name: str) -> TablePart:
     return TablePart(name, table.schema, len(table), read_batches)
 
 
-def list_parquet_files(path: Path) -> list[Path]:
-    """A directory stands for all files below it, in name order, without markers such as _SUCCESS."""
-    if not path.is_dir():
-        return [path]
+def check_no_table_log(directory: Path) -> None:
     for log_name, format_name in TABLE_LOG_FORMATS.items():
-        if any((parent / log_name).is_dir() for parent in path.resolve().parents) or any(
-            path.rglob(log_name)
-        ):
+        if any((parent / log_name).is_dir() for parent in (directory, *directory.resolve().parents)):
             raise InputError(
-                f"{path} has files of a {format_name} table, which may hold deleted rows; read it with "
+                f"{directory} has files of a {format_name} table, which may hold deleted rows; read it with "
                 "its own library, and pass the resulting Arrow table or the list of its current files"
             )
-    return [
-        file
-        for file in sorted(path.rglob("*"))
-        if file.is_file() and not any(name[0] in "._" for name in file.relative_to(path).parts)
-    ]
+
+
+def list_parquet_files(path: Path) -> list[Path]:
+    """A directory stands for all files below it, in name order, without markers such as _SUCCESS.
+
+    Unlike Path.rglob, this follows links to directories, and skips no unreadable entry.
+    """
+    visited_directories: dict[Path, Path] = {}
+
+    def list_files(entry: Path) -> Iterator[Path]:
+        if not entry.is_dir():
+            yield entry
+            return
+        if (first_path := visited_directories.setdefault(entry.resolve(), entry)) != entry:
+            raise InputError(
+                f"{first_path} and {entry} are the same directory; remove the link, or pass a list of files"
+            )
+        check_no_table_log(entry)
+        for child in sorted(entry.iterdir()):
+            if child.name[0] not in "._":
+                yield from list_files(child)
+
+    with translate_read_errors(str(path)):
+        return list(list_files(path))
 
 
 def add_column(part: TablePart, name: str, make_values: Callable[[int, int], Any]) -> TablePart:
