@@ -61,6 +61,9 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
         (["# dst src weight (km)\n" + WEIGHTED_ROWS], CONFLICT),
         (["# dst_ip src_ip\n" + ROWS], CONFLICT),
         (["# user item\n" + ROWS, "# item user\n3,1\n"], CONFLICT),
+        (["# protocol,src_ip,dst_ip\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# from_station,to_station,distance\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# target,regulator\n" + ROWS], CONFLICT),
         (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
     ],
 )
@@ -181,3 +184,27 @@ def test_header_that_resembles_prose_is_refused(tmp_path, headers):
 )
 def test_comments_that_agree_with_the_node_columns_are_accepted(tmp_path, header):
     assert "node IDs in column" in prepare_node_parts(tmp_path, [header, header], exit_status=0).stderr
+
+
+OTHER_NAMES = pytest.mark.xfail(
+    strict=True, reason="Other names resemble the first row of a part without a header"
+)
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ["source,target\na,b\nTarget,Source\nc,b\n"],
+        ['source,target\na,b\n"source","target"\nb,c\n'],
+        ["# source,target\na,b\n", "target,source\nc,b\n"],
+        pytest.param(["source,target\na,b\n", "cited,citing\nc,b\n"], marks=OTHER_NAMES),
+    ],
+)
+def test_later_header_among_text_ids_is_refused(tmp_path, parts):
+    (tmp_path / "edges").mkdir()
+    for index, text in enumerate(parts):
+        (tmp_path / f"edges/part-{index}.csv").write_text(text)
+    arguments = ("prepare", tmp_path / "edges", "--output", tmp_path / "dataset")
+    assert "may be another header" in run_halograph(*arguments, exit_status=1).stderr
+    run_halograph(*arguments, "--text-ids")
+    assert json.loads((tmp_path / "dataset/dataset.json").read_text())["edge_count"] == 3

@@ -139,7 +139,7 @@ bool has_conflicting_names(const HeaderCandidate& candidate, bool is_below_heade
            (has_other_names && !candidate.may_be_prose && std::ranges::any_of(names, is_recorded));
   } catch (const Error&) {
     // Most prose would be refused as a header too.
-    return is_known && !candidate.is_space_delimited && !candidate.may_be_prose;
+    return !candidate.is_space_delimited && !candidate.may_be_prose;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "dataset/import/table.h"
 
 #include <algorithm>
+#include <cctype>
 #include <cmath>
 #include <exception>
 #include <limits>
@@ -13,6 +14,21 @@
 #include "dataset/import/text_file.h"
 
 namespace halograph {
+namespace {
+
+// Whether the first `fields` are `names` in any order and letter case. A row that starts with a digit is
+// data.
+bool is_header_variant(std::span<const std::string_view> fields, std::span<const std::string> names) {
+  const auto is_same_name = [](std::string_view left, std::string_view right) {
+    const auto fold_case = [](unsigned char byte) { return std::tolower(byte); };
+    return std::ranges::equal(left, right, {}, fold_case, fold_case);
+  };
+  return names.size() > 1 &&
+         (fields[0].empty() || std::isdigit(static_cast<unsigned char>(fields[0][0])) == 0) &&
+         std::ranges::is_permutation(fields.first(names.size()), names, is_same_name);
+}
+
+}  // namespace
 
 void Row::throw_field_error(size_t column, std::string_view cause) const {
   table.throw_line_error(line_number, fmt::format("{} in column {} {}", quote_text(fields[column]),
@@ -222,6 +238,13 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
                                        quote_text(fields[0]), used_count > count ? "long" : "short",
                                        fields.size(), count));
         }
+        if (!format_.has_text_ids && is_header_variant(fields, layout_.column_names)) {
+          throw_line_error(
+              line_number,
+              fmt::format("{} may be another header; give all rows one header and column order, or "
+                          "pass --text-ids if it is data",
+                          quote_text(line)));
+        }
         parse_row({*this, line_number, fields}, slot);
       });
 }
@@ -280,7 +303,8 @@ void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& 
 TableFormat make_table_format(const std::string& role, const TableOptions& options) {
   static const std::map<std::string, char> kDelimiters = {
       {"comma", ','}, {"tab", '\t'}, {"semicolon", ';'}, {"pipe", '|'}, {"space", kWhitespaceDelimiter}};
-  TableFormat format{.role = role, .has_comments = options.has_comments};
+  TableFormat format{
+      .role = role, .has_comments = options.has_comments, .has_text_ids = options.has_text_ids};
   if (!options.delimiter.empty()) {
     format.delimiter = kDelimiters.at(options.delimiter);
   }

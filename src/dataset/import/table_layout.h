@@ -19,6 +19,8 @@ struct TableFormat {
   std::optional<char> delimiter;
   std::optional<bool> has_header;
   bool has_comments = true;
+  // With --text-ids, a row of column names is data unless it repeats the header exactly.
+  bool has_text_ids = false;
   // A list of IDs has one column, so a space does not separate fields.
   bool is_list = false;
   // Whether a row has the column names that this kind of table usually has. May be empty.

@@ -1,0 +1,13 @@
+# A later header became an edge between text IDs
+
+**Found by** an independent test of the clients.
+
+**Symptom.** After `cat` of files with the headers `source,target` and `target,source`, the second header was an edge, and the rows below it were reversed.
+
+**Cause.** Only an exact repetition of the header was recognized.
+
+**Fix.** A row of the header's names in any order, case or quoting is refused, unless `--text-ids` declares it data.
+
+**Still open.** A later header with other names, such as `cited,citing`. Refusing every later part whose first IDs do not recur in its sample would also refuse the output of `split` for a sparse graph, and no flag declares that only the first part has a header.
+
+**Test.** `test_later_header_among_text_ids_is_refused`, which failed without the fix. Its last case is expected to fail.
