@@ -23,6 +23,8 @@ save_timeout_seconds=480
 join_timeout_seconds=${HALOGRAPH_JOIN_TIMEOUT:-30}
 # No command of halograph has this status.
 stalled_exit_status=75
+# The script fails once this many allocations without a failed node have ended at the same archived step.
+max_repeated_allocation_count=3
 
 is_ending=false
 trap 'is_ending=true' USR1
@@ -43,10 +45,11 @@ export HALOGRAPH_CLUSTER="$cluster_directory/cluster.json"
 srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
 srun_process_ids=()
 
-# Sets latest_archive to the archive with the highest complete step, if there is one, and deletes all
-# else that earlier allocations left.
+# Sets latest_step to the highest complete step and latest_archive to its archive, if there is one, and
+# deletes all else that earlier allocations left.
 prune_archives() {
-  local manifest latest_manifest='' step latest_step=0 directory
+  local manifest latest_manifest='' step directory
+  latest_step=0
   for manifest in "$work_directory"/archive-+([0-9])-+([0-9])/job-*/step-*/manifest.*.piece; do
     step=${manifest##*/step-}
     step=$((10#${step%%-*}))
@@ -190,6 +193,17 @@ wait_for_start() {
   done
 }
 
+# A lost worker never repeats a failed write to the archive, so this copies the saved step from the replicas.
+archive_saved_step() {
+  local archive="$work_directory/archive-$allocation" entry
+  halograph export "$job_id" --checkpoint --output "$archive/.export" --overwrite &&
+    [[ $(cd "$archive/.export/checkpoint" && echo manifest.*) =~ step-([0-9]+)\.generation-([0-9]+) ]] || return
+  printf -v entry '%s/step-%010d-generation-%06d' "$archive/$job_id" "${BASH_REMATCH[@]:1}"
+  [[ -d "$entry" ]] || {
+    mkdir -p "${entry%/*}" && mv -T "$archive/.export/checkpoint" "$entry" && sync "${entry%/*}" "$archive"
+  }
+}
+
 # Slurm replaces no failed node or worker. The job may be unable to shrink, and one of two nodes cannot save a step.
 wait_for_job() {
   local stalled_poll_count=0 progress
@@ -201,10 +215,10 @@ wait_for_job() {
     else
       stalled_poll_count=0
     fi
-    # A requeue deletes the replicas. An uploaded step still has its source.
-    [[ $progress =~ \"archive_error\":\ *\"(\"|step\ [0-9]+\ was\ uploaded) ]] || continue
     if { ((stalled_poll_count > 4)) && [[ $progress == *" have no worker"* ]]; } ||
       { ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; }; then
+      # A requeue deletes the replicas. An uploaded step still has its source.
+      [[ $progress =~ \"archive_error\":\ *\"(\"|step\ [0-9]+\ was\ uploaded) ]] || archive_saved_step || continue
       kill $!
       return "$stalled_exit_status"
     fi
@@ -238,6 +252,14 @@ archive_checkpoint() {
     sleep 5
   done
   return 1
+}
+
+# Records the archived step at which this allocation ends. Workers that always crash, as for lack of memory,
+# would otherwise requeue the job forever.
+has_reached_requeue_limit() {
+  local record="$work_directory/.requeued-steps"
+  ! has_lost_node && prune_archives && echo "$SLURM_JOB_ID $latest_step" >>"$record" &&
+    (($(grep -cxF "$SLURM_JOB_ID $latest_step" "$record") >= max_repeated_allocation_count))
 }
 
 # The log may be on a full file system, and a failed write must not fail a command.
@@ -278,6 +300,11 @@ kill "$monitor_process_id" 2>/dev/null || true
 # Status 1 is a refused request, and 5 means that the cluster cannot continue.
 if ((exit_status == stalled_exit_status)) || { $is_ending && ((exit_status != 0)); } ||
   { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
+  if has_reached_requeue_limit; then
+    echo "The job is not requeued: $max_repeated_allocation_count allocations ended at archived step $latest_step," \
+      "although no node failed. Check this log for crashes and out-of-memory kills." >&2
+    exit "$stalled_exit_status"
+  fi
   scontrol requeue "$SLURM_JOB_ID"
   exit
 fi

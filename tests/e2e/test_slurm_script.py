@@ -266,3 +266,50 @@ def test_a_stalled_job_keeps_its_allocation_while_its_saved_step_is_not_archived
         )
         assert not (tmp_path / "requeued").exists()
         assert list(tmp_path.glob("tmp/*/worker/jobs/*/model.*.piece"))
+
+
+@pytest.mark.parametrize("hosts", [HOSTS[:2], HOSTS])
+def test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_space(
+    start_allocation, tmp_path, hosts
+):
+    wrap_binary(
+        tmp_path,
+        f"""[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"
+        [[ $1 != status ]] || {BINARY} "$@" >>statuses""",
+    )
+    archive = tmp_path / "work/archive-1-0"
+    archive.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", "off")
+    with (tmp_path / "statuses").open("w") as log, start_allocation(0, *flags, hosts=hosts) as script:
+        wait_for_match(log, r'"saved_step": *\d')
+        os.kill(int((tmp_path / f"worker-{hosts[-1]}").read_text()), signal.SIGKILL)
+        (tmp_path / "live-hosts").write_text("\n".join(hosts[:-1]))
+        saved_step = int(wait_for_match(log, r'(?s)"stalled".*"saved_step": *(\d+),')[1])
+        subprocess.run(["mount", "-o", "remount,size=100m", archive], check=True)
+        wait_until((tmp_path / "requeued").exists, "the requeue")
+        assert script.wait() == 0
+    archived_step = max(list_archived_steps(tmp_path))
+    assert archived_step >= saved_step
+
+    with start_allocation(1, "--steps", archived_step + 5, hosts=hosts):
+        wait_until((tmp_path / "work/run/summary.json").exists, "the results")
+    history = RunDirectory(tmp_path / "work/run").read_history()
+    assert len(history) == archived_step + 5
+    assert history[archived_step - 1]["generation"] < history[archived_step]["generation"]
+
+
+def test_a_job_whose_workers_always_crash_is_requeued_only_twice(start_allocation, tmp_path):
+    wrap_binary(tmp_path, '[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"')
+    flags = ("--steps", 1_000_000, "--checkpoint-interval", 1_000_000)
+    for restart_count, expected_status in enumerate([0, 0, 75]):
+        (tmp_path / "requeued").unlink(missing_ok=True)
+        with (
+            (tmp_path / "log").open("w") as log,
+            start_allocation(restart_count, *flags, stderr=log) as script,
+        ):
+            wait_for_match(log, r"running .* step")
+            for host in HOSTS:
+                os.kill(int((tmp_path / f"worker-{host}").read_text()), signal.SIGKILL)
+            assert script.wait(timeout=120) == expected_status
+        assert (tmp_path / "requeued").exists() == (expected_status == 0)
