@@ -86,6 +86,19 @@ Keep the guard on for GAT and GIN: without it GAT ends at 87.3 on the road-senso
 learn. GIN without normalization ends up to 5 points above or below the synchronous run of the same seed. For regression with GCN, pass
 `--linear-head on`: a GCN output layer scales each prediction with the node's degree, and reaches only 2.30 on Chameleon.
 
+## Release 0.1.0: the example settings
+
+The method is that of [the present scores](../docs/models.md#published-scores).
+
+| `examples/` | Metric | Seeds | `--staleness 0` | Default | Published |
+|---|---|---|---|---|---|
+| `cora-gcn.toml` | accuracy | 10 | 81.5 ± 1.0 | 81.5 ± 0.9 | 81.0 |
+| `cora-sage.toml` | accuracy | 10 | 81.0 ± 0.6 | 80.9 ± 0.8 | 83.3 (DGL's example) |
+| `cora-gat.toml` | accuracy | 10 | 82.0 ± 1.0 | 81.8 ± 0.6 | |
+| `amazon-computers-sage.toml` | accuracy | 3 | 93.1 ± 0.0 | 93.1 ± 0.2 | 93.25 (tunedGNN) |
+| `minesweeper-sage.toml` | ROC-AUC | 3 | 94.6 ± 0.2 | 94.4 ± 0.1 | 93.51 (Platonov et al.) |
+| `tolokers-sage.toml` | ROC-AUC | 3 | 83.2 ± 0.2 | 83.1 ± 0.3 | 82.43 (Platonov et al.) |
+
 ## Release 0.1.0: step times
 
 CPU milliseconds per training step on one core, as the median and range of three alternated rounds, from
