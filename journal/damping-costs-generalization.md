@@ -25,4 +25,4 @@ The size of a spike does not tell the two apart: synchronous runs of both have l
 
 **Still open: training that becomes unstable after the start.** rare-labels and GAT with balanced class weights [end up to 3.4 behind](../docs/accuracy.md#misses), where their synchronous runs move further with the worker count. Their starts raise the loss by 0.5 to 2.6%, as do those of most graphs that end within 0.3. A limit of zero would cover them, and would leave few small graphs with stale rows.
 
-**Tests.** `test_overfitting_model_with_loss_spikes_is_within_the_limit`, `SynchronousStartTest.AnUpdateThatRaisesTheLossKeepsTheJobSynchronous`, and `FirstStepsTest`'s two tests of the bits.
+**Tests.** `test_overfitting_model_with_loss_spikes_stays_synchronous`, `SynchronousStartTest.AnUpdateThatRaisesTheLossKeepsTheJobSynchronous`, and `FirstStepsTest`'s two tests of the bits.

@@ -22,6 +22,6 @@ The eight jobs now end at -0.9 to +1.2. On eight new seeds and a new graph, the 
 
 **Cost.** Twelve jobs with dropout 0.1 or 0.3 on nine other graphs, with new seeds, changed by -0.22 to +0.10 points at their end (mean -0.03), and by -0.08 to +0.17 at their worst evaluation (mean +0.05). One of them, on cora, has an evaluation 1.6 behind with either rule.
 
-**Still open.** On that new graph, one of the eight jobs ends its steepest rise 3.3 points behind, and seven have some evaluation 1.1 to 3.8 behind. Removing the average altogether leaves 2.8 and up to 3.7: any deviation shifts the step at which such a model leaves a plateau. The synchronous runs on 1, 3 and 4 workers differ from those on 2 by up to 4.3 to 21 points, depending on the seed. At that job's last step they differ by -1.9, -1.7 and +2.6.
+**Left to [another fix](late-plateau.md).** On that new graph, one of the eight jobs ends its steepest rise 3.3 points behind, and seven have some evaluation 1.1 to 3.8 behind. Removing the average altogether leaves 2.8 and up to 3.7: any deviation shifts the step at which such a model leaves a plateau. The synchronous runs on 1, 3 and 4 workers differ from those on 2 by up to 4.3 to 21 points, depending on the seed. At that job's last step they differ by -1.9, -1.7 and +2.6.
 
-**Tests.** `AccuracyPolicyTest.DropoutNoiseLengthensTheAverageOnlyWhileTheLossIsAboveItsBaseline`. `test_job_that_ends_as_it_leaves_a_late_plateau_is_within_the_limit` is expected to fail.
+**Tests.** `AccuracyPolicyTest.DropoutNoiseLengthensTheAverageOnlyWhileTheLossIsAboveItsBaseline`.

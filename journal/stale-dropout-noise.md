@@ -22,4 +22,4 @@ The limit is empirical. It was checked on new graphs just below it, with 4 layer
 
 **Cost.** Such jobs gain nothing from staleness. With road-sensor's 11% cut edges on 64 partitions, that starts at dropout 0.3. A number for `--synchronous-steps` lifts the rule.
 
-**Tests.** `test_deep_model_with_dropout_and_a_high_cut_is_within_the_limit`, `FirstStepsTest.DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart` and `AccuracyLevelTest.NegativeCurvatureHasItsOwnLimit`.
+**Tests.** `test_deep_model_with_dropout_and_a_high_cut_stays_synchronous`, `FirstStepsTest.DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart` and `AccuracyLevelTest.NegativeCurvatureHasItsOwnLimit`.

@@ -92,6 +92,9 @@ struct AccuracyParameters {
   double synchronous_time_scales = 4;
   double min_synchronous_step_count = 128;
   double max_synchronous_step_count = 6'400;
+  // A model is on a plateau if its loss falls by less than this share of itself per time scale. Parity tasks
+  // have about 0.01, and road-sensor over 0.1 (journal/late-plateau.md).
+  double max_plateau_decrease = 0.03;
 };
 
 }  // namespace halograph

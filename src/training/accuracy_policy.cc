@@ -61,6 +61,7 @@ AccuracyPolicy::AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& tra
       may_stay_synchronous_(may_stay_synchronous(spec.config)),
       corrects_drift_(spec.config.correction && traits.needs_delay_compensation),
       phase_count_(get_phase_count(spec.config)),
+      rate_warmup_step_count_(spec.config.warmup_steps),
       synchronous_step_count_(get_synchronous_step_count(spec.config, traits, parameters)),
       dropout_noise_(estimate_dropout_noise(spec.config, cut_edge_share)),
       signals_(spec, traits, parameters_) {}
@@ -145,6 +146,15 @@ UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) 
   return decision;
 }
 
+// Any deviation shifts the step at which a model leaves a plateau, and its loss does not tell a plateau from
+// convergence. In the first time scale, the loss of many models is only beginning to fall.
+bool AccuracyPolicy::is_on_plateau() const {
+  const double time_scale = static_cast<double>(synchronous_step_count_ - rate_warmup_step_count_) /
+                            parameters_.synchronous_time_scales;
+  return static_cast<double>(step_ - rate_warmup_step_count_) > time_scale &&
+         signals_.is_decrease_below(parameters_.max_plateau_decrease / time_scale);
+}
+
 // Unstable training amplifies stale rows and damping alike, and their effect on the accuracy has either sign
 // (journal/damping-costs-generalization.md).
 std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous) const {
@@ -156,6 +166,12 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous) const
     return fmt::format(
         "a synchronous update raised the training loss by {:.1f}% of the loss scale (limit {:.1f}%)",
         100 * signals_.get_step_increase(), 100 * parameters_.max_loss_rise);
+  }
+  if (is_synchronous && is_on_plateau()) {
+    return fmt::format(
+        "the training loss is on a plateau, where it falls by less than {:.1f}% per quarter of the "
+        "synchronous start",
+        100 * parameters_.max_plateau_decrease);
   }
   if (step_ == end_step && dropout_noise_ > parameters_.max_negative_curvature) {
     return fmt::format("the dropout noise of the cut edges is {:.1f}% (limit {:.1f}%)", 100 * dropout_noise_,

@@ -1,11 +1,11 @@
 // Decides how much approximation each step of a job may use. Users know it as the guard.
 //
 // A job starts as synchronous training: with fresh rows, and without damping or averaging. If that training
-// is unstable, any deviation would lead to another model, so the job stays synchronous. Otherwise, after this
-// warm-up, it runs at the fastest level that is not suspended. When StepSignals reports an excess, the policy
-// suspends the quorum if passes were recently late, and otherwise stale rows, each with its own backoff. A
-// job that returns from fresh rows is on probation: it stays in lockstep and has tighter limits. The policy
-// also damps loss spikes and controls the weight average.
+// is unstable or on a plateau, any deviation would lead to another model, so the job stays synchronous.
+// Otherwise, after this warm-up, it runs at the fastest level that is not suspended. When StepSignals reports
+// an excess, the policy suspends the quorum if passes were recently late, and otherwise stale rows, each with
+// its own backoff. A job that returns from fresh rows is on probation: it stays in lockstep and has tighter
+// limits. The policy also damps loss spikes and controls the weight average.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
 // depends on config.steps, so in lockstep an extended job equals one that was longer from the start.
@@ -72,6 +72,7 @@ class AccuracyPolicy {
   Step get_warm_up_step_count(bool is_pretrained) const;
   bool is_warming_up() const;
   Step get_probation_end_step() const;
+  bool is_on_plateau() const;
   double update_compensation_gain(AccuracyLevel level);
   double update_learning_rate_factor();
   double compute_trend_share() const;
@@ -89,6 +90,7 @@ class AccuracyPolicy {
   bool may_stay_synchronous_;
   bool corrects_drift_;
   uint32_t phase_count_;
+  Step rate_warmup_step_count_;  // config.warmup_steps
   Step synchronous_step_count_;
   double dropout_noise_;  // see estimate_dropout_noise
 

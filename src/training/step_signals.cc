@@ -125,6 +125,10 @@ double StepSignals::get_decrease_per_step() const {
   return (state_.window_loss() - state_.average_loss()) / (window_step_count_ - 1) / get_loss_scale();
 }
 
+bool StepSignals::is_decrease_below(double share) const {
+  return get_decrease_per_step() * get_loss_scale() < share * state_.average_loss();
+}
+
 std::string StepSignals::describe_curvature_excess(Step step, double limit_factor) const {
   // Dropout inflates the loss and weakens the curvature, so the limits shrink with it.
   const double allowance =

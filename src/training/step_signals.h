@@ -52,6 +52,10 @@ class StepSignals {
   // Negative while the smoothed loss rises.
   double get_decrease_per_step() const;
 
+  // Whether the smoothed loss falls by less than `share` of itself per step. The floor of the loss scale does
+  // not apply, so a vanishing loss still falls.
+  bool is_decrease_below(double share) const;
+
   bool has_prediction_excess() const { return prediction_error_ > parameters_.max_prediction_error; }
 
   // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.

@@ -28,14 +28,15 @@ def run_cell(runner, cell):
 
 
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
-    default = run_cell(runner, Cell("axes", "river-network", SHORT_JOB))
+    protected = run_cell(runner, Cell("axes", "river-network", {**SHORT_JOB, "synchronous_steps": 0}))
     unprotected_settings = {**SHORT_JOB, "guard": False, "correction": False}
     unprotected = run_cell(runner, Cell("axes", "river-network", unprotected_settings))
 
-    assert default.get_worst_gap() > -1
+    assert protected.get_worst_gap() > -1
+    assert protected.get_fresh_share() < 0.5
     assert statistics.median(unprotected.list_gaps()[0]) < -5
-    assert unprotected.is_miss() and not default.is_miss()
-    assert format_report([default, unprotected]).count("**") == 2
+    assert unprotected.is_miss() and not protected.is_miss()
+    assert format_report([protected, unprotected]).count("**") == 2
 
 
 def test_job_that_staleness_does_not_harm_stays_stale(runner):
@@ -46,11 +47,14 @@ def test_job_that_staleness_does_not_harm_stays_stale(runner):
     assert result.get_fresh_share() < 0.01
 
 
-def test_short_job_with_a_low_cut_is_within_the_limit(runner):
+@pytest.mark.parametrize("variant", [{}, {"dropout": 0.1, "synchronous_steps": 128}])
+def test_short_job_with_a_low_cut_is_within_the_limit(runner, variant):
     """The last steps include those around the end of the synchronous start."""
-    settings = {"hidden": 32, "dropout": 0.1, "steps": 170, "evaluation_interval": 10}
-    cell = Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10)
-    assert run_cell(runner, cell).get_worst_gap() > -1
+    settings = {"hidden": 32, "steps": 170, "evaluation_interval": 10, **variant}
+    result = run_cell(runner, Cell("last-steps", "critical-bridges", settings, 16, first_compared_step=10))
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 1
 
 
 def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_last_step(runner):
@@ -61,8 +65,11 @@ def test_job_whose_stale_rows_slowly_destabilize_it_is_within_the_limit_at_any_l
     assert result.get_fresh_share() < 0.9
 
 
-def test_default_job_reads_stale_rows_on_a_graph_that_plain_staleness_fails(runner):
-    result = run_cell(runner, Cell("last-steps", "river-network", {"hidden": 32, "steps": 300}))
+@pytest.mark.parametrize(
+    ("graph", "variant"), [("payments", {}), ("river-network", {"synchronous_steps": 128})]
+)
+def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fails(runner, graph, variant):
+    result = run_cell(runner, Cell("last-steps", graph, {"hidden": 32, "steps": 300, **variant}))
 
     assert result.get_worst_gap() > -1
     assert result.get_fresh_share() < 0.9
@@ -96,7 +103,10 @@ def test_quorum_after_the_synchronous_start_is_within_the_limit_at_any_last_step
 
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
-    assert run_cell(runner, Cell("last-steps", "keyword-links", settings, 4)).get_worst_gap() > -1
+    result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4))
+
+    assert result.get_worst_gap() > -1
+    assert result.get_fresh_share() < 1
 
 
 @pytest.mark.xfail(
@@ -105,11 +115,11 @@ def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     raises=AssertionError,
 )
 def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner):
-    settings = {"model": "gat", "class_weights": "balanced", **SHORT_JOB}
-    assert runner.prepare_graph("rare-fraud")
+    settings = {"seed": 2, "steps": 175}
+    assert runner.prepare_graph("rare-labels")
     score, expected = (
-        runner.graphs["rare-fraud"].get_score(
-            runner.run_job(json.dumps(["rare-fraud", 4, job, []]))["metrics"]
+        runner.graphs["rare-labels"].get_score(
+            runner.run_job(json.dumps(["rare-labels", 8, job, []]))["metrics"]
         )
         for job in (settings, {**settings, "staleness": 0})
     )

@@ -5,20 +5,28 @@ import pytest
 from e2e_support import make_community_graph, prepare_graph, run_halograph, train_graph
 
 NODE_COUNT = 6000
+# The warm-up raises the rate until the loss spikes.
+UNSTABLE_JOB = ("--model", "gcn", "--layers", 5, "--hidden", 32, "--learning-rate", 1, "--warmup-steps", 100)
 
 
-def assert_within_limit(dataset, directory, *flags):
-    """The reference is the lower of two synchronous runs, which differ in their worker count."""
-
-    def measure_accuracy(name, worker_count, *more_flags):
-        run = train_graph(dataset, directory / name, worker_count, "--rebalance", "off", *flags, *more_flags)
-        return run.read_summary()["validation_accuracy"]
-
-    expected = min(measure_accuracy(f"synchronous-{count}", count, "--staleness", 0) for count in (2, 4))
-    assert measure_accuracy("job", 4) > expected - 0.01
+def train_both_modes(dataset, directory, worker_count, *flags):
+    """Returns the job with the default staleness, and its synchronous run."""
+    flags += ("--rebalance", "off", "--threads", 1)
+    run = train_graph(dataset, directory / "job", worker_count, *flags)
+    return run, train_graph(dataset, directory / "synchronous", worker_count, *flags, "--staleness", 0)
 
 
-def test_deep_model_with_dropout_and_a_high_cut_is_within_the_limit(tmp_path):
+def assert_stays_synchronous(run, synchronous):
+    """Requires the synchronous run's weights at every step, and at least its accuracy."""
+    history = run.read_history()
+    (decision,) = (record["guard_decision"] for record in history if "guard_decision" in record)
+    assert decision.startswith("stays fresh")
+    expected_digests = [record["weights_digest"] for record in synchronous.read_history()]
+    assert [record["weights_digest"] for record in history] == expected_digests
+    assert run.read_summary()["validation_accuracy"] >= synchronous.read_summary()["validation_accuracy"]
+
+
+def test_deep_model_with_dropout_and_a_high_cut_stays_synchronous(tmp_path):
     random = np.random.default_rng(1)
     nodes = np.arange(NODE_COUNT)
     features = random.standard_normal((NODE_COUNT, 16))
@@ -36,20 +44,25 @@ def test_deep_model_with_dropout_and_a_high_cut_is_within_the_limit(tmp_path):
     flags = ("--assignment", tmp_path / "assignment.npy", "--output", tmp_path / "dataset")
     run_halograph("prepare", tmp_path / "graph.npz", *flags)
 
-    assert_within_limit(tmp_path / "dataset", tmp_path, "--layers", 4, "--hidden", 32, "--dropout", 0.5)
+    runs = train_both_modes(
+        tmp_path / "dataset", tmp_path, 4, "--layers", 4, "--hidden", 32, "--dropout", 0.5
+    )
+    assert_stays_synchronous(*runs)
 
 
-def test_overfitting_model_with_loss_spikes_is_within_the_limit(tmp_path):
+def test_overfitting_model_with_loss_spikes_stays_synchronous(tmp_path):
     run_halograph("generate", "road-sensor", "--nodes", 30_000, "--seed", 77, "--output", tmp_path / "graph")
     run_halograph("prepare", tmp_path / "graph", "--output", tmp_path / "dataset")
 
-    assert_within_limit(tmp_path / "dataset", tmp_path, "--model", "gin", "--hidden", 32, "--steps", 600)
+    runs = train_both_modes(
+        tmp_path / "dataset", tmp_path, 4, "--model", "gin", "--hidden", 32, "--steps", 600
+    )
+    assert_stays_synchronous(*runs)
 
 
 def test_synchronous_job_that_ends_in_a_loss_spike_returns_its_best_model(tmp_path):
     dataset = prepare_graph(make_community_graph(node_count=3000), tmp_path)
-    flags = ("--model", "gcn", "--layers", 5, "--hidden", 32, "--learning-rate", 1, "--warmup-steps", 100)
-    flags += ("--evaluation-interval", 1, "--rebalance", "off")
+    flags = (*UNSTABLE_JOB, "--evaluation-interval", 1, "--rebalance", "off")
     synchronous = train_graph(dataset, tmp_path / "synchronous", 2, *flags, "--steps", 100, "--staleness", 0)
     history = synchronous.read_history()
     spike = min(history[20:], key=lambda record: record["validation_accuracy"])
@@ -69,15 +82,21 @@ def test_synchronous_job_that_ends_in_a_loss_spike_returns_its_best_model(tmp_pa
     assert extension.read_history()[99]["weights_digest"] == synchronous.read_digest()
 
 
-@pytest.mark.xfail(
-    reason="any deviation shifts the step at which the plateau ends; the gap depends on the instruction set",
-    strict=False,
-    raises=AssertionError,
-)
-def test_job_that_ends_as_it_leaves_a_late_plateau_is_within_the_limit(tmp_path):
+def test_synchronous_job_that_stops_early_returns_the_model_of_synchronous_training(tmp_path):
+    dataset = prepare_graph(make_community_graph(node_count=3000), tmp_path)
+    flags = (*UNSTABLE_JOB, "--evaluation-interval", 1, "--early-stopping-evaluations", 60)
+    run, synchronous = train_both_modes(dataset, tmp_path, 2, *flags)
+
+    assert_stays_synchronous(run, synchronous)
+    assert run.read_summary()["stopped_early"]
+    assert run.read_digest() == synchronous.read_digest()
+
+
+def prepare_parity_graph(directory, seed, easy_bit_count):
+    """A label has one bit that is a parity of features, and `easy_bit_count` bits that equal a feature."""
     spatial = pytest.importorskip("scipy.spatial")
     node_count = 20_000
-    random = np.random.default_rng(61)
+    random = np.random.default_rng(seed)
     positions = random.random((node_count, 2))
     neighbors = spatial.KDTree(positions).query(positions, 4)[1][:, 1:].ravel()
     edges = np.stack([np.repeat(np.arange(node_count), 3), neighbors])
@@ -85,20 +104,40 @@ def test_job_that_ends_as_it_leaves_a_late_plateau_is_within_the_limit(tmp_path)
     bits = random.integers(2, size=(node_count, 20))
     features = (2 * bits - 1).astype(np.float32)
     majorities = np.bincount(edges[1], features[edges[0], 3]) > 0
+    parities = bits[:, 0] ^ bits[:, 1] ^ bits[:, 2] ^ majorities
     train_index, valid_index = np.split(random.permutation(node_count), 2)
     np.savez(
-        tmp_path / "graph.npz",
+        directory / "graph.npz",
         edge_index=edges,
         features=features,
-        labels=bits[:, 0] ^ bits[:, 1] ^ bits[:, 2] ^ majorities,
+        labels=parities + 2 * bits[:, 10 : 10 + easy_bit_count] @ 2 ** np.arange(easy_bit_count),
         train_index=train_index,
         valid_index=valid_index,
     )
-    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
-    flags = ("--hidden", 32, "--dropout", 0.5, "--seed", 308, "--steps", 300, "--rebalance", "off")
+    run_halograph("prepare", directory / "graph.npz", "--output", directory / "dataset")
+    return directory / "dataset"
 
-    synchronous = train_graph(tmp_path / "dataset", tmp_path / "synchronous", 2, *flags, "--staleness", 0)
-    run = train_graph(tmp_path / "dataset", tmp_path / "job", 2, *flags)
+
+@pytest.mark.parametrize(
+    ("graph_seed", "easy_bit_count", "flags"),
+    [
+        (61, 0, ("--dropout", 0.5, "--seed", 308, "--steps", 300)),
+        (66, 2, ("--dropout", 0.1, "--seed", 446, "--steps", 500)),
+    ],
+)
+def test_job_with_a_plateau_in_its_start_stays_synchronous(tmp_path, graph_seed, easy_bit_count, flags):
+    dataset = prepare_parity_graph(tmp_path, graph_seed, easy_bit_count)
+    assert_stays_synchronous(*train_both_modes(dataset, tmp_path, 2, "--hidden", 32, *flags))
+
+
+@pytest.mark.xfail(
+    reason="any deviation shifts the step at which the plateau ends; the gap depends on the instruction set",
+    strict=False,
+    raises=AssertionError,
+)
+def test_job_whose_overfitting_hides_a_plateau_is_within_the_limit(tmp_path):
+    dataset = prepare_parity_graph(tmp_path, seed=66, easy_bit_count=2)
+    run, synchronous = train_both_modes(dataset, tmp_path, 4, "--hidden", 32, "--seed", 444, "--steps", 365)
 
     expected = synchronous.read_summary()["validation_accuracy"]
     assert run.read_summary()["validation_accuracy"] > expected - 0.01

@@ -54,8 +54,12 @@ def prepare_tree(directory):
 def test_deep_model_on_uncentered_features_is_within_the_limit(tmp_path, format_flags, seed):
     dataset = prepare_tree(tmp_path)
 
-    def measure_accuracy(name, *flags):
+    def train_job(name, *flags):
         run_halograph("train", dataset, *JOB, "--seed", seed, *flags, "--output", tmp_path / name)
-        return json.loads((tmp_path / name / "summary.json").read_text())["validation_accuracy"]
+        return json.loads((tmp_path / name / "summary.json").read_text())
 
-    assert measure_accuracy("job", *format_flags) > measure_accuracy("synchronous", "--staleness", 0) - 0.01
+    summary, expected = train_job("job", *format_flags), train_job("synchronous", "--staleness", 0)
+
+    # The dropout noise of the cut edges keeps this job synchronous, so only its formats can differ.
+    assert (summary["weights_digest"] == expected["weights_digest"]) == (not format_flags)
+    assert summary["validation_accuracy"] > expected["validation_accuracy"] - 0.01

@@ -77,6 +77,13 @@ Scenario observe_losses(std::function<double(Step)> get_loss, double late_share 
   };
 }
 
+// The loss falls by 6% per 32 steps, so that a default synchronous start sees no plateau.
+Scenario observe_falling_losses(std::function<double(Step)> get_factor) {
+  return observe_losses([get_factor = std::move(get_factor)](Step step) {
+    return std::pow(0.998, step - 300) * get_factor(step);
+  });
+}
+
 double draw_noise(Step step) { return convert_to_unit_interval(hash_keys(0, step)); }
 
 const auto kSwitchesToFresh = StartsWith("switches to fresh");
@@ -126,7 +133,7 @@ TEST(AccuracyLevelTest, ALossThatCollapsesIsAnAlarmOnlyEarlyAndOnlyIfTheOptimize
 TEST(SynchronousStartTest, ItsLengthFollowsTheOptimizerUnlessTheJobSetsIt) {
   const auto count_fresh_steps = [](const JobConfig& config, const OptimizerTraits& traits = {}) {
     return std::ranges::count(
-        run_configured_policy(7'000, observe_losses([](Step) { return 1; }), config, traits).levels,
+        run_configured_policy(7'000, observe_falling_losses([](Step) { return 1; }), config, traits).levels,
         AccuracyLevel::kFresh);
   };
   EXPECT_EQ(count_fresh_steps({}), 128);
@@ -154,7 +161,7 @@ TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFres
 }
 
 TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
-  const Scenario scenario = observe_losses([](Step step) { return step % 128 == 127 ? 1.5 : 1; });
+  const Scenario scenario = observe_falling_losses([](Step step) { return step % 128 == 127 ? 1.5 : 1; });
   for (const bool has_stale_rows : {true, false}) {
     const PolicyRun run = run_configured_policy(7'000, scenario, {}, {}, has_stale_rows);
     EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: a synchronous update"))));
@@ -167,10 +174,40 @@ TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
 TEST(SynchronousStartTest, InitialSmallAndLaterIncreasesDoNotKeepTheJobSynchronous) {
   const std::map<Step, double> losses = {{8, 1.1}, {50, 1.025}, {200, 1.5}, {210, 1.5}};
   const Scenario scenario =
-      observe_losses([&](Step step) { return losses.contains(step) ? losses.at(step) : 1; });
+      observe_falling_losses([&](Step step) { return losses.contains(step) ? losses.at(step) : 1; });
   EXPECT_THAT(
       run_configured_policy(300, scenario, {}).decisions,
       ElementsAre(Pair(127, kReturnsToStale), Pair(200, kSwitchesToFresh), Pair(239, kReturnsToStale)));
+}
+
+TEST(SynchronousStartTest, APlateauKeepsTheJobSynchronousEvenIfItEndsDuringTheStart) {
+  const Scenario scenario =
+      observe_losses([](Step step) { return std::pow(0.99, std::max<Step>(step - 70, 0)); });
+  for (const bool has_stale_rows : {true, false}) {
+    const PolicyRun run = run_configured_policy(1'000, scenario, {}, {}, has_stale_rows);
+    EXPECT_THAT(run.decisions,
+                ElementsAre(Pair(32, StartsWith("stays fresh: the training loss is on a plateau"))));
+    EXPECT_THAT(run.levels, Each(AccuracyLevel::kFresh));
+    EXPECT_THAT(run.averaging_rates, Each(1));
+  }
+  EXPECT_THAT(run_configured_policy(300, scenario, {.synchronous_steps = 128}).decisions,
+              ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(run_configured_policy(300, scenario, {.warmup_steps = 48}).decisions,
+              ElementsAre(Pair(175, kReturnsToStale)));
+}
+
+TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOnlyDuringTheStart) {
+  const auto list_decisions = [](double ratio, Step end_step, const OptimizerTraits& traits = {}) {
+    const Scenario scenario =
+        observe_losses([=](Step step) { return std::pow(ratio, std::min(step, end_step)); });
+    return run_configured_policy(700, scenario, {}, traits).decisions;
+  };
+  const auto stays_fresh = ElementsAre(Pair(_, HasSubstr("plateau")));
+  EXPECT_THAT(list_decisions(0.99, 80), stays_fresh);
+  EXPECT_THAT(list_decisions(0.99, 128), ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(list_decisions(0.9, 700), ElementsAre(Pair(127, kReturnsToStale)));
+  EXPECT_THAT(list_decisions(0.9995, 700), stays_fresh);
+  EXPECT_THAT(list_decisions(0.9995, 700, {.time_scale = 160}), ElementsAre(Pair(639, kReturnsToStale)));
 }
 
 TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {

@@ -87,8 +87,11 @@ TEST(FirstStepsTest, DropoutKeepsAJobFreshOnlyWithAHighCutAndAnAutomaticStart) {
   JobConfig config = {.hidden = 16, .dropout = 0.1, .steps = 132};
   const JobOutcome outcome = run_job(make_memory_graph(kLowNoiseNodeCount), config, 3);
   EXPECT_EQ(count_fresh_steps(outcome), config.steps);
-  EXPECT_THAT(outcome.state.history(127).guard_decision(), testing::StartsWith("stays fresh"));
-  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(kLowNoiseNodeCount), config, 3)), 129);
+  EXPECT_THAT(outcome.state.history(127).guard_decision(),
+              testing::StartsWith("stays fresh: the dropout noise"));
+  JobConfig wide_config = config;
+  wide_config.hidden = 64;  // The loss of a narrow model on a path reaches a plateau.
+  EXPECT_EQ(count_fresh_steps(run_job(make_path_graph(kLowNoiseNodeCount), wide_config, 3)), 129);
   config.synchronous_steps = 128;
   EXPECT_EQ(count_fresh_steps(run_job(make_memory_graph(kLowNoiseNodeCount), config, 3)), 129);
 }
@@ -99,7 +102,8 @@ TEST(FirstStepsTest, AHighCutAtTheTrainingNodesAloneKeepsAJobWithDropoutFresh) {
     graph.splits[node] = node % MemoryGraph::kShardNodes < 2 ? Split::kTrain : Split::kValidation;
   }
   const JobOutcome outcome = run_job(graph, {.hidden = 16, .dropout = 0.1, .steps = 128}, 3);
-  EXPECT_THAT(outcome.state.history(127).guard_decision(), testing::StartsWith("stays fresh"));
+  EXPECT_THAT(outcome.state.history(127).guard_decision(),
+              testing::StartsWith("stays fresh: the dropout noise"));
 }
 
 }  // namespace

@@ -85,7 +85,9 @@ SHAPES = {
         | {"guard": True, "synchronous_steps": 128, "checkpoint_interval": 11},
     ),
     # All-reduces along a tree, and relayed rows, which need more than 100 neighbors.
-    "wide": Shape(lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3)),
+    "wide": Shape(
+        lambda _: make_high_cut_graph(), (200,), worker_counts=(108, 3), config={"synchronous_steps": "auto"}
+    ),
 }
 
 
@@ -106,6 +108,9 @@ def make_workloads(
             "trace_rows": True,
             "archive_directory": str(archive_directory),
         }
+        # On these graphs, most losses level off during an automatic start, so that no row would be stale.
+        if seed % 2 == 0 and settings.get("guard", True):
+            drawn_settings["synchronous_steps"] = 128
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
     fixed_formats, elastic_formats = ({}, ROUNDED_FORMATS) if seed % 2 else (ROUNDED_FORMATS, {})
