@@ -251,3 +251,8 @@ def test_an_empty_archive_directory_turns_off_that_of_a_checkpoint(small_dataset
         small_dataset, "second", resume_from="archive", steps=4, archive_directory=""
     )
     assert results.read_summary()["config"]["archive_directory"] == ""
+
+
+def test_an_edge_may_equal_the_header_of_the_temporary_table():
+    edges = pa.table({"source": ["source", "target"], "destination": ["target", "source"]})
+    assert halograph.prepare_parquet("dataset", edges=edges).edge_count == 2

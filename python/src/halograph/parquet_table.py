@@ -89,6 +89,8 @@ class ParquetTable:
 
     def write_csv(self, path: Path, header: Sequence[str], id_names: Sequence[str]) -> None:
         """Row i is on line i + 2. The columns `id_names` must have a value in every row."""
+        # `prepare` skips a row that repeats the header, and no value ends with a space.
+        names = [f"{header[0]} ", *header[1:]]
 
         def format_batch(first_row: int, columns: list[Any]) -> Any:
             columns = [
@@ -98,7 +100,7 @@ class ParquetTable:
             ]
             stream = pa.BufferOutputStream()
             options = pyarrow.csv.WriteOptions(include_header=first_row == 0)
-            pyarrow.csv.write_csv(pa.record_batch(columns, names=list(header)), stream, options)
+            pyarrow.csv.write_csv(pa.record_batch(columns, names=names), stream, options)
             return stream.getvalue()
 
         # Formatting numbers takes most of the time, and Arrow releases the interpreter's lock for it.
