@@ -52,9 +52,11 @@ float Row::parse_optional_value(size_t column) const {
 
 Table::Table(std::filesystem::path path, TableFormat format)
     : path_(std::move(path)), format_(std::move(format)) {
+  const std::vector<std::filesystem::path> part_paths = list_part_files(path_);
+  check_part_names(part_paths);
   // The comments of parts without rows are kept until column_count is known.
   std::vector<std::string> comments;
-  for (const std::filesystem::path& part_path : list_part_files(path_)) {
+  for (const std::filesystem::path& part_path : part_paths) {
     std::ranges::move(add_part(part_path), std::back_inserter(comments));
     if (layout_.column_count > 0) {
       aliases_.add_part_names(std::exchange(comments, {}), layout_, format_);

@@ -50,10 +50,14 @@ bool is_selected_file(const std::filesystem::path& path, const TableOptions& opt
   });
 }
 
+bool has_part_name(const std::filesystem::path& path) {
+  static const std::regex kPattern(R"(^part[-_.]?\d|\.part$)");
+  return std::regex_search(path.filename().native(), kPattern);
+}
+
 bool has_part_files(const std::filesystem::path& directory) {
   const std::vector<std::filesystem::path> paths = list_part_files(directory);
-  return !paths.empty() &&
-         std::regex_search(paths[0].filename().native(), std::regex(R"(^part[-_.]?\d|\.part$)"));
+  return !paths.empty() && has_part_name(paths[0]);
 }
 
 // Whether the names of the files in `directory` differ only in their numbers, as data_0.csv and data_1.csv
@@ -117,6 +121,31 @@ std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& 
   std::ranges::sort(paths,
                     [](auto& left, auto& right) { return ::strverscmp(left.c_str(), right.c_str()) < 0; });
   return paths;
+}
+
+void check_part_names(std::span<const std::filesystem::path> paths) {
+  const std::set<std::string> path_texts(paths.begin(), paths.end());
+  // A suffix with a digit makes another part, as in edges.csv.1.
+  const auto is_backup = [&](std::string text) {
+    while (!text.empty() && (text.back() < '0' || text.back() > '9')) {
+      const bool is_suffix_start = text.back() == '.' || text.back() == '~';
+      text.pop_back();
+      if (is_suffix_start && path_texts.contains(text)) {
+        return true;
+      }
+    }
+    return false;
+  };
+  for (const std::filesystem::path& path : paths) {
+    if ((is_backup(path) || (has_part_name(paths[0]) && !has_part_name(path))) &&
+        !std::filesystem::is_empty(path)) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{} may be a backup or another table among the part files; move it out of their directory, or "
+          "name it as they are named",
+          path.native());
+    }
+  }
 }
 
 }  // namespace halograph

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "dataset/import/import.h"
@@ -14,5 +15,8 @@ void select_table_files(const std::filesystem::path& input, TableOptions& option
 
 // `path` or, if it is a directory, its files in natural order, without markers such as _SUCCESS.
 std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& path);
+
+// Throws kInvalidArgument for a file with data whose name is not that of a part, such as part-1.csv.bak.
+void check_part_names(std::span<const std::filesystem::path> paths);
 
 }  // namespace halograph

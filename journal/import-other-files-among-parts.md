@@ -1,0 +1,11 @@
+# Any file among part files was read as a part
+
+**Found by** an independent test of the clients.
+
+**Symptom.** `part-1.csv.bak` doubled that part's edges, and the rows of `target.csv` became edges.
+
+**Cause.** Only the first file's name was checked.
+
+**Fix.** A file is refused if its name is another's plus a suffix without a digit, or if only the first file has a name such as `part-0`. Requiring names that differ only in their numbers would refuse Spark's appended parts, which have random identifiers. A copy with a part's name, such as `part-1 (1).csv`, is therefore still a part.
+
+**Test.** `test_another_file_among_part_files_is_refused`, which failed without the fix.
