@@ -52,6 +52,8 @@ def wait_for_witnesses(cluster, machine_count):
         return re.findall(r"witnesses are on (\d+) machines", log)[-1:] == [str(machine_count)]
 
     wait_until(has_witnesses, f"witnesses on {machine_count} machines", 30)
+    # The leader logs the change before it commits it, and replies only afterwards.
+    cluster.get_json("/v1/workers")
 
 
 def wait_for_machine_lists(cluster, text, worker_names=None):
