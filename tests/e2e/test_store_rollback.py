@@ -4,6 +4,7 @@ import contextlib
 import copy
 import re
 import shutil
+import signal
 import time
 
 import pytest
@@ -639,15 +640,34 @@ def test_revocation_without_workers_takes_effect_but_is_not_confirmed(cluster):
     assert cluster.send_request("GET", "/v1/user", token=token).status == 401
 
 
-def test_three_coordinators_restart_while_two_machines_are_off(start_cluster, small_dataset):
+@pytest.fixture
+def half_drained_cluster(start_cluster):
+    """It has three coordinators, and two of its four machines are drained and off."""
     cluster = start_cluster("--failure-timeout", FAILURE_TIMEOUT, machines=4, coordinators=3)
     for machine in ("machine-2", "machine-3"):
         cluster.run_command("drain", machine)
     kill_processes(cluster, ["worker-2", "worker-3"])
     wait_for_witnesses(cluster, 2)
+    return cluster
+
+
+def test_three_coordinators_restart_while_two_machines_are_off(half_drained_cluster, small_dataset):
+    cluster = half_drained_cluster
     kill_processes(cluster, cluster.get_process_names("coordinator"))
     restart_processes(cluster, cluster.get_process_names("coordinator"))
     run_job(cluster, small_dataset)
+
+
+@pytest.mark.xfail(reason="the witnesses are dropped as the workers stop", raises=TimeoutError)
+def test_cluster_restarts_after_an_orderly_stop_while_two_machines_are_off(half_drained_cluster):
+    cluster = half_drained_cluster
+    workers, coordinators = ["worker-0", "worker-1"], cluster.get_process_names("coordinator")
+    for name in workers:
+        cluster.kill_process(name, signal.SIGTERM)
+        time.sleep(FAILURE_TIMEOUT)
+    kill_processes(cluster, coordinators)
+    restart_processes(cluster, coordinators + workers)
+    wait_for_service(cluster)
 
 
 def test_removed_machine_does_not_block_a_restarted_sole_coordinator(start_cluster):
