@@ -12,6 +12,22 @@ def assert_within_reservation(directory, arrays, *flags):
     assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]
 
 
+def test_automatic_threads_reserve_as_much_as_explicit_ones(start_cluster, small_dataset, tmp_path):
+    cluster = start_cluster(machines=2)
+
+    def run_job(*flags):
+        job_id = cluster.submit_job(small_dataset, 1, "--steps", 1, *flags)
+        return cluster.finish_job(job_id, tmp_path / job_id).read_summary()
+
+    automatic = run_job()
+    thread_count = automatic["config"]["threads"]
+    if thread_count == 1:
+        pytest.skip("the host has only one core for each worker")
+    explicit = run_job("--threads", thread_count)
+
+    assert automatic["estimated_worker_memory_bytes"] == explicit["estimated_worker_memory_bytes"]
+
+
 def test_int8_job_with_a_high_cut_stays_within_its_reservation(tmp_path):
     node_count, generator = 100_000, np.random.default_rng(0)
     arrays = {

@@ -165,8 +165,14 @@ JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& s
   return config;
 }
 
-JobConfig predict_resolved_config(const JobConfig& config) {
-  return resolve_job_config(config, /*cores_per_worker=*/1);
+JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config, size_t worker_count) {
+  std::vector<int> core_shares;
+  for (const auto& [name, core_share] : compute_core_shares(state)) {
+    core_shares.push_back(static_cast<int>(core_share));
+  }
+  std::ranges::sort(core_shares, std::greater());
+  core_shares.resize(std::max<size_t>(worker_count, 1), 1);
+  return resolve_job_config(config, core_shares.back());
 }
 
 void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout) {

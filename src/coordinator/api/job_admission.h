@@ -25,8 +25,9 @@ void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& datase
 // kConflict, naming them, if settings differ that a job cannot change while it continues.
 JobConfig merge_checkpoint_config(const JobConfig& requested, const JobConfig& saved);
 
-// `config` with its automatic settings resolved before it has workers, for estimates.
-JobConfig predict_resolved_config(const JobConfig& config);
+// `config` with its automatic settings resolved before it has workers, for estimates. It has the most
+// threads that any `worker_count` of the known workers would give it, or 1 if there are fewer.
+JobConfig predict_resolved_config(const ClusterState& state, const JobConfig& config, size_t worker_count);
 
 // Throws kResourceExhausted, with the figures, if the cluster's memory could never hold `layout`.
 void require_memory_for_layout(const ClusterState& state, const proto::Layout& layout);

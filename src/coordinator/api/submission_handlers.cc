@@ -375,7 +375,8 @@ ApiResponse handle_submit_job(ApiCall& call) {
           submission.config = merge_checkpoint_config(submission.config,
                                                       parse_job_config(json::parse(manifest.config_json())));
         }
-        submission.predicted_config = predict_resolved_config(submission.config);
+        submission.predicted_config =
+            predict_resolved_config(state, submission.config, submission.worker_count);
       },
       std::not_fn(is_new_store_awaiting_workers), kNoDeadline);
   if (!job_id.empty()) {
@@ -423,9 +424,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     resumption = {
         .record = job.record,
         .config = config,
-        .predicted_config = predict_resolved_config(config),
         .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
         .had_no_steps = job.config.steps == 0};
+    resumption.predicted_config = predict_resolved_config(state, config, resumption.worker_count);
     resumption.record.set_dataset_location(dataset_location.value_or(job.record.dataset_location()));
     if (is_replay(job.record)) {
       require_unchanged_replay(job, resumption);

@@ -48,17 +48,13 @@ bool has_undeliverable_cache(const Job& job) {
                              [](const auto& item) { return item.second.size() >= kMaxAttemptCount; });
 }
 
-// Freezes the automatic settings. Workers that are lost count too, so a crash does not change the threads.
+// Freezes the automatic settings.
 void resolve_automatic_settings(const ClusterState& state, Job& job,
                                 const std::vector<std::string>& workers) {
-  std::map<CoreSet, uint32_t> worker_counts;
-  for (const auto& [name, worker] : state.workers) {
-    ++worker_counts[get_core_set(worker)];
-  }
+  const std::map<std::string, uint32_t> core_shares = compute_core_shares(state);
   uint32_t core_count = UINT32_MAX;
   for (const std::string& name : workers) {
-    const Worker& worker = state.workers.at(name);
-    core_count = std::min(core_count, worker.info.core_count() / worker_counts[get_core_set(worker)]);
+    core_count = std::min(core_count, core_shares.at(name));
   }
   set_job_config(job, resolve_job_config(job.config, static_cast<int>(core_count)));
 }

@@ -167,6 +167,18 @@ bool has_memory_for_layout(const ClusterState& state, const Job& job, const std:
              .size() == workers.size();
 }
 
+std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state) {
+  std::map<CoreSet, uint32_t> worker_counts;
+  for (const auto& [name, worker] : state.workers) {
+    ++worker_counts[get_core_set(worker)];
+  }
+  std::map<std::string, uint32_t> core_shares;
+  for (const auto& [name, worker] : state.workers) {
+    core_shares[name] = worker.info.core_count() / worker_counts[get_core_set(worker)];
+  }
+  return core_shares;
+}
+
 uint64_t get_memory_limit(const proto::WorkerInfo& info) {
   return info.memory_limit_bytes() > 0 ? info.memory_limit_bytes() : info.memory_bytes();
 }

@@ -29,6 +29,10 @@ void record_cached_partitions(ClusterState& state, const Job& job);
 bool has_memory_for_layout(const ClusterState& state, const Job& job, const std::vector<std::string>& workers,
                            const proto::Layout& layout);
 
+// Each worker's cores divided by the workers that share them. Workers that are lost count too, so a crash
+// does not change a job's threads.
+std::map<std::string, uint32_t> compute_core_shares(const ClusterState& state);
+
 // The memory of the worker's cgroup, or of its host.
 uint64_t get_memory_limit(const proto::WorkerInfo& info);
 
