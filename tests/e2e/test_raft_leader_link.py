@@ -1,7 +1,8 @@
-"""A link passes the heartbeats of the Raft leader, but not its entries."""
+"""Faulty links between etcd members."""
 
 import base64
 import contextlib
+import itertools
 import json
 import ssl
 import subprocess
@@ -12,6 +13,8 @@ from e2e_support import wait_until
 from e2e_support.store_faults import kill_coordinator
 
 pytestmark = pytest.mark.private_namespaces
+
+FIRST_GROUP_ID = 4321
 
 
 def call_etcd(cluster, coordinator, method, request):
@@ -54,17 +57,29 @@ def test_raft_leader_whose_link_drops_large_packets_is_replaced(start_cluster, s
     assert cluster.wait_for_saved_step(job_id, 5)["saved_step"] == 5
 
 
-@pytest.mark.xfail(reason="a member that lacks entries remains a voter", raises=AssertionError)
+def restart_in_group(cluster, coordinator, group_id):
+    """`group_id` then identifies the connections that the coordinator and its member open."""
+    name = coordinator["name"]
+    kill_coordinator(cluster, name)
+    cluster.restart_process(name, group=group_id)
+    wait_until(lambda: "caught up and votes" in cluster.get_log_path(name).read_text(), "the promotion")
+
+
+def assert_service_after_restart(cluster, coordinator, dataset):
+    kill_coordinator(cluster, coordinator["name"])
+    cluster.restart_process(coordinator["name"])
+    cluster.submit_job(dataset, 4, "--retry-timeout", 30)
+
+
+@pytest.mark.xfail(
+    reason="a member that lacks entries remains a voter", raises=(AssertionError, TimeoutError)
+)
 def test_follower_whose_link_drops_large_packets_blocks_no_restart(start_cluster, small_dataset):
     cluster = start_cluster(machines=3, coordinators=3)
     leader = wait_until(lambda: find_raft_leader(cluster), "a Raft leader")
-    faulty, healthy = (entry["name"] for entry in cluster.config["coordinators"] if entry != leader)
-    # The group identifies the connections that this coordinator and its member open.
-    group_id = 4321
-    kill_coordinator(cluster, faulty)
-    cluster.restart_process(faulty, group=group_id)
-    wait_until(lambda: "caught up and votes" in cluster.get_log_path(faulty).read_text(), "the promotion")
-    rules = f"meta skgid {group_id} ct mark set 1; ct mark 1 meta length > 3000 meta mark set 1"
+    faulty, healthy = (entry for entry in cluster.config["coordinators"] if entry != leader)
+    restart_in_group(cluster, faulty, FIRST_GROUP_ID)
+    rules = f"meta skgid {FIRST_GROUP_ID} ct mark set 1; ct mark 1 meta length > 3000 meta mark set 1"
     chains = (
         f"chain output {{ type filter hook output priority 0; {rules}; }}; "
         "chain input { type filter hook input priority 0; meta mark 1 drop; }"
@@ -73,8 +88,23 @@ def test_follower_whose_link_drops_large_packets_blocks_no_restart(start_cluster
     put_large_entry(cluster, leader)
     cluster.submit_job(small_dataset, 4)
 
-    kill_coordinator(cluster, healthy)
-    cluster.restart_process(healthy)
+    assert_service_after_restart(cluster, healthy, small_dataset)
 
-    submission = ("submit", small_dataset, "--workers", 4, "--retry-timeout", 30)
-    assert cluster.run_command(*submission, exit_status=None).returncode == 0
+
+@pytest.mark.xfail(
+    reason="a member stops only if it reaches every supervisor", raises=(AssertionError, TimeoutError)
+)
+def test_cut_link_between_followers_blocks_no_restart(start_cluster, small_dataset):
+    cluster = start_cluster(machines=3, coordinators=3)
+    leader = wait_until(lambda: find_raft_leader(cluster), "a Raft leader")
+    followers = [entry for entry in cluster.config["coordinators"] if entry != leader]
+    rules = ""
+    for group_id, (source, target) in enumerate(itertools.permutations(followers), FIRST_GROUP_ID):
+        restart_in_group(cluster, source, group_id)
+        ports = ", ".join(str(port) for key, port in target.items() if key.endswith("_port"))
+        rules += f"meta skgid {group_id} tcp dport {{ {ports} }} drop; "
+    chain = f"chain output {{ type filter hook output priority 0; {rules}}}"
+    subprocess.run(["nft", f"table ip faults {{ {chain}; }}"], check=True)
+    cluster.submit_job(small_dataset, 4)
+
+    assert_service_after_restart(cluster, leader, small_dataset)

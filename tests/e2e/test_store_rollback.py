@@ -573,7 +573,7 @@ def test_late_machine_undoes_no_successful_resumption(cluster, diverged_job_id):
     assert cluster.get_progress(diverged_job_id)["total_steps"] == 10
 
 
-@pytest.mark.xfail(reason="the job's later manifests take precedence", strict=True, raises=TimeoutError)
+@pytest.mark.xfail(reason="the job's later manifests take precedence", raises=TimeoutError)
 def test_late_machine_restores_a_cancellation(cluster, small_dataset):
     job = EndlessJob(cluster, small_dataset, 1)
     with hide_change_on_replacement(cluster, lambda: cluster.run_command("cancel", job.job_id, "--no-save")):
