@@ -111,6 +111,13 @@ def wrap_binary(directory, script):
     path.chmod(0o755)
 
 
+def mount_full_archive(directory):
+    archive = directory / "work/archive-1-0"
+    archive.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    return archive
+
+
 def fail_first_status_after(directory, command):
     wrap_binary(
         directory,
@@ -137,9 +144,7 @@ def test_the_replicas_stay_until_the_saved_step_is_archived(start_allocation, tm
 
 def test_the_export_of_unarchived_results_is_repeated(start_allocation, tmp_path):
     fail_first_status_after(tmp_path, "export")
-    archive = tmp_path / "work/archive-1-0"
-    archive.mkdir(parents=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    mount_full_archive(tmp_path)
     (tmp_path / "work/run").touch()
     with (tmp_path / "log").open("w") as log, start_allocation(0, "--steps", 2, stderr=log) as script:
         wait_for_match(log, "(?s)Repeating the export.*Repeating the export")
@@ -252,9 +257,7 @@ def test_a_stalled_job_keeps_its_allocation_while_its_saved_step_is_not_archived
         f"""[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"
         [[ $1 != status ]] || {BINARY} "$@" >>statuses""",
     )
-    archive = tmp_path / "work/archive-1-0"
-    archive.mkdir(parents=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    mount_full_archive(tmp_path)
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", "off")
     with (tmp_path / "statuses").open("w") as log, start_allocation(0, *flags):
         wait_for_match(log, r'"saved_step": *\d')
@@ -277,9 +280,7 @@ def test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_spac
         f"""[[ $1 != worker ]] || echo $$ >"worker-$(uname -n)"
         [[ $1 != status ]] || {BINARY} "$@" >>statuses""",
     )
-    archive = tmp_path / "work/archive-1-0"
-    archive.mkdir(parents=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", archive], check=True)
+    archive = mount_full_archive(tmp_path)
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", "off")
     with (tmp_path / "statuses").open("w") as log, start_allocation(0, *flags, hosts=hosts) as script:
         wait_for_match(log, r'"saved_step": *\d')
