@@ -10,4 +10,6 @@
 
 A leader that survived the crash of all members still blamed the first one that it lost. It now withdraws that fault if it finds all members crashed, on two or more machines, before the job restarts.
 
-**Test.** `ExclusionTest.CrashesOfTheWholeClusterAreNoFaultsOfAWorker` and `CrashesOfAllMembersUnderOneLeaderAreNoFaultsOfAWorker`.
+A later review found that this ended with a job's fourth crash without progress: the first loss returned the job to the queue, which forgot the blamed worker. With real processes, worker 0 was excluded at the sixth crash. A queued job now keeps that name for one grace period. A longer time would merge unrelated crashes during a long backoff.
+
+**Test.** `ExclusionTest.CrashesOfTheWholeClusterAreNoFaultsOfAWorker`, `CrashesOfAllMembersUnderOneLeaderAreNoFaultsOfAWorker` and `CrashesOfAllMembersThatStartABackoffAreNoFaultsOfAWorker`.

@@ -289,3 +289,16 @@ Both runs below lasted 70 s under ThreadSanitizer, at a load average near 400 an
 The leader was right to replace it. `bench/slowdown.py` now limits a stop to 1 s. With twelve busy loops on two cores and a release
 build, the longest stop fell from 4.3 s, with a loss, to 1.1 s, and the worker still ran for 9% of the time. At niceness 10 the
 controlling thread itself overslept a stop by 3.7 s, which no limit prevents.
+
+## Stops that are longer than a step
+
+An independent test stopped one of four workers for two thirds of the time, and no work moved. That depends on the period. These runs of 30 s had steps of 10 to 13 ms:
+
+| Period | Outcome | Mean step |
+|---|---|---|
+| 3 ms | A share of 0.33 | 15 ms |
+| 30 ms | A share of 0.28 | 19 ms |
+| 0.3 s | Two new generations, and equal shares at the end | 31 ms |
+| 3 s | No move | 32 ms |
+
+A long stop delays one step, and the steps between stops are normal, so the evidence does not hold in seven of eight. The detector is unchanged.

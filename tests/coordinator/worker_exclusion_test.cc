@@ -40,6 +40,14 @@ class ExclusionTest : public RunningJobTest {
     return crash_count;
   }
 
+  // Returns after the backoff of up to seven crashes.
+  void crash_all_members() {
+    lose_worker("a");
+    lose_worker("b");
+    start_workers({"a", "b"});
+    advance_seconds(41);
+  }
+
   void wait_for_fault_expiry() { advance_seconds(620); }
 
   void fail_over() {
@@ -114,6 +122,26 @@ TEST_F(ExclusionTest, CrashesOfAllMembersUnderOneLeaderAreNoFaultsOfAWorker) {
     ASSERT_EQ(state_.workers.at("a").faults.fault_count, 0);
     ASSERT_TRUE(get_directive("a").has_assignment());
   }
+}
+
+TEST_F(ExclusionTest, CrashesOfAllMembersThatStartABackoffAreNoFaultsOfAWorker) {
+  for (int crash_count = 1; crash_count <= 7; ++crash_count) {
+    crash_all_members();
+    ASSERT_EQ(get_job().failures.failure_count, crash_count);
+    ASSERT_EQ(state_.workers.at("a").faults.fault_count, 0) << crash_count;
+  }
+}
+
+TEST_F(ExclusionTest, SeparateCrashesDuringABackoffAreNoCommonCrash) {
+  for (int crash_count = 1; crash_count <= 7; ++crash_count) {
+    crash_all_members();
+  }
+  lose_worker("a");
+  start_workers({"a"});
+  advance_seconds(31);
+  ASSERT_EQ(get_job().record.state(), proto::JobRecord::QUEUED);
+  lose_worker("b");
+  EXPECT_EQ(state_.workers.at("a").faults.fault_count, 1);
 }
 
 TEST_F(ExclusionTest, SpareReplacesAMemberWithFailedStorageAndTheJobSaysSo) {

@@ -82,6 +82,9 @@ struct FailureSeries {
   // The job stays in the queue until then, stalled with `reason`.
   Instant backoff_deadline = Instant::min();
   std::string reason;
+  // Of the outage that the backoff ended. Other members' crashes belong to that outage until the deadline.
+  std::string blamed_worker;
+  Instant common_crash_deadline = Instant::min();
 };
 
 // The events of the present stall.

@@ -50,6 +50,8 @@ void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
       fault.cause, is_crash ? "crashed" : "failed", failures.failure_count, failures.highest_step,
       convert_to_seconds(backoff),
       is_crash ? ". If the job runs out of memory, cancel it and resume it on more workers" : "");
+  failures.blamed_worker = job.generation.outage->blamed_worker;
+  failures.common_crash_deadline = state.now + get_grace_period(state);
   requeue_job(state, job);
 }
 
@@ -91,14 +93,19 @@ void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
 }
 
 void attribute_common_crash(ClusterState& state, Job& job) {
-  std::string& blamed_worker = job.generation.outage->blamed_worker;
+  std::optional<Outage>& outage = job.generation.outage;
+  if (!outage && state.now >= job.failures.common_crash_deadline) {
+    return;
+  }
+  std::string& blamed_worker = outage ? outage->blamed_worker : job.failures.blamed_worker;
   std::set<std::string> machines;
-  for (PartitionId partition = 0; partition < job.generation.partitions.size(); ++partition) {
-    if (const Worker* worker = find_member_process(state, job, partition);
-        worker != nullptr && worker->status != WorkerStatus::kLost) {
+  for (const proto::JobMember& member : job.record.members()) {
+    if (const Worker* worker = find_worker(state, member.member().worker());
+        worker != nullptr && worker->info.incarnation() == member.incarnation() &&
+        worker->status != WorkerStatus::kLost) {
       return;
     }
-    machines.insert(job.record.members(static_cast<int>(partition)).member().machine());
+    machines.insert(member.member().machine());
   }
   if (Worker* worker = find_worker(state, blamed_worker); worker != nullptr && machines.size() >= 2) {
     withdraw_worker_fault(state, *worker);

@@ -11,6 +11,7 @@ namespace halograph {
 void record_job_failure(ClusterState& state, Job& job, const Fault& fault);
 
 // Once all members of the job's outage have crashed, on two or more machines, it counts against none of them.
+// That also holds for one grace period after a crash has returned the job to the queue.
 void attribute_common_crash(ClusterState& state, Job& job);
 
 // Notes which members report a failed run. Once runs have failed on three machines, or on all, the cause is

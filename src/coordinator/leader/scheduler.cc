@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/byte_count.h"
+#include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/job_moves.h"
 #include "coordinator/leader/job_replay.h"
@@ -108,6 +109,7 @@ void handle_worker_shortage(ClusterState& state, Job& job, size_t fitting_count)
 }
 
 void examine_queued_job(ClusterState& state, Job& job, const ClusterCapacity& capacity) {
+  attribute_common_crash(state, job);
   const size_t fitting_count = capacity.count_fitting_workers(job.record.layout().worker_memory_bytes());
   update_queue_grace_period(state, job, fitting_count);
   set_stall_reason(state, job, find_start_error(state, job, capacity));
