@@ -197,6 +197,8 @@ OTHER_NAMES = pytest.mark.xfail(
         ["source,target\na,b\nTarget,Source\nc,b\n"],
         ['source,target\na,b\n"source","target"\nb,c\n'],
         ["# source,target\na,b\n", "target,source\nc,b\n"],
+        ["a,b\nb,c\n", "target,source\n"],
+        ["# source,target\na,b\n", "dst,src\nc,b\n"],
         pytest.param(["source,target\na,b\n", "cited,citing\nc,b\n"], marks=OTHER_NAMES),
     ],
 )
@@ -208,3 +210,17 @@ def test_later_header_among_text_ids_is_refused(tmp_path, parts):
     assert "may be another header" in run_halograph(*arguments, exit_status=1).stderr
     run_halograph(*arguments, "--text-ids")
     assert json.loads((tmp_path / "dataset/dataset.json").read_text())["edge_count"] == 3
+
+
+@pytest.mark.parametrize(
+    ("line_index", "comment"),
+    [(0, "# user99,red"), (9, "# user99,green"), (0, "# classes: dark,light"), (0, "# seed=1,version=2")],
+)
+def test_disabled_row_or_metadata_is_no_header(tmp_path, line_index, comment):
+    write_rows(
+        tmp_path / "input/edges.csv", "source,target", [("user0", f"user{node}") for node in range(40)]
+    )
+    lines = [f"user{node},{('red', 'blue')[node % 2]}" for node in range(40)]
+    lines.insert(line_index, comment)
+    (tmp_path / "input/labels.csv").write_text("\n".join(lines))
+    run_halograph("prepare", tmp_path / "input", "--output", tmp_path / "dataset")

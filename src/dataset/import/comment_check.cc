@@ -26,6 +26,8 @@ struct HeaderCandidate {
   bool is_known = false;
   // As in SelectionCheck.
   bool may_be_prose = false;
+  // The comment has a key, as in "classes: red,blue".
+  bool has_prefix = false;
 };
 
 std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, const TableLayout& layout,
@@ -34,6 +36,8 @@ std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, co
   if (format.has_header == false || !format.is_known_header || layout.column_count < 2) {
     return candidates;
   }
+  comment.remove_prefix(std::min(comment.find_first_not_of("#% \t"), comment.size()));
+  const size_t prefix_end = comment.find_first_of(":=");
   const auto add_candidate = [&](std::string_view text, char delimiter) {
     const bool is_space_delimited = delimiter == kWhitespaceDelimiter;
     std::vector<std::string> names = split_names(std::string(text), delimiter);
@@ -55,11 +59,10 @@ std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, co
     const bool may_be_prose = (is_space_delimited || trim_spaces(text).find(' ') != std::string_view::npos) &&
                               (!is_known || std::ranges::count_if(names, is_known_alone) == 1);
     if ((is_known && !may_be_prose) || std::ranges::none_of(names, is_value)) {
-      candidates.push_back({std::move(names), is_space_delimited, is_known, may_be_prose});
+      candidates.push_back({std::move(names), is_space_delimited, is_known, may_be_prose,
+                            prefix_end != std::string_view::npos});
     }
   };
-  comment.remove_prefix(std::min(comment.find_first_not_of("#% \t"), comment.size()));
-  const size_t prefix_end = comment.find_first_of(":=");
   const std::string suffix(prefix_end == std::string_view::npos ? "" : comment.substr(prefix_end + 1));
   for (const char delimiter : {'\t', ',', ';', '|', kWhitespaceDelimiter}) {
     // The words of a prefix before known names are no columns.
@@ -107,7 +110,13 @@ NameMatches match_names(std::span<const std::string> names, const ColumnAliases&
   return matches;
 }
 
-bool has_conflicting_names(const HeaderCandidate& candidate, bool is_below_header_line,
+bool has_sampled_value(std::span<const std::string> names, const TableLayout& layout) {
+  return std::ranges::any_of(layout.sample_rows, [&](const std::vector<std::string>& row) {
+    return !std::ranges::equal(names, row, std::ranges::not_equal_to());
+  });
+}
+
+bool has_conflicting_names(const HeaderCandidate& candidate, bool is_preamble, bool is_below_header_line,
                            const TableLayout& layout, const ColumnAliases& aliases) {
   const std::vector<std::string>& names = candidate.names;
   if (const auto order = aliases.name_orders.find({names.begin(), names.end()});
@@ -138,8 +147,9 @@ bool has_conflicting_names(const HeaderCandidate& candidate, bool is_below_heade
     return aliases.changes_selection(names, candidate.may_be_prose) ||
            (has_other_names && !candidate.may_be_prose && std::ranges::any_of(names, is_recorded));
   } catch (const Error&) {
-    // Most prose would be refused as a header too.
-    return !candidate.is_space_delimited && !candidate.may_be_prose;
+    // Most prose, metadata and disabled rows would be refused as a header too.
+    return !candidate.is_space_delimited && !candidate.may_be_prose &&
+           (is_known || (is_preamble && !candidate.has_prefix && !has_sampled_value(names, layout)));
   }
 }
 
@@ -165,12 +175,13 @@ void ColumnAliases::add_part_names(std::span<const std::string> comments, const 
   }
 }
 
-bool is_conflicting_header(std::string_view comment, bool is_below_header_line, const TableLayout& layout,
-                           const TableFormat& format, const ColumnAliases& aliases) {
-  return std::ranges::any_of(list_header_candidates(comment, layout, format),
-                             [&](const HeaderCandidate& candidate) {
-                               return has_conflicting_names(candidate, is_below_header_line, layout, aliases);
-                             });
+bool is_conflicting_header(std::string_view comment, bool is_preamble, bool is_below_header_line,
+                           const TableLayout& layout, const TableFormat& format,
+                           const ColumnAliases& aliases) {
+  return std::ranges::any_of(
+      list_header_candidates(comment, layout, format), [&](const HeaderCandidate& candidate) {
+        return has_conflicting_names(candidate, is_preamble, is_below_header_line, layout, aliases);
+      });
 }
 
 }  // namespace halograph

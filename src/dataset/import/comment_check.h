@@ -36,7 +36,9 @@ struct ColumnAliases {
 // Whether `comment` has one name per column, with any delimiter and perhaps after a prefix such as
 // "Columns:", and reading these names as a header would give another result or a refusal. If
 // `is_below_header_line`, it may describe that header's columns, so only a name in another column conflicts.
-bool is_conflicting_header(std::string_view comment, bool is_below_header_line, const TableLayout& layout,
-                           const TableFormat& format, const ColumnAliases& aliases);
+// `is_preamble` marks a comment above the first row of its file.
+bool is_conflicting_header(std::string_view comment, bool is_preamble, bool is_below_header_line,
+                           const TableLayout& layout, const TableFormat& format,
+                           const ColumnAliases& aliases);
 
 }  // namespace halograph

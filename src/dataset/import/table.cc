@@ -16,6 +16,9 @@
 namespace halograph {
 namespace {
 
+constexpr std::string_view kLaterHeaderCause =
+    "may be another header; give all rows one header and column order, or pass --text-ids if it is data";
+
 // Whether the first `fields` are `names` in any order and letter case. A row that starts with a digit is
 // data.
 bool is_header_variant(std::span<const std::string_view> fields, std::span<const std::string> names) {
@@ -102,6 +105,11 @@ std::vector<std::string> Table::add_part(const std::filesystem::path& path) {
   if (!layout.header_line.empty() && layout.header_line != layout_.header_line) {
     throw_error(ErrorCode::kInvalidArgument, "{} has the header {}, but {} has {}", path.native(),
                 quote_text(layout.header_line), layout_path, quote_text(layout_.header_line));
+  }
+  if (format.has_header != format_.has_header && !format_.has_text_ids && format_.is_known_header &&
+      !layout.sample_rows.empty() && format_.is_known_header(layout.sample_rows[0])) {
+    throw_error(ErrorCode::kInvalidArgument, "{}, line {}: the row {}", path.native(), layout.first_data_line,
+                kLaterHeaderCause);
   }
   const std::vector<std::string> names = parse_commented_header(layout.last_comment, layout_, format_);
   parts_.push_back({path, layout.first_data_line,
@@ -199,8 +207,8 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
   }
-  if (is_conflicting_header(line, parts_[line_number >> kPartShift].has_header_line, layout_, format_,
-                            aliases_)) {
+  if (is_conflicting_header(line, is_preamble, parts_[line_number >> kPartShift].has_header_line, layout_,
+                            format_, aliases_)) {
     throw_error(ErrorCode::kInvalidArgument,
                 "{}: the comment {} may be a header that contradicts the table's column order or roles; "
                 "write it as the "
@@ -241,11 +249,7 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
                                        fields.size(), count));
         }
         if (!format_.has_text_ids && is_header_variant(fields, layout_.column_names)) {
-          throw_line_error(
-              line_number,
-              fmt::format("{} may be another header; give all rows one header and column order, or "
-                          "pass --text-ids if it is data",
-                          quote_text(line)));
+          throw_line_error(line_number, fmt::format("{} {}", quote_text(line), kLaterHeaderCause));
         }
         parse_row({*this, line_number, fields}, slot);
       });
