@@ -1,5 +1,7 @@
 #include "training/guard_state_migration.h"
 
+#include <algorithm>
+
 #include "common/bytes.h"
 #include "common/ids.h"
 
@@ -20,7 +22,10 @@ proto::AccuracyPolicyState migrate_guard_state(const proto::ModelState& model_st
     return state;
   }
   ByteReader reader(model_state.guard_state(), "guard state");
-  state.mutable_stale_rows()->set_end_step(reader.read_value<Step>());
+  // A job whose trial is due is still fresh, and so is its saved cache state. A stale job has no trial step.
+  const auto trial_step = reader.read_value<Step>();
+  state.mutable_stale_rows()->set_end_step(trial_step > 0 ? std::max<Step>(trial_step, model_state.step() + 1)
+                                                          : 0);
   state.mutable_stale_rows()->set_backoff(reader.read_value<Step>());
   signals.set_average_loss(reader.read_value<double>());
   signals.set_window_loss(reader.read_value<double>());

@@ -382,9 +382,10 @@ TEST(AccuracyPolicyTest, TheNegativeCurvatureOfDropoutDoesNotHideAnOvershoot) {
   EXPECT_GT(gains.back(), 0.5);
 }
 
-TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
+// The next trial of stale rows is due at step 96.
+proto::ModelState make_release_010_state(Step step) {
   proto::ModelState state;
-  state.set_step(95);
+  state.set_step(step);
   ByteWriter writer(*state.mutable_guard_state());
   writer.write_value(std::array<Step, 2>{96, 32});
   writer.write_value(std::array<double, 3>{1, 1, 1});
@@ -392,7 +393,18 @@ TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
   writer.write_sized(std::vector<double>(2));
   state.mutable_spike_damper()->set_baseline_loss(1);
   state.mutable_spike_damper()->set_rate_reduction(0.5);
+  return state;
+}
 
+TEST(AccuracyPolicyTest, AJobOfRelease010WhoseTrialIsDueStaysFreshForOneStep) {
+  AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
+  policy.restore_state(make_release_010_state(96));
+  EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
+  EXPECT_THAT(policy.observe_step({1, {0, 0}, false}).description, kReturnsToStale);
+}
+
+TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
+  const proto::ModelState state = make_release_010_state(95);
   AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
   policy.restore_state(state);
   EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
