@@ -55,15 +55,13 @@ void copy_selection(const proto::ModelState& source, proto::ModelState& destinat
 bool should_stop_early(const ModelSpec& spec, const google::protobuf::Map<std::string, double>& metrics,
                        const proto::ModelState& state) {
   const SelectionMetric selection = get_selection_metric(spec);
-  const auto metric = metrics.find(selection.key);
-  if (metric == metrics.end() || state.step() >= spec.config.steps || !state.replay_record().empty()) {
+  if (!metrics.contains(selection.key) || state.step() >= spec.config.steps ||
+      !state.replay_record().empty()) {
     return false;
   }
   const int64_t limit = spec.config.early_stopping_evaluations;
-  const double target = spec.config.target_metric;
-  const bool has_reached_target =
-      target != 0 && (selection.is_higher_better ? metric->second >= target : metric->second <= target);
-  return has_reached_target || (limit > 0 && state.evaluations_since_best() >= limit);
+  return has_reached_target(spec.config, selection, metrics) ||
+         (limit > 0 && state.evaluations_since_best() >= limit);
 }
 
 // The best validated model of a job that merely overfits has a higher training loss than the last one.
@@ -226,11 +224,19 @@ void restore_stopping_state(const ModelSpec& spec, proto::ModelState& state) {
   state.set_stopped_early(should_stop_early(spec, record.metrics(), state));
 }
 
+bool has_reached_target(const JobConfig& config, const SelectionMetric& selection,
+                        const google::protobuf::Map<std::string, double>& metrics) {
+  const auto metric = metrics.find(selection.key);
+  const double target = config.target_metric;
+  return target != 0 && metric != metrics.end() &&
+         (selection.is_higher_better ? metric->second >= target : metric->second <= target);
+}
+
 void refuse_extension_after_early_stop(const JobConfig& config, Step step, bool stopped_early,
-                                       int64_t evaluations_since_best) {
+                                       bool may_have_reached_target, int64_t evaluations_since_best) {
   // The replay of an unfinished job has stopped_early too.
   const int64_t limit = config.early_stopping_evaluations;
-  if (stopped_early && (config.target_metric != 0 || (limit > 0 && evaluations_since_best >= limit))) {
+  if (stopped_early && (may_have_reached_target || (limit > 0 && evaluations_since_best >= limit))) {
     throw_error(
         ErrorCode::kConflict,
         "the job stopped early at step {} with early_stopping_evaluations={} and target_metric={}, as it "

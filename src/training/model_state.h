@@ -49,9 +49,12 @@ void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, prot
 // `spec`.
 void restore_stopping_state(const ModelSpec& spec, proto::ModelState& state);
 
+bool has_reached_target(const JobConfig& config, const SelectionMetric& selection,
+                        const google::protobuf::Map<std::string, double>& metrics);
+
 // Throws kConflict if the stopping rule of `config` ended the job at `step`.
 void refuse_extension_after_early_stop(const JobConfig& config, Step step, bool stopped_early,
-                                       int64_t evaluations_since_best);
+                                       bool may_have_reached_target, int64_t evaluations_since_best);
 
 // Equal messages give equal bytes. Throws kResourceExhausted above the 2 GiB that protobuf can parse.
 Bytes serialize_message(const google::protobuf::MessageLite& message);

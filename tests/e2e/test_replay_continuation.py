@@ -87,6 +87,22 @@ def test_replay_of_an_unfinished_whitened_job_has_its_last_model(shared_cluster,
     assert replay.read_digest() == original.read_digest()
 
 
+def test_replay_of_an_unfinished_job_below_its_target_is_resumed(shared_cluster, small_dataset, tmp_path):
+    cluster = shared_cluster
+    job = EndlessJob(cluster, small_dataset, 2, "--hidden", 8, "--learning-rate", 1e-9, "--target-metric", 1)
+    job.advance_steps(20)
+    original = job.stop_and_export(tmp_path / "original")
+    job.job_id = submit_job(cluster, small_dataset, "--replay", original.path)
+    cluster.run_command("wait", job.job_id)
+    status = cluster.run_command("status", job.job_id).stdout
+
+    cluster.run_command("resume", job.job_id)
+
+    job.advance_steps(20)
+    cluster.run_command("cancel", job.job_id, "--no-save")
+    assert "the end of a replay" in status
+
+
 def test_job_with_an_empty_partition_is_replayed(tmp_path):
     graph = make_community_graph(node_count=3000)
     nodes = np.arange(3000)

@@ -89,7 +89,9 @@ void require_effective_extension(const StoredCheckpoint& checkpoint, const JobCo
   if (config.steps > saved.steps && config.early_stopping_evaluations == saved.early_stopping_evaluations &&
       config.target_metric == saved.target_metric && model != nullptr &&
       state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
+    // A checkpoint does not name its task, which selects the metric.
     refuse_extension_after_early_stop(saved, state.step(), state.stopped_early(),
+                                      /*may_have_reached_target=*/saved.target_metric != 0,
                                       state.evaluations_since_best());
   }
 }

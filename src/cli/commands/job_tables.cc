@@ -47,7 +47,8 @@ std::string describe_early_stopping(const json& progress) {
   const json& limit = progress.at("early_stopping_evaluations");
   if (progress.at("stopped_early")) {
     if (limit == 0 || progress.at("evaluations_since_best") < limit) {
-      return fmt::format("stopped at step {}, on reaching target_metric", progress.at("step").dump());
+      return fmt::format("stopped at step {}, on reaching target_metric or the end of a replay",
+                         progress.at("step").dump());
     }
     return fmt::format("stopped at step {}, after {} evaluations without improvement",
                        progress.at("step").dump(), limit.dump());

@@ -299,8 +299,10 @@ void require_resumable(const Job& job, const JobConfig& config) {
   if (job.record.state() == proto::JobRecord::SUCCEEDED) {
     const proto::StepSummary& summary = job.record.summary();
     const Step step = get_committed_step(job);
-    refuse_extension_after_early_stop(job.config, step, summary.stopped_early(),
-                                      summary.evaluations_since_best());
+    refuse_extension_after_early_stop(
+        job.config, step, summary.stopped_early(),
+        has_reached_target(job.config, get_job_metric(job), summary.best_metrics()),
+        summary.evaluations_since_best());
     if (config.steps <= step) {
       throw_error(ErrorCode::kConflict, "job {} has finished its {} steps; resume it with more --steps",
                   job.record.job_id(), step);

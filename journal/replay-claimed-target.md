@@ -1,0 +1,13 @@
+# The replay of an unfinished job claimed to have reached its target
+
+**Found by** an independent test of the clients.
+
+**Symptom.** `status` said "on reaching target_metric" at an accuracy of 0.59 with a target of 0.99, and `resume` was refused for that reason.
+
+**Cause.** The end of a replay's record sets `stopped_early`, from which both inferred the target.
+
+**Fix.** `resume` compares the best metric with the target. `status` names both possible causes, because a job's progress lacks its target.
+
+**Still open.** A checkpoint does not name its task, so `--resume-from` still refuses such a replay if it also raises `--steps` and keeps the target. Its error names a way to continue.
+
+**Test.** `test_replay_of_an_unfinished_job_below_its_target_is_resumed`.
