@@ -141,6 +141,7 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
         round.response = std::move(response);
       }
     } catch (const Error& error) {
+      throw_if_interrupted();
       // Certificates are the client's problem only if it trusts no coordinator's.
       const bool is_final =
           error.get_code() == ErrorCode::kPermissionDenied
@@ -195,7 +196,7 @@ Bytes ApiClient::send_request(HttpRequest request, Instant deadline, bool accept
                                                       options_.cluster_file, convert_to_seconds(elapsed),
                                                       fmt::join(round.failures, "\n  ")));
     }
-    if (round.has_timed_out) {
+    if (round.has_timed_out && request.timeout < kMaxAttemptTimeout) {
       request.timeout = std::min(2 * request.timeout, kMaxAttemptTimeout);
     }
     runtime.sleep_for(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count));

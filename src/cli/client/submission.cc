@@ -6,6 +6,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
 #include "cli/client/piece_transfer.h"
+#include "cli/interruption.h"
 #include "cli/notice.h"
 #include "common/api_condition.h"
 #include "common/checksum.h"
@@ -19,8 +20,16 @@ namespace {
 const HttpHeaders kBinaryHeaders = {{"Content-Type", "application/octet-stream"}};
 
 std::string create_upload(ApiClient& client, const std::string& path, Bytes body) {
-  const Bytes reply = client.send_request(
-      {.method = "POST", .url = path, .headers = kBinaryHeaders, .body = std::move(body)});
+  // Longer than the largest body takes at the lowest rate that a coordinator accepts.
+  constexpr Duration kMaxUploadDuration = std::chrono::hours(2);
+  constexpr std::chrono::seconds kUploadIdleTimeout{30};
+  const Bytes reply = client.send_request({.method = "POST",
+                                           .url = path,
+                                           .headers = kBinaryHeaders,
+                                           .body = std::move(body),
+                                           .timeout = kMaxUploadDuration,
+                                           .idle_timeout = kUploadIdleTimeout,
+                                           .is_cancelled = is_interrupted});
   return nlohmann::json::parse(reply).at("upload_id");
 }
 

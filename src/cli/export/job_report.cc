@@ -85,7 +85,10 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"dataset_checksum", job.dataset.checksum},
       {"dataset_info", job.description.at("dataset_info")},
   });
-  summary.update(get_saved_metrics(state));
+  // A finished job's state keeps the metrics of its result until the first step of an extension.
+  if (is_training_finished(job.spec.config, state)) {
+    summary.update(get_saved_metrics(state));
+  }
   if (summary.contains(kFallbackCountKey)) {
     summary[kFallbackCountKey] = summary[kFallbackCountKey].get<int64_t>();
   }
