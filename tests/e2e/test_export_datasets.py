@@ -23,6 +23,10 @@ def test_export_keeps_the_node_ids_of_a_dataset(shared_cluster, small_graph, tmp
     assert (dataset / "node_ids.txt").read_text() == node_ids
     assert not (dataset / "summary.json").exists()
 
+    # A copy of the manifest makes no dataset.
+    shutil.copy(dataset / "dataset.json", tmp_path / "run")
+    shared_cluster.export_job(job_id, tmp_path / "run")
+
 
 @pytest.mark.xfail(
     raises=subprocess.TimeoutExpired, strict=True, reason="journal/export-of-partly-moved-dataset.md"

@@ -6,7 +6,7 @@
 #include "cli/export/entry_replacement.h"
 #include "cli/export/node_results.h"
 #include "common/files.h"
-#include "dataset/prepare/prepare.h"
+#include "dataset/format.h"
 
 namespace halograph {
 namespace {
@@ -100,7 +100,8 @@ void check_archive_is_kept(const fs::path& directory, const fs::path& archive_di
 }
 
 void check_dataset_is_kept(const fs::path& directory) {
-  if (is_prepared_dataset(directory) && has_directory_entry(directory / kNodeIdsFileName)) {
+  if (has_directory_entry(directory / kShardTableFileName) &&
+      has_directory_entry(directory / kNodeIdsFileName)) {
     throw_error(ErrorCode::kConflict,
                 "{} belongs to a dataset and has the name of a result; choose another --output",
                 (directory / kNodeIdsFileName).native());
