@@ -271,9 +271,14 @@ def test_a_stalled_job_keeps_its_allocation_while_its_saved_step_is_not_archived
         assert list(tmp_path.glob("tmp/*/worker/jobs/*/model.*.piece"))
 
 
-@pytest.mark.parametrize("hosts", [HOSTS[:2], HOSTS])
+NO_HOLDER = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the script restarts no worker")
+
+
+@pytest.mark.parametrize(
+    ("hosts", "crash_count"), [(HOSTS[:2], 1), (HOSTS, 1), pytest.param(HOSTS, 4, marks=NO_HOLDER)]
+)
 def test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_space(
-    start_allocation, tmp_path, hosts
+    start_allocation, tmp_path, hosts, crash_count
 ):
     wrap_binary(
         tmp_path,
@@ -284,7 +289,8 @@ def test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_spac
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 10, "--rebalance", "off")
     with (tmp_path / "statuses").open("w") as log, start_allocation(0, *flags, hosts=hosts) as script:
         wait_for_match(log, r'"saved_step": *\d')
-        os.kill(int((tmp_path / f"worker-{hosts[-1]}").read_text()), signal.SIGKILL)
+        for host in hosts[-crash_count:]:
+            os.kill(int((tmp_path / f"worker-{host}").read_text()), signal.SIGKILL)
         (tmp_path / "live-hosts").write_text("\n".join(hosts[:-1]))
         saved_step = int(wait_for_match(log, r'(?s)"stalled".*"saved_step": *(\d+),')[1])
         subprocess.run(["mount", "-o", "remount,size=100m", archive], check=True)
