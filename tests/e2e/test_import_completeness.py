@@ -364,13 +364,27 @@ def test_dgl_data_of_an_undeclared_type_is_refused(tmp_path):
 
 @pytest.mark.parametrize(
     ("name", "is_refused"),
-    [("part-1.csv.bak", True), ("part-1.csv~", True), ("target.csv", True), ("part-1.csv.1", False)],
+    [
+        ("part-1.csv.bak", True),
+        ("part-1.csv~", True),
+        ("target.csv", True),
+        ("merged.csv", True),
+        ("part-1.csv.~1~", True),
+        ("part-1.csv.1", False),
+    ],
 )
 def test_another_file_among_part_files_is_refused(tmp_path, name, is_refused):
     for file_name in ("part-0.csv", "part-1.csv", name):
         write_rows(tmp_path / "edges" / file_name, "source,target", EDGES)
     (tmp_path / "edges/success").touch()
+    write_rows(tmp_path / "edges/header.csv", "source,target", [])
     result = run_halograph(
-        "prepare", tmp_path / "edges", "--output", tmp_path / "dataset", exit_status=int(is_refused)
+        "prepare",
+        tmp_path,
+        "--edges",
+        tmp_path / "edges",
+        "--output",
+        tmp_path / "dataset",
+        exit_status=int(is_refused),
     )
     assert (f"{name} may be a backup" in result.stderr) == is_refused

@@ -56,7 +56,16 @@ float Row::parse_optional_value(size_t column) const {
 Table::Table(std::filesystem::path path, TableFormat format)
     : path_(std::move(path)), format_(std::move(format)) {
   const std::vector<std::filesystem::path> part_paths = list_part_files(path_);
-  check_part_names(part_paths);
+  for (const std::filesystem::path& foreign_path : list_foreign_files(part_paths)) {
+    // It may be a marker, or hold only the header.
+    if (const TableLayout layout = detect_table_layout(foreign_path, format_);
+        layout.sample_rows.size() > (layout.is_header_ambiguous ? 1 : 0)) {
+      throw_error(ErrorCode::kInvalidArgument,
+                  "{} may be a backup or another table among the part files; move it out of their directory, "
+                  "or name it as they are named",
+                  foreign_path.native());
+    }
+  }
   // The comments of parts without rows are kept until column_count is known.
   std::vector<std::string> comments;
   for (const std::filesystem::path& part_path : part_paths) {

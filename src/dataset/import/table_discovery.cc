@@ -123,29 +123,24 @@ std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& 
   return paths;
 }
 
-void check_part_names(std::span<const std::filesystem::path> paths) {
+std::vector<std::filesystem::path> list_foreign_files(std::vector<std::filesystem::path> paths) {
+  // That of a rotated log, such as edges.csv.1, which is another part.
+  static const std::regex kNumberSuffix(R"(\.[-\d]+(\.gz)?)");
   const std::set<std::string> path_texts(paths.begin(), paths.end());
-  // A suffix with a digit makes another part, as in edges.csv.1.
-  const auto is_backup = [&](std::string text) {
-    while (!text.empty() && (text.back() < '0' || text.back() > '9')) {
-      const bool is_suffix_start = text.back() == '.' || text.back() == '~';
-      text.pop_back();
-      if (is_suffix_start && path_texts.contains(text)) {
+  const auto is_backup = [&](const std::string& text) {
+    for (size_t index = text.find_first_of(".~"); index != std::string::npos;
+         index = text.find_first_of(".~", index + 1)) {
+      if (path_texts.contains(text.substr(0, index)) &&
+          !std::regex_match(text.substr(index), kNumberSuffix)) {
         return true;
       }
     }
     return false;
   };
-  for (const std::filesystem::path& path : paths) {
-    if ((is_backup(path) || (has_part_name(paths[0]) && !has_part_name(path))) &&
-        !std::filesystem::is_empty(path)) {
-      throw_error(
-          ErrorCode::kInvalidArgument,
-          "{} may be a backup or another table among the part files; move it out of their directory, or "
-          "name it as they are named",
-          path.native());
-    }
-  }
+  const bool has_part_names = std::ranges::any_of(paths, has_part_name);
+  std::erase_if(paths,
+                [&](const auto& path) { return has_part_name(path) == has_part_names && !is_backup(path); });
+  return paths;
 }
 
 }  // namespace halograph

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <span>
 #include <vector>
 
 #include "dataset/import/import.h"
@@ -16,7 +15,7 @@ void select_table_files(const std::filesystem::path& input, TableOptions& option
 // `path` or, if it is a directory, its files in natural order, without markers such as _SUCCESS.
 std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& path);
 
-// Throws kInvalidArgument for a file with data whose name is not that of a part, such as part-1.csv.bak.
-void check_part_names(std::span<const std::filesystem::path> paths);
+// Those of one directory's `paths` that are named like a backup, or unlike a part-0.csv beside them.
+std::vector<std::filesystem::path> list_foreign_files(std::vector<std::filesystem::path> paths);
 
 }  // namespace halograph
