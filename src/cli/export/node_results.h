@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/export/saved_job.h"
+#include "dataset/format.h"
 
 namespace halograph {
 
@@ -15,7 +16,6 @@ constexpr const char* kScoresFileName = "scores.npy";
 constexpr const char* kEmbeddingsFileName = "embeddings.npy";
 constexpr const char* kPredictionTableFileName = "predictions.csv";
 constexpr const char* kExactPredictionsFileName = "predictions.jsonl";
-constexpr const char* kNodeIdsFileName = "node_ids.txt";
 constexpr const char* kLabelNamesFileName = "label_names.txt";
 constexpr std::array<std::string_view, 7> kNodeFileNames = {
     kExactPredictionsFileName, kPredictionsFileName, kScoresFileName,    kEmbeddingsFileName,
