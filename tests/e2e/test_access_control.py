@@ -3,6 +3,7 @@
 import contextlib
 import json
 import socket
+import subprocess
 from urllib.parse import urlsplit
 
 import pytest
@@ -207,3 +208,19 @@ def test_an_upload_that_parsing_would_expand_is_refused(shared_cluster):
         assert (
             shared_cluster.send_request("POST", "/v1/uploads", body=weights + extra_bytes).status == expected
         )
+
+
+@pytest.mark.private_namespaces
+@pytest.mark.parametrize("mount_option", ["ro", "size=4k"])
+def test_unwritable_output_directory_keeps_the_earlier_token(start_cluster, tmp_path, mount_option):
+    cluster = start_cluster(machines=2)
+    run_as_user = add_user(cluster, "user", tmp_path)
+    output_directory = tmp_path / "unwritable"
+    output_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", mount_option, "tmpfs", output_directory], check=True)
+
+    result = cluster.run_command("user", "add", "user", "--output", output_directory, exit_status=1)
+
+    assert str(output_directory) in result.stderr
+    run_as_user("list")
+    assert not list(output_directory.iterdir())

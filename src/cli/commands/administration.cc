@@ -77,6 +77,9 @@ void add_user(ApiClient& client, const AdministrationFlags& flags) {
     check_path_is_unused(flags.output_directory / kClusterFileName);
     check_path_is_unused(flags.output_directory / kTokenFileName);
     std::filesystem::create_directories(flags.output_directory);
+    // The request revokes the earlier token, so an unwritable or full directory must fail before it.
+    const TemporaryDirectory probe_directory(flags.output_directory);
+    write_client_files(client.get_cluster_config(), "placeholder", probe_directory.get_path());
   }
   const std::string token =
       client
