@@ -108,6 +108,11 @@ std::string format_alternative_name(const std::string& host) {
   if (host.empty() || !std::ranges::all_of(host, is_name_character)) {
     throw_error(ErrorCode::kInvalidArgument, "host is '{}', expected a DNS name or an IP address", host);
   }
+  // etcd cannot parse a name constraint with an empty label.
+  if (fmt::format(".{}.", host).find("..") != std::string::npos) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "host is '{}', expected a DNS name without a leading, trailing or repeated dot", host);
+  }
   return "DNS:" + host;
 }
 

@@ -82,3 +82,11 @@ def test_a_cluster_of_release_0_1_starts_and_each_credential_can_be_rotated(star
     assert (credentials / "ca.pem").read_text() != authority
     assert not (credentials / "admin-token").exists()
     run_halograph("cluster", "rotate", "--directory", cluster.directory, exit_status=2)
+
+
+@pytest.mark.parametrize("host", ["head.test.", ".head.test", "head..test"])
+def test_host_name_with_an_empty_label_is_refused(tmp_path, host):
+    init = ("cluster", "init", "--directory", tmp_path / "lab", "--dataset-root", tmp_path, "--coordinator")
+
+    assert "trailing or repeated dot" in run_halograph(*init, host, exit_status=1).stderr
+    run_halograph(*init, "head.test")
