@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import halograph
 import numpy as np
 import pytest
 from e2e_support import RunDirectory, run_halograph, train_graph
@@ -46,6 +47,25 @@ def test_files_that_the_user_added_to_a_result_are_never_removed(shared_cluster,
 
     assert "embeddings.npy is kept" in result.stderr
     assert [path.read_text() for path in paths] == ["of the user"] * 2
+
+
+def test_python_reads_only_the_files_that_the_summary_lists(shared_cluster, job_ids, tmp_path):
+    summary = shared_cluster.export_job(job_ids[0], tmp_path).read_summary()
+    results = halograph.Results(tmp_path)
+    expected = results.read_predictions_by_id()
+    for name in ("node_ids.txt", "label_names.txt"):
+        (tmp_path / name).write_text("".join(f"foreign-{row}\n" for row in range(len(expected))))
+    np.save(tmp_path / "scores.npy", np.zeros(3))
+    shared_cluster.export_job(job_ids[0], tmp_path, "--overwrite")
+
+    assert results.read_predictions_by_id() == expected
+    for read_file in (results.read_scores, results.read_label_names):
+        with pytest.raises(halograph.InputError, match="not among the files"):
+            read_file()
+
+    del summary["files"]
+    (tmp_path / "summary.json").write_text(json.dumps(summary))
+    assert len(results.read_scores()) == 3
 
 
 def test_a_summary_without_a_list_of_files_stands_for_all_result_files(shared_cluster, job_ids, tmp_path):

@@ -42,7 +42,7 @@ class Results:
     def read_predictions_by_id(self) -> dict[str, Any]:
         """Returns each node's class name or index, labels or values, under its exact ID."""
         predictions = self.read_predictions()
-        if predictions.dtype == np.int32 and (self.directory / "label_names.txt").is_file():
+        if predictions.dtype == np.int32 and self._has_file("label_names.txt"):
             predictions = np.array(self.read_label_names(), dtype=object)[predictions]
         return dict(zip(self.read_node_ids(), predictions.tolist(), strict=True))
 
@@ -58,7 +58,7 @@ class Results:
         """Returns the user's ID of each row. Integer IDs are in decimal."""
         # A dataset stores no IDs if they equal the row indices. An export that could not read stored IDs
         # has neither of these files.
-        if (self.directory / "predictions.csv").is_file() and not (self.directory / "node_ids.txt").exists():
+        if self._has_file("predictions.csv") and not self._has_file("node_ids.txt"):
             return [str(row) for row in range(len(self.read_predictions()))]
         return self._read_lines("node_ids.txt", "export the finished job where its dataset can be read")
 
@@ -68,12 +68,25 @@ class Results:
 
     def load_model(self, weights: ModelChoice = "final") -> "torch.nn.Module":
         """Returns the PyTorch Geometric model, in evaluation mode. Needs the extra `torch`."""
-        from .torch_models import load_model
+        from .torch_models import WEIGHT_FILE_NAMES, load_model
 
         self._find_file("model.json", "only train and export write it")
+        if weights in WEIGHT_FILE_NAMES:
+            self._refuse_foreign_file(WEIGHT_FILE_NAMES[weights], f"the job has no {weights} weights")
         return load_model(self.directory, weights)
 
+    def _has_file(self, name: str) -> bool:
+        """A summary of release 0.2.0 or earlier has no key `files`, and stands for every file."""
+        return (self.directory / name).is_file() and name in self.read_summary().get("files", [name])
+
+    def _refuse_foreign_file(self, name: str, remedy: str) -> None:
+        if (self.directory / name).is_file() and not self._has_file(name):
+            raise InputError(
+                f"{self.directory / name} is not among the files that summary.json lists; {remedy}"
+            )
+
     def _find_file(self, name: str, remedy: str) -> Path:
+        self._refuse_foreign_file(name, remedy)
         if not (self.directory / name).is_file():
             raise InputError(f"{self.directory} has no {name}; {remedy}")
         return self.directory / name
