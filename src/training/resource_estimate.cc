@@ -43,6 +43,14 @@ constexpr double kPredictorBytesPerSavedByte = 10;  // with two copies in snapsh
 // At the sender, in the transport and at the receiver.
 constexpr double kFrameCopyCount = 3;
 
+// Only a last layer that aggregates linearly and computes the scores can transform rows before the exchange.
+uint32_t get_last_message_width(const ModelSpec& spec) {
+  const auto hidden_width = static_cast<uint32_t>(spec.config.hidden);
+  return get_architecture(spec).has_linear_aggregation && !has_linear_head(spec)
+             ? std::min(hidden_width, spec.output_count)
+             : hidden_width;
+}
+
 // The sizes that the formulas share, with padded widths.
 struct JobShape {
   JobShape(const ModelSpec& spec, const PartitionSize& partition, const JobLayout& layout)
@@ -61,7 +69,8 @@ struct JobShape {
         features(pad_column_count(spec.feature_count)),
         hidden(pad_column_count(spec.config.hidden)),
         outputs(pad_column_count(spec.output_count)),
-        message_width(std::min<double>(spec.config.hidden, spec.output_count)),
+        message_width(get_last_message_width(spec)),
+        padded_message_width(pad_column_count(get_last_message_width(spec))),
         points(static_cast<double>(spec.config.layers - 1)),
         exchanged_points(points - (can_compute_halo_outputs(spec) ? 1 : 0)),
         value_bytes(static_cast<double>(get_element_size(get_floating_point_type(spec.config)))),
@@ -73,7 +82,7 @@ struct JobShape {
 
   // Columns per halo row and direction, over all exchange points.
   double get_fresh_columns() const {
-    return points > 0 ? (exchanged_points - 1) * hidden + std::min(hidden, outputs) : 0;
+    return points > 0 ? (exchanged_points - 1) * hidden + padded_message_width : 0;
   }
   double get_training_columns() const { return is_stale ? exchanged_points * hidden : get_fresh_columns(); }
 
@@ -87,7 +96,7 @@ struct JobShape {
   }
   double get_saved_cache_bytes() const {
     return is_stale || format.is_delta_coded()
-               ? get_cache_bytes() * (1 - unread_share * (is_stale ? hidden : std::min(hidden, outputs)) /
+               ? get_cache_bytes() * (1 - unread_share * (is_stale ? hidden : padded_message_width) /
                                               std::max(get_training_columns(), 1.0))
                : 0;
   }
@@ -96,7 +105,7 @@ struct JobShape {
     const double scale_bytes = format.is_delta_coded() ? exchanged_points : 0;
     const bool omits_padding = !format.is_delta_coded() && !is_stale && points > 0;
     const double columns =
-        get_training_columns() - (omits_padding ? std::min(hidden, outputs) - message_width : 0);
+        get_training_columns() - (omits_padding ? padded_message_width - message_width : 0);
     const double row_bytes = columns * format.wire_bits / 8 + scale_bytes;
     const double last_point_bytes =
         row_bytes - std::max(exchanged_points - 1, 0.0) *
@@ -115,6 +124,7 @@ struct JobShape {
   double hidden;
   double outputs;
   double message_width;  // of the last point in a fresh pass, without padding
+  double padded_message_width;
   double points;
   double exchanged_points;
   double value_bytes;           // for memory, where an int8 job needs room to fall back

@@ -1,8 +1,11 @@
 """A worker's peak memory against what admission reserves for it."""
 
+import json
+import os
+
 import numpy as np
 import pytest
-from e2e_support import RunDirectory, run_halograph
+from e2e_support import RunDirectory, run_halograph, wait_until
 
 
 def assert_within_reservation(directory, arrays, *flags):
@@ -24,6 +27,28 @@ def test_automatic_threads_reserve_as_much_as_explicit_ones(start_cluster, small
     if thread_count == 1:
         pytest.skip("the host has only one core for each worker")
     explicit = run_job("--threads", thread_count)
+
+    assert automatic["estimated_worker_memory_bytes"] == explicit["estimated_worker_memory_bytes"]
+
+
+@pytest.mark.xfail(
+    reason="journal/automatic-threads-reserved-no-memory.md", strict=True, raises=AssertionError
+)
+def test_job_submitted_before_a_worker_joins_reserves_for_its_threads(start_cluster, small_dataset, tmp_path):
+    cores = sorted(os.sched_getaffinity(0))
+    cluster = start_cluster(machines=3)
+    (worker,) = cluster.get_process_names("worker", "machine-2")
+    cluster.kill_process(worker)
+    wait_until(lambda: cluster.send_request("DELETE", "/v1/machines/machine-2").status == 200, "the removal")
+    job_id = cluster.submit_job(small_dataset, 3, "--steps", 1)
+    cluster.restart_process(worker, preexec_fn=lambda: os.sched_setaffinity(0, cores[:2]))
+
+    automatic = cluster.finish_job(job_id, tmp_path / "automatic").read_summary()
+    thread_count = automatic["config"]["threads"]
+    if thread_count == 1:
+        pytest.skip("the host has only one core for each worker")
+    job_id = cluster.submit_job(small_dataset, 3, "--steps", 1, "--threads", thread_count)
+    explicit = cluster.finish_job(job_id, tmp_path / "explicit").read_summary()
 
     assert automatic["estimated_worker_memory_bytes"] == explicit["estimated_worker_memory_bytes"]
 
@@ -111,3 +136,76 @@ def test_job_with_a_head_or_edge_weights_stays_within_its_reservation(tmp_path, 
     job = ("--workers", 2, "--threads", 1, "--synchronous-steps", 4, "--steps", 12)
 
     assert_within_reservation(tmp_path, arrays, *job, *flags.split())
+
+
+def make_random_arrays(labels, degree, feature_count, max_edge_distance, training_share):
+    node_count, generator = len(labels), np.random.default_rng(0)
+    sources = generator.integers(0, node_count, degree * node_count)
+    destinations = (sources + generator.integers(1, max_edge_distance, len(sources))) % node_count
+    is_training = generator.random(node_count) < training_share
+    return {
+        "edge_index": np.stack([sources, destinations]),
+        "features": generator.standard_normal((node_count, feature_count), np.float32),
+        "labels": labels,
+        "train_mask": is_training,
+        "valid_mask": ~is_training,
+    }
+
+
+@pytest.mark.parametrize("linear_head", ["auto", "on"])
+def test_job_with_a_head_and_without_steps_stays_within_its_reservation(tmp_path, linear_head):
+    arrays = make_random_arrays(np.linspace(0, 1, 100_000), 8, 16, 100_000, training_share=0.05)
+    flags = ("--workers", 2, "--threads", 1, "--hidden", 256, "--layers", 2, "--steps", 0, "--model", "gcn")
+
+    assert_within_reservation(tmp_path, arrays, *flags, "--linear-head", linear_head)
+
+
+def test_plan_includes_the_default_head(tmp_path):
+    np.savez(
+        tmp_path / "graph.npz", **make_random_arrays(np.linspace(0, 1, 1000), 4, 8, 60, training_share=0.6)
+    )
+    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
+    plan = ("plan", tmp_path / "dataset", "--workers", 2, "--model", "gcn", "--skip-timing", "--json")
+
+    automatic, explicit = (
+        json.loads(run_halograph(*plan, "--linear-head", value).stdout) for value in ("auto", "on")
+    )
+
+    assert automatic["partitions"] == explicit["partitions"]
+
+
+@pytest.mark.xfail(reason="journal/bf16-jobs-exceed-reserved-memory.md", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("labels", "graph_shape", "flags"),
+    [
+        (np.arange(30_000) % 200, (2, 8, 30_000, 0.05), "--hidden 128 --layers 4 --dropout 0.2"),
+        (
+            np.arange(160_000).reshape(-1, 2) % 3 > 0,
+            (8, 300, 50, 0.9),
+            "--hidden 256 --layers 2 --embeddings",
+        ),
+    ],
+    ids=["many_classes", "embeddings"],
+)
+def test_bf16_job_stays_within_its_reservation(tmp_path, labels, graph_shape, flags):
+    job = ("--workers", 2, "--threads", 1, "--precision", "bf16", "--steps", 4, "--synchronous-steps", 0)
+    job += ("--checkpoint-interval", 2)
+
+    assert_within_reservation(tmp_path, make_random_arrays(labels, *graph_shape), *job, *flags.split())
+
+
+@pytest.mark.xfail(reason="journal/worker-retains-memory-of-earlier-jobs.md", raises=AssertionError)
+def test_job_after_larger_jobs_stays_within_its_reservation(start_cluster, tmp_path):
+    np.savez(
+        tmp_path / "graph.npz", **make_random_arrays(np.arange(60_000) % 4, 4, 8, 60, training_share=0.6)
+    )
+    run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
+    cluster = start_cluster(machines=2)
+    flags = ("--threads", 1, "--steps", 3, "--synchronous-steps", 0, "--embeddings")
+
+    for hidden_width in [256] * 8 + [16]:
+        job_id = cluster.submit_job(tmp_path / "dataset", 2, *flags, "--hidden", hidden_width)
+        cluster.run_command("wait", job_id)
+        summary = cluster.export_job(job_id, tmp_path / "run", "--overwrite").read_summary()
+
+    assert summary["peak_worker_memory_bytes"] <= summary["estimated_worker_memory_bytes"]

@@ -125,7 +125,7 @@ Json compute_plan(const PlanOptions& options) {
                                  : measure_dataset(options.dataset_location, options.worker_count,
                                                    splits_hubs, options.assignment_directory);
   const DatasetInfo& info = graph.info;
-  const JobConfig config = resolve_job_config(requested_config, 1);
+  const JobConfig config = add_default_layers(make_model_spec(resolve_job_config(requested_config, 1), info));
   const PlannedJob job = make_planned_job(config, graph, options.skips_timing);
   Json partitions = Json::array();
   for (const PartitionSize& size : graph.partitions) {

@@ -172,6 +172,7 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
     submission.config = add_default_layers(make_model_spec(submission.config, info));
+    submission.predicted_config = add_default_layers(make_model_spec(submission.predicted_config, info));
   }
   submission.config = make_model_spec(submission.config, info).config;
   validate_job_for_dataset(submission.config, info);
