@@ -16,6 +16,10 @@ uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport) 
   writer.write_value(config.threads);
   writer.write_value(config.learning_rate);
   writer.write_value(config.learning_rate_schedule == "cosine" ? config.steps : 0);
+  // A target adds evaluations, each of which may select the result.
+  if (config.target_metric != 0) {
+    writer.write_value(config.target_metric);
+  }
   return compute_hash(bytes);
 }
 

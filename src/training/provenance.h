@@ -8,8 +8,8 @@
 
 namespace halograph {
 
-// A collective call. Hashes the partitions' instruction sets, and the settings that both affect a step and
-// may differ between generations.
+// A collective call. Hashes the partitions' instruction sets, and the settings that both affect the result
+// and may differ between generations.
 uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport);
 
 // Notes if the steps so far had another `arithmetic_hash`. Results report the present settings, even if no

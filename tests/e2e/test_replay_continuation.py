@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, make_community_graph, prepare_graph, train_graph
+from e2e_support import EndlessJob, make_community_graph, prepare_graph, run_halograph, train_graph
 
 MODEL = ("--hidden", 8, "--threads", 1, "--checkpoint-interval", 20, "--synchronous-steps", 0)
 
@@ -101,6 +101,29 @@ def test_replay_of_an_unfinished_job_below_its_target_is_resumed(shared_cluster,
     job.advance_steps(20)
     cluster.run_command("cancel", job.job_id, "--no-save")
     assert "the end of a replay" in status
+
+
+def test_best_model_is_replayed_only_with_the_evaluations_that_selected_it(small_dataset, tmp_path):
+    flags = (*MODEL, "--optimizer", "whitened", "--evaluation-interval", 50, "--rebalance", "off")
+    flags += ("--learning-rate", 0.002)
+    first_run = train_graph(small_dataset, tmp_path / "first", 2, *flags, "--steps", 50)
+    # A target that is near at step 50 adds evaluations before step 100.
+    target = first_run.read_summary()["validation_accuracy"] + 0.002
+    stopped = train_graph(
+        small_dataset, tmp_path / "stopped", 2, *flags, "--target-metric", target, "--checkpoint"
+    )
+    assert stopped.read_summary()["steps"] % 50 != 0
+    replay = train_graph(small_dataset, tmp_path / "replay", 2, "--replay", stopped.path)
+    assert replay.read_digest() == stopped.read_digest()
+    assert stopped.read_summary()["digest_comparable"]
+
+    continued = train_graph(
+        small_dataset, tmp_path / "continued", 2, "--resume-from", stopped.path, "--target-metric", 0
+    )
+
+    replay_flags = ("--replay", continued.path, "--output", tmp_path / "refused")
+    assert "target_metric" in run_halograph("train", small_dataset, *replay_flags, exit_status=1).stderr
+    assert not continued.read_summary()["digest_comparable"]
 
 
 def test_job_with_an_empty_partition_is_replayed(tmp_path):

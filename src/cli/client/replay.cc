@@ -5,10 +5,13 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
+#include "cli/export/saved_job.h"
 #include "cli/json_files.h"
 #include "dataset/partition/partition_map_json.h"
+#include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 #include "training/quorum/replay_record.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -48,6 +51,20 @@ void add_history_line(const json& line, Step step, QuorumShape& shape, Partition
   const Bytes record = encode_participation(line.value("participation", json::array()), step);
   append_replay_step(parse_participation(record, step, shape).record,
                      boost::algorithm::unhex(line.at("weights_digest").get<std::string>()), replay.record);
+}
+
+// `line` describes a step before the last. `forecast` is that of the previous line, and is updated.
+void require_scheduled_evaluation(const json& line, const ModelSpec& spec, proto::TargetForecast& forecast) {
+  const Step step = line.at("step");
+  const auto metric = line.find(get_selection_metric(spec).key);
+  if ((metric != line.end()) != is_evaluation_scheduled(spec.config, forecast, step)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the job returned its best model, but a resumption changed its target_metric or "
+                "evaluation_interval, so a replay would evaluate other steps");
+  }
+  if (metric != line.end() && metric->is_number() && spec.config.target_metric != 0) {
+    update_target_forecast(spec, step, metric->get<double>(), forecast);
+  }
 }
 
 }  // namespace
@@ -90,9 +107,18 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     }
     QuorumShape shape = {summary.at("workers"), get_phase_count(config)};
     PartitionMap map{};
+    std::optional<ModelSpec> best_model_spec;
+    if (summary.value("exported_model", "") == "best") {
+      best_model_spec = make_model_spec(config, parse_dataset_info(summary.at("dataset_info")));
+    }
+    proto::TargetForecast forecast;
     std::ifstream history(run_directory / "history.jsonl");
     for (std::string line; std::getline(history >> std::ws, line); ++step) {
-      add_history_line(json::parse(line), step, shape, map, replay);
+      const json record = json::parse(line);
+      add_history_line(record, step, shape, map, replay);
+      if (best_model_spec && step + 1 < summary.at("steps")) {
+        require_scheduled_evaluation(record, *best_model_spec, forecast);
+      }
     }
     if (step != summary.at("steps")) {
       throw_error(ErrorCode::kInvalidArgument, "summary.json has steps={}", summary.at("steps").dump());
