@@ -8,6 +8,6 @@
 
 **Fix.** The script exports the saved checkpoint from the replicas to a hidden directory of the archive, renames it to an entry, and requeues. While the export fails, it keeps the allocation as before.
 
-**Still open.** An independent test of the fix killed both holders of a cache, so no export could succeed. A requeue would delete saved steps that are still on the nodes' disks. Restarting crashed workers would repair this, but changes every other stall of the script, and was not tried.
+**A gap.** An independent test of the fix killed both holders of a cache, so no export could succeed. The requeue at the time limit then deleted the saved step. If a piece has no live holder, the script now restarts the crashed workers and exports again.
 
-**Test.** `test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_space`, which failed without the fix. Its last case is expected to fail.
+**Test.** `test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_space`, which failed without the fix.

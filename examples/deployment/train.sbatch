@@ -44,6 +44,10 @@ export HALOGRAPH_CLUSTER="$cluster_directory/cluster.json"
 # The loss of one process or node must not end the others.
 srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
 srun_process_ids=()
+# Starts a coordinator or worker, unless the process that locked its directory is still running.
+# shellcheck disable=SC2016
+run_node=(bash -c 'directory="$0-$(uname -n)/$1"
+  { kill -0 $(cat "$directory/lock"); } 2>/dev/null || exec halograph "$@" --directory "$directory"' "$state_prefix")
 
 # Sets latest_step to the highest complete step and latest_archive to its archive, if there is one, and
 # deletes all else that earlier allocations left.
@@ -91,8 +95,7 @@ requeue_after_node_failure() {
 start_cluster() {
   halograph cluster init --directory "$cluster_directory" --dataset-root "$dataset" \
     --dataset-root "$work_directory" --coordinator "${hosts[@]:0:coordinator_count}" >/dev/null
-  # shellcheck disable=SC2016
-  local run_node=(bash -c 'exec halograph "$@" --directory "$0-$(uname -n)/$1"' "$state_prefix") index
+  local index
   for ((index = 0; index < coordinator_count; index++)); do
     "${srun[@]}" --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" "${run_node[@]}" coordinator \
       --name "coordinator-$index" --cluster "$HALOGRAPH_CLUSTER" &
@@ -111,9 +114,18 @@ start_cluster() {
   done
 }
 
+# A subshell calls this function, so a file passes the process ID to remove_cluster.
+restart_crashed_workers() (
+  node_count=$(list_live_hosts | wc -l) || exit
+  "${srun[@]}" --nodes="$node_count" --ntasks="$node_count" --ntasks-per-node=1 "${run_node[@]}" worker \
+    --cluster "$HALOGRAPH_CLUSTER" &
+  echo $! >>"$cluster_directory/srun-process-ids"
+)
+
 # Stops the cluster and deletes its replicas from the nodes.
 remove_cluster() {
   local node_count
+  xargs -r -a "$cluster_directory/srun-process-ids" kill 2>/dev/null
   kill "${srun_process_ids[@]}" 2>/dev/null
   wait "${srun_process_ids[@]}"
   # shellcheck disable=SC2016
@@ -194,9 +206,10 @@ wait_for_start() {
 }
 
 # A lost worker never repeats a failed write to the archive, so this copies the saved step from the replicas.
+# It returns 5 if a piece has had no live holder for $1 seconds.
 archive_saved_step() {
   local archive="$work_directory/archive-$allocation" entry
-  halograph export "$job_id" --checkpoint --output "$archive/.export" --overwrite &&
+  halograph export "$job_id" --checkpoint --output "$archive/.export" --overwrite --retry-timeout "$1" &&
     [[ $(cd "$archive/.export/checkpoint" && echo manifest.*) =~ step-([0-9]+)\.generation-([0-9]+) ]] || return
   printf -v entry '%s/step-%010d-generation-%06d' "$archive/$job_id" "${BASH_REMATCH[@]:1}"
   [[ -d "$entry" ]] || {
@@ -218,7 +231,9 @@ wait_for_job() {
     if { ((stalled_poll_count > 4)) && [[ $progress == *" have no worker"* ]]; } ||
       { ((stalled_poll_count > 4 || ${#hosts[@]} == 2)) && has_lost_node; }; then
       # A requeue deletes the replicas. An uploaded step still has its source.
-      [[ $progress =~ \"archive_error\":\ *\"(\"|step\ [0-9]+\ was\ uploaded) ]] || archive_saved_step || continue
+      [[ $progress =~ \"archive_error\":\ *\"(\"|step\ [0-9]+\ was\ uploaded) ]] ||
+        archive_saved_step "$join_timeout_seconds" ||
+        { (($? == 5)) && restart_crashed_workers && archive_saved_step 60; } || continue
       kill $!
       return "$stalled_exit_status"
     fi

@@ -271,12 +271,7 @@ def test_a_stalled_job_keeps_its_allocation_while_its_saved_step_is_not_archived
         assert list(tmp_path.glob("tmp/*/worker/jobs/*/model.*.piece"))
 
 
-NO_HOLDER = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the script restarts no worker")
-
-
-@pytest.mark.parametrize(
-    ("hosts", "crash_count"), [(HOSTS[:2], 1), (HOSTS, 1), pytest.param(HOSTS, 4, marks=NO_HOLDER)]
-)
+@pytest.mark.parametrize(("hosts", "crash_count"), [(HOSTS[:2], 1), (HOSTS, 1), (HOSTS, 3), (HOSTS, 4)])
 def test_a_stalled_job_is_requeued_with_its_saved_step_once_the_archive_has_space(
     start_allocation, tmp_path, hosts, crash_count
 ):
