@@ -307,3 +307,22 @@ def test_a_run_directory_that_is_renamed_with_its_archive_continues(tmp_path):
         process.kill()
 
     assert has_resumed
+
+
+def test_a_finished_run_refuses_a_checkpoint_that_it_cannot_write(small_dataset, tmp_path):
+    train = ("train", small_dataset, "--output", tmp_path / "run", *MODEL, "--steps", 1)
+    run_halograph(*train)
+    assert "has no checkpoint" in run_halograph(*train, "--checkpoint", exit_status=1).stderr
+    run_halograph(*train, "--checkpoint", "--overwrite")
+    assert "already finished" in run_halograph(*train, "--checkpoint").stderr
+
+
+def test_the_hint_for_the_best_model_omits_resume(small_dataset, tmp_path):
+    train = ("train", small_dataset, "--output", tmp_path, *MODEL, "--steps", 300, "--evaluation-interval", 1)
+    train += ("--staleness", 0, "--rebalance", "off")
+    # The export fails, which leaves the run unfinished.
+    (tmp_path / ".halograph-staging").touch()
+    run_halograph(*train, exit_status=1)
+    (tmp_path / ".halograph-staging").unlink()
+    assert "with --export-best and without --resume" in run_halograph(*train, "--resume").stdout
+    run_halograph(*train, "--export-best")

@@ -120,6 +120,12 @@ class TrainingRun {
     continues = continues && can_continue_run(settings);
 
     if (continues && is_finished && !overwrites) {
+      if (flags_.export_options.has_checkpoint && !is_result_file(run_directory_ / kExportedCheckpointName)) {
+        throw_error(
+            ErrorCode::kConflict,
+            "the finished run in {} has no checkpoint; omit --checkpoint, or pass --overwrite to train again",
+            run_directory_.native());
+      }
       print_notice("This run has already finished; pass --overwrite to repeat it.");
     } else if (continues && state_.has_unfinished_job() &&
                !(overwrites && settings_.contains(kChangedRateKey))) {
@@ -399,7 +405,10 @@ class TrainingRun {
       fmt::print(
           "Repeat this command with --export-best{} to write that model's results to {}; it does not train "
           "again\n",
-          flags_.export_options.overwrites ? " and without --overwrite" : "", best_directory);
+          flags_.resumes                     ? " and without --resume"
+          : flags_.export_options.overwrites ? " and without --overwrite"
+                                             : "",
+          best_directory);
     }
   }
 
