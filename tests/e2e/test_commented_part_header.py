@@ -63,6 +63,7 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
         (["# user item\n" + ROWS, "# item user\n3,1\n"], CONFLICT),
         (["# protocol,src_ip,dst_ip\n" + WEIGHTED_ROWS], CONFLICT),
         (["# from_station,to_station,distance\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# Columns: protocol,src_ip,dst_ip\n" + WEIGHTED_ROWS], CONFLICT),
         (["# target,regulator\n" + ROWS], CONFLICT),
         (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
     ],
@@ -200,6 +201,10 @@ OTHER_NAMES = pytest.mark.xfail(
         ["a,b\nb,c\n", "target,source\n"],
         ["# source,target\na,b\n", "dst,src\nc,b\n"],
         pytest.param(["source,target\na,b\n", "cited,citing\nc,b\n"], marks=OTHER_NAMES),
+        pytest.param(
+            ["a,b\ntarget,source\nc,b\n"],
+            marks=pytest.mark.xfail(strict=True, reason="Only a first row is matched with default names"),
+        ),
     ],
 )
 def test_later_header_among_text_ids_is_refused(tmp_path, parts):
@@ -224,3 +229,8 @@ def test_disabled_row_or_metadata_is_no_header(tmp_path, line_index, comment):
     lines.insert(line_index, comment)
     (tmp_path / "input/labels.csv").write_text("\n".join(lines))
     run_halograph("prepare", tmp_path / "input", "--output", tmp_path / "dataset")
+
+
+@pytest.mark.xfail(strict=True, reason="Words between spaces without default names are read as prose")
+def test_edge_header_that_resembles_prose_is_refused(tmp_path):
+    prepare_parts(tmp_path, ["# protocol src_ip dst_ip\n" + WEIGHTED_ROWS], exit_status=1)

@@ -370,7 +370,9 @@ def test_dgl_data_of_an_undeclared_type_is_refused(tmp_path):
         ("target.csv", True),
         ("merged.csv", True),
         ("part-1.csv.~1~", True),
-        ("part-1.csv.1", False),
+        ("part-1.csv.1", True),
+        ("part-1 (1).csv", True),
+        ("part-2-c000.csv", False),
     ],
 )
 def test_another_file_among_part_files_is_refused(tmp_path, name, is_refused):

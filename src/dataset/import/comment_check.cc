@@ -26,8 +26,8 @@ struct HeaderCandidate {
   bool is_known = false;
   // As in SelectionCheck.
   bool may_be_prose = false;
-  // The comment has a key, as in "classes: red,blue".
-  bool has_prefix = false;
+  // The comment of a node table has a key, as in "classes: red,blue".
+  bool may_be_metadata = false;
 };
 
 std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, const TableLayout& layout,
@@ -60,7 +60,7 @@ std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, co
                               (!is_known || std::ranges::count_if(names, is_known_alone) == 1);
     if ((is_known && !may_be_prose) || std::ranges::none_of(names, is_value)) {
       candidates.push_back({std::move(names), is_space_delimited, is_known, may_be_prose,
-                            prefix_end != std::string_view::npos});
+                            prefix_end != std::string_view::npos && format.role != "edges"});
     }
   };
   const std::string suffix(prefix_end == std::string_view::npos ? "" : comment.substr(prefix_end + 1));
@@ -149,7 +149,7 @@ bool has_conflicting_names(const HeaderCandidate& candidate, bool is_preamble, b
   } catch (const Error&) {
     // Most prose, metadata and disabled rows would be refused as a header too.
     return !candidate.is_space_delimited && !candidate.may_be_prose &&
-           (is_known || (is_preamble && !candidate.has_prefix && !has_sampled_value(names, layout)));
+           (is_known || (is_preamble && !candidate.may_be_metadata && !has_sampled_value(names, layout)));
   }
 }
 

@@ -127,17 +127,20 @@ std::vector<std::filesystem::path> list_foreign_files(std::vector<std::filesyste
   // That of a rotated log, such as edges.csv.1, which is another part.
   static const std::regex kNumberSuffix(R"(\.[-\d]+(\.gz)?)");
   const std::set<std::string> path_texts(paths.begin(), paths.end());
+  const bool has_part_names = std::ranges::any_of(paths, has_part_name);
   const auto is_backup = [&](const std::string& text) {
     for (size_t index = text.find_first_of(".~"); index != std::string::npos;
          index = text.find_first_of(".~", index + 1)) {
       if (path_texts.contains(text.substr(0, index)) &&
-          !std::regex_match(text.substr(index), kNumberSuffix)) {
+          (has_part_names || !std::regex_match(text.substr(index), kNumberSuffix))) {
         return true;
       }
     }
-    return false;
+    // File managers name a copy "part-1 (1).csv" or "part-1 copy.csv".
+    static const std::regex kCopySuffix(R"( [^/.]*(?=\.[^/]*$))");
+    const std::string original = std::regex_replace(text, kCopySuffix, "");
+    return has_part_names && original != text && path_texts.contains(original);
   };
-  const bool has_part_names = std::ranges::any_of(paths, has_part_name);
   std::erase_if(paths,
                 [&](const auto& path) { return has_part_name(path) == has_part_names && !is_backup(path); });
   return paths;
