@@ -39,7 +39,7 @@ class RetainedCheckpointTest : public LeaderTest {
         for (const proto::CopyOrder& order : directive.copy_orders()) {
           store_piece(name, order.piece());
         }
-        if (!get_directive(name).manifests().empty()) {
+        if (!get_directive(name).manifests().empty() && !worker.has_storage_failed) {
           store_ordered_manifest(name);
         }
       }

@@ -75,6 +75,18 @@ TEST_F(SurplusReplicaTest, ADrainingHolderJustifiesNoDeletion) {
   EXPECT_THAT(list_surplus_replicas(), IsEmpty());
 }
 
+TEST_F(SurplusReplicaTest, FullDisksLoseTheirSurplusAndTheHealthyHolderKeepsItsReplicas) {
+  for (const std::string name : {"b", "c", "d"}) {
+    heartbeats_.at(name).set_storage_error("disk full");
+    heartbeats_.at(name).set_has_storage_failed(true);
+  }
+  advance_seconds(1);
+  start_workers({"a"});
+  execute_orders();
+  EXPECT_THAT(list_surplus_replicas(), testing::SizeIs(4));
+  EXPECT_THAT(list_surplus_replicas(), testing::Each(testing::Not(testing::StartsWith("a "))));
+}
+
 TEST_F(SurplusReplicaTest, ADownloadDefersTheDeletion) {
   proto::Download download;
   download.set_job_id(kJobId);

@@ -209,13 +209,14 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   std::map<std::string, std::vector<proto::Piece>> copies;
   const ReplicaStatus status = compute_replica_status(state, job);
   plan_piece_copies(state, job, status.unsafe_pieces, copies);
-  bool is_complete = status.is_safe();
+  bool are_files_safe = status.is_safe();
+  bool is_complete = true;
   if (job.manifest) {
     update_replica_lists(state, job);
-    is_complete &= plan_manifest_copies(state, job) &&
-                   std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
-                     return has_unconfirmed_replica(state, piece);
-                   });
+    is_complete &= plan_manifest_copies(state, job);
+    are_files_safe &= std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+      return has_unconfirmed_replica(state, piece);
+    });
     if (job.record.is_generation_running()) {
       is_complete &= plan_history_copies(state, job, copies);
     }
@@ -234,11 +235,15 @@ void repair_job_replicas(ClusterState& state, Job& job) {
   erase_ended_copy_times(job.repair);
   job.repair.pieces_to_verify.clear();
   mark_copy_targets_outdated(state, job);
-  const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty();
   state.repair_job_ids.erase(job.record.job_id());
   state.repair_backlog.erase(job.record.job_id());
-  if (is_complete) {
+  // The manifest's latest revision may need the space that this frees.
+  if (are_files_safe) {
     release_surplus_replicas(state, job);
+  }
+  const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty() ||
+                          !job.repair.pieces_to_verify.empty();
+  if (are_files_safe && is_complete) {
     if (job.repair.pieces_to_verify.empty()) {
       job.repair.deferral_count = 0;
     }
@@ -254,7 +259,8 @@ std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state,
   std::vector<StorageCandidate> candidates;
   for (const auto& [name, worker] : state.workers) {
     if (worker.status == WorkerStatus::kLive) {
-      candidates.push_back({name, worker.info.machine(), get_storage_rank(state, job, worker)});
+      candidates.push_back({name, worker.info.machine(), get_storage_rank(state, job, worker),
+                            worker.job_id == job.record.job_id()});
     }
   }
   return candidates;
@@ -274,9 +280,7 @@ void update_replica_targets(ClusterState& state, Job& job) {
   }
   // Members come first, which decides ties: their disks already hold the model piece.
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
-  std::ranges::stable_partition(candidates, [&](const StorageCandidate& candidate) {
-    return state.workers.at(candidate.worker).job_id == job.record.job_id();
-  });
+  std::ranges::stable_partition(candidates, &StorageCandidate::is_member);
   const std::vector<std::string> targets = plan_replica_targets(sources, candidates);
   for (size_t index = 0; index < partitions.size(); ++index) {
     partitions[index].replica_target = targets[index];

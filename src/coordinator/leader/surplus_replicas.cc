@@ -1,25 +1,22 @@
 #include "coordinator/leader/surplus_replicas.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "checkpoint/piece_file.h"
+#include "common/checksum.h"
 #include "coordinator/leader/worker_exclusion.h"
 
 namespace halograph {
 namespace {
 
-// The longest-lived come first, so that a flapping worker causes no further copies. Workers that are leaving,
-// faulty or of another build neither count as holders nor lose their files.
-std::vector<const Worker*> list_usable_holders(const ClusterState& state, const std::string& job_id) {
-  std::vector<const Worker*> workers;
-  for (const auto& [name, machine] : state.replicas.get_job_holders(job_id)) {
-    if (const Worker& worker = state.workers.at(name);
-        is_worker_usable(state, worker) && has_leader_build(worker)) {
-      workers.push_back(&worker);
-    }
-  }
-  std::ranges::stable_sort(workers, {}, &Worker::status_time);
-  return workers;
+// The lowest ranks keep the file. Faulty workers come last, so that none justifies a deletion from a healthy
+// one, and the hash frees some space on each full disk. Otherwise the longest-lived come first, so that a
+// flapping worker causes no further copies.
+auto compute_holder_rank(const Worker& worker, uint64_t file_hash) {
+  const bool has_storage_error = !worker.storage_error.empty();
+  return std::tuple(has_storage_error, has_storage_error ? compute_hash(worker.info.name(), file_hash) : 0,
+                    worker.faults.is_excluded, worker.faults.fault_count, worker.status_time);
 }
 
 bool is_saved_partition_piece(const Job& job, const proto::Piece& piece) {
@@ -35,23 +32,35 @@ struct PieceReplicas {
   std::vector<std::string> surplus_holders;
 };
 
-// By file name.
+// By file name. Workers that are leaving or of another build neither count as holders nor lose their files.
 std::map<std::string, PieceReplicas> classify_replicas(const ClusterState& state, const Job& job) {
   const std::string& job_id = job.record.job_id();
   std::map<std::string, PieceReplicas> files;
-  for (const Worker* worker : list_usable_holders(state, job_id)) {
-    const std::string& name = worker->info.name();
+  std::map<std::string, std::vector<const Worker*>> file_holders;
+  for (const auto& [name, machine] : state.replicas.get_job_holders(job_id)) {
+    const Worker& worker = state.workers.at(name);
+    if (!is_worker_in_service(state, worker) || !has_leader_build(worker)) {
+      continue;
+    }
     for (const proto::Piece& piece : state.replicas.get_inventory(name).at(job_id).pieces()) {
-      if (!is_saved_partition_piece(job, piece) ||
-          !state.replicas.get_piece_holders(job_id, piece).contains(name)) {
-        continue;
+      if (is_saved_partition_piece(job, piece) &&
+          state.replicas.get_piece_holders(job_id, piece).contains(name)) {
+        const std::string file_name = get_piece_file_name(piece);
+        files[file_name].piece = piece;
+        file_holders[file_name].push_back(&worker);
       }
-      PieceReplicas& replicas = files[get_piece_file_name(piece)];
+    }
+  }
+  for (auto& [file_name, holders] : file_holders) {
+    const uint64_t file_hash = compute_hash(job_id + file_name);
+    std::ranges::stable_sort(holders, {},
+                             [&](const Worker* worker) { return compute_holder_rank(*worker, file_hash); });
+    PieceReplicas& replicas = files.at(file_name);
+    for (const Worker* worker : holders) {
       if (spans_two_machines(replicas.kept_holders)) {
-        replicas.surplus_holders.push_back(name);
+        replicas.surplus_holders.push_back(worker->info.name());
       } else {
-        replicas.piece = piece;
-        replicas.kept_holders.emplace(name, worker->info.machine());
+        replicas.kept_holders.emplace(worker->info.name(), worker->info.machine());
       }
     }
   }

@@ -23,7 +23,14 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
   std::vector<std::string> targets;
   for (const ReplicaSource& source : sources) {
     --source_counts[source.target];
-    std::optional<std::tuple<ptrdiff_t, int, bool, size_t, size_t>> best;
+    std::set<std::string_view> failed_machines;
+    for (const std::string& name : source.failed_targets) {
+      if (const auto failed = std::ranges::find(candidates, name, &StorageCandidate::worker);
+          failed != candidates.end()) {
+        failed_machines.insert(failed->machine);
+      }
+    }
+    std::optional<std::tuple<ptrdiff_t, int, bool, bool, bool, size_t, size_t>> best;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const StorageCandidate& candidate = candidates[index];
       if (candidate.machine != source.machine) {
@@ -31,14 +38,15 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
         const ptrdiff_t failure_number =
             failure == source.failed_targets.end() ? 0 : failure - source.failed_targets.begin() + 1;
         const std::tuple cost(failure_number, candidate.rank, candidate.worker != source.target,
-                              *loads[index], index);
+                              !failed_machines.empty() && !candidate.is_member,
+                              failed_machines.contains(candidate.machine), *loads[index], index);
         best = std::min(best.value_or(cost), cost);
       }
     }
     if (best) {
-      ++*loads[std::get<4>(*best)];
+      ++*loads[std::get<6>(*best)];
     }
-    targets.push_back(best ? candidates[std::get<4>(*best)].worker : "");
+    targets.push_back(best ? candidates[std::get<6>(*best)].worker : "");
   }
   return targets;
 }
