@@ -88,6 +88,15 @@ class ExclusionTest : public RunningJobTest {
     send_heartbeat(name);
   }
 
+  void report_unavailable_input(const std::string& name) {
+    if (state_.workers.at(name).partition) {
+      proto::RunReport& run = edit_run(name);
+      run.set_phase(proto::RunReport::FAILED);
+      run.set_is_input_unavailable(true);
+      send_heartbeat(name);
+    }
+  }
+
   void finish_shrinking() {
     apply_move_layout(state_, get_job(), make_test_layout(get_job().generation.move.value().targets.size()),
                       "");
@@ -184,6 +193,18 @@ TEST_F(ExclusionTest, EveryReplicaTargetIsTriedBeforeOneIsTriedAgain) {
     advance_seconds(1);
   }
   EXPECT_EQ(targets, "bcdbc");
+}
+
+TEST_F(ExclusionTest, MemberReplacesAnUnreachableIdleReplicaTarget) {
+  finish_job(state_, get_job(), proto::JobRecord::CANCELLED, "");
+  start_workers({"c", "d", "e"});
+  submit_job(3, {}, "other");
+  ASSERT_EQ(get_directive("c").replica_target().worker(), "d");
+  Job& job = state_.jobs.at("other");
+  job.generation.partitions[2].failed_replica_targets = {"d"};
+  job.generation.replica_plan_version = 0;
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("c").replica_target().worker(), "a");
 }
 
 TEST_F(ExclusionTest, JobContinuesWithoutAFlappingWorker) {
@@ -439,6 +460,30 @@ TEST_F(ExclusionTest, JobContinuesWithoutTheMachineWhoseDatasetCopyIsDamaged) {
   finish_shrinking();
   EXPECT_EQ(get_progress()["workers"], 1);
   EXPECT_EQ(get_member_name(get_job(), 0), "a");
+}
+
+TEST_F(ExclusionTest, JobContinuesWithoutTheMachineThatStillLacksTheDatasetAfterACommonOutage) {
+  report_unavailable_input("a");
+  report_unavailable_input("b");
+  for (int second = 0; second < 300 && !get_job().generation.move; ++second) {
+    advance_seconds(1);
+    report_unavailable_input("b");
+  }
+  ASSERT_TRUE(is_excluded("b"));
+  finish_shrinking();
+  EXPECT_EQ(join_member_names(), "a");
+}
+
+TEST_F(ExclusionTest, CommonOutageThatOneMachineAlwaysReportsFirstExcludesNone) {
+  report_unavailable_input("a");
+  report_unavailable_input("b");
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    advance_seconds(31);
+    report_unavailable_input("b");
+    advance_seconds(30);
+    report_unavailable_input("a");
+    ASSERT_EQ(state_.workers.at("b").faults.fault_count, 0);
+  }
 }
 
 TEST_F(ExclusionTest, ErrorOfEveryMachineExcludesNoneAndFailsTheJobAfterAnHour) {

@@ -23,9 +23,10 @@ struct PartitionStatus {
   // The latest report of this generation, without its receipt.
   std::optional<proto::RunReport> report;
   Instant report_time;
-  // Since when the reports have had a checkpoint_error, or unreachable_partitions.
+  // Since when the reports have had a checkpoint_error, unreachable_partitions, or the phase FAILED.
   Instant checkpoint_error_time = kNoDeadline;
   Instant unreachable_time = kNoDeadline;
+  Instant failure_time = kNoDeadline;
   // Since when they have had a checkpoint_error that no missing or faulty replica target explains.
   Instant unexplained_error_time = kNoDeadline;
   Instant mesh_pending_time = Instant::min();  // of the latest report with is_mesh_pending

@@ -17,11 +17,36 @@ constexpr uint32_t kBackoffFailureCount = 4;
 constexpr int kMaxCrashBackoffTimeouts = 8192;
 constexpr uint32_t kMaxFailedRunCount = 120;
 constexpr size_t kCommonCauseMachineCount = 3;
+// A blocked read of the dataset fails after three.
+constexpr int kInputErrorTimeouts = 4;
 
 bool is_common_cause(const ClusterState& state, const std::set<std::string>& machines) {
   return machines.size() >= kCommonCauseMachineCount ||
          std::ranges::all_of(state.workers,
                              [&](const auto& item) { return machines.contains(item.second.info.machine()); });
+}
+
+// Whether `fault` is an input error whose cause was common to the machines, but which too few of them have
+// reported in this generation.
+bool is_common_cause_unconfirmed(const ClusterState& state, const Job& job, const Fault& fault) {
+  if (fault.kind != Fault::Kind::kFailedRun || !is_common_cause(state, job.failures.failed_machines)) {
+    return false;
+  }
+  const proto::RunReport& report = *job.generation.partitions[fault.partition].report;
+  if (report.is_cache_undelivered() || !(report.is_input_unavailable() || report.is_dataset_damaged())) {
+    return false;
+  }
+  std::set<std::string> reporting_machines;
+  for (int partition = 0; partition < job.record.members_size(); ++partition) {
+    if (job.generation.partitions[partition].failure_time != kNoDeadline) {
+      reporting_machines.insert(job.record.members(partition).member().machine());
+    }
+  }
+  return !is_common_cause(state, reporting_machines) &&
+         std::ranges::any_of(job.record.members(), [&](const proto::JobMember& member) {
+           const std::string& machine = member.member().machine();
+           return job.failures.failed_machines.contains(machine) && !reporting_machines.contains(machine);
+         });
 }
 
 // False if all members may have ended together with the previous leader. No worker is the suspect then.
@@ -57,10 +82,19 @@ void begin_backoff(ClusterState& state, Job& job, const Fault& fault) {
 
 }  // namespace
 
+bool is_awaiting_failed_runs(const ClusterState& state, const Job& job, const Fault& fault) {
+  return !job.generation.outage && is_common_cause_unconfirmed(state, job, fault) &&
+         !has_lasted(state, job.generation.partitions[fault.partition].failure_time,
+                     kInputErrorTimeouts * get_failure_timeout(state));
+}
+
 void record_job_failure(ClusterState& state, Job& job, const Fault& fault) {
   FailureSeries& failures = job.failures;
   if (const Step step = compute_leading_step(job); step > failures.highest_step) {
     failures = {.highest_step = step};
+  }
+  if (is_common_cause_unconfirmed(state, job, fault)) {
+    failures.failed_machines.clear();
   }
   const bool is_crash = fault.kind == Fault::Kind::kCrash;
   const proto::RunReport report =

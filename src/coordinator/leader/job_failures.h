@@ -5,6 +5,10 @@
 
 namespace halograph {
 
+// After input errors that were common to the machines, the next one begins an outage only once the other
+// members have had time to fail too. If they do not, the cause is no longer common.
+bool is_awaiting_failed_runs(const ClusterState& state, const Job& job, const Fault& fault);
+
 // Counts the crash or failed run that begins an outage. A job that has had several without progress returns
 // to the queue for a backoff, and fails after about an hour of errors that are common to the
 // machines. An unavailable dataset or checkpoint only stalls it.

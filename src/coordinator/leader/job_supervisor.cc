@@ -247,6 +247,8 @@ void supervise_job(ClusterState& state, Job& job) {
     continue_job(state, job);
   } else if (fault->kind == Fault::Kind::kPermanentError) {
     finish_job(state, job, proto::JobRecord::FAILED, fault->cause);
+  } else if (is_awaiting_failed_runs(state, job, *fault)) {
+    set_stall_reason(state, job, fault->cause);
   } else {
     job.generation.outage ? attribute_failed_runs(state, job) : begin_outage(state, job, *fault);
     if (job.record.is_generation_running()) {

@@ -109,6 +109,7 @@ void apply_run_report(ClusterState& state, const Worker& worker, proto::RunRepor
     record_cache_rebuild(state, job);
   }
   update_condition_time(status.unreachable_time, !report.unreachable_partitions().empty(), state.now);
+  update_condition_time(status.failure_time, report.phase() == proto::RunReport::FAILED, state.now);
   if (report.is_mesh_pending()) {
     status.mesh_pending_time = state.now;
   }
