@@ -10,7 +10,9 @@ pytestmark = pytest.mark.private_namespaces
 def test_job_leaves_a_machine_whose_many_workers_lack_the_dataset(start_cluster, small_dataset):
     timeout_seconds = 2
     workers_per_machine = 4
-    cluster = start_cluster("--failure-timeout", timeout_seconds, machines=3, workers_per_machine=workers_per_machine)
+    cluster = start_cluster(
+        "--failure-timeout", timeout_seconds, machines=3, workers_per_machine=workers_per_machine
+    )
     flags = ("--steps", 1_000_000, "--checkpoint-interval", 20, "--hidden", 8, "--threads", 1)
     job_id = cluster.submit_job(small_dataset, 3 * workers_per_machine, *flags)
     cluster.wait_for_saved_step(job_id)
