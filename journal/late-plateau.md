@@ -17,6 +17,8 @@ Each job below has 500 steps and an evaluation at every fifth. It *misses* if on
 | A parity beside easy labels | 18 | 8 (-19.5) | 4 (-2.4) | 0, 11 |
 | Three new graphs of these kinds, checkerboard and logic-circuits | 36 | 14 (-23.8) | 0 (-0.5) | 0, 26 |
 
+The rule also keeps all eight tested seeds of GAT on rare-fraud synchronous, which had [ended up to 3.4 behind](damping-costs-generalization.md). That case is now `test_job_with_rare_classes_and_a_plateau_is_within_the_limit`, and the expected failure for late instability uses rare-labels.
+
 **Tried and failed.**
 
 - *Checking only the second quarter,* so that jobs that converge early keep their stale rows. It caught none of the third row's jobs, whose smoothed loss is still falling from the easy labels then.
@@ -37,4 +39,4 @@ A plateau that begins after the start is not covered either.
 
 **Tests.** `test_job_with_a_plateau_in_its_start_stays_synchronous` and the two `SynchronousStartTest.APlateau` tests. `test_job_whose_overfitting_hides_a_plateau_is_within_the_limit` is expected to fail.
 
-Several test jobs converge early. To keep their stale rows, they now set `synchronous_steps`, as the promise checker's jobs do with an even seed. Accuracy tests assert that their job has stale steps, or that it has the synchronous run's weights.
+Several test jobs converge early. To keep their stale rows, they now set `synchronous_steps`, as the promise checker's jobs do with three seeds in four. Accuracy tests assert that their job has stale steps, or that it has the synchronous run's weights.

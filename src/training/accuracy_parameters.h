@@ -67,7 +67,8 @@ struct AccuracyParameters {
   double damping_recovery_step_count = 24;
 
   // The averaged weights lag by (1 - rate) / rate steps. The rate rises until the loss falls by no more than
-  // max_averaging_loss over that lag, plus a multiple of the fluctuation that the average removes.
+  // max_averaging_loss of its baseline over that lag, plus a multiple of the fluctuation that the average
+  // removes.
   double min_averaging_rate = 0.125;
   double max_averaging_loss = 0.001;
   double averaging_loss_per_fluctuation = 3;

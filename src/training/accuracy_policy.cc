@@ -209,10 +209,11 @@ double AccuracyPolicy::update_learning_rate_factor() {
   return 1 - state_.rate_reduction();
 }
 
-// Near 1 while the loss falls steadily, and near 0 while it is constant or fluctuates.
+// Near 1 while the loss falls steadily, and near 0 while it is constant or fluctuates. The floor of the loss
+// scale does not apply, because a small loss that still falls may be that of rare classes.
 double AccuracyPolicy::compute_trend_share() const {
   const double decrease = std::max(signals_.get_decrease_per_step(), 0.0);
-  const double max_loss = parameters_.max_averaging_loss +
+  const double max_loss = parameters_.max_averaging_loss * signals_.get_baseline() +
                           parameters_.averaging_loss_per_fluctuation * signals_.get_fluctuation();
   return decrease / (decrease + max_loss);
 }

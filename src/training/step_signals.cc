@@ -48,6 +48,10 @@ void StepSignals::restore_state(const proto::StepSignalsState& state) {
 
 double StepSignals::get_loss_scale() const { return std::max(state_.baseline_loss(), min_loss_scale_); }
 
+double StepSignals::get_baseline() const {
+  return std::max(state_.baseline_loss(), kMinLossScale) / get_loss_scale();
+}
+
 void StepSignals::add_step(Step step, const StepObservation& observation) {
   const double loss = observation.loss;
   const double window_decay = 1 - 1 / window_step_count_;

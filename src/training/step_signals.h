@@ -36,6 +36,9 @@ class StepSignals {
 
   // The remaining methods describe the latest add_step, and their results are relative to the loss scale.
 
+  // Below 1 only if the loss scale is at its floor. Always positive.
+  double get_baseline() const;
+
   // How far the loss is above its baseline, beyond its recent fluctuation.
   double get_loss_rise() const { return loss_rise_; }
 

@@ -27,6 +27,15 @@ def run_cell(runner, cell):
     return runner.summarize_cell(cell)
 
 
+def measure_gap(runner, graph, worker_count, settings):
+    assert runner.prepare_graph(graph)
+    score, expected = (
+        runner.graphs[graph].get_score(runner.run_job(json.dumps([graph, worker_count, job, []]))["metrics"])
+        for job in (settings, {**settings, "staleness": 0})
+    )
+    return score - expected
+
+
 def test_guard_and_correction_repair_a_graph_that_plain_staleness_fails(runner):
     protected = run_cell(runner, Cell("axes", "river-network", {**SHORT_JOB, "synchronous_steps": 0}))
     unprotected_settings = {**SHORT_JOB, "guard": False, "correction": False}
@@ -109,21 +118,18 @@ def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     assert result.get_fresh_share() < 1
 
 
+def test_job_with_rare_classes_and_a_plateau_is_within_the_limit(runner):
+    settings = {"model": "gat", "class_weights": "balanced", **SHORT_JOB}
+    assert measure_gap(runner, "rare-fraud", 4, settings) > -1
+
+
 @pytest.mark.xfail(
     reason="training becomes unstable after the synchronous start; the gap depends on the instruction set",
     strict=False,
     raises=AssertionError,
 )
 def test_job_that_becomes_unstable_after_its_synchronous_start_is_within_the_limit(runner):
-    settings = {"seed": 2, "steps": 175}
-    assert runner.prepare_graph("rare-labels")
-    score, expected = (
-        runner.graphs["rare-labels"].get_score(
-            runner.run_job(json.dumps(["rare-labels", 8, job, []]))["metrics"]
-        )
-        for job in (settings, {**settings, "staleness": 0})
-    )
-    assert score > expected - 1
+    assert measure_gap(runner, "rare-labels", 8, {"seed": 2, "steps": 175}) > -1
 
 
 def test_int8_job_that_logs_its_fallback_is_within_the_limit(runner):

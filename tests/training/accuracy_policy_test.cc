@@ -345,6 +345,15 @@ TEST(AccuracyPolicyTest, TheAverageLagsOnlyWhileTheLossFallsSlowly) {
   EXPECT_THAT(std::span(rates).subspan(150), Each(testing::Le(0.125)));
 }
 
+TEST(AccuracyPolicyTest, TheAverageFollowsAFallingLossBelowTheFloorOfTheLossScale) {
+  const auto get_last_rate = [](double initial_loss) {
+    const Scenario scenario = observe_losses([=](Step step) { return initial_loss * std::pow(0.99, step); });
+    return run_policy(100, scenario).averaging_rates.back();
+  };
+  EXPECT_GT(get_last_rate(0.01), 0.9);
+  EXPECT_DOUBLE_EQ(get_last_rate(0), 0.125);
+}
+
 TEST(AccuracyPolicyTest, DropoutNoiseLengthensTheAverageOnlyWhileTheLossIsAboveItsBaseline) {
   // Every second step raises the loss, but the smoothed loss falls in every step before the spike.
   const Scenario scenario = observe_losses(

@@ -109,7 +109,7 @@ def make_workloads(
             "archive_directory": str(archive_directory),
         }
         # On these graphs, most losses level off during an automatic start, so that no row would be stale.
-        if seed % 2 == 0 and settings.get("guard", True):
+        if seed % 4 != 1 and settings.get("guard", True):
             drawn_settings["synchronous_steps"] = 128
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
