@@ -5,13 +5,11 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/piece_reader.h"
-#include "cli/export/saved_job.h"
 #include "cli/json_files.h"
 #include "dataset/partition/partition_map_json.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
 #include "training/quorum/replay_record.h"
-#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -109,7 +107,7 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     PartitionMap map{};
     std::optional<ModelSpec> best_model_spec;
     if (summary.value("exported_model", "") == "best") {
-      best_model_spec = make_model_spec(config, parse_dataset_info(summary.at("dataset_info")));
+      best_model_spec = ModelSpec{.config = config, .task = parse_task(summary.at("dataset_info").at("task").get<std::string>())};
     }
     proto::TargetForecast forecast;
     std::ifstream history(run_directory / "history.jsonl");
