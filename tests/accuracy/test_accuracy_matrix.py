@@ -118,6 +118,15 @@ def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     assert result.get_fresh_share() < 1
 
 
+@pytest.mark.parametrize(
+    ("graph", "worker_count", "variant"),
+    [("critical-bridges", 16, {"dropout": 0.1, "steps": 170}), ("river-network", 8, {"steps": 300})],
+)
+def test_default_job_whose_loss_fluctuates_is_within_the_limit(runner, graph, worker_count, variant):
+    """These jobs stay synchronous by a margin that another instruction set may remove."""
+    assert measure_gap(runner, graph, worker_count, {"hidden": 32, **variant}) > -1
+
+
 def test_job_with_rare_classes_and_a_plateau_is_within_the_limit(runner):
     settings = {"model": "gat", "class_weights": "balanced", **SHORT_JOB}
     assert measure_gap(runner, "rare-fraud", 4, settings) > -1

@@ -93,7 +93,7 @@ def test_synchronous_job_that_stops_early_returns_the_model_of_synchronous_train
 
 
 def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(tmp_path):
-    """Five of ten separable classes have 5 training labels each, so the loss is small while accuracy rises."""
+    """Five of ten classes have 5 training labels each, so the loss is small while accuracy rises."""
     random = np.random.default_rng(1)
     nodes = np.arange(NODE_COUNT)
     labels = nodes % 10
@@ -110,7 +110,7 @@ def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(tmp_pa
         valid_mask=is_validation,
     )
     run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
-    flags = ("--model", "gcn", "--hidden", 16, "--steps", 300, "--evaluation-interval", 1)
+    flags = ("--model", "gcn", "--hidden", 16, "--seed", 3, "--steps", 300, "--evaluation-interval", 1)
 
     runs = train_both_modes(tmp_path / "dataset", tmp_path, 2, *flags)
 

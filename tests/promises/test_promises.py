@@ -23,7 +23,7 @@ NAMESPACE_FAULTS = [
 ]
 
 
-def run_checker(output_directory, *flags):
+def run_checker(output_directory, *flags, expects_stale_rows=True):
     """Returns the disturbed jobs' summaries. pytest shows the faults and the report if this fails."""
     command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
     assert subprocess.run(command).returncode == 0
@@ -31,7 +31,7 @@ def run_checker(output_directory, *flags):
     summaries = [
         job.result["summary"] for job in jobs if job.submission["role"] == "disturbed" and job.result
     ]
-    assert any(summary["max_staleness"] > 0 or summary["config"]["staleness"] < 4 for summary in summaries)
+    assert {summary["max_staleness"] > 0 for summary in summaries} == {expects_stale_rows}
     return summaries
 
 
@@ -56,6 +56,11 @@ def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_p
     assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
 
 
+def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
+    flags = ["--no-namespaces", "--seed", 2, "--config", json.dumps({"synchronous_steps": "auto"})]
+    run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, expects_stale_rows=False)
+
+
 def test_promises_hold_for_damped_jobs(tmp_path):
     flags = ["--no-namespaces", "--workload", "damped", "--config", json.dumps({"rebalance": False})]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3)
@@ -72,7 +77,7 @@ def test_promises_hold_under_a_quorum_with_int8_and_the_guard(tmp_path):
 def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
     """With fresh rows, a crash usually aborts the other workers in the middle of a pass."""
     flags = ["--no-namespaces", "--config", json.dumps({"precision": "int8", "staleness": 1})]
-    run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6)
+    run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6, expects_stale_rows=False)
 
 
 @pytest.mark.parametrize("workload", FALSIFICATIONS)
