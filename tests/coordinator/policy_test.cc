@@ -152,6 +152,12 @@ TEST(ReplicaPlannerTest, KeepsATargetUnlessItFailedOrLeft) {
   EXPECT_THAT(plan_replica_targets(only_failed, std::span(kCandidates).first(3)), ElementsAre("b0"));
 }
 
+TEST(ReplicaPlannerTest, LeavesTheMachineOfAFailedTargetEvenIfItHasMoreMembers) {
+  const std::vector<ReplicaSource> sources = {{"a", "b0", {"b0"}}};
+  const std::vector<StorageCandidate> candidates = {{"b0", "b", 0, true}, {"b1", "b", 0, true}, {"c0", "c"}};
+  EXPECT_THAT(plan_replica_targets(sources, candidates), ElementsAre("c0"));
+}
+
 TEST(ReplicaPlannerTest, CopiesSpreadOverOtherMachinesAndAttempts) {
   std::map<std::string, int> file_counts;
   std::set<std::string> attempt_targets;

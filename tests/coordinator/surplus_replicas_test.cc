@@ -87,6 +87,15 @@ TEST_F(SurplusReplicaTest, FullDisksLoseTheirSurplusAndTheHealthyHolderKeepsItsR
   EXPECT_THAT(list_surplus_replicas(), testing::Each(testing::Not(testing::StartsWith("a "))));
 }
 
+TEST_F(SurplusReplicaTest, ASecondReplicaOnOneMachineIsSurplus) {
+  state_.workers.at("c").faults =
+      state_.workers.at("d").faults = {.fault_count = 1, .last_fault_time = state_.now};
+  heartbeats_.at("a").mutable_worker()->set_machine("b");
+  send_heartbeat("a");
+  execute_orders();
+  expect_surplus_on_returned_holder();
+}
+
 TEST_F(SurplusReplicaTest, ADownloadDefersTheDeletion) {
   proto::Download download;
   download.set_job_id(kJobId);

@@ -10,8 +10,8 @@
 namespace halograph {
 namespace {
 
-// The lowest ranks keep the file. Faulty workers come last, so that none justifies a deletion from a healthy
-// one, and the hash frees some space on each full disk. Otherwise the longest-lived come first, so that a
+// The lowest ranks keep the file. Faulty workers come last, so that none displaces a healthy
+// machine, and the hash frees some space on each full disk. Otherwise the longest-lived come first, so that a
 // flapping worker causes no further copies.
 auto compute_holder_rank(const Worker& worker, uint64_t file_hash) {
   const bool has_storage_error = !worker.storage_error.empty();
@@ -57,11 +57,15 @@ std::map<std::string, PieceReplicas> classify_replicas(const ClusterState& state
                              [&](const Worker* worker) { return compute_holder_rank(*worker, file_hash); });
     PieceReplicas& replicas = files.at(file_name);
     for (const Worker* worker : holders) {
-      if (spans_two_machines(replicas.kept_holders)) {
+      if (spans_two_machines(replicas.kept_holders) ||
+          (worker != holders.front() && worker->info.machine() == holders.front()->info.machine())) {
         replicas.surplus_holders.push_back(worker->info.name());
       } else {
         replicas.kept_holders.emplace(worker->info.name(), worker->info.machine());
       }
+    }
+    if (!spans_two_machines(replicas.kept_holders)) {
+      replicas.surplus_holders.clear();
     }
   }
   return files;

@@ -38,8 +38,8 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
         const ptrdiff_t failure_number =
             failure == source.failed_targets.end() ? 0 : failure - source.failed_targets.begin() + 1;
         const std::tuple cost(failure_number, candidate.rank, candidate.worker != source.target,
-                              !failed_machines.empty() && !candidate.is_member,
-                              failed_machines.contains(candidate.machine), *loads[index], index);
+                              failed_machines.contains(candidate.machine),
+                              !failed_machines.empty() && !candidate.is_member, *loads[index], index);
         best = std::min(best.value_or(cost), cost);
       }
     }

@@ -32,7 +32,7 @@ struct ReplicaSource {
 
 // Returns for each source a worker on another machine, or an empty name if there is none. A source keeps its
 // target unless it failed or a lower rank is available; the others get the least loaded candidates.
-// After a failure it prefers members, whose links work, and then machines without a failed target.
+// After a failure it prefers machines without a failed target, and then members, whose links work.
 std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
                                               std::span<const StorageCandidate> candidates);
 
