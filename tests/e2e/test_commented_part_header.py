@@ -231,6 +231,11 @@ def test_disabled_row_or_metadata_is_no_header(tmp_path, line_index, comment):
     run_halograph("prepare", tmp_path / "input", "--output", tmp_path / "dataset")
 
 
+@pytest.mark.parametrize("comment", ["# nodes=40,edges=40,directed=true", "# types: int,int,float"])
+def test_metadata_above_edges_is_no_header(tmp_path, comment):
+    prepare_parts(tmp_path, [f"{comment}\n{WEIGHTED_ROWS}"])
+
+
 @pytest.mark.xfail(strict=True, reason="Words between spaces without default names are read as prose")
 def test_edge_header_that_resembles_prose_is_refused(tmp_path):
     prepare_parts(tmp_path, ["# protocol src_ip dst_ip\n" + WEIGHTED_ROWS], exit_status=1)

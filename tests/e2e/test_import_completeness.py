@@ -372,6 +372,7 @@ def test_dgl_data_of_an_undeclared_type_is_refused(tmp_path):
         ("part-1.csv.~1~", True),
         ("part-1.csv.1", True),
         ("part-1 (1).csv", True),
+        ("part-1(1).csv", True),
         ("part-2-c000.csv", False),
     ],
 )

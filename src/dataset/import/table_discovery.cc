@@ -136,8 +136,8 @@ std::vector<std::filesystem::path> list_foreign_files(std::vector<std::filesyste
         return true;
       }
     }
-    // File managers name a copy "part-1 (1).csv" or "part-1 copy.csv".
-    static const std::regex kCopySuffix(R"( [^/.]*(?=\.[^/]*$))");
+    // File managers name a copy "part-1(1).csv" or "part-1 copy".
+    static const std::regex kCopySuffix(R"([ (][^/.]*(?=(\.[^/]*)?$))");
     const std::string original = std::regex_replace(text, kCopySuffix, "");
     return has_part_names && original != text && path_texts.contains(original);
   };
