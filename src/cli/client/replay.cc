@@ -107,7 +107,8 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     PartitionMap map{};
     std::optional<ModelSpec> best_model_spec;
     if (summary.value("exported_model", "") == "best") {
-      best_model_spec = ModelSpec{.config = config, .task = parse_task(summary.at("dataset_info").at("task").get<std::string>())};
+      best_model_spec = ModelSpec{
+          .config = config, .task = parse_task(summary.at("dataset_info").at("task").get<std::string>())};
     }
     proto::TargetForecast forecast;
     std::ifstream history(run_directory / "history.jsonl");
