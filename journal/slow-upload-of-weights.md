@@ -6,6 +6,8 @@
 
 **Cause.** The upload is one request, whose timeout covered the whole transfer. Each retry began at byte 0.
 
-**Fix.** It times out after 30 s without progress, and a signal interrupts it. A coordinator still requires 1 MiB in 5 s.
+**Fix.** It times out after 30 s without progress, and a signal interrupts it.
 
-**Test.** `test_upload_of_weights_outlasts_the_request_timeout`.
+**Still open.** Every transfer needs about 2 Mbit/s. A server requires 1 MiB in 5 s, so that slow clients cannot hold its connections. Pieces travel in chunks of 8 MiB with a timeout of 30 s, up to eight at once: a test of this fix saw `--resume-from` fail at 2 Mbit/s, and an export's downloads at 5. Longer timeouts in the client alone would gain little, and were not tried.
+
+**Test.** `test_upload_of_weights_outlasts_the_request_timeout`. Its second case is below the server's rate, and is expected to fail. No test transfers pieces that slowly.

@@ -8,6 +8,7 @@ import threading
 import time
 from urllib.parse import urlsplit
 
+import pytest
 from e2e_support import run_halograph, train_graph
 
 
@@ -39,8 +40,14 @@ def run_throttling_proxy(url, bytes_per_second):
             server.shutdown()
 
 
-def test_upload_of_weights_outlasts_the_request_timeout(start_cluster, small_dataset, tmp_path):
-    flags = ("--threads", 1, "--hidden", 1024, "--steps", 1)
+BELOW_MINIMUM_RATE = pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="journal/slow-upload-of-weights.md"
+)
+
+
+@pytest.mark.parametrize("hidden", [1024, pytest.param(384, marks=BELOW_MINIMUM_RATE)])
+def test_upload_of_weights_outlasts_the_request_timeout(start_cluster, small_dataset, tmp_path, hidden):
+    flags = ("--threads", 1, "--hidden", hidden, "--steps", 1)
     weights = train_graph(small_dataset, tmp_path / "run", 1, *flags).path / "model.safetensors"
     cluster = start_cluster(machines=2, coordinators=1)
     config = json.loads(cluster.cluster_file.read_text())
