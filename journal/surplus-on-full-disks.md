@@ -10,6 +10,8 @@
 
 **Failed attempt.** With one ranking per job, the same full disk lost every surplus replica, and the other stayed full. Workers with a storage error are now ranked by a hash per file.
 
+**Regression.** A second independent test found that the new ranking could put two holders of one machine first, and both were kept. The second is now surplus too, which `ASecondReplicaOnOneMachineIsSurplus` checks.
+
 **What remains.** The leader does not know the free space. Repair can fill the other disks while a machine is away, and the shares are uneven afterwards: one run ended with 75, 96 and 35%.
 
 **Test.** `SurplusReplicaTest.FullDisksLoseTheirSurplusAndTheHealthyHolderKeepsItsReplicas`.
