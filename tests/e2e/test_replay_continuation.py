@@ -126,6 +126,20 @@ def test_best_model_is_replayed_only_with_the_evaluations_that_selected_it(small
     assert not continued.read_summary()["digest_comparable"]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/replay-claimed-target.md")
+def test_checkpoint_of_a_replay_below_its_target_is_extended(shared_cluster, small_dataset, tmp_path):
+    job = EndlessJob(shared_cluster, small_dataset, 2, "--learning-rate", 1e-9, "--target-metric", 1)
+    job.advance_steps(20)
+    original = job.stop_and_export(tmp_path / "original")
+    job_id = submit_job(shared_cluster, small_dataset, "--replay", original.path)
+    replay = shared_cluster.finish_job(job_id, tmp_path / "replay", "--checkpoint")
+    step_count = replay.read_summary()["config"]["steps"] + 1
+
+    job_id = submit_job(shared_cluster, small_dataset, "--resume-from", replay.path, "--steps", step_count)
+
+    shared_cluster.run_command("cancel", job_id, "--no-save")
+
+
 def test_job_with_an_empty_partition_is_replayed(tmp_path):
     graph = make_community_graph(node_count=3000)
     nodes = np.arange(3000)
