@@ -92,7 +92,19 @@ def test_synchronous_job_that_stops_early_returns_the_model_of_synchronous_train
     assert run.read_digest() == synchronous.read_digest()
 
 
-def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(tmp_path):
+HIDES_PROGRESS = pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
+    reason="label noise keeps the loss flat; the gap depends on the instruction set",
+)
+
+
+@pytest.mark.parametrize(
+    ("feature_noise", "label_noise"), [(0.5, 0), pytest.param(0.2, 0.1, marks=HIDES_PROGRESS)]
+)
+def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(
+    tmp_path, feature_noise, label_noise
+):
     """Five of ten classes have 5 training labels each, so the loss is small while accuracy rises."""
     random = np.random.default_rng(1)
     nodes = np.arange(NODE_COUNT)
@@ -104,8 +116,9 @@ def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(tmp_pa
     np.savez(
         tmp_path / "graph.npz",
         edge_index=np.stack([np.r_[sources, targets], np.r_[targets, sources]]),
-        features=random.standard_normal((10, 4))[labels] + 0.5 * random.standard_normal((NODE_COUNT, 4)),
-        labels=labels,
+        features=random.standard_normal((10, 4))[labels]
+        + feature_noise * random.standard_normal((NODE_COUNT, 4)),
+        labels=labels ^ ((labels < 4) & (random.random(NODE_COUNT) < label_noise)),
         train_mask=~is_validation & ((labels < 5) | (nodes < 50)),
         valid_mask=is_validation,
     )

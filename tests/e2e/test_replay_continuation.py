@@ -4,7 +4,14 @@ import json
 
 import numpy as np
 import pytest
-from e2e_support import EndlessJob, make_community_graph, prepare_graph, run_halograph, train_graph
+from e2e_support import (
+    EndlessJob,
+    make_community_graph,
+    prepare_graph,
+    run_halograph,
+    train_graph,
+    wait_until,
+)
 
 MODEL = ("--hidden", 8, "--threads", 1, "--checkpoint-interval", 20, "--synchronous-steps", 0)
 
@@ -128,9 +135,11 @@ def test_best_model_is_replayed_only_with_the_evaluations_that_selected_it(small
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/replay-claimed-target.md")
 def test_checkpoint_of_a_replay_below_its_target_is_extended(shared_cluster, small_dataset, tmp_path):
-    job = EndlessJob(shared_cluster, small_dataset, 2, "--learning-rate", 1e-9, "--target-metric", 1)
-    job.advance_steps(20)
-    original = job.stop_and_export(tmp_path / "original")
+    flags = (*MODEL, "--steps", 999_999, "--learning-rate", 1e-9, "--target-metric", 1)
+    job_id = shared_cluster.submit_job(small_dataset, 2, *flags)
+    wait_until(lambda: shared_cluster.get_progress(job_id)["saved_step"], "a saved step")
+    shared_cluster.run_command("cancel", job_id)
+    original = shared_cluster.export_job(job_id, tmp_path / "original")
     job_id = submit_job(shared_cluster, small_dataset, "--replay", original.path)
     replay = shared_cluster.finish_job(job_id, tmp_path / "replay", "--checkpoint")
     step_count = replay.read_summary()["config"]["steps"] + 1
