@@ -100,10 +100,10 @@ HIDES_PROGRESS = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("feature_noise", "label_noise"), [(0.5, 0), pytest.param(0.2, 0.1, marks=HIDES_PROGRESS)]
+    ("feature_noise", "label_noise", "seed"), [(0.5, 0, 3), pytest.param(0.2, 0.1, 2, marks=HIDES_PROGRESS)]
 )
 def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(
-    tmp_path, feature_noise, label_noise
+    tmp_path, feature_noise, label_noise, seed
 ):
     """Five of ten classes have 5 training labels each, so the loss is small while accuracy rises."""
     random = np.random.default_rng(1)
@@ -123,7 +123,7 @@ def test_averaged_model_that_is_learning_rare_classes_is_within_the_limit(
         valid_mask=is_validation,
     )
     run_halograph("prepare", tmp_path / "graph.npz", "--output", tmp_path / "dataset")
-    flags = ("--model", "gcn", "--hidden", 16, "--seed", 3, "--steps", 300, "--evaluation-interval", 1)
+    flags = ("--model", "gcn", "--hidden", 16, "--seed", seed, "--steps", 300, "--evaluation-interval", 1)
 
     runs = train_both_modes(tmp_path / "dataset", tmp_path, 2, *flags)
 
