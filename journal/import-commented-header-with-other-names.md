@@ -8,6 +8,6 @@
 
 **Fix.** It always counts if it has no spaces. The cost: `# paper,f1,f2` needs `--id-column`, as it does without the `#`.
 
-**A regression.** An independent test of that fix found that disabled rows such as `# user9,red` and metadata such as `# classes: red,blue` were refused too. Unknown names now count only above the first row, without a key, and if none is a sampled value of its column. `test_disabled_row_or_metadata_is_no_header` failed before. The exemption for keys hid `# Columns: protocol,src_ip,dst_ip` again, so it applied only to node tables. A further test found that this refused `# nodes=40,edges=40,directed=true` and `# types: int,int,float`. An edge table's comment is now exempt if its names have values or repeat (`test_metadata_above_edges_is_no_header`). `# tags: road,sensor,traffic` and `# src:int,dst:int,weight:float` above three columns stay refused, since either may be a header.
+**A regression.** An independent test of that fix found that disabled rows such as `# user9,red` and metadata such as `# classes: red,blue` were refused too. Unknown names now count only above the first row, without a key, and if none is a sampled value of its column. `test_disabled_row_or_metadata_is_no_header` failed before. The exemption for keys hid `# Columns: protocol,src_ip,dst_ip` again, so it applied only to node tables. A further test found that this refused `# nodes=40,edges=40,directed=true` and `# types: int,int,float`. Exempting names that have values or repeat was tried and undone: the next test found that it hid `# Columns: 1=weight,2=src,3=dst` and `# Columns: year,author,author`, and a wrong graph is worse than a refusal. `test_metadata_above_edges_is_no_header` is expected to fail.
 
 **Test.** Three cases of `test_comment_that_changes_the_meaning_of_a_part_is_refused`, which failed without the fix.

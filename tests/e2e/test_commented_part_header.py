@@ -64,6 +64,8 @@ def test_commented_header_in_its_own_part_names_the_columns(tmp_path, parts):
         (["# protocol,src_ip,dst_ip\n" + WEIGHTED_ROWS], CONFLICT),
         (["# from_station,to_station,distance\n" + WEIGHTED_ROWS], CONFLICT),
         (["# Columns: protocol,src_ip,dst_ip\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# Columns: 1=weight,2=src,3=dst\n" + WEIGHTED_ROWS], CONFLICT),
+        (["# Columns: year,author,author\n" + WEIGHTED_ROWS], CONFLICT),
         (["# target,regulator\n" + ROWS], CONFLICT),
         (["#tag,a\n", "a,b\nb,a\n"], "may be a comment or data"),
     ],
@@ -231,6 +233,7 @@ def test_disabled_row_or_metadata_is_no_header(tmp_path, line_index, comment):
     run_halograph("prepare", tmp_path / "input", "--output", tmp_path / "dataset")
 
 
+@pytest.mark.xfail(strict=True, reason="A comment with one field per column may be a header")
 @pytest.mark.parametrize("comment", ["# nodes=40,edges=40,directed=true", "# types: int,int,float"])
 def test_metadata_above_edges_is_no_header(tmp_path, comment):
     prepare_parts(tmp_path, [f"{comment}\n{WEIGHTED_ROWS}"])

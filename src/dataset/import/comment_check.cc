@@ -26,7 +26,7 @@ struct HeaderCandidate {
   bool is_known = false;
   // As in SelectionCheck.
   bool may_be_prose = false;
-  // The comment has a key, as in "classes: red,blue". In an edge table, its names also repeat or have values.
+  // The comment of a node table has a key, as in "classes: red,blue".
   bool may_be_metadata = false;
 };
 
@@ -59,10 +59,8 @@ std::vector<HeaderCandidate> list_header_candidates(std::string_view comment, co
     const bool may_be_prose = (is_space_delimited || trim_spaces(text).find(' ') != std::string_view::npos) &&
                               (!is_known || std::ranges::count_if(names, is_known_alone) == 1);
     if ((is_known && !may_be_prose) || std::ranges::none_of(names, is_value)) {
-      const bool may_be_metadata = prefix_end != std::string_view::npos &&
-                                   (format.role != "edges" || text.find('=') != std::string_view::npos ||
-                                    std::set(names.begin(), names.end()).size() < names.size());
-      candidates.push_back({std::move(names), is_space_delimited, is_known, may_be_prose, may_be_metadata});
+      candidates.push_back({std::move(names), is_space_delimited, is_known, may_be_prose,
+                            prefix_end != std::string_view::npos && format.role != "edges"});
     }
   };
   const std::string suffix(prefix_end == std::string_view::npos ? "" : comment.substr(prefix_end + 1));
