@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import json
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -15,6 +14,7 @@ from promise_checker.checker import check_evidence, has_kept_int8
 from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
+from promise_checker.report import Promise
 
 PROCESS_FAULTS = [name for name in REPEATED_JOB_FAULTS if not FAULTS[name].needs_namespaces]
 # The faulty worker keeps sending heartbeats.
@@ -24,31 +24,15 @@ NAMESPACE_FAULTS = [
 ]
 
 
-def has_only_unguarded_quorum_gaps(report, summaries):
-    """Whether each violation is a known issue: late passes cost a job without the guard up to two points."""
-    job_ids = {
-        item["job_id"] for item in summaries if item["late_pass_share"] and not item["config"]["guard"]
-    }
-    pattern = r"VIOLATION ACCURACY: (\S+) has validation accuracy (\S+), and synchronous training (\S+)"
-    matches = [re.fullmatch(pattern, line) for line in report.splitlines() if line.startswith("VIOLATION")]
-    return bool(matches) and all(
-        match and match[1] in job_ids and float(match[3]) - float(match[2]) <= 0.02 for match in matches
-    )
-
-
-def run_checker(output_directory, *flags, expects_stale_rows=True):
+def run_checker(output_directory, *flags, expects_stale_rows=True, exit_statuses=(0,)):
     """Returns the disturbed jobs' summaries. pytest shows the faults and the report if this fails."""
     command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
-    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-    print(result.stdout)
+    assert subprocess.run(command).returncode in exit_statuses
     jobs = Evidence(load_records(output_directory / "records"), 0.001).jobs.values()
     summaries = [
         job.result["summary"] for job in jobs if job.submission["role"] == "disturbed" and job.result
     ]
-    assert result.returncode == 0 or has_only_unguarded_quorum_gaps(result.stdout, summaries)
     assert {summary["max_staleness"] > 0 for summary in summaries} == {expects_stale_rows}
-    if result.returncode != 0:
-        pytest.xfail("journal/unguarded-quorum-gap.md")
     return summaries
 
 
@@ -69,8 +53,22 @@ def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_p
     config = {"model": "sage", "precision": "int8", "optimizer": "whitened", "learning_rate": 0.002}
     flags = ["--workload", "quorum", "--config", json.dumps(config)]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
-    summaries = run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    summaries = run_checker(
+        tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults, exit_statuses=(0, 1)
+    )
     assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
+
+    # Depending on timing, late passes can cost a job without the guard up to two points.
+    evidence = Evidence(load_records(tmp_path / "run/records"), 0.001)
+    violations = check_evidence(evidence).violations
+    assert set(violations) <= {Promise.ACCURACY}
+    expected = evidence.find_result("fixed", "synchronous")["summary"]["validation_accuracy"]
+    for message in violations.get(Promise.ACCURACY, []):
+        (summary,) = (summary for summary in summaries if summary["job_id"] in message)
+        assert summary["late_pass_share"] and not summary["config"]["guard"]
+        assert summary["validation_accuracy"] >= expected - 0.02
+    if violations:
+        pytest.xfail("journal/unguarded-quorum-gap.md")
 
 
 def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
