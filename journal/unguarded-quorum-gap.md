@@ -6,6 +6,6 @@
 
 **Suspected cause.** Only the guard limits [the error of predicted gradients](quorum-prediction-errors.md), and timing decides which passes are late. The gap was already 1.6 points at step 40. Another job with 19% late passes reached 96.9%, and the effects of int8 and whitening were not isolated.
 
-**Why it stays.** Applying that limit without the guard would end almost all late passes in the tests of the quorum. That was not tried.
+**Attempt.** A patch suspended the quorum at a prediction excess in `AccuracyPolicy::observe_step`, also without the guard. This test passed once with it, which does not show that so rare a gap is gone. It changes what `--guard off` means, and its effect on the other quorum workloads and the simulation was not measured, so it was not adopted.
 
 **Test.** The checker still reports this as a violation. `test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer` counts a run as an expected failure if its only violations are gaps of up to two points in jobs with late passes and no guard. That is less strict than before. A first version applied to every test of the checker and could hide further violations, so a review rejected it.
