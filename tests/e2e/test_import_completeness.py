@@ -373,6 +373,11 @@ def test_dgl_data_of_an_undeclared_type_is_refused(tmp_path):
         ("part-1.csv.1", True),
         ("part-1 (1).csv", True),
         ("part-1(1).csv", True),
+        pytest.param(
+            "part-1_copy.csv",
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="It resembles the name of a part"),
+        ),
         ("part-2-c000.csv", False),
     ],
 )
