@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import json
+import math
 import subprocess
 import sys
 from pathlib import Path
@@ -24,16 +25,32 @@ NAMESPACE_FAULTS = [
 ]
 
 
+def find_first_step(result, predicate):
+    return next((entry["step"] for entry in result["history"] if predicate(entry)), math.inf)
+
+
+def check_stale_rows(evidence, job, expects_stale_rows):
+    """A job that shrinks to one partition during its synchronous start never reads a stale row."""
+    reference = evidence.find_result(job.submission["label"], "undisturbed")
+    first_stale_step = find_first_step(reference, lambda entry: entry["max_staleness"] > 0)
+    assert math.isfinite(first_stale_step) == expects_stale_rows
+    first_single_partition_step = find_first_step(
+        job.result, lambda entry: entry.get("partition_map", {}).get("partition_count") == 1
+    )
+    has_stale_rows = job.result["summary"]["max_staleness"] > 0
+    assert has_stale_rows == (first_stale_step < first_single_partition_step), job.job_id
+
+
 def run_checker(output_directory, *flags, expects_stale_rows=True, exit_statuses=(0,)):
     """Returns the disturbed jobs' summaries. pytest shows the faults and the report if this fails."""
     command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
     assert subprocess.run(command).returncode in exit_statuses
-    jobs = Evidence(load_records(output_directory / "records"), 0.001).jobs.values()
-    summaries = [
-        job.result["summary"] for job in jobs if job.submission["role"] == "disturbed" and job.result
-    ]
-    assert {summary["max_staleness"] > 0 for summary in summaries} == {expects_stale_rows}
-    return summaries
+    evidence = Evidence(load_records(output_directory / "records"), 0.001)
+    jobs = [job for job in evidence.jobs.values() if job.submission["role"] == "disturbed" and job.result]
+    assert jobs
+    for job in jobs:
+        check_stale_rows(evidence, job, expects_stale_rows)
+    return [job.result["summary"] for job in jobs]
 
 
 @pytest.mark.parametrize("seed", range(3))
