@@ -1,11 +1,10 @@
 """One worker that sends heartbeats, but cannot receive or store data, stops nothing."""
 
 import subprocess
-from functools import partial
 
 import pytest
-from e2e_support import EndlessJob, wait_until
-from e2e_support.store_faults import get_directory, kill_processes, restart_processes
+from e2e_support import EndlessJob
+from e2e_support.disks import replace_disks
 
 pytestmark = pytest.mark.private_namespaces
 
@@ -22,23 +21,6 @@ def get_worker(cluster, name):
 def reject_connections(cluster, names):
     ports = ", ".join(get_worker(cluster, name)["address"].rpartition(":")[2] for name in names)
     add_input_rule(f"tcp dport {{ {ports} }} reject with tcp reset")
-
-
-def replace_disks(request, cluster, names, size):
-    def wait_for_workers(worker_count):
-        wait_until(
-            lambda: cluster.get_json("/v1/health")["worker_count"] == worker_count, f"{worker_count} workers"
-        )
-
-    worker_count = len(cluster.get_process_names("worker"))
-    kill_processes(cluster, names)
-    wait_for_workers(worker_count - len(names))
-    for name in names:
-        directory = get_directory(cluster, name)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory], check=True)
-        request.addfinalizer(partial(subprocess.run, ["umount", "--lazy", directory], check=True))
-    restart_processes(cluster, names)
-    wait_for_workers(worker_count)
 
 
 def test_job_replaces_a_worker_whose_link_drops_its_assignment(start_cluster, small_dataset):
