@@ -9,3 +9,5 @@
 **Fix.** `check_stale_rows` takes the first stale step from the undisturbed run. A job must have stale rows if it still had several partitions at that step, and must have none otherwise. Faults, seeds, workloads and limits are unchanged.
 
 **Test.** The records of those three runs fail the old assertion and pass the new one.
+
+**A second case.** That replacement failed once with seed 1, whose job has an automatic synchronous start. After a numerical change, its guard decided to stay fresh. Such a job must now have that decision in its history, a digest that is not comparable, and no stale rows.

@@ -38,7 +38,11 @@ def check_stale_rows(evidence, job, expects_stale_rows):
         job.result, lambda entry: entry.get("partition_map", {}).get("partition_count") == 1
     )
     has_stale_rows = job.result["summary"]["max_staleness"] > 0
-    assert has_stale_rows == (first_stale_step < first_single_partition_step), job.job_id
+    # After a numerical change during an automatic start, the guard may decide otherwise than in `reference`.
+    stays_fresh = not job.result["summary"]["digest_comparable"] and any(
+        entry.get("guard_decision", "").startswith("stays fresh") for entry in job.result["history"]
+    )
+    assert has_stale_rows == (first_stale_step < first_single_partition_step and not stays_fresh), job.job_id
 
 
 def run_checker(output_directory, *flags, expects_stale_rows=True, exit_statuses=(0,)):
