@@ -1,4 +1,4 @@
-// The names that a worker and its machine may have.
+// The names that a worker, its machine and its rack may have.
 #pragma once
 
 #include <string_view>
@@ -8,16 +8,27 @@
 
 namespace halograph {
 
-// Throws kInvalidArgument.
-inline void validate_worker_or_machine_name(std::string_view name) {
+// These throw kInvalidArgument.
+inline void validate_location_name(std::string_view kind, std::string_view name) {
   constexpr size_t kMaxNameBytes = 253;
   const std::string printable_name = abbreviate_text(name, kMaxNameBytes);
   // HTTP clients remove dot segments from the paths of the API.
   if (name.empty() || name == "." || name == ".." || name != printable_name) {
     throw_error(ErrorCode::kInvalidArgument,
-                "worker or machine name '{}' is invalid: expected 1 to {} bytes of UTF-8 without control "
+                "{} name '{}' is invalid: expected 1 to {} bytes of UTF-8 without control "
                 "characters, other than '.' and '..'",
-                printable_name, kMaxNameBytes);
+                kind, printable_name, kMaxNameBytes);
+  }
+}
+
+inline void validate_worker_or_machine_name(std::string_view name) {
+  validate_location_name("worker or machine", name);
+}
+
+// An empty name means no rack.
+inline void validate_rack_name(std::string_view name) {
+  if (!name.empty()) {
+    validate_location_name("rack", name);
   }
 }
 

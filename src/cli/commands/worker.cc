@@ -29,6 +29,7 @@ struct WorkerArguments {
   std::filesystem::path directory;
   std::string name;
   std::string machine;
+  std::string rack;
   std::string listen_address;
   uint16_t transfer_port = 0;
   double shutdown_timeout_seconds = convert_to_seconds(WorkerOptions{}.shutdown_timeout);
@@ -117,6 +118,8 @@ WorkerOptions make_worker_options(const WorkerArguments& arguments, const Cluste
   options.info.set_machine(arguments.machine.empty() ? get_host_name() : arguments.machine);
   validate_worker_or_machine_name(options.info.name());
   validate_worker_or_machine_name(options.info.machine());
+  validate_rack_name(arguments.rack);
+  options.info.set_rack(arguments.rack);
   for (const CoordinatorConfig& coordinator : cluster.coordinators) {
     options.coordinator_addresses.push_back(format_address({coordinator.host, coordinator.control_port}));
   }
@@ -185,6 +188,10 @@ void add_worker_command(CLI::App& app) {
       ->required();
   command->add_option("--name", arguments->name, "Unique in the cluster (default: the host name)");
   command->add_option("--machine", arguments->machine, "The failure domain (default: the host name)");
+  command
+      ->add_option("--rack", arguments->rack,
+                   "The failure domain above the machine, over which replicas are spread")
+      ->envname("HALOGRAPH_RACK");
   command->add_option("--listen", arguments->listen_address,
                       "HOST:PORT (default: a free port of the interface that reaches the coordinators)");
   command->add_option("--transfer-port", arguments->transfer_port,

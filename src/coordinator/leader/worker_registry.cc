@@ -76,6 +76,7 @@ void apply_storage_status(ClusterState& state, Worker& worker, const proto::Hear
 void validate_worker_info(const proto::WorkerInfo& info) {
   validate_worker_or_machine_name(info.name());
   validate_worker_or_machine_name(info.machine());
+  validate_rack_name(info.rack());
   parse_address(info.address());
 }
 
