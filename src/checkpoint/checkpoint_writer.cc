@@ -23,7 +23,6 @@ constexpr double kCoreSecondsPerByte = 6e-9;
 // counts only a few times.
 constexpr uint64_t kMinRetryProgressBytes = uint64_t{8} << 20;
 constexpr int kMaxClearedErrorCount = 3;
-constexpr uint64_t kArchiveCopyBytes = uint64_t{4} << 20;
 
 bool is_same_member(const proto::Member& left, const proto::Member& right) {
   return left.worker() == right.worker() && left.machine() == right.machine() &&
@@ -43,11 +42,9 @@ struct CheckpointWriter::Session {
   std::unique_ptr<ReplicaClient> client;
   CheckpointStatus status;  // guarded by mutex_
   Bytes spare_buffer;       // likewise
-  // Until when the archive's thread waits for history pieces that this worker lacks.
-  Instant history_deadline = kNoDeadline;
 };
 
-// Only the writer's thread changes it. The archive's thread reads `encoded` once that is set.
+// Only the writer's thread changes it. The archiver reads `encoded` once that is set.
 struct CheckpointWriter::PendingPiece {
   PiecePayload input;
   Duration min_transfer_duration;
@@ -61,11 +58,7 @@ struct CheckpointWriter::PendingCheckpoint {
   std::shared_ptr<Session> session;
   Step step = 0;
   bool is_final = false;
-  // The pieces that are read from the store: the history of earlier checkpoints and, once this one is saved
-  // and only its archive is missing, its own.
-  std::vector<proto::Piece> saved_pieces;
-  bool is_saved = false;
-  Step previous_saved_step = -1;  // when this checkpoint began
+  std::vector<proto::Piece> saved_pieces;  // the history of earlier checkpoints
 
   // Guarded by mutex_.
   PieceList pieces;
@@ -73,14 +66,6 @@ struct CheckpointWriter::PendingCheckpoint {
   bool is_complete = false;
   bool is_urgent = false;
   double max_bytes_per_second = std::numeric_limits<double>::infinity();
-  // The pieces that the writer's thread has encoded for the archive, and whether they are all.
-  PieceList encoded_pieces;
-  bool is_encoded = false;
-  // Whether an attempt to archive all of them has ended, and whether one has succeeded.
-  bool is_archive_attempted = false;
-  bool is_archive_finished = false;
-  Instant archive_retry_deadline = kNoDeadline;  // of a final checkpoint
-  int64_t archive_failure_count = 0;
 
   // Only the writer's thread uses these.
   bool was_transfer_interrupted = false;
@@ -97,6 +82,16 @@ struct CheckpointWriter::PendingCheckpoint {
         pending->encoded->payload = std::move(input.payload);
       }
     }
+  }
+
+  static CheckpointArchiver::PieceList list_archived_pieces(const PieceList& encoded_pieces) {
+    CheckpointArchiver::PieceList archived_pieces;
+    for (const auto& pending : encoded_pieces) {
+      if (pending->input.is_sent_to_others) {
+        archived_pieces.emplace_back(pending, &*pending->encoded);
+      }
+    }
+    return archived_pieces;
   }
 
   proto::Receipt make_receipt(const PieceList& stored_pieces) const {
@@ -123,22 +118,23 @@ CheckpointWriter::CheckpointWriter(Network& network, Runtime& runtime, ReplicaSt
       response_timeout_(response_timeout),
       notify_change_(std::move(notify_change)),
       error_log_(runtime),
-      archive_log_(runtime),
       loop_(runtime, "checkpoint"),
-      archive_loop_(runtime, "archive") {
+      archiver_(runtime, store, response_timeout, notify_change_, [this] { loop_.wake_loop(); }) {
   loop_.start_loop([this] { return write_checkpoint(); });
-  archive_loop_.start_loop([this] { return archive_checkpoint(); });
 }
 
-// Each loop wakes the other.
-CheckpointWriter::~CheckpointWriter() {
-  loop_.stop_loop();
-  archive_loop_.stop_loop();
-}
+// loop_ uses archiver_, which is destroyed first because it wakes loop_.
+CheckpointWriter::~CheckpointWriter() { loop_.stop_loop(); }
 
 void CheckpointWriter::start_generation(CheckpointDestination destination) {
   end_generation();
   const std::lock_guard lock(mutex_);
+  if (std::optional<ArchiveWriter> archive = std::move(destination.archive)) {
+    archiver_.set_destination(ArchiveDestination{destination.job_id, destination.generation,
+                                                 std::move(destination.archive_file_system),
+                                                 std::move(*archive)});
+  }
+  destination.archive.reset();
   session_ = std::make_shared<Session>(Session{
       std::move(destination), std::make_unique<ReplicaClient>(network_, runtime_, response_timeout_)});
 }
@@ -146,9 +142,7 @@ void CheckpointWriter::start_generation(CheckpointDestination destination) {
 void CheckpointWriter::end_generation() {
   const std::lock_guard lock(mutex_);
   checkpoint_.reset();
-  if (session_) {
-    Bytes().swap(session_->spare_buffer);  // A Publication may keep the session.
-  }
+  archiver_.set_destination(std::nullopt);
   session_.reset();
 }
 
@@ -161,7 +155,7 @@ void CheckpointWriter::begin_checkpoint(Step step, bool is_final) {
   }
   checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(checkpoint));
   checkpoint_->start_time = runtime_.get_time();
-  checkpoint_->previous_saved_step = saved_step_;
+  archiver_.begin_checkpoint(step, is_final, saved_step_, checkpoint_->saved_pieces);
   session_->status.begun_step = step;
 }
 
@@ -199,13 +193,6 @@ void CheckpointWriter::limit_archive_wait(Instant deadline) {
   loop_.wake_loop();
 }
 
-bool CheckpointWriter::is_archiving() const {
-  const std::lock_guard lock(mutex_);
-  return archived_checkpoint_ != nullptr || saved_publication_ ||
-         (checkpoint_ && session_->destination.archive && checkpoint_->is_encoded &&
-          !checkpoint_->is_archive_attempted);
-}
-
 void CheckpointWriter::set_replica_target(const proto::Member& target) {
   const std::lock_guard lock(mutex_);
   if (!is_same_member(target, replica_target_)) {
@@ -219,7 +206,7 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   saved_step_ = saved_step;
   // A final checkpoint may repeat the step of a saved one, so it stays until the generation ends.
   if (!checkpoint_ || session_->destination.job_id != job_id || checkpoint_->is_final ||
-      checkpoint_->is_saved || checkpoint_->step > saved_step) {
+      checkpoint_->step > saved_step) {
     return;
   }
   CheckpointStatus& status = session_->status;
@@ -228,56 +215,10 @@ void CheckpointWriter::set_saved_step(const std::string& job_id, Step saved_step
   }
   status.error.clear();
   status.failed_replica_target.clear();
-  std::vector<proto::Piece>& history_pieces = session_->destination.history_pieces;
-  history_pieces = list_history_pieces(status.receipt->pieces());
+  session_->destination.history_pieces = list_history_pieces(status.receipt->pieces());
   saved_checkpoint_ = std::exchange(checkpoint_, nullptr);
-  const Step step = saved_checkpoint_->step;
-  if (!status.archive_error.empty()) {
-    PendingCheckpoint retry{session_, step, /*is_final=*/false, history_pieces, /*is_saved=*/true};
-    std::ranges::copy_if(status.receipt->pieces(), std::back_inserter(retry.saved_pieces),
-                         [](const proto::Piece& piece) {
-                           // A piece without a second replica is the model, which another partition archives.
-                           return !is_history_piece(piece) && piece.replicas_size() > 1;
-                         });
-    retry.previous_saved_step = saved_checkpoint_->previous_saved_step;
-    retry.is_complete = retry.is_encoded = true;
-    checkpoint_ = std::make_shared<PendingCheckpoint>(std::move(retry));
-    archive_loop_.wake_loop();
-  }
+  archiver_.release_pieces();
   loop_.wake_loop();
-}
-
-void CheckpointWriter::prune_archive(const proto::Retention& retention) {
-  const std::lock_guard lock(mutex_);
-  const auto is_publication = [&](const proto::CheckpointId& checkpoint) {
-    return checkpoint.step() == unsaved_publication_->step &&
-           checkpoint.generation() == unsaved_publication_->session->destination.generation;
-  };
-  if (unsaved_publication_ && unsaved_publication_->session->destination.job_id == retention.job_id() &&
-      unsaved_publication_->step == retention.saved_step() &&
-      std::ranges::any_of(retention.retained(), is_publication)) {
-    saved_publication_ = std::exchange(unsaved_publication_, std::nullopt);
-    archive_loop_.wake_loop();
-  }
-}
-
-// After a failure, the next publication deletes them.
-void CheckpointWriter::delete_replaced_archives() {
-  std::unique_lock lock(mutex_);
-  const std::optional<Publication> publication = saved_publication_;
-  lock.unlock();
-  if (!publication) {
-    return;
-  }
-  CheckpointDestination& destination = publication->session->destination;
-  try {
-    destination.archive->delete_old_entries(publication->step, publication->step);
-  } catch (const Error& error) {
-    archive_log_.log_warning(
-        fmt::format("job {}: delete old archives: {}", destination.job_id, error.what()));
-  }
-  lock.lock();
-  saved_publication_.reset();
 }
 
 Bytes CheckpointWriter::take_spare_buffer() {
@@ -289,7 +230,7 @@ void CheckpointWriter::release_saved_checkpoint() {
   std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
   const std::lock_guard lock(mutex_);
   checkpoint = std::exchange(saved_checkpoint_, nullptr);
-  if (!checkpoint || checkpoint.get() == archived_checkpoint_ || checkpoint->session != session_) {
+  if (!checkpoint || archiver_.is_reading_pieces(checkpoint->step) || checkpoint->session != session_) {
     return;
   }
   for (const auto& pending : checkpoint->pieces) {
@@ -307,6 +248,9 @@ CheckpointStatus CheckpointWriter::get_status(const std::string& job_id, Generat
   }
   CheckpointStatus status = session_->status;
   status.transferred_byte_count = session_->client->get_transferred_byte_count();
+  ArchiveStatus archive_status = archiver_.get_status();
+  status.archive_error = std::move(archive_status.error);
+  status.archived_step = archive_status.archived_step;
   return status;
 }
 
@@ -314,7 +258,7 @@ Instant CheckpointWriter::write_checkpoint() {
   release_saved_checkpoint();
   std::unique_lock lock(mutex_);
   const std::shared_ptr<PendingCheckpoint> checkpoint = checkpoint_;
-  if (!checkpoint || checkpoint->is_saved) {
+  if (!checkpoint) {
     return kNoDeadline;
   }
   const PieceList pieces = checkpoint->pieces;
@@ -323,15 +267,11 @@ Instant CheckpointWriter::write_checkpoint() {
   lock.unlock();
 
   checkpoint->encode_pieces(pieces);
-  if (checkpoint->session->destination.archive) {
-    lock.lock();
-    if (checkpoint->encoded_pieces != pieces || checkpoint->is_encoded != is_complete) {
-      checkpoint->encoded_pieces = pieces;
-      checkpoint->is_encoded = is_complete;
-      archive_loop_.wake_loop();
-    }
-    lock.unlock();
+  lock.lock();
+  if (checkpoint == checkpoint_) {
+    archiver_.set_pieces(PendingCheckpoint::list_archived_pieces(pieces), is_complete);
   }
+  lock.unlock();
   const std::optional<StoreFailure> failure = store_pieces(*checkpoint, pieces, target);
   if (failure && failure->code == ErrorCode::kAborted) {
     return runtime_.get_time();
@@ -343,20 +283,18 @@ Instant CheckpointWriter::write_checkpoint() {
   publish_status(*checkpoint, [&](CheckpointStatus& status) {
     status.error = failure ? failure->message : "";
     status.failed_replica_target = failure ? failure->failed_target : "";
-    const bool is_archive_pending =
-        checkpoint->session->destination.archive && !checkpoint->is_archive_attempted;
-    status.attempted_step = is_complete && !is_archive_pending ? checkpoint->step : status.attempted_step;
+    if (is_complete && !archiver_.is_attempt_pending()) {
+      status.attempted_step = checkpoint->step;
+    }
     if (!is_complete || failure) {
       return;
     }
-    if (const Instant deadline = get_archive_wait_deadline(*checkpoint); runtime_.get_time() < deadline) {
+    const Instant deadline = std::min(archive_wait_deadline_, archiver_.get_receipt_deadline());
+    if (runtime_.get_time() < deadline) {
       next_time = std::min(next_time, deadline);
       return;
     }
-    if (is_archive_pending) {
-      status.archive_error =
-          fmt::format("archive step {}: not finished when the worker had to shut down", checkpoint->step);
-    }
+    archiver_.report_pending_attempt();
     status.receipt = checkpoint->make_receipt(pieces);
   });
   if (failure) {
@@ -364,48 +302,6 @@ Instant CheckpointWriter::write_checkpoint() {
         fmt::format("job {}: {}; retrying", checkpoint->session->destination.job_id, failure->message));
   }
   return next_time;
-}
-
-Instant CheckpointWriter::get_archive_wait_deadline(const PendingCheckpoint& checkpoint) const {
-  if (!checkpoint.session->destination.archive || checkpoint.is_archive_finished) {
-    return Instant::min();
-  }
-  if (!checkpoint.is_archive_attempted) {
-    return archive_wait_deadline_;
-  }
-  // The commit of a final checkpoint ends the generation, and with it the retries.
-  return checkpoint.is_final ? std::min(archive_wait_deadline_, checkpoint.archive_retry_deadline)
-                             : Instant::min();
-}
-
-Instant CheckpointWriter::archive_checkpoint() {
-  delete_replaced_archives();
-  std::shared_ptr<PendingCheckpoint> checkpoint;  // outlives the lock, because freeing it takes time
-  std::unique_lock lock(mutex_);
-  checkpoint = checkpoint_;
-  archived_checkpoint_ = nullptr;  // The previous call may have thrown.
-  if (!checkpoint || !checkpoint->session->destination.archive || checkpoint->is_archive_finished) {
-    return kNoDeadline;
-  }
-  const PieceList pieces = checkpoint->encoded_pieces;
-  const bool is_complete = checkpoint->is_encoded;
-  archived_checkpoint_ = checkpoint.get();
-  lock.unlock();
-
-  const bool is_archived = archive_pieces(*checkpoint, pieces, is_complete);
-
-  lock.lock();
-  archived_checkpoint_ = nullptr;
-  checkpoint->is_archive_finished = is_complete && is_archived;
-  if (is_complete && (!std::exchange(checkpoint->is_archive_attempted, true) || is_archived)) {
-    loop_.wake_loop();
-  }
-  if (is_archived) {
-    return kNoDeadline;
-  }
-  const Instant now = runtime_.get_time();
-  checkpoint->archive_retry_deadline = std::min(checkpoint->archive_retry_deadline, now + response_timeout_);
-  return now + compute_backoff(kMinRetryDelay, kMaxRetryDelay, checkpoint->archive_failure_count++);
 }
 
 std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(PendingCheckpoint& checkpoint,
@@ -432,103 +328,6 @@ std::optional<CheckpointWriter::StoreFailure> CheckpointWriter::store_pieces(Pen
     return StoreFailure{error.get_code(),
                         fmt::format("save step {}{}: {}", checkpoint.step, location, error.what()),
                         current_target};
-  }
-}
-
-bool CheckpointWriter::archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
-                                      bool is_complete) {
-  CheckpointDestination& destination = checkpoint.session->destination;
-  ArchiveWriter& archive = *destination.archive;
-  try {
-    // Another partition may have published it after this one's attempt failed in its last sync.
-    if (!archive.is_published(checkpoint.step)) {
-      for (const proto::Piece& piece : checkpoint.saved_pieces) {
-        archive_stored_piece(checkpoint, piece);
-      }
-      for (const auto& pending : pieces) {
-        if (pending->input.is_sent_to_others) {
-          archive.add_piece(checkpoint.step, pending->encoded->piece, [&](PieceWriter& writer) {
-            writer.append_bytes(pending->encoded->header);
-            writer.append_bytes(pending->encoded->payload);
-          });
-        }
-      }
-      if (!is_complete) {
-        return true;
-      }
-      publish_archive(checkpoint);
-    }
-    const bool is_published = archive.sync_published_checkpoint(checkpoint.step);
-    for (const auto& pending : pieces) {
-      if (is_published && pending->input.is_sent_to_others) {
-        archive.require_published_piece(checkpoint.step, pending->encoded->piece);
-      }
-    }
-    for (const proto::Piece& piece : checkpoint.saved_pieces) {
-      if (is_published && !is_history_piece(piece)) {
-        archive.require_published_piece(checkpoint.step, piece);
-      }
-    }
-    publish_status(checkpoint, [&](CheckpointStatus& status) {
-      status.archive_error.clear();
-      status.archived_step = is_published ? checkpoint.step : status.archived_step;
-    });
-    return true;
-  } catch (const Error& error) {
-    archive_loop_.throw_if_stopping();
-    const std::string message = fmt::format("archive step {}: {}", checkpoint.step, error.what());
-    archive_log_.log_warning(fmt::format("job {}: {}; retrying", destination.job_id, message));
-    if (error.get_code() == ErrorCode::kResourceExhausted) {
-      reclaim_archive_space(checkpoint);
-    }
-    publish_status(checkpoint, [&](CheckpointStatus& status) { status.archive_error = message; });
-    return false;
-  }
-}
-
-void CheckpointWriter::reclaim_archive_space(const PendingCheckpoint& checkpoint) {
-  CheckpointDestination& destination = checkpoint.session->destination;
-  try {
-    destination.archive->reclaim_space(checkpoint.step, checkpoint.previous_saved_step);
-  } catch (const Error& error) {
-    archive_log_.log_warning(
-        fmt::format("job {}: reclaim archive space: {}", destination.job_id, error.what()));
-  }
-}
-
-void CheckpointWriter::publish_archive(const PendingCheckpoint& checkpoint) {
-  // A final checkpoint holds the job's result, and the workers may be gone as soon as it is saved.
-  const bool replaces_saved_step = checkpoint.is_final || checkpoint.is_saved;
-  const Step saved_step = replaces_saved_step ? checkpoint.step : checkpoint.previous_saved_step;
-  if (checkpoint.session->destination.archive->publish_if_complete(checkpoint.step, checkpoint.is_final,
-                                                                   saved_step) &&
-      !replaces_saved_step) {
-    const std::lock_guard lock(mutex_);
-    unsaved_publication_ = Publication{checkpoint.session, checkpoint.step};
-  }
-}
-
-void CheckpointWriter::archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece) {
-  CheckpointDestination& destination = checkpoint.session->destination;
-  try {
-    destination.archive->add_piece(checkpoint.step, piece, [&](PieceWriter& writer) {
-      for (uint64_t offset = 0; offset < piece.byte_count(); offset += kArchiveCopyBytes) {
-        archive_loop_.throw_if_stopping();
-        writer.append_bytes(store_.read_range(destination.job_id, piece, offset,
-                                              std::min(kArchiveCopyBytes, piece.byte_count() - offset)));
-      }
-    });
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound || !is_history_piece(piece) ||
-        store_.has_piece(destination.job_id, piece)) {
-      throw;
-    }
-    // The leader has a surviving history piece copied to this worker. A lost one must not stop the backups.
-    Instant& deadline = checkpoint.session->history_deadline;
-    deadline = std::min(deadline, runtime_.get_time() + response_timeout_ / 2);
-    if (runtime_.get_time() < deadline) {
-      throw;
-    }
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "checkpoint/archive_writer.h"
+#include "checkpoint/checkpoint_archiver.h"
 #include "checkpoint/replica_client.h"
 #include "checkpoint/replica_store.h"
 #include "common/background_loop.h"
@@ -46,10 +46,8 @@ struct CheckpointStatus {
 };
 
 // Thread-safe; no method blocks. It holds at most one checkpoint, and retries, follows changes of the replica
-// target and re-creates lost copies until that one is saved. Another thread writes the archive meanwhile, and
-// the receipt waits for its first attempt. A failed archive is retried until the next checkpoint begins; the
-// receipt of a final one waits for that for up to `response_timeout`. The constructor's references must
-// outlive it.
+// target and re-creates lost copies until that one is saved. A CheckpointArchiver writes the archive
+// meanwhile, and the receipt waits for it. The constructor's references must outlive it.
 class CheckpointWriter {
  public:
   // `notify_change` is called after a receipt or an error appears.
@@ -73,15 +71,14 @@ class CheckpointWriter {
   // For the shutdown of any member: no receipt waits for the archive beyond `deadline`, and every checkpoint
   // is expedited. kNoDeadline undoes both.
   void limit_archive_wait(Instant deadline);
-  // Whether an attempt to write the archive is under way, or the first one is due.
-  bool is_archiving() const;
+  // See CheckpointArchiver.
+  bool is_archiving() const { return archiver_.is_archiving(); }
+  void prune_archive(const proto::Retention& retention) { archiver_.prune_archive(retention); }
 
   // An empty worker name means that no other machine is available.
   void set_replica_target(const proto::Member& target);
   // Frees a checkpoint that is no longer pending.
   void set_saved_step(const std::string& job_id, Step saved_step);
-  // Lets the archive drop what a step that this worker published replaces, also after the generation's end.
-  void prune_archive(const proto::Retention& retention);
 
   // The memory of the generation's last saved cache piece, for the next snapshot, or an empty buffer.
   Bytes take_spare_buffer();
@@ -95,12 +92,6 @@ class CheckpointWriter {
   struct PendingCheckpoint;
   using PieceList = std::vector<std::shared_ptr<PendingPiece>>;
 
-  // A checkpoint that this worker has published in the archive.
-  struct Publication {
-    std::shared_ptr<Session> session;
-    Step step = 0;
-  };
-
   struct StoreFailure {
     ErrorCode code;
     std::string message;
@@ -108,19 +99,10 @@ class CheckpointWriter {
   };
 
   Instant write_checkpoint();
-  Instant archive_checkpoint();
-  void delete_replaced_archives();
-  // Until when the receipt of `checkpoint` waits for the archive. Requires mutex_.
-  Instant get_archive_wait_deadline(const PendingCheckpoint& checkpoint) const;
   void release_saved_checkpoint();
   // Makes every piece durable locally and on `target`, skipping copies that are confirmed to exist.
   std::optional<StoreFailure> store_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces,
                                            const proto::Member& target);
-  // Returns false if it failed.
-  bool archive_pieces(PendingCheckpoint& checkpoint, const PieceList& pieces, bool is_complete);
-  void reclaim_archive_space(const PendingCheckpoint& checkpoint);
-  void publish_archive(const PendingCheckpoint& checkpoint);
-  void archive_stored_piece(const PendingCheckpoint& checkpoint, const proto::Piece& piece);
   void replicate_piece(PendingCheckpoint& checkpoint, PendingPiece& pending, const proto::Member& target);
   // Throws kAborted if `checkpoint` has been abandoned. Requires mutex_.
   void throw_if_abandoned(const PendingCheckpoint& checkpoint) const;
@@ -134,7 +116,6 @@ class CheckpointWriter {
   Duration response_timeout_;
   std::function<void()> notify_change_;
   LogLimiter error_log_;
-  LogLimiter archive_log_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<Session> session_;
@@ -143,13 +124,10 @@ class CheckpointWriter {
   std::shared_ptr<PendingCheckpoint> saved_checkpoint_;
   proto::Member replica_target_;
   Step saved_step_ = -1;  // of the latest set_saved_step
-  std::optional<Publication> unsaved_publication_;
-  std::optional<Publication> saved_publication_;
-  const PendingCheckpoint* archived_checkpoint_ = nullptr;  // the one that the archive's thread is reading
   Instant archive_wait_deadline_ = kNoDeadline;
 
   BackgroundLoop loop_;
-  BackgroundLoop archive_loop_;
+  CheckpointArchiver archiver_;  // has the step of checkpoint_, since both change under mutex_
 };
 
 }  // namespace halograph
