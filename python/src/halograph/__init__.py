@@ -22,7 +22,7 @@ from .progress import Progress
 from .results import Results
 from .training import predict_nodes, train_model
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 
 __all__ = [
     "ApiError",
