@@ -14,6 +14,7 @@
 # Starts a cluster inside the allocation and trains with one worker per node. Both directories must be on a
 # file system that all nodes share. The results go to WORK_DIRECTORY/run. Every checkpoint is archived in
 # WORK_DIRECTORY. Ten minutes before the time limit, the script saves one more and requeues itself.
+# A WORK_DIRECTORY serves one Slurm job at a time, so give each job of a sweep its own.
 set -euo pipefail
 shopt -s extglob nullglob
 
@@ -36,6 +37,7 @@ shift 2
 
 allocation="$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}"
 cluster_directory="$work_directory/cluster-$allocation"
+owner_directory="$work_directory/.owners"
 # Each node appends its name, because TMPDIR may be shared.
 state_prefix="${TMPDIR:-/tmp}/halograph-$allocation"
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
@@ -49,10 +51,84 @@ srun_process_ids=()
 run_node=(bash -c 'directory="$0-$(uname -n)/$1"
   { kill -0 $(cat "$directory/lock"); } 2>/dev/null || exec halograph "$@" --directory "$directory"' "$state_prefix")
 
+exit_with_refusal() {
+  echo "$*" >&2
+  exit 2
+}
+
+# One task of an array has the SLURM_JOB_ID that names all tasks in Slurm's commands.
+get_slurm_job() {
+  echo "${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_JOB_ID:+_$SLURM_ARRAY_TASK_ID}"
+}
+
+# Prints the state of Slurm job $1, ENDED for every final state, or the error of squeue.
+get_slurm_job_state() {
+  local output attempt
+  for ((attempt = 0; attempt < 30; attempt++)); do
+    # A job that is completing may end or be requeued.
+    if output=$(squeue --noheader --states=all --jobs="$1" --format=%T 2>&1); then
+      [[ "$output" == *COMPLETING ]] || break
+    elif [[ "$output" == *"Invalid job id"* ]]; then
+      output=''
+      break
+    fi
+    output=${output:-squeue failed}
+    sleep 5
+  done
+  case "${output##*$'\n'}" in
+    '' | BOOT_FAIL | CANCELLED | COMPLETED | DEADLINE | FAILED | NODE_FAIL | OUT_OF_MEMORY | PREEMPTED | TIMEOUT)
+      echo ENDED
+      ;;
+    *) echo "$output" ;;
+  esac
+}
+
+count_owners() {
+  local links=("$owner_directory"/+([0-9]))
+  echo "${#links[@]}"
+}
+
+# Sets owner_index. The symbolic link with the highest number names the owner of WORK_DIRECTORY. Only one job
+# can create the next link, on every shared file system, whereas flock may be local to a node and would end
+# at a requeue. See journal/slurm-work-directory-lock.md.
+acquire_work_directory() {
+  # squeue may not show the jobs of another cluster or user.
+  local scope="${SLURM_CLUSTER_NAME:-}:$UID" owner state
+  mkdir -p "$owner_directory"
+  while true; do
+    owner_index=$(count_owners)
+    owner=released
+    ((owner_index == 0)) || owner=$(readlink -v "$owner_directory/$owner_index")
+    if [[ "$owner" != released && "$owner" != "$scope:$(get_slurm_job)" ]]; then
+      [[ "${owner%:*}" == "$scope" ]] ||
+        exit_with_refusal "$work_directory belongs to a job of another cluster or user (CLUSTER:UID:JOB is $owner)." \
+          "Choose another WORK_DIRECTORY, or delete $owner_directory if that job has ended."
+      state=$(get_slurm_job_state "${owner##*:}")
+      [[ "$state" == ENDED ]] ||
+        exit_with_refusal "$work_directory is in use by Slurm job ${owner##*:} ($state)." \
+          "Choose another WORK_DIRECTORY, or submit with --dependency=afterany:${owner##*:} to continue that job."
+    fi
+    ((++owner_index))
+    ! ln -sT "$scope:$(get_slurm_job)" "$owner_directory/$owner_index" || return 0
+    (($(count_owners) >= owner_index)) || exit 1
+  done
+}
+
+# The script may outlive its allocation on a node that Slurm cannot reach.
+require_ownership() {
+  (($(count_owners) <= owner_index)) || exit_with_refusal "A later allocation has taken over $work_directory."
+}
+
+release_work_directory() {
+  ln -sT released "$owner_directory/$((owner_index + 1))" || true
+}
+
 # Sets latest_step to the highest complete step and latest_archive to its archive, if there is one, and
 # deletes all else that earlier allocations left.
 prune_archives() {
   local manifest latest_manifest='' step directory
+  # Listed before the check, so that none belongs to a later owner.
+  local directories=("$work_directory"/@(archive|cluster)-+([0-9])-+([0-9]))
   latest_step=0
   for manifest in "$work_directory"/archive-+([0-9])-+([0-9])/job-*/step-*/manifest.*.piece; do
     step=${manifest##*/step-}
@@ -63,7 +139,8 @@ prune_archives() {
     fi
   done
   latest_archive=${latest_manifest%/job-*}
-  for directory in "$work_directory"/@(archive|cluster)-+([0-9])-+([0-9]); do
+  require_ownership
+  for directory in "${directories[@]}"; do
     if [[ "$directory" != "$latest_archive" && "$directory" != *"-$allocation" ]]; then
       rm -rf "$directory"
     fi
@@ -72,7 +149,7 @@ prune_archives() {
 
 list_live_hosts() {
   local node_list
-  node_list=$(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%N) && scontrol show hostnames "$node_list"
+  node_list=$(squeue --noheader --jobs="$(get_slurm_job)" --format=%N) && scontrol show hostnames "$node_list"
 }
 
 has_lost_node() {
@@ -87,7 +164,7 @@ requeue_after_node_failure() {
   local names
   while sleep $((20 * (SLURM_PROCID > 1 ? SLURM_PROCID : 1))); do
     if names=$(list_live_hosts) && ! grep -qxF "$1" <<<"$names"; then
-      scontrol requeue "$SLURM_JOB_ID"
+      scontrol requeue "$(get_slurm_job)"
     fi
   done
 }
@@ -104,7 +181,7 @@ start_cluster() {
   "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 "${run_node[@]}" worker --cluster "$HALOGRAPH_CLUSTER" &
   srun_process_ids+=($!)
   "${srun[@]}" --ntasks="${#hosts[@]}" --ntasks-per-node=1 bash -c \
-    "$(declare -f list_live_hosts requeue_after_node_failure); requeue_after_node_failure ${hosts[0]}" &
+    "$(declare -f get_slurm_job list_live_hosts requeue_after_node_failure); requeue_after_node_failure ${hosts[0]}" &
   monitor_process_id=$!
   # A client gives up within seconds while no coordinator listens yet.
   for ((index = 0; index < 100; index++)); do
@@ -141,8 +218,7 @@ split_flags() {
   while (($# > 0)); do
     case "$1 ${2-}" in
       --archive-directory[\ =]*)
-        echo "--archive-directory is not allowed: the script archives every checkpoint in $work_directory." >&2
-        exit 2
+        exit_with_refusal "--archive-directory is not allowed: the script archives every checkpoint in $work_directory."
         ;;
       --@(initial-weights|resume-from|replay)\ ?* | --@(new-output-layer|allow-mismatch)\ @(on|off))
         start_flags+=("$1=$2")
@@ -159,11 +235,13 @@ split_flags() {
 select_initial_state() {
   local record="$work_directory/.start-flags"
   if [[ -z "$latest_archive" ]]; then
+    [[ ! -e "$work_directory/run/summary.json" ]] ||
+      exit_with_refusal "$work_directory/run holds the results of a job that has no archive to continue from." \
+        "Move them away, or choose another WORK_DIRECTORY."
     echo "${start_flags[*]}" >"$record"
   elif [[ -n "${start_flags[*]}" && -f "$record" && "${start_flags[*]}" != "$(<"$record")" ]]; then
-    echo "$work_directory holds a job that did not start with ${start_flags[*]}." \
-      "Omit these flags to continue it, or choose another WORK_DIRECTORY." >&2
-    exit 2
+    exit_with_refusal "$work_directory holds a job that did not start with ${start_flags[*]}." \
+      "Omit these flags to continue it, or choose another WORK_DIRECTORY."
   else
     start_flags=(--resume-from "$latest_archive")
   fi
@@ -250,6 +328,7 @@ is_archived() {
 export_results() {
   local status
   while true; do
+    require_ownership
     halograph export "$job_id" --output "$work_directory/run" --overwrite && return || status=$?
     ! is_archived || return "$status"
     echo "Repeating the export, because the results may not be archived." >&2
@@ -286,6 +365,7 @@ copy_output() {
 }
 
 split_flags "$@"
+acquire_work_directory
 prune_archives
 select_initial_state
 exec > >(copy_output) 2> >(copy_output >&2)
@@ -312,16 +392,19 @@ fi
 
 remove_cluster || echo "The nodes may still have the directories $state_prefix-*." >&2
 kill "$monitor_process_id" 2>/dev/null || true
+require_ownership
 # Status 1 is a refused request, and 5 means that the cluster cannot continue.
 if ((exit_status == stalled_exit_status)) || { $is_ending && ((exit_status != 0)); } ||
   { ((exit_status == 1 || exit_status == 5)) && has_lost_node; }; then
   if has_reached_requeue_limit; then
     echo "The job is not requeued: $max_repeated_allocation_count allocations ended at archived step $latest_step," \
       "although no node failed. Check this log for crashes and out-of-memory kills." >&2
+    release_work_directory
     exit "$stalled_exit_status"
   fi
-  scontrol requeue "$SLURM_JOB_ID"
+  scontrol requeue "$(get_slurm_job)"
   exit
 fi
 prune_archives
+release_work_directory
 exit "$exit_status"

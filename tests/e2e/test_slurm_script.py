@@ -14,6 +14,7 @@ pytestmark = pytest.mark.private_namespaces
 
 HOSTS = [f"127.0.0.{index}" for index in range(1, 5)]
 # The file live-hosts is Slurm's view of the allocation. A node in failed-hosts starts no task.
+# The file state-JOB has the state of a job that Slurm knows.
 STUBS = {
     "srun": """
         hosts=$SLURM_JOB_NODELIST
@@ -27,8 +28,11 @@ STUBS = {
           unshare --uts bash -c 'hostname $0 && exec "$@"' $host "$@" &
         done
         wait""",
-    "scontrol": "if [[ $1 == show ]]; then printf '%s\\n' $3; else touch requeued; fi",
-    "squeue": "cat live-hosts",
+    "scontrol": "if [[ $1 == show ]]; then printf '%s\\n' $3; else echo $2 >requeued; fi",
+    "squeue": """
+        [[ $* =~ --jobs=([0-9_]+).*%T ]] || exec cat live-hosts
+        [[ ! -e controller-down ]] || { echo "Unable to contact slurm controller" >&2; exit 1; }
+        cat state-${BASH_REMATCH[1]} 2>/dev/null || { echo "Invalid job id specified" >&2; exit 1; }""",
     "sleep": "exec /bin/sleep 0.1",
 }
 
@@ -46,15 +50,16 @@ def start_allocation(small_dataset, tmp_path):
     (tmp_path / "failed-hosts").touch()
 
     @contextlib.contextmanager
-    def start_script(restart_count, *flags, hosts=HOSTS, **options):
+    def start_script(restart_count, *flags, hosts=HOSTS, job_id=1, variables=None, **options):
         environment = {
             **os.environ,
             "PATH": f"{tmp_path / 'bin'}:{os.environ['PATH']}",
             "TMPDIR": str(tmp_path / "tmp"),
             "HALOGRAPH_JOIN_TIMEOUT": "2",
-            "SLURM_JOB_ID": "1",
+            "SLURM_JOB_ID": str(job_id),
             "SLURM_RESTART_COUNT": str(restart_count),
             "SLURM_JOB_NODELIST": " ".join(hosts),
+            **(variables or {}),
         }
         command = ["bash", REPOSITORY / "examples/deployment/train.sbatch", small_dataset, "work"]
         command += ["--hidden=8", "--threads=1", *map(str, flags)]
@@ -315,3 +320,92 @@ def test_a_job_whose_workers_always_crash_is_requeued_only_twice(start_allocatio
                 os.kill(int((tmp_path / f"worker-{host}").read_text()), signal.SIGKILL)
             assert script.wait(timeout=120) == expected_status
         assert (tmp_path / "requeued").exists() == (expected_status == 0)
+
+
+ENDLESS_JOB = ("--steps", 1_000_000, "--checkpoint-interval", 10)
+
+
+def run_refused_allocation(start_allocation, **options):
+    """Returns the error of job 2."""
+    with start_allocation(
+        0, "--steps", 1, hosts=HOSTS[2:], job_id=2, stderr=subprocess.PIPE, text=True, **options
+    ) as script:
+        assert script.wait(timeout=60) == 2
+        return script.stderr.read()
+
+
+def test_a_work_directory_is_refused_until_its_job_has_ended(start_allocation, tmp_path):
+    (tmp_path / "state-1").write_text("RUNNING")
+    with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]) as script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        assert "in use by Slurm job 1 (RUNNING)" in run_refused_allocation(start_allocation)
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait() == 0
+
+    for state in ("COMPLETING", "PENDING"):
+        (tmp_path / "state-1").write_text(state)
+        assert f"({state})" in run_refused_allocation(start_allocation)
+    (tmp_path / "state-1").write_text("CANCELLED")
+    (tmp_path / "controller-down").touch()
+    assert "Unable to contact" in run_refused_allocation(start_allocation)
+    (tmp_path / "controller-down").unlink()
+    other_cluster = {"SLURM_CLUSTER_NAME": "other"}
+    assert "another cluster" in run_refused_allocation(start_allocation, variables=other_cluster)
+    assert sorted(path.name for path in tmp_path.glob("work/[!.]*")) == ["archive-1-0", "cluster-1-0"]
+
+    # Job 2 releases the directory, so job 3 needs no answer from its cluster.
+    step_count = max(list_archived_steps(tmp_path))
+    for job_id, variables in [(2, None), (3, other_cluster)]:
+        step_count += 5
+        options = {"hosts": HOSTS[:2], "job_id": job_id, "variables": variables}
+        with start_allocation(0, "--steps", step_count, **options) as script:
+            assert script.wait(timeout=120) == 0
+        assert len(RunDirectory(tmp_path / "work/run").read_history()) == step_count
+
+
+def test_only_one_of_two_simultaneous_array_tasks_takes_over_a_work_directory(start_allocation, tmp_path):
+    (tmp_path / "work/.owners").mkdir(parents=True)
+    (tmp_path / "work/.owners/1").symlink_to(f":{os.getuid()}:99")
+    # Both tasks have found that job 99 has ended before either creates its link.
+    (tmp_path / "bin/ln").write_text(
+        "#!/bin/bash\ntouch ready-$SLURM_JOB_ID\n"
+        'until [[ -e ready-1 && -e ready-2 ]]; do sleep 1; done\nexec /bin/ln "$@"\n'
+    )
+    (tmp_path / "bin/ln").chmod(0o755)
+    with contextlib.ExitStack() as stack:
+        scripts = {}
+        for task_id, hosts in [(1, HOSTS[:2]), (2, HOSTS[2:])]:
+            (tmp_path / f"state-1_{task_id}").write_text("RUNNING")
+            variables = {"SLURM_ARRAY_JOB_ID": "1", "SLURM_ARRAY_TASK_ID": str(task_id)}
+            scripts[task_id] = stack.enter_context(
+                start_allocation(0, *ENDLESS_JOB, hosts=hosts, job_id=task_id, variables=variables)
+            )
+        wait_until(lambda: any(script.poll() == 2 for script in scripts.values()), "the refusal of a task")
+        (owner_id,) = (task_id for task_id, script in scripts.items() if script.poll() is None)
+        wait_until(lambda: list(tmp_path.glob("work/archive-*/job-*/step-*")), "an archived checkpoint")
+        assert [path.name for path in tmp_path.glob("work/cluster-*")] == [f"cluster-{owner_id}-0"]
+        scripts[owner_id].send_signal(signal.SIGUSR1)
+        assert scripts[owner_id].wait() == 0
+    assert (tmp_path / "requeued").read_text() == f"1_{owner_id}\n"
+
+
+def test_a_script_that_outlives_its_allocation_does_not_disturb_the_next(start_allocation, tmp_path):
+    with start_allocation(0, *ENDLESS_JOB, hosts=HOSTS[:2]) as old_script:
+        wait_until(lambda: list_archived_steps(tmp_path), "an archived checkpoint")
+        os.killpg(old_script.pid, signal.SIGSTOP)
+        with start_allocation(1, *ENDLESS_JOB, hosts=HOSTS[2:]):
+            credentials = tmp_path / "work/cluster-1-1/cluster.json"
+            wait_until(credentials.exists, "the next cluster")
+            os.killpg(old_script.pid, signal.SIGCONT)
+            old_script.send_signal(signal.SIGUSR1)
+            assert old_script.wait(timeout=60) == 2
+            assert credentials.exists()
+            assert not (tmp_path / "requeued").exists()
+
+
+def test_results_without_an_archive_are_not_replaced_by_another_job(
+    start_allocation, small_dataset, tmp_path
+):
+    run = train_graph(small_dataset, tmp_path / "work/run", 1, "--steps", 2)
+    assert "holds the results" in run_refused_allocation(start_allocation)
+    assert run.read_summary()["steps"] == 2
