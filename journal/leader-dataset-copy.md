@@ -10,4 +10,4 @@ For a submission or resumption, that rule would let every mistyped path cause a 
 
 **Test.** `test_job_shrinks_although_the_leader_has_lost_its_copy_of_the_dataset` failed without it. `test_submission_is_accepted_although_the_leader_has_lost_its_copy_of_the_dataset` did too. `test_dataset_that_no_coordinator_can_read_is_refused_without_a_failover` covers the refusal.
 
-**With an archive.** An independent test hid a file system that held both the dataset and the archive. The archive's check came first and refused the submission, so the leader never resigned. It now comes second; `test_submission_is_accepted_although_the_leader_lacks_the_dataset_and_the_archive` failed before. A leader that lacks only the archive's file system still refuses.
+**With an archive.** An independent test hid a file system that held both the dataset and the archive. The archive's check came first and refused the submission, so the leader never resigned. It now comes second; `test_submission_is_accepted_although_the_leader_lacks_the_dataset_and_the_archive` failed before. [archive-marker.md](archive-marker.md) covers a leader that lacks only the archive's file system.

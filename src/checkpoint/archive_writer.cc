@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "checkpoint/archive_marker.h"
 #include "checkpoint/checkpoint_directory.h"
 #include "checkpoint/piece_reader.h"
 
@@ -25,12 +26,18 @@ Step parse_entry_step(std::string_view entry_name) {
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(FileSystem& file_system, const std::filesystem::path& archive_directory,
-                             proto::Manifest job_manifest, PartitionId partition, int64_t keep_count)
+                             proto::Manifest job_manifest, PartitionId partition, int64_t keep_count,
+                             std::string marker_id)
     : file_system_(file_system),
       directory_(archive_directory / job_manifest.job_id()),
       job_manifest_(std::move(job_manifest)),
       partition_(partition),
-      keep_count_(std::max<int64_t>(keep_count, 1)) {}
+      keep_count_(std::max<int64_t>(keep_count, 1)),
+      marker_id_(std::move(marker_id)) {}
+
+void ArchiveWriter::require_marker() const {
+  require_archive_marker(file_system_, directory_.parent_path(), marker_id_);
+}
 
 std::filesystem::path ArchiveWriter::get_partial_directory(Step step) const {
   return directory_ / get_partial_name(get_archive_entry_name(step, job_manifest_.generation()));

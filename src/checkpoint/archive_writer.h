@@ -15,7 +15,11 @@ class ArchiveWriter {
   // `job_manifest` has the fields that all checkpoints of the generation share. `file_system` must outlive
   // the writer.
   ArchiveWriter(FileSystem& file_system, const std::filesystem::path& archive_directory,
-                proto::Manifest job_manifest, PartitionId partition, int64_t keep_count);
+                proto::Manifest job_manifest, PartitionId partition, int64_t keep_count,
+                std::string marker_id = "");
+
+  // Throws kConflict unless archive_directory is, at this moment, the directory that the submission marked.
+  void require_marker() const;
 
   // Adds `piece` to the checkpoint of `step`, unless an earlier attempt did. A history piece that the archive
   // has intact is linked. Otherwise `write_contents` must append the whole file. The history pieces must
@@ -66,6 +70,7 @@ class ArchiveWriter {
   proto::Manifest job_manifest_;
   PartitionId partition_;
   size_t keep_count_;
+  std::string marker_id_;
   Step durable_step_ = -1;  // whose partial directory has a durable name
 };
 

@@ -169,7 +169,11 @@ Instant CheckpointArchiver::archive_checkpoint() {
   bool is_published = false;
   std::string failure;
   try {
-    is_published = archive_pieces(*checkpoint, pieces, is_complete);
+    const ArchiveWriter& archive = checkpoint->session->destination.writer;
+    archive.require_marker();
+    const bool has_entry = archive_pieces(*checkpoint, pieces, is_complete);
+    archive.require_marker();  // The file system may have been unmounted meanwhile.
+    is_published = has_entry;
   } catch (const Error& error) {
     loop_.throw_if_stopping();
     failure = fmt::format("archive step {}: {}", checkpoint->step, error.what());

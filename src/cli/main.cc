@@ -11,6 +11,7 @@
 #include "cli/exit_status.h"
 #include "cli/notice.h"
 #include "common/build_info.h"
+#include "common/local_path.h"
 
 namespace halograph {
 namespace {
@@ -52,14 +53,18 @@ void check_subcommand(CLI::App& app, std::span<char*> arguments) {
   }
 }
 
-// CLI11 accepts an empty value for a required flag, and reads an integer with a leading zero as octal.
+// CLI11 accepts an empty value for a required flag and a URL for a path, and reads an integer with a leading
+// zero as octal.
 void add_value_rules(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_required() && option->nonpositional()) {
       option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
     }
-    if (const std::string type = option->get_type_name();
-        type.starts_with("INT") || type.starts_with("UINT")) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("DIR") || type.starts_with("RUN_DIR") || type.starts_with("FILE")) {
+      option->each([name = option->get_name()](const std::string& path) { require_local_path(name, path); });
+    }
+    if (type.starts_with("INT") || type.starts_with("UINT")) {
       option->transform([](std::string text) {
         while (text.size() > 1 && text[0] == '0' && std::isdigit(static_cast<unsigned char>(text[1])) != 0) {
           text.erase(0, 1);

@@ -248,7 +248,8 @@ CheckpointDestination JobRunner::make_destination(const proto::Assignment& assig
     destination.archive_file_system = archive_file_systems_.get_file_system(
         config.archive_directory, {assignment.dataset_roots().begin(), assignment.dataset_roots().end()});
     destination.archive.emplace(*destination.archive_file_system, config.archive_directory,
-                                std::move(manifest), assignment.partition(), config.keep_checkpoints);
+                                std::move(manifest), assignment.partition(), config.keep_checkpoints,
+                                assignment.archive_marker_id());
   }
   return destination;
 }

@@ -7,7 +7,8 @@ import subprocess
 
 import pytest
 from e2e_support import EndlessJob, make_community_graph, prepare_graph, wait_until
-from e2e_support.store_faults import get_directory, kill_coordinator, kill_processes, restart_processes
+from e2e_support.disks import hide_directory, unshare_mounts
+from e2e_support.store_faults import get_directory, kill_coordinator
 
 pytestmark = pytest.mark.private_namespaces
 
@@ -54,20 +55,12 @@ def test_member_with_a_full_disk_leaves_the_quorum_until_it_has_space(start_clus
 def cluster(start_cluster):
     """Each coordinator has its own mounts."""
     cluster = start_cluster("--failure-timeout", 3, machines=3, coordinators=3)
-    coordinators = cluster.get_process_names("coordinator")
-    kill_processes(cluster, coordinators)
-    for name in coordinators:
-        cluster.processes[name]["command"][:0] = ["unshare", "--mount"]
-    restart_processes(cluster, coordinators)
+    unshare_mounts(cluster, cluster.get_process_names("coordinator"))
     return cluster
 
 
-def hide_directory_from_leader(cluster, directory):
-    pid = cluster.processes[cluster.get_json("/v1/health")["leader"]]["pid"]
-    subprocess.run(
-        ["nsenter", f"--mount=/proc/{pid}/ns/mnt", "mount", "-r", "-t", "tmpfs", "tmpfs", directory],
-        check=True,
-    )
+def hide_directory_from_leader(cluster, directory, mode="ro"):
+    hide_directory(cluster, cluster.get_json("/v1/health")["leader"], directory, mode)
 
 
 def test_job_shrinks_although_the_leader_has_lost_its_copy_of_the_dataset(cluster, small_dataset):
@@ -104,11 +97,31 @@ def test_submission_is_accepted_although_the_leader_lacks_the_dataset_and_the_ar
     cluster.run_command("wait", cluster.submit_job(dataset, 2, *flags))
 
 
-@pytest.mark.xfail(reason="the other coordinators probe only the dataset", strict=True, raises=AssertionError)
-def test_submission_is_accepted_although_the_leader_lacks_only_the_archive(cluster, small_dataset, tmp_path):
+@pytest.mark.parametrize("mode", ["ro", "rw"])
+def test_submission_is_accepted_although_the_leader_lacks_only_the_archive(
+    mode, cluster, small_dataset, tmp_path
+):
     (tmp_path / "archive").mkdir()
-    hide_directory_from_leader(cluster, tmp_path / "archive")
-    cluster.submit_job(small_dataset, 2, "--steps", 5, "--archive-directory", tmp_path / "archive")
+    hide_directory_from_leader(cluster, tmp_path / "archive", mode)
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--archive-directory", tmp_path / "archive")
+    cluster.run_command("wait", job_id)
+    assert cluster.get_progress(job_id)["archive_error"] == ""
+    assert list(tmp_path.glob(f"archive/{job_id}/step-0000000005-*"))
+
+
+def test_archive_that_no_two_coordinators_share_is_refused_without_a_failover(
+    cluster, small_dataset, tmp_path
+):
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    for name in cluster.get_process_names("coordinator"):
+        hide_directory(cluster, name, archive, "rw")
+    leader = cluster.get_json("/v1/health")["leader"]
+    result = cluster.run_command(
+        "submit", small_dataset, "--workers", 1, "--archive-directory", archive, exit_status=1
+    )
+    assert "expected a file system that all machines share" in result.stderr
+    assert cluster.get_json("/v1/health")["leader"] == leader
 
 
 @pytest.mark.parametrize(

@@ -47,13 +47,15 @@ def test_an_archive_that_becomes_a_link_is_not_written(start_cluster, root, tmp_
     cluster = start_cluster("--dataset-root", root)
     blocking_job = EndlessJob(cluster, root / "dataset", 2)
     job_id = post_job(cluster, root / "dataset", archive_directory=f"{root}/archive").parse_json()["job_id"]
-    (tmp_path / "outside").mkdir()
+    # The target has the job's marker, so only the roots prevent the write.
+    (root / "archive").rename(tmp_path / "outside")
+    (marker,) = (tmp_path / "outside").iterdir()
     (root / "archive").symlink_to(tmp_path / "outside")
 
     cluster.run_command("cancel", blocking_job.job_id, "--no-save")
 
     cluster.wait_for_progress(job_id, lambda job: "dataset_roots" in job["archive_error"])
-    assert list((tmp_path / "outside").iterdir()) == []
+    assert list((tmp_path / "outside").iterdir()) == [marker]
 
 
 def test_a_job_below_a_removed_root_is_not_resumed(start_cluster, root, tmp_path):

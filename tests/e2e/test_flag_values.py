@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 
 import halograph
 import pytest
@@ -17,6 +18,55 @@ def test_an_empty_output_is_refused_before_training(small_dataset, tmp_path):
     train = ("train", small_dataset, "--workers", 1, "--steps", 1, "--output", "")
     assert "--output" in run_halograph(*train, exit_status=2, cwd=tmp_path).stderr
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "generate road-sensor --nodes 1000 --output",
+        "prepare input --output",
+        "plan input --workers 1 --output-assignment",
+        "train input --workers 1 --output",
+        "compare input --output",
+        "predict run input --output",
+        "export job-1 --output",
+        "resume job-1 --archive-directory",
+        "user add ada --output",
+        "cluster init --directory",
+        "worker --cluster cluster.json --directory",
+        "coordinator --cluster cluster.json --name coordinator-0 --directory",
+    ],
+)
+def test_a_url_is_refused_as_an_output_directory(arguments, tmp_path):
+    result = run_halograph(*arguments.split(), "unknown://bucket/key", exit_status=1, cwd=tmp_path)
+    assert f"{arguments.split()[-1]} is the URL 'unknown://bucket/key'" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    "url", ["unknown://bucket/key", "HTTP://localhost/key", Path("unknown://bucket/key")]
+)
+def test_a_url_is_refused_in_toml_python_and_the_api(
+    url, shared_cluster, small_dataset, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    Path("job.toml").write_text(f'archive_directory = "{url}"')
+    for options in ({"config": "job.toml"}, {"archive_directory": url}):
+        with pytest.raises(halograph.HalographError, match="archive_directory is the URL"):
+            halograph.train_model(small_dataset, "run", workers=1, steps=1, **options)
+    with pytest.raises(halograph.InputError, match="output_directory is the URL"):
+        halograph.prepare_arrays(url, edge_index=[[0], [1]], features=[[0.0], [1.0]], labels=[0, 1])
+    body = {"dataset": str(small_dataset), "workers": 1, "config": {"archive_directory": str(url)}}
+    response = shared_cluster.send_request("POST", "/v1/jobs", body=body)
+    assert response.status == 400
+    assert "archive_directory is the URL" in response.parse_json()["error"]
+    assert list(tmp_path.iterdir()) == [tmp_path / "job.toml"]
+
+
+def test_a_path_may_contain_a_colon(tmp_path):
+    for path in ("run-12:30/graph", "./unknown:/graph"):
+        run_halograph("generate", "road-sensor", "--nodes", 1000, "--output", path, cwd=tmp_path)
+        assert list((tmp_path / path).iterdir())
 
 
 def test_a_false_option_needs_and_excludes_no_other(small_dataset, tmp_path):

@@ -292,21 +292,20 @@ def test_a_job_resumes_only_on_its_own_dataset_below_the_roots(start_cluster, sm
         assert cluster.send_request("POST", f"/v1/jobs/{job_id}/resume", body=body).status == status
 
 
-@pytest.mark.xfail(reason="a resumption cannot change archive_directory", strict=True, raises=AssertionError)
 def test_a_run_directory_that_is_renamed_with_its_archive_continues(tmp_path):
     graph, old, new = write_tables(tmp_path / "graph"), tmp_path / "old", tmp_path / "new"
-    with start_job(graph, old, "--archive-directory", old / "archive") as (process, cluster, _):
-        process.send_signal(signal.SIGINT)
-        process.wait()
-    wait_until(lambda: not find_processes_using(cluster.directory), "the end of the cluster")
+    job_id = interrupt_job(graph, old, "--archive-directory", old / "archive")["job_id"]
     old.rename(new)
+    old_entry = max(new.glob(f"archive/{job_id}/step-*"))
 
-    arguments = ("train", graph, "--output", new, *ENDLESS_JOB, "--archive-directory", new / "archive")
-    with subprocess.Popen([BINARY, *map(str, arguments)], stderr=subprocess.PIPE, text=True) as process:
-        has_resumed = any("Resuming from step" in line for line in process.stderr)
-        process.kill()
+    mistyped = ("train", graph, "--output", new, *ENDLESS_JOB, "--archive-directory", new / "absent")
+    assert "--archive-directory was" in run_halograph(*mistyped, exit_status=1).stderr
+    assert interrupt_job(graph, new, "--archive-directory", new / "archive")["job_id"] == job_id
 
-    assert has_resumed
+    assert "Resuming from step" in new.with_suffix(".log").read_text()
+    assert "not archived" not in new.with_suffix(".log").read_text()
+    assert max(new.glob(f"archive/{job_id}/step-*")) > old_entry
+    assert not old.exists()
 
 
 def test_a_finished_run_refuses_a_checkpoint_that_it_cannot_write(small_dataset, tmp_path):

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs examples/deployment/train.sbatch under a real Slurm, whose four nodes are namespaces of this host. The
-# job loses a node, requeues itself before its time limit, loses the node of its script, and finishes.
+# job loses a node, requeues itself before its time limit, loses the node of its script, and finishes. A job
+# array is refused its WORK_DIRECTORY.
 # Needs root and the Debian packages slurmctld, slurmd, slurm-client, munge, iproute2 and jq. It takes about
 # five minutes, so scripts/test.sh does not run it.
 set -euo pipefail
@@ -100,6 +101,8 @@ sbatch --nodes=4 --time=13 "$repository/examples/deployment/train.sbatch" datase
 
 wait_until check_job 0 '.saved_step > 0'
 has_slurm_job_field mem=16000M
+# These tasks start once job 1 is requeued.
+sbatch --nodes=1 --time=13 --array=1-2 "$repository/examples/deployment/train.sbatch" dataset work --steps 1
 power_off_node 2
 wait_until check_job 0 '.workers == 3 and .state == "running"'
 step=$(check_job 0 .step)
@@ -117,6 +120,7 @@ step_count=$((10#$(basename work/archive-1-1/job-*/step-* | cut -d- -f2) + 500))
 echo "steps = $step_count" >job.toml
 
 wait_until has_slurm_job_field JobState=COMPLETED
+(($(grep -l 'is in use by Slurm job 1 ' slurm-2_[12].out | wc -l) == 2))
 jq -e --slurp "map(.step) == [range(1; $step_count + 1)]" work/run/history.jsonl
 [[ "$(echo work/*)" == "work/archive-1-2 work/cluster-1-2 work/run" ]]
 for index in 1 2 3 4; do

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import re
 import shutil
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
@@ -80,6 +81,11 @@ def make_conversion_directory(
     `option_names` are checked first, because a conversion may take long.
     """
     check_option_names("prepare", option_names)
+    # The binary refuses a URL too, but only after the conversion has created it as a relative path.
+    if re.match(r"[A-Za-z][-+.A-Za-z0-9]*:/", os.fspath(output_directory)):
+        raise InputError(
+            f"output_directory is the URL '{output_directory}', expected a path on a mounted file system"
+        )
     output_path = Path(output_directory).resolve()
     directory = output_path.with_name(f".{output_path.name}.input")
     try:

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/local_path.h"
 
 namespace halograph {
 namespace {
@@ -49,15 +50,15 @@ std::string format_default(const nlohmann::json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-// Workers do not share the client's working directory.
+}  // namespace
+
 void make_archive_directory_absolute(nlohmann::json& settings, const std::filesystem::path& base_directory) {
   const auto value = settings.find("archive_directory");
   if (value != settings.end() && value->is_string() && !value->get<std::string>().empty()) {
+    require_local_path("archive_directory", value->get<std::string>());
     *value = (base_directory / value->get<std::string>()).lexically_normal();
   }
 }
-
-}  // namespace
 
 std::string get_flag_name(std::string_view setting_name) {
   std::string name = fmt::format("--{}", setting_name);

@@ -32,6 +32,9 @@ class JobFlags {
   std::map<const JobConfigField*, std::string> flag_values_;
 };
 
+// Workers do not share the client's working directory. Throws kInvalidArgument for a URL.
+void make_archive_directory_absolute(nlohmann::json& settings, const std::filesystem::path& base_directory);
+
 // "--learning-rate" for "learning_rate".
 std::string get_flag_name(std::string_view setting_name);
 

@@ -116,7 +116,8 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   const std::unique_ptr<Coordinator> coordinator = start_coordinator(
       options, {get_system_runtime(), *network, *store, open_dataset_for_planning, get_wall_time,
                 [&] { return machine_list_mirror.get_list(); }, is_api_reachable,
-                std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe)});
+                std::bind_front(&DatasetProbe::can_others_read_dataset, &dataset_probe),
+                std::bind_front(&DatasetProbe::probe_archive, &dataset_probe)});
   ApiGateway gateway(options, *coordinator, *store, dataset_probe);
   spdlog::info("coordinator {} of machine {} serves the API at {}", arguments.name, machine,
                format_address({self.host, self.http_port}));
@@ -138,6 +139,7 @@ void add_coordinator_command(CLI::App& app) {
       ->required();
   command->add_option("--name", arguments->name, "One of the coordinators in cluster.json")->required();
   command->add_option("--directory", arguments->directory, "This coordinator's state, on a local disk")
+      ->type_name("DIR")
       ->required();
   command->add_option("--machine", arguments->machine,
                       "As for the workers on this machine (default: the host name)");

@@ -19,6 +19,7 @@ constexpr double kWaitRetrySeconds = 900;
 
 struct JobCommandFlags {
   std::string job_id;
+  std::optional<std::string> archive_directory;
   bool skips_save = false;
   bool follows = false;
   bool is_quiet = false;
@@ -104,6 +105,10 @@ void resume_job(ApiClient& client, const JobCommandFlags& flags) {
   if (flags.worker_count > 0) {
     body["workers"] = flags.worker_count;
   }
+  if (flags.archive_directory) {
+    body["archive_directory"] = *flags.archive_directory;
+    make_archive_directory_absolute(body, std::filesystem::current_path());
+  }
   client.send_json("POST", get_job_path(flags.job_id, "/resume"), body);
 }
 
@@ -173,6 +178,12 @@ void add_job_commands(CLI::App& app) {
   resume->add_option("--steps", flags->step_count, "The new total number of steps");
   resume->add_option("--learning-rate", flags->learning_rate, "The learning rate of the remaining steps");
   add_workers_flag(*resume, flags->worker_count);
+  resume
+      ->add_option_function<std::string>(
+          "--archive-directory",
+          [flags](const std::string& directory) { flags->archive_directory = directory; },
+          "The directory for the archive from now on, or \"\" for none")
+      ->type_name("DIR");
 
   add_command("delete", "Delete a job that has ended, with its checkpoints and results", delete_job);
 }

@@ -25,6 +25,7 @@ namespace {
 
 // Keys of a run's settings.
 constexpr const char* kLearningRateKey = "--learning-rate";
+constexpr const char* kArchiveDirectoryKey = "--archive-directory";
 constexpr const char* kDatasetChecksumKey = "the dataset's checksum";
 constexpr const char* kResumedChecksumKey = "the checksum of --resume-from";
 // Present once --resume has changed the learning rate.
@@ -89,6 +90,11 @@ void require_readable_shard(const std::string& dataset_location) {
       throw_error(error.get_code(), "{}; restore the dataset and run the same command again", error.what());
     }
   }
+}
+
+// Unlike std::filesystem::equivalent, it accepts directories that do not exist.
+bool is_same_directory(const std::string& left, const std::string& right) {
+  return std::filesystem::weakly_canonical(left) / "" == std::filesystem::weakly_canonical(right) / "";
 }
 
 class TrainingRun {
@@ -247,6 +253,11 @@ class TrainingRun {
         previous.erase(get_flag_name(name));
       }
     }
+    // The archive may have been moved, like the dataset.
+    if (!previous.value(kArchiveDirectoryKey, "").empty() &&
+        std::filesystem::is_directory(settings.value(kArchiveDirectoryKey, ""))) {
+      previous.erase(kArchiveDirectoryKey);
+    }
     std::vector<std::string> differences;
     for (const auto& item : settings.items()) {
       if (previous.contains(item.key()) && previous.at(item.key()) != item.value()) {
@@ -301,16 +312,21 @@ class TrainingRun {
     const std::string job_id = job.at("job_id");
     const nlohmann::json description = client.get_json(get_job_path(job_id));
     const double learning_rate = settings_.at(kLearningRateKey);
+    nlohmann::json resumption = {{"learning_rate", learning_rate}, {"dataset", submission.dataset_location}};
+    if (const std::string& archive = submission.config.archive_directory;
+        !is_same_directory(archive, description.at("config").at("archive_directory"))) {
+      resumption["archive_directory"] = archive;
+    }
     const bool has_changed = description.at("config").at("learning_rate") != learning_rate ||
-                             description.at("dataset") != submission.dataset_location;
+                             description.at("dataset") != submission.dataset_location ||
+                             resumption.contains("archive_directory");
     while (has_changed && !has_job_ended(job)) {
       job = client.send_json("POST", get_job_path(job_id, "/cancel?wait_seconds=2"), {{"save", false}});
     }
     const nlohmann::json& saved_step = job.at("saved_step");
     print_notice("Resuming from step {}.", saved_step.is_null() ? "0" : saved_step.dump());
     if (has_job_ended(job) && job.at("state") != "succeeded") {
-      client.send_json("POST", get_job_path(job_id, "/resume"),
-                       {{"learning_rate", learning_rate}, {"dataset", submission.dataset_location}});
+      client.send_json("POST", get_job_path(job_id, "/resume"), resumption);
     }
     return job_id;
   }

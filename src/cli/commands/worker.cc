@@ -185,6 +185,7 @@ void add_worker_command(CLI::App& app) {
       ->envname("HALOGRAPH_CLUSTER")
       ->required();
   command->add_option("--directory", arguments->directory, "This worker's state, on a local disk")
+      ->type_name("DIR")
       ->required();
   command->add_option("--name", arguments->name, "Unique in the cluster (default: the host name)");
   command->add_option("--machine", arguments->machine, "The failure domain (default: the host name)");

@@ -1,7 +1,5 @@
 #include "coordinator/api/job_admission.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -100,23 +98,6 @@ std::string resolve_allowed_location(std::string_view key, const std::string& lo
     throw_error(ErrorCode::kInvalidArgument, "{} '{}' resolves to a path that is not UTF-8", key, location);
   }
   return resolved.empty() ? "/" : resolved;
-}
-
-void require_writable_archive_directory(const std::string& directory) {
-  if (!directory.starts_with('/')) {
-    throw_error(ErrorCode::kInvalidArgument, "archive_directory is '{}', expected a path", directory);
-  }
-  std::filesystem::path ancestor = directory;
-  std::error_code error;
-  while (ancestor.has_relative_path() && !std::filesystem::exists(ancestor, error)) {
-    ancestor = ancestor.parent_path();
-  }
-  if (!std::filesystem::is_directory(ancestor, error) || ::access(ancestor.c_str(), W_OK | X_OK) != 0) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "archive_directory is '{}', but '{}' is not a directory that the cluster's account (user ID "
-                "{}) can write to",
-                directory, ancestor.native(), ::getuid());
-  }
 }
 
 void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& dataset) {

@@ -14,10 +14,6 @@ namespace halograph {
 std::string resolve_allowed_location(std::string_view key, const std::string& location,
                                      std::span<const std::string> roots);
 
-// Throws kInvalidArgument unless `directory` is a path that this process can write to or create. Workers run
-// under the same account, and a job continues if they cannot archive.
-void require_writable_archive_directory(const std::string& directory);
-
 // Throws kInvalidArgument if the model cannot train on the dataset.
 void validate_job_for_dataset(const JobConfig& config, const DatasetInfo& dataset);
 

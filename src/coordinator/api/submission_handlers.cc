@@ -6,6 +6,7 @@
 #include "common/api_condition.h"
 #include "common/checksum.h"
 #include "common/cluster_config.h"
+#include "coordinator/api/archive_admission.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
@@ -57,6 +58,8 @@ struct Submission {
   Step first_segment_step = 0;
   std::vector<proto::ReplaySegment> later_segments;
   std::vector<std::string> notes;
+
+  std::string archive_marker_id;
 };
 
 Submission parse_submission(const ApiCall& call) {
@@ -138,8 +141,16 @@ void read_dataset(const CoordinatorEnvironment& environment, std::string& locati
   }
 }
 
-// As ApiCall::run_dataset_task, for a task that calls read_dataset. The leader resigns if only it cannot
-// read.
+// Resolves `directory` and returns the ID of its marker, or an empty one if the job has no archive.
+std::string mark_archive(const CoordinatorEnvironment& environment, std::string& directory,
+                         const std::vector<std::string>& roots, DatasetTasks::Controls& controls) {
+  ++controls.read_block_count;  // Restarts the inactivity timeout.
+  controls.has_read_timeout = false;
+  return directory.empty() ? "" : admit_archive_directory(environment, directory, roots);
+}
+
+// As ApiCall::run_dataset_task, for a task that calls read_dataset and mark_archive. The leader resigns if
+// only it lacks either location.
 std::any run_planning_task(ApiCall& call, const std::string& location, const std::string& expected_checksum,
                            const std::string& archive_directory,
                            std::function<std::any(DatasetTasks::Controls&)> compute_result) {
@@ -154,6 +165,8 @@ std::any run_planning_task(ApiCall& call, const std::string& location, const std
       call.hand_over_request(message);
     }
     throw Error(error.get_code(), message);
+  } catch (const UnmountedArchiveError& error) {
+    call.hand_over_request(fmt::format("{} (on {})", error.what(), call.get_options().name));
   }
 }
 
@@ -227,13 +240,8 @@ Submission examine_locations(ApiCall& call, const Submission& request) {
         read_dataset(environment, submission.dataset_location,
                      {.expected_checksum = checksum, .roots = roots}, controls,
                      [&](const Dataset& dataset) { plan_submission(dataset, submission); });
-        // This comes second, so that a leader without a file system that holds both resigns.
-        ++controls.read_block_count;  // Restarts the inactivity timeout.
-        controls.has_read_timeout = false;
-        if (std::string& directory = submission.config.archive_directory; !directory.empty()) {
-          directory = resolve_allowed_location("archive_directory", directory, roots);
-          require_writable_archive_directory(directory);
-        }
+        submission.archive_marker_id =
+            mark_archive(environment, submission.config.archive_directory, roots, controls);
         return std::any(std::move(submission));
       }));
 }
@@ -264,6 +272,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
   record.set_request_checksum(submission.request_checksum);
   record.set_submission_time(state.wall_time);
   record.set_submission_leader_term(state.record.leader_term());
+  record.set_archive_marker_id(submission.archive_marker_id);
   record.set_dataset_location(submission.dataset_location);
   record.set_dataset_checksum(submission.dataset_checksum);
   record.set_dataset_info_json(submission.dataset_info_json);
@@ -318,6 +327,9 @@ struct Resumption {
   JobConfig predicted_config;
   uint32_t worker_count = 0;
   bool had_no_steps = false;
+  bool sets_archive = false;
+  // If `sets_archive`, the job's saved checkpoint, until it is found in that archive.
+  std::optional<proto::Manifest> unarchived_manifest;
 };
 
 void require_unchanged_replay(const Job& job, const Resumption& resumption) {
@@ -332,13 +344,14 @@ void require_unchanged_replay(const Job& job, const Resumption& resumption) {
   }
 }
 
-// Returns the job's record with the layout on which it continues.
-proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
-  return std::any_cast<proto::JobRecord>(run_planning_task(
-      call, request.record.dataset_location(), request.record.dataset_checksum(), /*archive_directory=*/"",
-      [request, &environment = call.get_environment(),
-       roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) {
-        proto::JobRecord record = request.record;
+// Completes `resumption`, whose record gets the layout on which the job continues.
+Resumption plan_resumption(ApiCall& call, const Resumption& resumption) {
+  return std::any_cast<Resumption>(run_planning_task(
+      call, resumption.record.dataset_location(), resumption.record.dataset_checksum(),
+      resumption.sets_archive ? resumption.config.archive_directory : "",
+      [request = resumption, &environment = call.get_environment(),
+       roots = call.get_options().cluster.dataset_roots](DatasetTasks::Controls& controls) mutable {
+        proto::JobRecord& record = request.record;
         proto::Layout& layout = *record.mutable_layout();
         // The job gets other workers, so a map that was balanced for slow ones is of no use. A job of no
         // steps has reserved no memory for training.
@@ -356,8 +369,27 @@ proto::JobRecord plan_resumption(ApiCall& call, const Resumption& request) {
         std::string& location = *record.mutable_dataset_location();
         read_dataset(environment, location, {.expected_checksum = record.dataset_checksum(), .roots = roots},
                      controls, plan_layout);
-        return std::any(std::move(record));
+        if (std::string& directory = request.config.archive_directory; request.sets_archive) {
+          record.set_archive_marker_id(mark_archive(environment, directory, roots, controls));
+          if (auto& manifest = request.unarchived_manifest;
+              manifest && (directory.empty() || is_checkpoint_archived(directory, *manifest, roots))) {
+            manifest.reset();
+          }
+        }
+        return std::any(std::move(request));
       }));
+}
+
+void replace_archive(ClusterState& state, Job& job, const Resumption& resumption) {
+  job.record.set_archive_marker_id(resumption.record.archive_marker_id());
+  const auto& manifest = resumption.unarchived_manifest;
+  // Initial weights are not reported as a saved step.
+  set_archive_error(
+      state, job,
+      manifest && manifest->generation() > 0
+          ? fmt::format("step {} was saved before the job was resumed with archive_directory {}",
+                        manifest->step(), resumption.config.archive_directory)
+          : "");
 }
 
 }  // namespace
@@ -405,7 +437,10 @@ ApiResponse handle_submit_job(ApiCall& call) {
 
 ApiResponse handle_resume_job(ApiCall& call) {
   const Instant request_time = call.get_environment().runtime.get_time();
-  const json body = call.parse_json_body({"steps", "learning_rate", "workers", "dataset"});
+  const json body =
+      call.parse_json_body({"steps", "learning_rate", "workers", "dataset", "archive_directory"});
+  const std::optional<std::string> archive_directory =
+      get_json_string(body, "archive_directory", kMaxLocationBytes);
   const std::optional<std::string> dataset_location = get_json_string(body, "dataset", kMaxLocationBytes);
   const std::optional<int64_t> worker_count = get_json_integer(body, "workers", 1, kMaxWorkerCount);
   if (body.contains("learning_rate") && !body.at("learning_rate").is_number()) {
@@ -422,13 +457,16 @@ ApiResponse handle_resume_job(ApiCall& call) {
     json settings = format_job_config(job.config);
     settings["steps"] = get_json_integer(body, "steps", 0, INT32_MAX).value_or(job.config.steps);
     settings["learning_rate"] = body.value("learning_rate", job.config.learning_rate);
+    settings["archive_directory"] = archive_directory.value_or(job.config.archive_directory);
     config = parse_job_config(settings);
     require_resumable(job, config);
     resumption = {
         .record = job.record,
         .config = config,
         .worker_count = static_cast<uint32_t>(worker_count.value_or(job.record.requested_worker_count())),
-        .had_no_steps = job.config.steps == 0};
+        .had_no_steps = job.config.steps == 0,
+        .sets_archive = archive_directory.has_value(),
+        .unarchived_manifest = archive_directory ? job.manifest : std::nullopt};
     resumption.predicted_config = predict_resolved_config(state, config, resumption.worker_count);
     resumption.record.set_dataset_location(dataset_location.value_or(job.record.dataset_location()));
     if (is_replay(job.record)) {
@@ -440,7 +478,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
     call.wait_for_job_replicas(call.get_path_parameter(0));
     return response;
   }
-  const proto::JobRecord record = plan_resumption(call, resumption);
+  resumption = plan_resumption(call, resumption);
+  config = resumption.config;
+  const proto::JobRecord& record = resumption.record;
   const proto::Layout& layout = record.layout();
   call.access_state([&](ClusterState& state) {
     if (call.is_request_applied()) {
@@ -453,6 +493,9 @@ ApiResponse handle_resume_job(ApiCall& call) {
       throw_error(ErrorCode::kConflict, "another request resumed job {} meanwhile", record.job_id());
     }
     set_job_config(job, config);
+    if (resumption.sets_archive) {
+      replace_archive(state, job, resumption);
+    }
     if (dataset_location) {
       job.record.set_dataset_location(record.dataset_location());
     }

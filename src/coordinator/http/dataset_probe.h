@@ -1,4 +1,4 @@
-// Lets a leader ask the other coordinators whether they can read a dataset that it cannot.
+// Lets a leader ask the other coordinators about their view of a dataset or an archive directory.
 #pragma once
 
 #include <optional>
@@ -19,10 +19,15 @@ class DatasetProbe {
   // As CoordinatorEnvironment::can_others_read_dataset.
   bool can_others_read_dataset(const std::string& location, const std::string& expected_checksum);
 
+  // As CoordinatorEnvironment::probe_archive.
+  std::vector<bool> probe_archive(const ArchiveProbe& probe);
+
   // Returns nothing unless `request` is another coordinator's probe.
   std::optional<HttpResponse> handle_request(const HttpServerRequest& request);
 
  private:
+  std::vector<bool> collect_answers(const std::string& path_and_query, const std::string& location);
+
   const CoordinatorOptions& options_;
   const std::string secret_;
   HttpClient client_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/cluster_config.h"
 #include "common/runtime.h"
@@ -26,6 +27,13 @@ struct CoordinatorOptions {
   std::string name;  // of this coordinator
 };
 
+// Asks whether an archive directory has a marker. See checkpoint/archive_marker.h.
+struct ArchiveProbe {
+  std::string directory;
+  std::string marker_id;
+  bool creates_marker = false;  // if it is absent
+};
+
 // Everything that a coordinator takes from outside. The references must outlive it.
 struct CoordinatorEnvironment {
   Runtime& runtime;
@@ -44,6 +52,11 @@ struct CoordinatorEnvironment {
   // for a few seconds at most.
   std::function<bool(const std::string& location, const std::string& expected_checksum)>
       can_others_read_dataset = [](const std::string&, const std::string&) { return false; };
+  // Sends `probe` to one other coordinator after another, and returns the answers of those that are up. It
+  // blocks for a few seconds at most.
+  std::function<std::vector<bool>(const ArchiveProbe& probe)> probe_archive = [](const ArchiveProbe&) {
+    return std::vector<bool>();
+  };
 };
 
 }  // namespace halograph

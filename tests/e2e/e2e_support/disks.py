@@ -1,4 +1,4 @@
-"""Size-limited file systems, for tests with the marker `private_namespaces`."""
+"""Size-limited and hidden file systems, for tests with the marker `private_namespaces`."""
 
 import subprocess
 from functools import partial
@@ -39,3 +39,24 @@ def replace_disks(request: pytest.FixtureRequest, cluster: LocalCluster, names: 
         mount_tmpfs(request, get_directory(cluster, name), size)
     restart_processes(cluster, names)
     wait_for_workers(cluster, worker_count)
+
+
+def unshare_mounts(cluster: LocalCluster, names: list[str]) -> None:
+    """Restarts each of the processes in its own mount namespace."""
+    kill_processes(cluster, names)
+    for name in names:
+        cluster.processes[name]["command"][:0] = ["unshare", "--mount"]
+    restart_processes(cluster, names)
+
+
+def run_in_mount_namespace(cluster: LocalCluster, name: str, *command: str | Path) -> None:
+    subprocess.run(
+        ["nsenter", f"--mount=/proc/{cluster.processes[name]['pid']}/ns/mnt", *command], check=True
+    )
+
+
+def hide_directory(cluster: LocalCluster, name: str, directory: Path, mode: str) -> None:
+    """Gives a process of unshare_mounts an empty `directory`. `mode` is "ro" or "rw"."""
+    program = Path(f"/proc/{cluster.processes[name]['pid']}/comm")
+    wait_until(lambda: program.read_text().startswith("halograph"), f"the mount namespace of {name}")
+    run_in_mount_namespace(cluster, name, "mount", "-o", mode, "-t", "tmpfs", "tmpfs", directory)
