@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cerrno>
 #include <cstdlib>
 
@@ -44,7 +44,9 @@ class Url {
     return get_part(CURLUPART_HOST) + ":" + get_part(CURLUPART_PORT, CURLU_DEFAULT_PORT);
   }
 
-  std::string get_origin() const { return get_part(CURLUPART_SCHEME) + "://" + get_host_and_port(); }
+  std::string get_origin() const {
+    return boost::to_lower_copy(get_part(CURLUPART_SCHEME) + "://" + get_host_and_port());
+  }
 
   void set_host(const std::string& host) { curl_url_set(handle_.get(), CURLUPART_HOST, host.c_str(), 0); }
 
@@ -250,9 +252,7 @@ class HttpClient::Session {
     HttpResponse response{.status = static_cast<int>(status), .body = std::move(body.bytes)};
     for (curl_header* header = nullptr;
          (header = curl_easy_nextheader(easy_.get(), CURLH_HEADER, -1, header)) != nullptr;) {
-      std::string name = header->name;
-      std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
-      response.headers[name] = header->value;
+      response.headers[boost::to_lower_copy(std::string(header->name))] = header->value;
     }
     return response;
   }

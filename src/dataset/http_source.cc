@@ -1,8 +1,13 @@
 #include "dataset/http_source.h"
 
+#include <curl/curl.h>
+
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <charconv>
 #include <condition_variable>
 #include <cstdlib>
+#include <ctime>
 #include <optional>
 #include <regex>
 #include <set>
@@ -36,6 +41,21 @@ ErrorCode get_status_error_code(int status) {
     return ErrorCode::kPermissionDenied;
   }
   return status == 404 || status == 410 ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument;
+}
+
+// The delay that the Retry-After header states, in seconds or as a date. Zero if it is absent or invalid.
+std::chrono::seconds parse_retry_after(HttpHeaders& headers) {
+  const std::string& text = headers["retry-after"];
+  uint32_t second_count = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), second_count).ptr ==
+      text.data() + text.size()) {
+    return std::chrono::seconds(second_count);
+  }
+  // The server's clock may differ from this machine's.
+  const time_t server_time = curl_getdate(headers["date"].c_str(), nullptr);
+  const time_t delay =
+      curl_getdate(text.c_str(), nullptr) - (server_time < 0 ? std::time(nullptr) : server_time);
+  return std::chrono::seconds(std::clamp<time_t>(delay, 0, UINT32_MAX));
 }
 
 [[noreturn]] void throw_range_ignored(const std::string& url) {
@@ -83,6 +103,7 @@ class HttpSource final : public ByteSource {
       : base_url_(base_url.ends_with('/') ? base_url : base_url + '/'),
         idle_timeout_(options.idle_timeout),
         retry_timeout_(options.retry_timeout),
+        retry_after_limit_(options.retry_after_limit),
         request_timeout_(options.request_timeout),
         client_(make_client_options()) {
     if (!options.cache_directory.empty()) {
@@ -133,12 +154,13 @@ class HttpSource final : public ByteSource {
             .max_response_bytes = byte_count};
   }
 
-  // Throws unless the status is 200, or 206 or 416 for a range.
-  HttpResponse send_once(const HttpRequest& request) const {
+  // Sets `retry_after` and throws unless the status is 200, or 206 or 416 for a range.
+  HttpResponse send_once(const HttpRequest& request, Duration& retry_after) const {
     const std::lock_guard connection(connection_limit_);
     HttpResponse response = client_.send_request(request);
     const int status = response.status;
     if (status != 200 && !(request.range && (status == 206 || status == 416))) {
+      retry_after = parse_retry_after(response.headers);
       throw_error(
           get_status_error_code(status), "GET {}: HTTP status {}{}", request.url, status,
           status / 100 == 3 ? "; a redirect to another origin is not followed, so use the final URL" : "");
@@ -150,9 +172,11 @@ class HttpSource final : public ByteSource {
   std::optional<HttpResponse> send_with_retries(const HttpRequest& request) const {
     Runtime& runtime = get_system_runtime();
     Instant deadline = kNoDeadline;
+    Instant retry_after_deadline = kNoDeadline;
     for (int failure_count = 0;; ++failure_count) {
+      Duration retry_after{};
       try {
-        return send_once(request);
+        return send_once(request, retry_after);
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::kResourceExhausted) {
           return std::nullopt;
@@ -161,7 +185,11 @@ class HttpSource final : public ByteSource {
           throw;
         }
         deadline = std::min(deadline, runtime.get_time() + retry_timeout_);
-        if (runtime.get_time() >= deadline) {
+        retry_after_deadline = std::min(retry_after_deadline, runtime.get_time() + retry_after_limit_);
+        if (retry_after > 0s && retry_after <= retry_after_deadline - runtime.get_time()) {
+          runtime.sleep_for(retry_after);
+          deadline = kNoDeadline;
+        } else if (runtime.get_time() >= deadline) {
           throw_error(ErrorCode::kUnavailable, "{} (retried for {:g} s)", error.what(),
                       convert_to_seconds(retry_timeout_));
         }
@@ -190,37 +218,42 @@ class HttpSource final : public ByteSource {
     }
   }
 
-  void download_part(const std::string& file_name, uint64_t offset, std::span<char> output,
-                     FileSizes& file_sizes) const {
+  // Returns the byte count, which is positive. A server may send only the start of a range.
+  uint64_t download_part(const std::string& file_name, uint64_t offset, std::span<char> output,
+                         FileSizes& file_sizes) const {
     HttpRequest request = make_request(file_name, output.size());
     request.range = {offset, output.size()};
     std::optional<HttpResponse> response = send_with_retries(request);
-    if (!response || response->status == 200) {
+    // Status 200 has the whole file, which is right for a range that covers it.
+    if (!response || (response->status == 200 && (offset != 0 || response->body.size() != output.size()))) {
       throw_range_ignored(request.url);
     }
+    const uint64_t byte_count = response->body.size();
     const std::string& content_range = response->headers["content-range"];
     add_file_size(content_range, file_sizes);
-    if (response->status == 416 || response->body.size() != output.size() ||
-        !content_range.starts_with(fmt::format("bytes {}-{}/", offset, offset + output.size() - 1))) {
+    if (response->status == 416 || byte_count == 0 ||
+        (response->status == 206 &&
+         !boost::istarts_with(content_range, fmt::format("bytes {}-{}/", offset, offset + byte_count - 1)))) {
       throw_error(ErrorCode::kCorruption,
                   "GET {}: expected {} bytes at offset {}, received status {} with Content-Range {:?}: the "
                   "dataset is truncated or has changed since it was opened",
                   request.url, output.size(), offset, response->status, content_range);
     }
-    response->body.copy(output.data(), output.size());
+    return response->body.copy(output.data(), byte_count);
   }
 
   void download_range(const RangeRequest& request, FileSizes& file_sizes) const {
-    for (uint64_t offset = 0; offset < request.output.size(); offset += kPartBytes) {
-      download_part(request.file_name, request.offset + offset,
-                    request.output.subspan(offset, std::min(request.output.size() - offset, kPartBytes)),
-                    file_sizes);
+    for (uint64_t offset = 0; offset < request.output.size();) {
+      offset += download_part(
+          request.file_name, request.offset + offset,
+          request.output.subspan(offset, std::min(request.output.size() - offset, kPartBytes)), file_sizes);
     }
   }
 
   const std::string base_url_;
   const std::chrono::seconds idle_timeout_;
   const Duration retry_timeout_;
+  const Duration retry_after_limit_;
   const Duration request_timeout_;
   mutable HttpClient client_;
   mutable ConnectionLimit connection_limit_;

@@ -20,6 +20,8 @@ struct HttpSourceOptions {
   std::chrono::seconds idle_timeout = std::chrono::seconds(60);
   // A request is retried for this long after its first failure.
   Duration retry_timeout = std::chrono::seconds(20);
+  // A Retry-After that ends within this time of the first failure is awaited, and restarts retry_timeout.
+  Duration retry_after_limit = std::chrono::seconds(90);
   Duration request_timeout = DatasetOptions().request_timeout;
 };
 

@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr const char* kNginxPath = "/usr/sbin/nginx";
-constexpr std::string_view kNginxConfig = R"(
+constexpr std::string_view kNginxConfig = R"conf(
 daemon off; master_process off; pid nginx.pid; events {{}}
 http {{
   access_log access.log;
@@ -41,10 +41,20 @@ http {{
       if ($http_range ~ "=0-") {{ rewrite ^ /files/data.bin last; }}
       rewrite ^ /page.html last;
     }}
+    location /short/ {{
+      if ($http_range = "bytes=0-3") {{ add_header Content-Range "bytes 0-1/4"; return 206 ab; }}
+      if ($http_range = "bytes=2-3") {{ add_header Content-Range "Bytes 2-3/*"; return 206 cd; }}
+    }}
+    location /throttled/ {{
+      if ($connection_requests = 1) {{ add_header Retry-After 1 always; return 429 wait; }}
+      alias files/;
+    }}
+    location /throttled-for-ever/ {{ add_header Retry-After 1 always; return 429 wait; }}
+    location /closed/ {{ add_header Retry-After "Fri, 31 Dec 2100 23:59:59 GMT" always; return 503; }}
     location /forbidden/ {{ return 403; }}
     location /overloaded/ {{ error_page 503 /files/data.bin; return 503; }}
   }}
-}})";
+}})conf";
 
 class HttpSourceTest : public testing::Test {
  protected:
@@ -137,6 +147,25 @@ TEST_F(HttpSourceTest, RefusesAServerThatIgnoresRange) {
   expect_error(get_url("no-ranges"), 100, ErrorCode::kInvalidArgument, "ignores the Range header");
   write_file_atomically(root_ / "files/data.bin", contents_.substr(0, 200));
   expect_error(get_url("no-ranges"), 100, ErrorCode::kInvalidArgument, "ignores the Range header");
+}
+
+TEST_F(HttpSourceTest, AcceptsStatus200OnlyForARangeOfTheWholeFile) {
+  write_file_atomically(root_ / "files/data.bin", contents_.substr(0, 200));
+  EXPECT_NO_THROW(read_range(get_url("no-ranges"), 0, 200));
+  expect_error(get_url("no-ranges"), 200, ErrorCode::kInvalidArgument, "ignores the Range header");
+}
+
+TEST_F(HttpSourceTest, RequestsTheRemainderOfAShortenedRange) {
+  contents_ = "abcd";
+  EXPECT_NO_THROW(read_range(get_url("short"), 0, 4));
+}
+
+TEST_F(HttpSourceTest, AwaitsRetryAfterWithinItsLimit) {
+  options_.retry_timeout = 0s;
+  EXPECT_NO_THROW(read_range(get_url("throttled"), 1, 8));
+  expect_error(get_url("closed"), 1, ErrorCode::kUnavailable, "503");
+  options_.retry_after_limit = 1500ms;
+  expect_error(get_url("throttled-for-ever"), 1, ErrorCode::kUnavailable, "429");
 }
 
 TEST_F(HttpSourceTest, DoesNotReportAMaintenancePageAsDamage) {

@@ -183,6 +183,14 @@ TEST_F(HttpTest, FollowsRedirectsOnlyWithinTheOrigin) {
             302);
 }
 
+TEST_F(HttpTest, ComparesTheHostOfARedirectInAnyLetterCase) {
+  start_server();
+  const std::string url =
+      fmt::format("http://LocalHost:{0}/?redirect=http://localhost:{0}/", server_->get_port());
+
+  EXPECT_EQ(client_.send_request({.url = url}).status, 200);
+}
+
 TEST_F(HttpTest, ClientReportsEachFailureWithItsCode) {
   std::latch released(1);
   start_server({}, [&](const HttpServerRequest& request) {
