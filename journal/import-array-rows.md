@@ -10,5 +10,5 @@ an unsorted table and arrays needs `--array-rows id`: `table` is refused, becaus
 Cost: 4 to 12 bytes per node during import.
 
 **Test.** `test_label_array_follows_the_node_table_beside_a_feature_table` and the next two, up to
-`test_assignment_follows_assignment_rows` in tests/e2e/test_import_completeness.py. The assignment later got
+`test_assignment_follows_assignment_rows` in tests/e2e/importing/test_arrays_beside_tables.py. The assignment later got
 [its own flag](assignment-row-order.md).

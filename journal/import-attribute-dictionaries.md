@@ -6,4 +6,4 @@
 
 **Fix.** A detected delimiter that lies inside brackets in half of the sampled lines is refused.
 
-**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/test_import_completeness.py.
+**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/importing/test_edge_lists.py.

@@ -6,4 +6,4 @@
 
 **Fix.** Only a column of nothing but booleans is normalized, and the input of a model that has the old names.
 
-**Test.** `test_booleans_are_renamed_only_in_a_boolean_column` in tests/e2e/test_import_completeness.py.
+**Test.** `test_booleans_are_renamed_only_in_a_boolean_column` in tests/e2e/importing/test_label_columns.py.

@@ -6,4 +6,4 @@
 
 **Fix.** It follows the flag for node and edge features.
 
-**Test.** `test_missing_features_applies_to_dgl_chunks` in tests/e2e/test_import_completeness.py.
+**Test.** `test_missing_features_applies_to_dgl_chunks` in tests/e2e/importing/test_input_formats.py.

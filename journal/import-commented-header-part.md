@@ -20,4 +20,4 @@ A fourth test, of headers, found that patterns for the endpoints and IDs were to
 
 **Still open.** Comments with spaces that identify at most one column: `# community id` above another comment cannot be told from the title `# Community IDs`.
 
-**Tests.** tests/e2e/test_commented_part_header.py.
+**Tests.** tests/e2e/importing/test_comments.py.

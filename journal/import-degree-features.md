@@ -10,4 +10,4 @@ neighbors was rejected, because it changes the checksum of every graph without f
 which the checksum does not cover, records the formula. A model with the old name gets `uses_legacy_values`;
 tests/fixtures/test_stored_degree_features.py checks that with a model of 0.2.0.
 
-**Test.** `test_degree_features_count_the_edges_of_the_undirected_graph` in tests/e2e/test_import_completeness.py.
+**Test.** `test_degree_features_count_the_edges_of_the_undirected_graph` in tests/e2e/importing/test_feature_columns.py.

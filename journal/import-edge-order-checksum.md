@@ -8,4 +8,4 @@
 scaled or missing edge features may get another checksum. The sums are doubles, so their rounding can still reach the
 float that replaces missing values, above all for a mean near 0.
 
-**Test.** `test_checksum_is_independent_of_the_order_of_edges_with_features` in tests/e2e/test_import_completeness.py.
+**Test.** `test_checksum_is_independent_of_the_order_of_edges_with_features` in tests/e2e/importing/test_edge_lists.py.

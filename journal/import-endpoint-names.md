@@ -8,4 +8,4 @@ reversed one.
 **Fix.** Both are refused with the flags that decide. Following the names of `dst_ip,src_ip` was rejected: it would
 silently reverse the input of an existing model.
 
-**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/test_import_completeness.py.
+**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/importing/test_edge_lists.py.

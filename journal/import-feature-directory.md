@@ -8,4 +8,4 @@ warning.
 **Fix.** Files whose names differ only in numbers are parts. Any other entry with a role's name is reported, and so
 reaches the refusals for unused features and splits.
 
-**Test.** `test_directory_with_a_role_name_is_read_or_reported` in tests/e2e/test_import_completeness.py.
+**Test.** `test_directory_with_a_role_name_is_read_or_reported` in tests/e2e/importing/test_part_files.py.

@@ -7,4 +7,4 @@ without masks were accepted silently.
 
 **Fix.** Such flags get a warning.
 
-**Test.** `test_flag_without_effect_is_reported` in tests/e2e/test_import_completeness.py.
+**Test.** `test_flag_without_effect_is_reported` in tests/e2e/importing/test_feature_columns.py.

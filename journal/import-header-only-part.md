@@ -8,4 +8,4 @@
 
 **Fix.** The header stays unless that part has its own.
 
-**Test.** `test_a_part_with_only_the_header_names_the_columns_of_later_parts` in tests/e2e/test_import_completeness.py.
+**Test.** `test_a_part_with_only_the_header_names_the_columns_of_later_parts` in tests/e2e/importing/test_part_files.py.

@@ -7,4 +7,4 @@ drawn.
 
 **Fix.** It accepts every spelling of a missing value.
 
-**Test.** `test_mask_columns_may_have_missing_values` in tests/e2e/test_import_completeness.py.
+**Test.** `test_mask_columns_may_have_missing_values` in tests/e2e/importing/test_split_columns.py.

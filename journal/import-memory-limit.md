@@ -10,4 +10,4 @@ per bucket and thread, whatever its size.
 one. The reserve includes the statistics of each column.
 
 **Test.** `test_missing_vectors_and_wide_features_stay_within_the_memory_limit` in
-tests/e2e/test_import_completeness.py.
+tests/e2e/importing/test_feature_columns.py.

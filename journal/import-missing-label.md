@@ -6,4 +6,4 @@
 
 **Fix.** Numbers are compared by value. No match is a warning, and the flag is refused with an array.
 
-**Test.** `test_missing_label_matches_numbers_or_is_reported` in tests/e2e/test_import_completeness.py.
+**Test.** `test_missing_label_matches_numbers_or_is_reported` in tests/e2e/importing/test_label_columns.py.

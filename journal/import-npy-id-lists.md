@@ -6,4 +6,4 @@
 
 **Fix.** Wherever IDs and rows differ, the lists are tested against both. One fit is used and printed; two are refused.
 
-**Test.** `test_split_arrays_are_read_as_ids_or_rows_only_if_one_fits` in tests/e2e/test_import_completeness.py.
+**Test.** `test_split_arrays_are_read_as_ids_or_rows_only_if_one_fits` in tests/e2e/importing/test_split_columns.py.

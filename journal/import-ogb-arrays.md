@@ -7,4 +7,4 @@ a missing-file error.
 
 **Fix.** It reads edge_feat, reports other members and files, and says how to convert the pickle.
 
-**Test.** `test_ogb_arrays_are_used_or_reported` in tests/e2e/test_import_completeness.py.
+**Test.** `test_ogb_arrays_are_used_or_reported` in tests/e2e/importing/test_input_formats.py.

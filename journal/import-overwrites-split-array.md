@@ -9,4 +9,4 @@ through them.
 **Fix.** A split that an array defines is not written again; if a table defines it too, the input is refused.
 `create_npy_file` follows no link.
 
-**Test.** `test_split_array_beside_text_splits_is_used_and_never_overwritten` in tests/e2e/test_import_completeness.py.
+**Test.** `test_split_array_beside_text_splits_is_used_and_never_overwritten` in tests/e2e/importing/test_split_columns.py.

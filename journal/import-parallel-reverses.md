@@ -6,4 +6,4 @@
 
 **Fix.** They are matched by all values, then by weight, then by count. The checksum of such an input changes.
 
-**Test.** `test_added_reverse_has_the_weight_of_the_unmatched_parallel_edge` in tests/e2e/test_import_completeness.py.
+**Test.** `test_added_reverse_has_the_weight_of_the_unmatched_parallel_edge` in tests/e2e/importing/test_edge_lists.py.

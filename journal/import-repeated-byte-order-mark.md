@@ -6,4 +6,4 @@
 
 **Fix.** `visit_records` removes it before any record.
 
-**Test.** `test_ordinary_edge_list_needs_no_flag` in tests/e2e/test_import_completeness.py.
+**Test.** `test_ordinary_edge_list_needs_no_flag` in tests/e2e/importing/test_text_syntax.py.

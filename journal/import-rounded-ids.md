@@ -9,5 +9,5 @@ by `%g`, and 1,001 with float32 IDs in Parquet.
 floats against their mantissa. DGL chunks and split arrays now share the dtype check of edge_index.npy, without a test
 of their own.
 
-**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/test_import_completeness.py and
+**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/importing/test_edge_lists.py and
 `test_ids_that_float32_may_have_rounded_are_refused` in tests/e2e/test_python_conversion.py.

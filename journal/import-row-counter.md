@@ -7,4 +7,4 @@
 **Fix.** One of several default features that counts the rows is refused with the flags that decide. For a model's
 input, its feature count decides instead.
 
-**Test.** `test_row_counter_is_no_default_feature` in tests/e2e/test_import_completeness.py.
+**Test.** `test_row_counter_is_no_default_feature` in tests/e2e/importing/test_feature_columns.py.

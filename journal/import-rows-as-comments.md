@@ -8,4 +8,4 @@ in a file whose first ID is a number.
 **Fix.** Any line that fits the columns is refused with `--no-comments`. Among numeric IDs, disabled rows, commented
 headers and lines above the data remain comments.
 
-**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/test_import_completeness.py.
+**Test.** `test_edge_list_with_two_readings_is_refused` in tests/e2e/importing/test_edge_lists.py.

@@ -8,4 +8,4 @@ known, so a quote after a space opens no field.
 **Fix.** The index is recognized. Opening a field after any space would let a stray quote in a CSV file swallow rows, so
 only a table whose delimiter is a space gets that rule. Its sample is read again once the delimiter is known.
 
-**Test.** `test_ordinary_edge_list_needs_no_flag` in tests/e2e/test_import_completeness.py.
+**Test.** `test_ordinary_edge_list_needs_no_flag` in tests/e2e/importing/test_text_syntax.py.

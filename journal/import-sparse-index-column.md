@@ -8,4 +8,4 @@
 
 **Fix.** After the node IDs, it is the feature index if at most a column such as `value` follows. Otherwise it is refused if both readings fit. A first version ignored the last column's name, and an independent test of inputs found that it misread `id,index,word`.
 
-**Test.** `test_a_sparse_feature_index_may_have_the_name_of_a_row_index` in tests/e2e/test_import_completeness.py.
+**Test.** `test_a_sparse_feature_index_may_have_the_name_of_a_row_index` in tests/e2e/importing/test_feature_columns.py.

@@ -6,4 +6,4 @@
 
 **Fix.** The table importer names the table and `--label-columns`.
 
-**Test.** `test_split_without_labels_names_the_table_and_the_flag` in tests/e2e/test_import_completeness.py.
+**Test.** `test_split_without_labels_names_the_table_and_the_flag` in tests/e2e/importing/test_split_columns.py.

@@ -8,4 +8,4 @@ mean 0 instead of 1012.9, and no standardization.
 **Fix.** A column with fewer than 256 sampled values gets its statistics from all rows; other columns keep theirs. That
 costs two or three more passes over the features, on one thread.
 
-**Test.** `test_statistics_cover_a_column_that_the_sample_misses` in tests/e2e/test_import_completeness.py.
+**Test.** `test_statistics_cover_a_column_that_the_sample_misses` in tests/e2e/importing/test_feature_columns.py.

@@ -12,4 +12,4 @@ A test of the fix found that the classes of an ignored file without IDs were rea
 
 A third test, of tables, found that ID lists did not count: beside arrays every split held the rows before the listed ones, so test nodes were trained on. Runs of 0.2.0 with ambiguous IDs were refused, because `train` tried the old values only after a checksum mismatch, not after an error. One rule replaced the cases: ID 0 or N in any table or list decides, else the model does, else any ID is ambiguous and refused. Without IDs the numbering of 0.2.0 applies again. Cost: the lists are read twice.
 
-**Test.** The tests in tests/e2e/test_matrix_market.py, which failed without the fix.
+**Test.** The tests in tests/e2e/importing/test_matrix_market.py, which failed without the fix.

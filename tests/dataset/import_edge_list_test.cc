@@ -25,7 +25,7 @@ TEST_F(EdgeListImportTest, GivesOneGraphForEveryCommonFileFormat) {
            "user,item,weight\n900,7,0.5\n7,42,2\n42,900,1\n",
            "Road network,,\n,,\nExported,2024,\nsource,target,weight\n900,7,0.5\n7,42,2\n42,900,1\n",
            "Road network\n\n900,7,0.5\n7,42,2\n42,900,1\n",
-           "% three edges\n900 7 0.5\n#7 7 9\n7 42 2\n# end\n42 900 1\n",
+           "% ---\n900 7 0.5\n#7 7 9\n7 42 2\n# end\n42 900 1\n",
            "# dst src weight\n7 900 0.5\n42 7 2\n900 42 1\n",
            "9.000000e+02,7.0,0.5\n7,4.2E+01,2\n42.00,9e+02,1\n",
        }) {
@@ -72,6 +72,7 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
            {std::string("\xff\xfe\x31\0,\0\x32\0", 8), "binary or UTF-16"},
            {"%%MatrixMarket matrix array real general\n1 1\n5\n", "Matrix Market"},
            {"src,dst\n", "has no data rows"},
+           {"from,to,weight,road\n", "has no data rows"},
            {"", "has no rows"},
            {std::string(kMaxLineBytes + 1, '1') + "\n", "exceeds the limit of 8 MiB"},
        }) {
@@ -82,6 +83,7 @@ TEST_F(EdgeListImportTest, NamesTheLineAndTheCauseOfBadInput) {
 
 TEST_F(EdgeListImportTest, NumbersTextIdsInOrderOfAppearance) {
   write_input("edges.csv", "\"Smith, Ann\",007\n007,12e3\n");
+  options_.has_text_ids = true;
   import_files();
   EXPECT_EQ(read_text("node_ids.txt"), "Smith, Ann\n007\n12e3\n");
   EXPECT_THAT(read_values("edge_index.npy"), ElementsAre(0, 1, 1, 2));
@@ -106,6 +108,7 @@ TEST_F(EdgeListImportTest, OptionsResolveAFirstRowOfColumnNumbers) {
 
 TEST_F(EdgeListImportTest, ReadsColumnNumbersAboveTextAsAHeader) {
   write_input("edges.csv", "0,1\nann,bob\nbob,eve\n");
+  options_.has_text_ids = true;
   import_files();
   EXPECT_EQ(read_text("node_ids.txt"), "ann\nbob\neve\n");
 }
@@ -121,6 +124,7 @@ TEST_F(EdgeListImportTest, UsesADistanceAsTheWeightOnlyOnRequest) {
 
 TEST_F(EdgeListImportTest, KeepsIdsThatDifferInAnAccent) {
   write_input("edges.csv", "src,dst\nJos\u00e9,Jose\n");
+  write_input("labels.csv", "id,label\nJos\u00e9,0\nJose,1\n");
   import_files();
   EXPECT_EQ(read_text("node_ids.txt"), "Jos\u00e9\nJose\n");
 }

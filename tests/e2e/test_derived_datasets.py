@@ -2,6 +2,7 @@
 
 import dataclasses
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 from e2e_support import BINARY, prepare_graph, run_halograph
 from e2e_support.dataset_reader import read_dataset
+from e2e_support.tables import write_tables
 
 NODE_COUNT = 1000
 SPEEDS = np.random.default_rng(0).normal(60, 15, (NODE_COUNT, 2)).astype(np.float32)
@@ -203,3 +205,12 @@ def test_python_derives_from_arrays(small_graph, tmp_path):
     assert derived.read_node_ids() == node_ids
     with pytest.raises(halograph.InputError, match=r"^labels.*row count of 2"):
         halograph.derive_dataset(parent, tmp_path / "derived", labels=[0, 1])
+
+
+def test_copy_over_a_dataset_leaves_a_derived_one_unchanged(tmp_path):
+    graph = write_tables(tmp_path / "graph")
+    run_halograph("prepare", graph, "--output", tmp_path / "dataset")
+    run_halograph("prepare", tmp_path / "dataset", "--redraw-split", "--output", tmp_path / "derived")
+    contents = (tmp_path / "derived/edges.bin").read_bytes()
+    subprocess.run(["cp", graph / "edges.csv", tmp_path / "dataset/edges.bin"], check=True)
+    assert (tmp_path / "derived/edges.bin").read_bytes() == contents

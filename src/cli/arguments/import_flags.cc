@@ -65,6 +65,9 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
                ->check(is_role),
            add_list_option(command, "--no-header", options.roles_without_header, "Files that have no header")
                ->check(is_role),
+           add_list_option(command, "--comment-header", options.roles_with_comment_header,
+                           "Files whose header is a comment above the first row")
+               ->check(is_role),
            command.add_option("--feature-format", options.feature_format, "The format of --features")
                ->check(CLI::IsMember({"dense", "sparse"})),
            command
@@ -76,13 +79,16 @@ void add_syntax_flags(CLI::App& command, TableOptions& options) {
                            "--assignment follows the ascending node IDs, or the rows of --nodes")
                ->check(CLI::IsMember({"id", "table"})),
            command.add_option("--missing-label", options.missing_label, "The label that means unlabeled"),
-           command.add_flag("--text-ids", options.has_text_ids, "Compare node IDs as text, never as numbers"),
+           command.add_flag("--text-ids", options.has_text_ids,
+                            "Accept any text as a node ID, and never compare IDs as numbers"),
            command.add_flag("--text-labels", options.has_text_labels, "Make every distinct label a class"),
            command.add_flag_callback(
                "--no-comments", [&options] { options.has_comments = false; },
                "Read lines that start with # or % as data"),
            command.add_flag("--skip-unknown-edges", options.skips_unknown_edges,
                             "Drop edges whose node is in no node table"),
+           command.add_flag("--skip-part-checks", options.skips_part_checks,
+                            "Read a directory of part files despite irregular names or a writer's markers"),
        }) {
     option->group("Text table syntax");
   }

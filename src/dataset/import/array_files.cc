@@ -86,7 +86,7 @@ int64_t find_first_id(const ArrayRows& rows, const NodeTables& tables, const Tab
   }
   add_target_ids(options, /*is_required=*/!model_first_id && collector.get_node_count() == 0, collector,
                  context);
-  const NodeDictionary ids = std::move(collector).finish_dictionary("", /*checks_spelling=*/false);
+  const NodeDictionary ids = std::move(collector).finish_dictionary("", IdOrigin::kNodeList);
   bool has_ids = ids.get_node_count() > 0;
   bool has_zero = ids.find_node({0}).has_value();
   bool has_node_count = ids.find_node({static_cast<int64_t>(rows.node_count)}).has_value();

@@ -28,16 +28,6 @@ std::vector<size_t> filter_columns_by_name(const Table& table, const Predicate& 
   return columns;
 }
 
-bool matches_name(std::string_view name, std::string_view pattern) {
-  // A wide table asks for the same few patterns many times. The matcher's stack grows with the text.
-  constexpr size_t kMaxNameBytes = 256;
-  thread_local std::map<std::string, std::regex> expressions;
-  return name.size() <= kMaxNameBytes &&
-         std::regex_match(
-             normalize_name(name),
-             expressions.try_emplace(std::string(pattern), pattern.begin(), pattern.end()).first->second);
-}
-
 // Whether `text` is one number with a decimal comma, thousands separators, a currency or a percent sign.
 bool is_formatted_number(const std::string& text) {
   static const std::regex kForm(
@@ -73,6 +63,16 @@ std::vector<size_t> match_selector(const Table& table, const std::string& select
 }
 
 }  // namespace
+
+bool matches_name(std::string_view name, std::string_view pattern) {
+  // A wide table asks for the same few patterns many times. The matcher's stack grows with the text.
+  constexpr size_t kMaxNameBytes = 256;
+  thread_local std::map<std::string, std::regex> expressions;
+  return name.size() <= kMaxNameBytes &&
+         std::regex_match(
+             normalize_name(name),
+             expressions.try_emplace(std::string(pattern), pattern.begin(), pattern.end()).first->second);
+}
 
 bool ColumnRole::is_named_in(std::span<const std::string> fields) const {
   return std::ranges::any_of(fields, [&](const std::string& field) {
@@ -181,6 +181,29 @@ ColumnValues describe_values(const Table& table, size_t column) {
   values.is_row_number = values.is_key && values.is_ascending && values.minimum >= 0 &&
                          values.maximum <= static_cast<double>(value_count);
   return values;
+}
+
+bool has_unreadable_numbers(const Table& table, size_t column) {
+  // The matcher's stack grows with the text.
+  constexpr size_t kMaxPrefixBytes = 64;
+  static const std::regex kBracketForm(R"(^([\w.]*[\[({]\s*)+[-+.]*\d)");
+  static const std::regex kUnitForm(R"([-+]?\d+([.,]\d+)? ?([^\d\s]+))");
+  std::unordered_set<std::string> texts;
+  size_t numeric_count = 0;
+  std::map<std::string, size_t> counts_by_unit;
+  size_t max_unit_count = 0;
+  for (const std::vector<std::string>& row : table.get_layout().sample_rows) {
+    const std::string text = row[column].substr(0, kMaxPrefixBytes);
+    if (is_missing_value(text) || !texts.insert(text).second) {
+      continue;
+    }
+    if (parse_number(text) || std::regex_search(text, kBracketForm)) {
+      ++numeric_count;
+    } else if (std::smatch match; std::regex_match(text, match, kUnitForm)) {
+      max_unit_count = std::max(max_unit_count, ++counts_by_unit[match[2]]);
+    }
+  }
+  return 2 * (numeric_count + max_unit_count) > texts.size();
 }
 
 std::string describe_columns(const Table& table, std::span<const size_t> columns) {

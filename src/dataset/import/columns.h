@@ -31,7 +31,10 @@ struct ColumnRole {
   bool is_named_in(std::span<const std::string> fields) const;
 };
 
-// Whether the regular expression `pattern` matches the column's normalized name.
+// Whether the regular expression `pattern` matches the normalized `name`.
+bool matches_name(std::string_view name, std::string_view pattern);
+
+// The same for the column's name.
 bool has_column_name(const Table& table, size_t column, std::string_view pattern);
 
 // The column that `role` selects. Throws kInvalidArgument if a selector matches nothing or if several
@@ -73,6 +76,10 @@ struct ColumnValues {
 };
 
 ColumnValues describe_values(const Table& table, size_t column);
+
+// Whether the column's sampled values hold numbers in a form that cannot be parsed: in brackets, as in
+// tensor([1, 2]), with one unit, as in 5 km, or as most of its distinct values, beside a placeholder.
+bool has_unreadable_numbers(const Table& table, size_t column);
 
 // A shortened list of `columns` for a message.
 std::string describe_columns(const Table& table, std::span<const size_t> columns);

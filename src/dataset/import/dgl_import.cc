@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/error.h"
 #include "dataset/import/edge_table.h"
@@ -89,8 +90,13 @@ class DglImporter {
     if (const std::string delimiter = entry.at("format").value("delimiter", ""); delimiter.size() == 1) {
       chunks.delimiter = delimiter[0];
     }
+    std::set<std::filesystem::path> listed_paths;
     for (const json& path : entry.at("data")) {
       chunks.paths.push_back(metadata_path_.parent_path() / path.get<std::string>());
+      if (!listed_paths.insert(std::filesystem::absolute(chunks.paths.back()).lexically_normal()).second) {
+        throw_error(ErrorCode::kInvalidArgument, "{}: a \"data\" list has {} twice; list each chunk once",
+                    metadata_path_.native(), path.dump());
+      }
     }
     if (chunks.paths.empty()) {
       throw_error(ErrorCode::kInvalidArgument, "{}: a \"data\" list has no files", metadata_path_.native());

@@ -67,13 +67,16 @@ void check_endpoints_are_not_times(const Table& table, size_t source, size_t des
 }
 
 // Whether names such as dst_ip and src_ip contradict the direction that the positions give.
-bool has_reversed_names(const Table& table, size_t source, size_t destination) {
-  return has_column_name(table, source, ".*(dest|dst|target|tgt).*|(to|end).*|.*(to|end)") &&
-         has_column_name(table, destination, ".*(source|src|orig).*|(from|start).*|.*(from|start)");
+bool has_reversed_names(std::string_view source_name, std::string_view destination_name) {
+  return (matches_name(source_name, ".*(dest|dst|target|tgt).*|(to|end).*|.*(to|end)") ||
+          matches_name(source_name, kDestinationNames)) &&
+         (matches_name(destination_name, ".*(source|src|orig).*|(from|start).*|.*(from|start)") ||
+          matches_name(destination_name, kSourceNames));
 }
 
 void check_names_agree_with_positions(const Table& table, size_t source, size_t destination) {
-  if (has_reversed_names(table, source, destination)) {
+  const std::vector<std::string>& names = table.get_layout().column_names;
+  if (table.has_header() && has_reversed_names(names[source], names[destination])) {
     table.refuse_table(
         ": column {} is the edge's source by its position, but its destination by its name; select the "
         "endpoints with --source-column and --destination-column",
@@ -188,9 +191,15 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   format.is_known_header = [=](std::span<const std::string> fields) {
     return source.is_named_in(fields) && destination.is_named_in(fields);
   };
+  format.starts_with_id_names = [has_id_names = format.is_known_header](std::span<const std::string> names) {
+    return names.size() >= 2 && has_id_names(names.first(2));
+  };
   EdgeTable edges{Table(options.edges_file, std::move(format))};
   const Table& table = edges.table;
   const size_t row_count = table.get_layout().sample_rows.size();
+  if (row_count == 0 && table.get_column_count() > 0) {
+    table.refuse_table(" has no data rows");
+  }
   if (table.get_column_count() >= std::max(row_count, kMinEvidenceRowCount) && !find_column(table, source)) {
     table.refuse_table(
         " has {} columns, so it may be an adjacency matrix or a transposed edge list of shape [2, E]; "
@@ -203,23 +212,15 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   }
   const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
   if (source.selector.empty()) {
-    edges.table.set_role_pattern(edges.endpoint_columns[0], kSourceNames);
-    edges.table.set_role_pattern(edges.endpoint_columns[1], kDestinationNames);
+    edges.table.set_name_conflict_check([columns = edges.endpoint_columns](std::span<const std::string> names,
+                                                                           bool has_spaces) {
+      const std::string& source_name = names[columns[0]];
+      const std::string& destination_name = names[columns[1]];
+      return has_reversed_names(source_name, destination_name) ||
+             (!has_spaces &&
+              (matches_name(source_name, kDestinationNames) || matches_name(destination_name, kSourceNames)));
+    });
   }
-  edges.table.set_selection_check(
-      [=, sample = table.copy_sample({}), endpoints = edges.endpoint_columns,
-       weight_column = edges.weight_column](const std::vector<std::string>& names, bool may_be_prose) {
-        EdgeTable candidate{sample.copy_sample(names)};
-        if (source.selector.empty() && !source.is_named_in(names) && !destination.is_named_in(names) &&
-            has_reversed_names(candidate.table, endpoints[0], endpoints[1])) {
-          return true;
-        }
-        if (may_be_prose) {
-          return false;
-        }
-        select_edge_columns(candidate, source, destination, weight, options);
-        return candidate.endpoint_columns != endpoints || candidate.weight_column != weight_column;
-      });
   context.findings.notes.push_back(fmt::format(
       "{}: edges lead from column {} to column {}{}{}{}.", table.get_path().native(),
       table.describe_column(edges.endpoint_columns[0]), table.describe_column(edges.endpoint_columns[1]),

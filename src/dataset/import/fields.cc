@@ -73,6 +73,13 @@ bool FieldSplitter::split_line(std::string_view line) {
   }
 }
 
+std::string_view describe_malformed_quotes(std::string_view line) {
+  return line.find(R"(\")") == std::string_view::npos
+             ? "a quoted field does not end at a delimiter; double its inner quotes"
+             : "a quoted field escapes a quote with a backslash; double its inner quotes instead, as Spark "
+               "does with the option escape='\"'";
+}
+
 std::string_view trim_spaces(std::string_view text) {
   const size_t begin = text.find_first_not_of(" \t");
   return begin == std::string_view::npos ? "" : text.substr(begin, text.find_last_not_of(" \t") + 1 - begin);

@@ -36,6 +36,9 @@ class FieldSplitter {
   std::string unquoted_text_;
 };
 
+// The cause and the remedy, for a `line` that split_line refuses.
+std::string_view describe_malformed_quotes(std::string_view line);
+
 // The field count without trailing empty fields.
 size_t count_used_fields(const auto& fields) {
   return fields.rend() - std::find_if_not(fields.rbegin(), fields.rend(), std::ranges::empty);

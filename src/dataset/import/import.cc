@@ -4,7 +4,7 @@
 #include "dataset/import/fields.h"
 #include "dataset/import/formats.h"
 #include "dataset/import/npz_file.h"
-#include "dataset/import/table_discovery.h"
+#include "dataset/import/part_files.h"
 #include "dataset/import/unused_input.h"
 
 namespace halograph {

@@ -49,15 +49,18 @@ struct TableOptions {
   std::string assignment_rows;
   // "comma", "tab", "semicolon", "pipe" or "space".
   std::string delimiter;
-  // Roles ("edges", "nodes", "features", "labels", "splits") whose files have, or do not have, a header.
+  // Roles ("edges", "nodes", "features", "labels", "splits") whose files have a header line, no
+  // header, or a header in a comment.
   std::vector<std::string> roles_with_header;
   std::vector<std::string> roles_without_header;
+  std::vector<std::string> roles_with_comment_header;
   // The label that means unlabeled, besides an empty field.
   std::string missing_label;
   bool has_comments = true;
   bool has_text_ids = false;
   bool has_text_labels = false;
   bool skips_unknown_edges = false;
+  bool skips_part_checks = false;
 
   bool operator==(const TableOptions&) const = default;
 };
@@ -83,6 +86,8 @@ struct ImportFindings {
   std::vector<std::string> other_names;
   // The quoted names or the positions of columns that are not used as a split, but may be one.
   std::vector<std::string> possible_split_columns;
+  // A clause that names the columns that would be default features if they held numbers. May be empty.
+  std::string text_column_description;
   // The names of the feature columns, if they have names.
   std::vector<std::string> feature_names;
   std::vector<std::string> edge_feature_names;

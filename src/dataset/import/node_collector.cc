@@ -124,7 +124,7 @@ void NodeCollector::check_spellings(const std::string& source) const {
   }
 }
 
-NodeDictionary NodeCollector::finish_dictionary(const std::string& source, bool checks_spelling) && {
+NodeDictionary NodeCollector::finish_dictionary(const std::string& source, IdOrigin origin) && {
   const uint64_t integer_count = dictionary_.get_integer_count();
   const std::string& suspect_id =
       integer_count * 2 >= get_node_count() ? first_text_id_ : first_formatted_number_;
@@ -135,7 +135,7 @@ NodeDictionary NodeCollector::finish_dictionary(const std::string& source, bool 
                 suspect_id, integer_count, get_node_count());
   }
   dictionary_.finish_insertion();
-  if (checks_spelling && !has_text_ids_) {
+  if (origin != IdOrigin::kNodeList && !has_text_ids_) {
     check_spellings(source);
     if (integer_count >= kMinEvidenceRowCount && dictionary_.find_node({-1}) == InputNodeId{0}) {
       throw_error(
@@ -143,6 +143,13 @@ NodeDictionary NodeCollector::finish_dictionary(const std::string& source, bool 
           "{}: -1 is the only negative node ID, so it may mark a missing node or the end of the list; "
           "remove its rows, or pass --text-ids or --nodes if it is a node",
           source);
+    }
+    if (origin == IdOrigin::kEdges && !first_text_id_.empty()) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{} is text and no table lists every node, so a second header or a row of column types "
+          "would become an edge; list the nodes with --nodes, or pass --text-ids if every row is an edge",
+          first_text_id_);
     }
   }
   return std::move(dictionary_);

@@ -9,6 +9,17 @@
 
 namespace halograph {
 
+// Where the IDs come from. Each origin adds to the checks of the previous one.
+enum class IdOrigin {
+  // A table that lists every node.
+  kNodeList,
+  // Tables of labels or sparse features. Two spellings of one ID are refused, as is -1 as the only negative
+  // ID.
+  kNodeTables,
+  // The edges, for at least one ID. Text is refused, because a second header would be a valid edge.
+  kEdges,
+};
+
 class NodeCollector {
  public:
   // `context` must outlive the collector.
@@ -22,9 +33,9 @@ class NodeCollector {
   uint64_t get_node_count() const { return dictionary_.get_node_count(); }
 
   // Unless `has_text_ids`, throws kInvalidArgument for text IDs that are probably mistakes: a few among
-  // integers, formatted numbers beside integers and, if `checks_spelling`, two spellings of one ID, and -1 as
-  // the only negative ID. `source` names the files in messages.
-  NodeDictionary finish_dictionary(const std::string& source, bool checks_spelling) &&;
+  // integers, formatted numbers beside integers, and those that `origin` names. `source` names the files in
+  // messages.
+  NodeDictionary finish_dictionary(const std::string& source, IdOrigin origin) &&;
 
  private:
   void add_text_id(const Table& table, const std::string& text, uint64_t line_number);

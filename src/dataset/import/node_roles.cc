@@ -1,6 +1,5 @@
 #include "dataset/import/node_roles.h"
 
-#include <memory>
 #include <ranges>
 #include <regex>
 #include <set>
@@ -186,6 +185,30 @@ void check_no_feature_counts_rows(const NodeTable& nodes) {
   }
 }
 
+// Throws for a column that is left out of the default features although it probably is one. Records the other
+// columns of text.
+void check_text_columns(const NodeTable& nodes, ImportFindings& findings) {
+  const Table& table = nodes.table;
+  std::vector<size_t> columns = list_unused_columns(nodes);
+  std::erase_if(columns, [&](size_t column) { return describe_values(table, column).width > 0; });
+  for (const size_t column : columns) {
+    if (has_column_name(table, column, "feat(ure)?s?|embeddings?") || has_unreadable_numbers(table, column)) {
+      const auto row = std::ranges::find_if(table.get_layout().sample_rows, [&](const auto& fields) {
+        return !is_missing_value(fields[column]) && !parse_number(fields[column]);
+      });
+      table.refuse_table(
+          ": column {} may be a feature, but its value {} is neither a number such as -1234.5 nor a vector "
+          "such as [1, 2.5]; convert the column, leave it out with --ignore-columns, or select the features "
+          "with --feature-columns",
+          table.describe_column(column), quote_text((*row)[column]));
+    }
+  }
+  if (!columns.empty()) {
+    findings.text_column_description =
+        fmt::format("{} has text in {}", table.get_path().native(), describe_columns(table, columns));
+  }
+}
+
 // The first column without a role. One named "index" may be the feature index instead of a row index.
 std::optional<size_t> find_sparse_index_column(const NodeTable& nodes) {
   const Table& table = nodes.table;
@@ -346,6 +369,9 @@ void select_value_columns(NodeTables& tables, const TableOptions& options, bool 
       if (findings.has_default_feature_columns && nodes.feature_columns.size() > 1 && !has_feature_count) {
         check_no_feature_counts_rows(nodes);
       }
+      if (options.feature_columns.empty() && !has_feature_count) {
+        check_text_columns(nodes, findings);
+      }
     }
     nodes.label_columns.resize(&nodes == label_table ? nodes.label_columns.size() : 0);
     if (!options.split_column.empty()) {
@@ -357,47 +383,6 @@ void select_value_columns(NodeTables& tables, const TableOptions& options, bool 
     }
     find_possible_split_columns(nodes, options, findings);
     report_roles(nodes, findings.notes);
-  }
-}
-
-// The samples of `tables`, with only their ID columns and ignored columns selected.
-NodeTables copy_samples(const NodeTables& tables) {
-  NodeTables samples;
-  for (const NodeTable& nodes : tables.tables) {
-    samples.tables.push_back({nodes.table.copy_sample(nodes.table.get_layout().column_names)});
-    samples.tables.back().id_column = nodes.id_column;
-    samples.tables.back().ignored_columns = nodes.ignored_columns;
-  }
-  return samples;
-}
-
-// Makes each table repeat the selection of its columns for a comment that may be its header.
-void set_selection_checks(NodeTables& tables, const TableOptions& options, bool needs_features,
-                          bool has_feature_count) {
-  const auto get_selection = [](const NodeTable& nodes) {
-    return std::tuple(nodes.id_column, nodes.feature_index_column, nodes.feature_columns, nodes.label_columns,
-                      nodes.split_columns);
-  };
-  const auto samples = std::make_shared<const NodeTables>(copy_samples(tables));
-  for (size_t index = 0; index < tables.tables.size(); ++index) {
-    tables.tables[index].table.set_selection_check(
-        [=, selection = get_selection(tables.tables[index])](const std::vector<std::string>& names,
-                                                             bool may_be_prose) {
-          NodeTables candidates = copy_samples(*samples);
-          NodeTable& nodes = candidates.tables[index];
-          nodes.table = nodes.table.copy_sample(names);
-          const ColumnRole id_role = make_id_role(nodes.table.get_role(), options);
-          const std::optional<size_t> id_column = select_id_column(nodes.table, id_role);
-          // Words count only if they name the ID column in use, unlike the title "Community IDs".
-          if (may_be_prose && (!id_role.selector.empty() || id_column != nodes.id_column)) {
-            return false;
-          }
-          nodes.id_column = id_column;
-          nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
-          ImportFindings findings;
-          select_value_columns(candidates, options, needs_features, has_feature_count, findings);
-          return get_selection(nodes) != selection;
-        });
   }
 }
 
@@ -418,12 +403,12 @@ NodeTable open_table(const std::string& role, const std::filesystem::path& path,
   format.is_known_header = [=](std::span<const std::string> fields) {
     return id_role.is_named_in(fields) || label_role.is_named_in(fields);
   };
+  format.starts_with_id_names = [=](std::span<const std::string> names) {
+    return id_role.is_named_in(names.first(1));
+  };
   NodeTable nodes{Table(path, std::move(format))};
   nodes.table.sample_empty_columns(context);
   nodes.id_column = select_id_column(nodes.table, id_role);
-  if (nodes.id_column && id_role.selector.empty()) {
-    nodes.table.set_role_pattern(*nodes.id_column, kIdNames);
-  }
   nodes.ignored_columns = match_columns(nodes.table, options.ignored_columns);
   return nodes;
 }
@@ -457,7 +442,6 @@ NodeTables open_node_tables(TableOptions options, ImportContext& context) {
   const bool needs_features = !is_none(options.feature_columns) && !context.has_output("features.npy");
   const bool has_feature_count = context.min_sparse_feature_count != 0;
   select_value_columns(tables, options, needs_features, has_feature_count, context.findings);
-  set_selection_checks(tables, options, needs_features, has_feature_count);
   // Where nothing else lists every node, the IDs of ignored labels still add the isolated ones.
   if (context.ignores_labels && !options.labels_file.empty() && tables.find_node_list() == nullptr &&
       !context.has_output("features.npy")) {

@@ -11,8 +11,8 @@
 #include "dataset/import/matrix_writer.h"
 #include "dataset/import/node_roles.h"
 #include "dataset/import/npz_file.h"
+#include "dataset/import/part_files.h"
 #include "dataset/import/split_import.h"
-#include "dataset/import/table_discovery.h"
 #include "dataset/import/unused_input.h"
 
 namespace halograph {

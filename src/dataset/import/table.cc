@@ -7,10 +7,11 @@
 #include <limits>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
-#include "dataset/import/table_discovery.h"
+#include "dataset/import/part_files.h"
 #include "dataset/import/text_file.h"
 
 namespace halograph {
@@ -29,6 +30,26 @@ bool is_header_variant(std::span<const std::string_view> fields, std::span<const
   return names.size() > 1 &&
          (fields[0].empty() || std::isdigit(static_cast<unsigned char>(fields[0][0])) == 0) &&
          std::ranges::is_permutation(fields.first(names.size()), names, is_same_name);
+}
+
+bool has_letter(std::string_view text) {
+  return std::ranges::any_of(text,
+                             [](unsigned char byte) { return byte >= 0x80 || std::isalpha(byte) != 0; });
+}
+
+// Whether `names` has at least two of `expected_names`, and one of them in another column.
+bool has_reordered_names(std::span<const std::string> names, std::span<const std::string> expected_names) {
+  std::set<std::string> known_names;
+  std::ranges::transform(expected_names, std::inserter(known_names, known_names.end()), normalize_name);
+  size_t known_count = 0;
+  bool has_moved_name = false;
+  for (size_t column = 0; column < std::min(names.size(), expected_names.size()); ++column) {
+    if (const std::string name = normalize_name(names[column]); known_names.contains(name)) {
+      ++known_count;
+      has_moved_name |= name != normalize_name(expected_names[column]);
+    }
+  }
+  return known_count >= 2 && has_moved_name;
 }
 
 }  // namespace
@@ -55,59 +76,42 @@ float Row::parse_optional_value(size_t column) const {
 
 Table::Table(std::filesystem::path path, TableFormat format)
     : path_(std::move(path)), format_(std::move(format)) {
-  const std::vector<std::filesystem::path> part_paths = list_part_files(path_);
-  for (const std::filesystem::path& foreign_path : list_foreign_files(part_paths)) {
-    // It may be a marker, or hold only the header.
-    if (const TableLayout layout = detect_table_layout(foreign_path, format_);
-        layout.sample_rows.size() > (layout.is_header_ambiguous ? 1 : 0)) {
-      throw_error(ErrorCode::kInvalidArgument,
-                  "{} may be a backup or another table among the part files; move it out of their directory, "
-                  "or name it as they are named",
-                  foreign_path.native());
-    }
+  if (std::filesystem::is_directory(path_) && !format_.skips_part_checks) {
+    check_part_files({&path_, 1}, [&](const auto& part_path) { return has_data_rows(part_path, format_); });
   }
-  // The comments of parts without rows are kept until column_count is known.
-  std::vector<std::string> comments;
-  for (const std::filesystem::path& part_path : part_paths) {
-    std::ranges::move(add_part(part_path), std::back_inserter(comments));
-    if (layout_.column_count > 0) {
-      aliases_.add_part_names(std::exchange(comments, {}), layout_, format_);
-    }
+  for (const std::filesystem::path& part_path : list_part_files(path_)) {
+    add_part(part_path);
   }
-}
-
-Table Table::copy_sample(std::vector<std::string> column_names) const {
-  Table table;
-  table.path_ = path_;
-  table.format_ = format_;
-  table.layout_ = layout_;
-  table.layout_.column_names = std::move(column_names);
-  return table;
 }
 
 // The first part with a header or rows decides the layout. A later one repeats its header, or has none.
-std::vector<std::string> Table::add_part(const std::filesystem::path& path) {
+void Table::add_part(const std::filesystem::path& path) {
   if (layout_.sample_rows.empty() ||
       (layout_.is_header_ambiguous && layout_.sample_rows.size() == 1 &&
        layout_.sample_rows[0] == detect_table_layout(path, format_).column_names)) {
-    TableLayout layout = detect_table_layout(path, format_, has_header() ? "" : layout_.last_comment);
+    TableLayout layout = detect_table_layout(
+        path, format_, has_header() ? std::vector<std::string>() : layout_.preamble_comments);
     if (has_header() && layout.column_names.empty() && layout.header_line.empty()) {
       // The earlier parts have only the header.
       parts_.push_back({path, layout.first_data_line, /*inherits_header=*/true});
       layout_.sample_rows = std::move(layout.sample_rows);
+      if (layout.column_count == layout_.column_count) {
+        layout_.is_number_column = std::move(layout.is_number_column);
+      }
       for (std::vector<std::string>& row : layout_.sample_rows) {
         row.resize(layout_.column_count);
       }
-      return layout.preamble_comments;
+      return;
     }
     layout_ = std::move(layout);
     layout_part_index_ = parts_.size();
     parts_.push_back({path, layout_.first_data_line, /*inherits_header=*/false,
                       /*has_header_line=*/!layout_.header_line.empty()});
-    return layout_.preamble_comments;
+    return;
   }
   TableFormat format = format_;
   format.delimiter = layout_.delimiter;
+  format.has_comment_header = false;
   format.has_header = layout_.header_line.empty() ? false : format.has_header;
   const TableLayout layout = detect_table_layout(path, format);
   const std::string& layout_path = parts_[layout_part_index_].path.native();
@@ -120,11 +124,12 @@ std::vector<std::string> Table::add_part(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{}, line {}: the row {}", path.native(), layout.first_data_line,
                 kLaterHeaderCause);
   }
-  const std::vector<std::string> names = parse_commented_header(layout.last_comment, layout_, format_);
+  const bool repeats_comment_header =
+      !layout.preamble_comments.empty() &&
+      split_comment_names(layout.preamble_comments.back(), layout_) == layout_.column_names;
   parts_.push_back({path, layout.first_data_line,
-                    /*inherits_header=*/layout.header_line.empty() && names != layout_.column_names,
+                    /*inherits_header=*/layout.header_line.empty() && !repeats_comment_header,
                     /*has_header_line=*/!layout.header_line.empty()});
-  return layout.preamble_comments;
 }
 
 bool Table::is_empty_column(size_t column) const {
@@ -206,6 +211,28 @@ bool Table::fits_columns(std::string_view line, bool is_preamble) const {
   return !is_preamble && layout_.column_count > 1 && !parse_number(fields[0].substr(prefix_end));
 }
 
+bool Table::is_integer_pair_list() const {
+  return format_.role == "edges" && layout_.is_number_column == std::vector{true, true};
+}
+
+bool Table::is_conflicting_header(std::string_view comment, const Part& part) const {
+  const std::vector<std::string> names = split_comment_names(comment, layout_);
+  if (names.empty() || std::ranges::equal(names, layout_.column_names, {}, normalize_name, normalize_name)) {
+    return false;
+  }
+  // Below a header line, it may describe the columns, and above integer pairs it may be a title.
+  if (!part.has_header_line && !is_integer_pair_list()) {
+    return true;
+  }
+  const auto reorders_comment = [&](const std::string& first_comment) {
+    return has_reordered_names(names, split_comment_names(first_comment, layout_));
+  };
+  const bool has_spaces = trim_spaces(comment.substr(1)).find(' ') != std::string_view::npos;
+  return (has_header() ? has_reordered_names(names, layout_.column_names)
+                       : std::ranges::any_of(layout_.preamble_comments, reorders_comment)) ||
+         (has_name_conflict_ && has_name_conflict_(names, has_spaces));
+}
+
 bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_preamble) const {
   if (!format_.has_comments || !has_comment_prefix(line)) {
     return false;
@@ -216,13 +243,25 @@ bool Table::is_comment(std::string_view line, uint64_t line_number, bool is_prea
                                               "comment, or pass --no-comments",
                                               quote_text(line), line[0]));
   }
-  if (is_conflicting_header(line, is_preamble, parts_[line_number >> kPartShift].has_header_line, layout_,
-                            format_, aliases_)) {
+  if (format_.has_header == false || layout_.column_count < 2 || !has_letter(line)) {
+    return true;
+  }
+  const bool has_no_header = !has_header() && layout_.header_line.empty();
+  if (has_no_header && is_preamble &&
+      (!is_integer_pair_list() || is_conflicting_header(line, parts_[line_number >> kPartShift]))) {
     throw_error(ErrorCode::kInvalidArgument,
-                "{}: the comment {} may be a header that contradicts the table's column order or roles; "
-                "write it as the "
-                "uncommented header of every part file, or remove it if it is no header",
-                describe_line(line_number), quote_text(line));
+                "{0}: the comment {1} may name the columns of a table that has no header line; pass "
+                "--comment-header {2} if a comment is the header, or --no-header {2} to use column positions",
+                describe_line(line_number), quote_text(line), format_.role);
+  }
+  if (is_conflicting_header(line, parts_[line_number >> kPartShift])) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: the comment {} may be a header that contradicts the table's column order or roles; give "
+                "all rows one header and column order, or {} if it is no header",
+                describe_line(line_number), quote_text(line),
+                layout_.header_line.empty()
+                    ? fmt::format("pass --no-header {} to use column positions", format_.role)
+                    : "remove the comment");
   }
   return true;
 }
@@ -242,8 +281,7 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
           return;
         }
         if (!splitter.split_line(line) && (!is_preamble || line_count > 1)) {
-          throw_line_error(line_number,
-                           "a quoted field does not end at a delimiter; double its inner quotes");
+          throw_line_error(line_number, describe_malformed_quotes(line));
         }
         const std::vector<std::string_view>& fields = splitter.get_fields();
         const size_t used_count = count_used_fields(fields);
@@ -318,8 +356,11 @@ void Table::read_blocks(size_t part, ImportContext& context, const RowCallback& 
 TableFormat make_table_format(const std::string& role, const TableOptions& options) {
   static const std::map<std::string, char> kDelimiters = {
       {"comma", ','}, {"tab", '\t'}, {"semicolon", ';'}, {"pipe", '|'}, {"space", kWhitespaceDelimiter}};
-  TableFormat format{
-      .role = role, .has_comments = options.has_comments, .has_text_ids = options.has_text_ids};
+  TableFormat format{.role = role,
+                     .has_comment_header = std::ranges::count(options.roles_with_comment_header, role) > 0,
+                     .has_comments = options.has_comments,
+                     .skips_part_checks = options.skips_part_checks,
+                     .has_text_ids = options.has_text_ids};
   if (!options.delimiter.empty()) {
     format.delimiter = kDelimiters.at(options.delimiter);
   }
@@ -327,6 +368,10 @@ TableFormat make_table_format(const std::string& role, const TableOptions& optio
   const bool has_no_header = std::ranges::count(options.roles_without_header, role) > 0;
   if (has_header && has_no_header) {
     throw_error(ErrorCode::kInvalidArgument, "--header {0} contradicts --no-header {0}", role);
+  }
+  if (format.has_comment_header && (has_header || has_no_header || !format.has_comments)) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "--comment-header {0} contradicts --header {0}, --no-header {0} and --no-comments", role);
   }
   if (has_header || has_no_header) {
     format.has_header = has_header;

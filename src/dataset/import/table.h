@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "common/error.h"
-#include "dataset/import/comment_check.h"
 #include "dataset/import/import.h"
 #include "dataset/import/table_layout.h"
 
@@ -35,6 +34,10 @@ struct Row {
   // As parse_finite_value, but a missing value is NaN.
   float parse_optional_value(size_t column) const;
 };
+
+// Whether `names`, one for each column, contradict the columns' roles. `has_spaces` marks names from a
+// comment that may be prose. Thread-safe.
+using NameConflictCheck = std::function<bool(std::span<const std::string> names, bool has_spaces)>;
 
 class Table {
  public:
@@ -68,15 +71,8 @@ class Table {
   // Throws kInvalidArgument if the first row may be a header as well as data.
   void require_unambiguous_header() const;
 
-  // read_rows throws for a commented header that has a name of `pattern` in another column only. `pattern`
-  // must outlive the table.
-  void set_role_pattern(size_t column, std::string_view pattern) { aliases_.role_patterns[column] = pattern; }
-
-  // In a table without a header, read_rows throws for a commented header that fails `check`.
-  void set_selection_check(SelectionCheck check) { aliases_.changes_selection = std::move(check); }
-
-  // A table with this one's sample, the header `column_names` and no part files, to select columns in.
-  Table copy_sample(std::vector<std::string> column_names) const;
+  // read_rows throws for a comment whose names fail `check`.
+  void set_name_conflict_check(NameConflictCheck check) { has_name_conflict_ = std::move(check); }
 
   // Whether the column has only missing values in the sample.
   bool is_empty_column(size_t column) const;
@@ -123,25 +119,26 @@ class Table {
 
   using RowCallback = std::function<void(const Row&, size_t slot)>;
 
-  Table() = default;
-
   static size_t count_blocks_per_round(const ImportContext& context) {
     return std::clamp<uint64_t>(context.memory_limit_bytes >> 26, 1, 32);
   }
-  // Returns the part's TableLayout::preamble_comments.
-  std::vector<std::string> add_part(const std::filesystem::path& path);
+  void add_part(const std::filesystem::path& path);
   void read_blocks(size_t part, ImportContext& context, const RowCallback& parse_row,
                    const std::function<void(size_t slot)>& consume_slot) const;
   void parse_block(const std::string& block, uint64_t line_offset, size_t slot,
                    const RowCallback& parse_row) const;
   bool is_comment(std::string_view line, uint64_t line_number, bool is_preamble) const;
+  // Whether the table is an edge list of two integer columns, as SNAP publishes them.
+  bool is_integer_pair_list() const;
+  // Whether `comment` may be the header of the rows below it, with other columns than those in use.
+  bool is_conflicting_header(std::string_view comment, const Part& part) const;
   // Whether `line`, which starts like a comment, has the form of this table's rows.
   bool fits_columns(std::string_view line, bool is_preamble) const;
 
   std::filesystem::path path_;
   TableFormat format_;
   TableLayout layout_;
-  ColumnAliases aliases_;
+  NameConflictCheck has_name_conflict_;
   std::vector<Part> parts_;
   // The part that decided layout_. Earlier ones have no rows.
   size_t layout_part_index_ = 0;

@@ -1,12 +1,11 @@
 #include "dataset/import/table_discovery.h"
 
 #include <algorithm>
-#include <cstring>
 #include <regex>
-#include <set>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
+#include "dataset/import/part_files.h"
 #include "dataset/import/unused_input.h"
 
 namespace halograph {
@@ -50,26 +49,19 @@ bool is_selected_file(const std::filesystem::path& path, const TableOptions& opt
   });
 }
 
-bool has_part_name(const std::filesystem::path& path) {
-  static const std::regex kPattern(R"(^part[-_.]?\d|\.part$)");
-  return std::regex_search(path.filename().native(), kPattern);
+bool has_matching_file(const std::filesystem::path& directory, const std::regex& pattern) {
+  return std::ranges::any_of(list_part_files(directory), [&](const std::filesystem::path& path) {
+    return std::regex_search(path.filename().native(), pattern);
+  });
 }
 
 bool has_part_files(const std::filesystem::path& directory) {
-  const std::vector<std::filesystem::path> paths = list_part_files(directory);
-  return !paths.empty() && has_part_name(paths[0]);
+  return has_matching_file(directory, std::regex(R"(^part[-_.]?\d|\d\.part$)"));
 }
 
-// Whether the names of the files in `directory` differ only in their numbers, as data_0.csv and data_1.csv
-// do.
+// Whether `directory` has a file such as data_0.csv.
 bool has_numbered_tables(const std::filesystem::path& directory) {
-  const std::regex number(R"(\d+)");
-  std::set<std::string> patterns;
-  for (const std::filesystem::path& path : list_part_files(directory)) {
-    patterns.insert(std::regex_replace(path.filename().native(), number, "0"));
-  }
-  return patterns.size() == 1 &&
-         std::regex_search(*patterns.begin(), std::regex(R"(0.*\.(csv|tsv|txt)(\.gz)?$)"));
+  return has_matching_file(directory, std::regex(R"(\d.*\.(csv|tsv|txt)(\.gz)?$)"));
 }
 
 void discover_table_files(const std::filesystem::path& directory, TableOptions& options,
@@ -81,10 +73,14 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
       continue;
     }
     const FileRole* role = find_file_role(name);
-    if (role == nullptr || !(user_options.*role->member).empty() ||
-        !(path.has_extension() || has_part_files(path) ||
-          // Numbered splits are alternatives, not parts.
-          (role->member != &TableOptions::splits_file && has_numbered_tables(path)))) {
+    const bool has_open_role = role != nullptr && (user_options.*role->member).empty();
+    // A writer may not have committed any part yet.
+    if (has_open_role && !options.skips_part_checks && list_part_files(path).empty()) {
+      check_no_write_marker(path);
+    }
+    if (!has_open_role || !(path.has_extension() || has_part_files(path) ||
+                            // Numbered splits are alternatives, not parts.
+                            (role->member != &TableOptions::splits_file && has_numbered_tables(path)))) {
       other_names.insert(other_names.end(), role != nullptr || is_data_file(path) ? 1 : 0, path.filename());
     } else if ((options.*role->member).empty()) {
       options.*role->member = path;
@@ -95,10 +91,21 @@ void discover_table_files(const std::filesystem::path& directory, TableOptions& 
   }
 }
 
+// Whether `directory` holds the part files of the edges, as opposed to one table for each role.
+bool is_edge_part_directory(const std::filesystem::path& directory, const TableOptions& options) {
+  const auto is_edge_table = [](const std::filesystem::path& path) {
+    const FileRole* role = find_file_role(convert_to_lower_case(path.filename().native()));
+    return role != nullptr && role->member == &TableOptions::edges_file &&
+           (std::filesystem::is_directory(path) || !has_part_files(path));
+  };
+  return options.edges_file.empty() && has_part_files(directory) &&
+         std::ranges::none_of(list_part_files(directory), is_edge_table);
+}
+
 }  // namespace
 
 void select_table_files(const std::filesystem::path& input, TableOptions& options, ImportContext& context) {
-  if (std::filesystem::is_directory(input) && !has_part_files(input)) {
+  if (std::filesystem::is_directory(input) && !is_edge_part_directory(input, options)) {
     discover_table_files(input, options, context.findings.other_names);
   } else if (!std::exchange(options.edges_file, input).empty()) {
     throw_error(ErrorCode::kInvalidArgument, "the input {} is the edge list, so --edges is not allowed",
@@ -110,40 +117,6 @@ void select_table_files(const std::filesystem::path& input, TableOptions& option
                 "an edge list such as edges.csv; select an edge list of another name with --edges",
                 input.native());
   }
-}
-
-std::vector<std::filesystem::path> list_part_files(const std::filesystem::path& path) {
-  if (!std::filesystem::is_directory(path)) {
-    return {path};
-  }
-  std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(path), {});
-  std::erase_if(paths, [](auto& part) { return part.filename().native().find_first_of("._") == 0; });
-  std::ranges::sort(paths,
-                    [](auto& left, auto& right) { return ::strverscmp(left.c_str(), right.c_str()) < 0; });
-  return paths;
-}
-
-std::vector<std::filesystem::path> list_foreign_files(std::vector<std::filesystem::path> paths) {
-  // That of a rotated log, such as edges.csv.1, which is another part.
-  static const std::regex kNumberSuffix(R"(\.[-\d]+(\.gz)?)");
-  const std::set<std::string> path_texts(paths.begin(), paths.end());
-  const bool has_part_names = std::ranges::any_of(paths, has_part_name);
-  const auto is_backup = [&](const std::string& text) {
-    for (size_t index = text.find_first_of(".~"); index != std::string::npos;
-         index = text.find_first_of(".~", index + 1)) {
-      if (path_texts.contains(text.substr(0, index)) &&
-          (has_part_names || !std::regex_match(text.substr(index), kNumberSuffix))) {
-        return true;
-      }
-    }
-    // File managers name a copy "part-1(1).csv" or "part-1 copy".
-    static const std::regex kCopySuffix(R"([ (][^/.]*(?=(\.[^/]*)?$))");
-    const std::string original = std::regex_replace(text, kCopySuffix, "");
-    return has_part_names && original != text && path_texts.contains(original);
-  };
-  std::erase_if(paths,
-                [&](const auto& path) { return has_part_name(path) == has_part_names && !is_backup(path); });
-  return paths;
 }
 
 }  // namespace halograph

@@ -34,6 +34,9 @@ NodeSet collect_nodes(const EdgeTable& edges, const NodeTables& tables, const Ta
                         node_table != nullptr ? node_table->get_id_columns() : edges.endpoint_columns) == 0) {
     throw_error(ErrorCode::kInvalidArgument, "{} has no data rows", source);
   }
+  IdOrigin origin = node_list != nullptr    ? IdOrigin::kNodeList
+                    : node_table != nullptr ? IdOrigin::kNodeTables
+                                            : IdOrigin::kEdges;
   const auto adds_nodes = [&](const NodeTable& nodes) {
     return context.ignores_labels ? nodes.table.get_role() == "labels" : has_labels(nodes);
   };
@@ -53,8 +56,11 @@ NodeSet collect_nodes(const EdgeTable& edges, const NodeTables& tables, const Ta
           fmt::format("{} adds {} nodes that are not in {}.", path, new_node_count, source));
     }
     source += " or " + path;
+    if (row_count >= collector.get_node_count()) {
+      origin = IdOrigin::kNodeTables;
+    }
   }
-  return {std::move(collector).finish_dictionary(source, /*checks_spelling=*/node_list == nullptr), source};
+  return {std::move(collector).finish_dictionary(source, origin), source};
 }
 
 // The rows of an ignored label array still add the isolated nodes, if every other node is one of its rows.

@@ -1,8 +1,11 @@
 #include "dataset/import/table_layout.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "common/error.h"
 #include "dataset/import/fields.h"
@@ -21,11 +24,9 @@ struct Sample {
   // The first lines that are neither blank nor comments.
   std::vector<std::string> lines;
   std::vector<uint64_t> line_numbers;
-  // By the index in `lines`, the last comment between that line and the previous, without its
-  // prefix.
-  std::map<size_t, std::string> comments;
-  // The first kMaxSampleLines comments, with the same keys.
-  std::multimap<size_t, std::string> first_comments;
+  // By the index in `lines`, the last kMaxSampleLines comments between that line and the previous, without
+  // their prefix.
+  std::map<size_t, std::deque<std::string>> comments;
 };
 
 Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is_space_delimited) {
@@ -48,10 +49,11 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
       sample.lines.emplace_back(line);
       sample.line_numbers.push_back(line_number);
       byte_count += line.size();
-    } else {
-      sample.comments[sample.lines.size()] = trim_spaces(line).substr(1);
-      if (sample.first_comments.size() < kMaxSampleLines) {
-        sample.first_comments.insert(*sample.comments.rbegin());
+    } else if (sample.lines.size() <= kMaxTitleLines) {
+      std::deque<std::string>& comments = sample.comments[sample.lines.size()];
+      comments.emplace_back(trim_spaces(line).substr(1));
+      if (comments.size() > kMaxSampleLines) {
+        comments.pop_front();
       }
     }
   };
@@ -62,19 +64,24 @@ Sample read_sample(const std::filesystem::path& path, bool has_comments, bool is
   return sample;
 }
 
-std::vector<std::string> list_comments_above(const Sample& sample, size_t line_index) {
-  std::vector<std::string> comments;
-  for (const auto& [next_line_index, comment] : sample.first_comments) {
-    if (next_line_index <= line_index) {
-      comments.push_back(comment);
-    }
-  }
-  return comments;
-}
-
 size_t count_delimited_lines(const Sample& sample, char delimiter) {
   return std::ranges::count_if(
       sample.lines, [&](const std::string& line) { return split_fields(line, delimiter).size() > 1; });
+}
+
+// Such lines split at no delimiter, so they would be read as separated by spaces.
+void check_no_backslash_escapes(const std::filesystem::path& path, const Sample& sample) {
+  for (const char delimiter : {'\t', ',', ';', '|'}) {
+    FieldSplitter splitter(delimiter);
+    for (size_t index = 0; index < sample.lines.size(); ++index) {
+      const std::string& line = sample.lines[index];
+      if (!splitter.split_line(line) &&
+          splitter.split_line(boost::replace_all_copy(line, R"(\")", R"("")"))) {
+        throw_error(ErrorCode::kInvalidArgument, "{}, line {}: {}", path.native(), sample.line_numbers[index],
+                    describe_malformed_quotes(line));
+      }
+    }
+  }
 }
 
 // The delimiter that most lines have. Spaces separate fields only where no other character does.
@@ -93,6 +100,7 @@ char detect_delimiter(const std::filesystem::path& path, const Sample& sample, b
     }
   }
   if (best_count * 2 < sample.lines.size()) {
+    check_no_backslash_escapes(path, sample);
     return is_list ? ',' : kWhitespaceDelimiter;
   }
   if (tied_delimiter != 0) {
@@ -189,7 +197,7 @@ bool is_known_header(const Fields& row, const TableFormat& format) {
 
 // The index of the header among `rows`, below any titles.
 std::optional<size_t> find_header(std::span<const Fields> rows, const TableFormat& format) {
-  if (format.has_header == false) {
+  if (format.has_header == false || format.has_comment_header) {
     return std::nullopt;
   }
   const size_t column_count = count_columns(rows);
@@ -260,6 +268,43 @@ std::vector<bool> find_number_columns(std::span<const Fields> rows, size_t colum
   return is_number_column;
 }
 
+// False for a symbol such as "->", and for a unit such as "(km)".
+bool is_word(const std::string& text) { return !text.starts_with('(') && !normalize_name(text).empty(); }
+
+// The names in the last comment if it has the form of the rows and default names, as SNAP and numpy.savetxt
+// write a header. Prose has spaces and such words too, so a comment with spaces must start with the ID
+// columns.
+Fields find_default_comment_header(const TableLayout& layout, const TableFormat& format) {
+  if (layout.preamble_comments.empty()) {
+    return {};
+  }
+  const std::string_view comment = trim_spaces(layout.preamble_comments.back());
+  Fields names = split_fields(comment, layout.delimiter);
+  names.resize(std::clamp(layout.column_count, count_used_fields(names), names.size()));
+  const bool is_header = names.size() == layout.column_count && is_known_header(names, format) &&
+                         (comment.find(' ') == std::string_view::npos ||
+                          (format.starts_with_id_names && format.starts_with_id_names(names) &&
+                           names == split_comment_names(comment, layout)));
+  return is_header ? names : Fields();
+}
+
+// The names for --comment-header.
+Fields select_comment_header(const std::filesystem::path& path, const TableLayout& layout,
+                             const TableFormat& format) {
+  std::set<Fields> candidates;
+  for (const std::string& comment : layout.preamble_comments) {
+    candidates.insert(split_comment_names(comment, layout));
+  }
+  candidates.erase(Fields());
+  if (candidates.size() != 1) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: {} comments above the first row have a name for each of its {} columns, but "
+                "--comment-header {} needs exactly one; write the header without its comment prefix",
+                path.native(), candidates.size(), layout.column_count, format.role);
+  }
+  return *candidates.begin();
+}
+
 }  // namespace
 
 std::vector<std::string> split_fields(std::string_view line, char delimiter) {
@@ -268,27 +313,37 @@ std::vector<std::string> split_fields(std::string_view line, char delimiter) {
                                    : Fields{std::string(line)};
 }
 
-bool is_arrow(std::string_view field) {
-  return field.ends_with("->") || field == "=>" || field == "--" || field == "-" || field == "→";
+std::vector<std::string> split_comment_names(std::string_view comment, const TableLayout& layout) {
+  comment.remove_prefix(std::min(comment.find_first_not_of("#% \t"), comment.size()));
+  if (const size_t key_end = std::min(comment.find(": "), comment.find("= ")); key_end < comment.size()) {
+    comment.remove_prefix(key_end + 2);
+  }
+  Fields names = split_fields(comment, layout.delimiter);
+  names.resize(count_used_fields(names));
+  if (layout.delimiter == kWhitespaceDelimiter || names.size() != layout.column_count) {
+    std::string text(comment);
+    std::ranges::replace_if(text, [](char byte) { return byte == ',' || byte == ';' || byte == '|'; }, ' ');
+    names = split_fields(text, kWhitespaceDelimiter);
+    std::erase_if(names, std::not_fn(is_word));
+  }
+  return names.size() == layout.column_count && !starts_with_number(names) ? names : Fields();
 }
 
-std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
-                                                const TableFormat& format) {
-  Fields names = split_fields(trim_spaces(comment), layout.delimiter);
-  names.resize(std::clamp(layout.column_count, count_used_fields(names), names.size()));
-  // "source -> target" is a title.
-  const bool has_arrow = std::ranges::any_of(names, is_arrow);
-  return !has_arrow && names.size() == layout.column_count && is_known_header(names, format) ? names
-                                                                                             : Fields();
+bool has_data_rows(const std::filesystem::path& path, const TableFormat& format) {
+  const Sample sample = read_sample(path, format.has_comments, format.delimiter == kWhitespaceDelimiter);
+  const auto is_header = [&](char delimiter) {
+    return is_known_header(split_fields(sample.lines[0], delimiter), format);
+  };
+  return sample.lines.size() > 1 ||
+         (sample.lines.size() == 1 && std::ranges::none_of(std::string_view(",;|\t "), is_header));
 }
 
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format,
-                                const std::string& preceding_comment) {
+                                std::vector<std::string> preceding_comments) {
   Sample sample = read_sample(path, format.has_comments, format.delimiter == kWhitespaceDelimiter);
-  TableLayout layout;
-  layout.last_comment = sample.comments.contains(0) ? sample.comments[0] : preceding_comment;
+  TableLayout layout{.preamble_comments = std::move(preceding_comments)};
+  std::ranges::move(sample.comments[0], std::back_inserter(layout.preamble_comments));
   if (sample.lines.empty()) {
-    layout.preamble_comments = list_comments_above(sample, 0);
     return layout;
   }
   layout.delimiter = format.delimiter ? *format.delimiter : detect_delimiter(path, sample, format.is_list);
@@ -315,13 +370,13 @@ TableLayout detect_table_layout(const std::filesystem::path& path, const TableFo
   const size_t first_row = header.value_or(count_titles_above_numbers(rows, layout.column_count));
   rows.erase(rows.begin(), rows.begin() + first_row);
   layout.first_data_line = sample.line_numbers[first_row];
-  layout.preamble_comments = list_comments_above(sample, first_row);
-  if (const auto end = sample.comments.upper_bound(first_row); end != sample.comments.begin()) {
-    layout.last_comment = std::prev(end)->second;
+  for (size_t index = 1; index <= first_row; ++index) {
+    std::ranges::move(sample.comments[index], std::back_inserter(layout.preamble_comments));
   }
-  if (const Fields names = parse_commented_header(layout.last_comment, layout, format);
-      !header && !names.empty()) {
+  if (const Fields names = find_default_comment_header(layout, format); !header && !names.empty()) {
     layout.column_names = names;
+  } else if (format.has_comment_header) {
+    layout.column_names = select_comment_header(path, layout, format);
   } else if (!header && !format.has_header && starts_with_column_numbers(rows)) {
     const auto has_text = [](const Fields& row) {
       return std::ranges::any_of(row | std::views::take(2), is_column_name);

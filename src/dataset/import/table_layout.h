@@ -14,17 +14,21 @@ namespace halograph {
 
 // What the caller knows about a table. Absent members are detected from its first lines.
 struct TableFormat {
-  // The argument of --header and --no-header that selects this file.
+  // The argument of --header, --no-header and --comment-header that selects this file.
   std::string role;
   std::optional<char> delimiter;
   std::optional<bool> has_header;
+  bool has_comment_header = false;
   bool has_comments = true;
+  bool skips_part_checks = false;
   // With --text-ids, a row of column names is data unless it repeats the header exactly.
   bool has_text_ids = false;
   // A list of IDs has one column, so a space does not separate fields.
   bool is_list = false;
   // Whether a row has the column names that this kind of table usually has. May be empty.
   std::function<bool(std::span<const std::string> fields)> is_known_header;
+  // Whether the first `names` are those of the columns of node IDs. May be empty.
+  std::function<bool(std::span<const std::string> names)> starts_with_id_names;
 };
 
 struct TableLayout {
@@ -34,9 +38,7 @@ struct TableLayout {
   // Empty without a header. A header of numbers gives no names.
   std::string header_line;
   std::vector<std::string> column_names;
-  // The last comment above the first row, without its prefix.
-  std::string last_comment;
-  // The first comments above the first row, without their prefix.
+  // The last comments above the first row, without their prefix.
   std::vector<std::string> preamble_comments;
   // Lines are numbered from 1.
   uint64_t first_data_line = 1;
@@ -49,18 +51,19 @@ struct TableLayout {
   std::vector<std::vector<std::string>> sample_rows;
 };
 
-// Throws kInvalidArgument where the delimiter is ambiguous. `preceding_comment` is the last_comment of
+// Throws kInvalidArgument where the delimiter is ambiguous. `preceding_comments` are the preamble_comments of
 // earlier part files without rows.
 TableLayout detect_table_layout(const std::filesystem::path& path, const TableFormat& format,
-                                const std::string& preceding_comment = "");
+                                std::vector<std::string> preceding_comments = {});
+
+// False for a file that holds at most comments and a header with default names.
+bool has_data_rows(const std::filesystem::path& path, const TableFormat& format);
 
 // A line with malformed quotes is one field.
 std::vector<std::string> split_fields(std::string_view line, char delimiter);
 
-bool is_arrow(std::string_view field);
-
-// The column names in `comment`, as SNAP and numpy.savetxt write them. Empty if it is no header for `layout`.
-std::vector<std::string> parse_commented_header(std::string_view comment, const TableLayout& layout,
-                                                const TableFormat& format);
+// The names that `comment` would give the columns of `layout`: its fields or else its words, after a key such
+// as "Columns: ". Empty unless there is one for each column and the first is no number.
+std::vector<std::string> split_comment_names(std::string_view comment, const TableLayout& layout);
 
 }  // namespace halograph

@@ -14,33 +14,12 @@ constexpr size_t kBlockBytes = size_t{512} << 10;
 }  // namespace
 
 TextFile::TextFile(std::filesystem::path path, bool is_space_delimited)
-    : path_(std::move(path)), is_space_delimited_(is_space_delimited), file_(nullptr, gzclose) {
-  if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
-    throw_error(ErrorCode::kInvalidArgument, "{} is a directory, pipe or device; expected a regular file",
-                path_.native());
-  }
-  // zlib passes uncompressed files through.
-  file_.reset(gzopen(path_.c_str(), "rbe"));
-  if (!file_) {
-    throw_system_error("open", path_.native());
-  }
-  gzbuffer(file_.get(), kBlockBytes / 4);
-  file_bytes_ = std::filesystem::file_size(path_);
-}
+    : path_(std::move(path)), is_space_delimited_(is_space_delimited), file_(path_) {}
 
 bool TextFile::append_bytes(std::string& block) {
   const size_t old_size = block.size();
   block.resize(old_size + kBlockBytes);
-  const int byte_count = gzread(file_.get(), block.data() + old_size, kBlockBytes);
-  int status = Z_OK;
-  const char* message = gzerror(file_.get(), &status);
-  if (status == Z_ERRNO) {
-    throw_system_error("read", path_.native());
-  }
-  if (status != Z_OK) {
-    throw_error(ErrorCode::kInvalidArgument, "{}; the gzip file is {}, so copy or download it again", message,
-                status == Z_BUF_ERROR ? "truncated" : "damaged");
-  }
+  const size_t byte_count = file_.read_bytes(std::span(block).subspan(old_size));
   block.resize(old_size + byte_count);
   if (text_offset_ == 0) {
     block.erase(0, block.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
@@ -76,10 +55,6 @@ void TextFile::read_block(std::string& block) {
                   path_.native(), text_offset_ - block.size(), kMaxLineBytes >> 20);
     }
   }
-}
-
-double TextFile::get_completed_share() const {
-  return static_cast<double>(gzoffset(file_.get())) / static_cast<double>(std::max<uint64_t>(file_bytes_, 1));
 }
 
 uint64_t count_line_ends(std::string_view text) {

@@ -1,16 +1,15 @@
 // Sequential reading of a text file that may be compressed with gzip.
 #pragma once
 
-#include <zlib.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <filesystem>
-#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
+
+#include "dataset/import/gzip_reader.h"
 
 namespace halograph {
 
@@ -19,14 +18,13 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 class TextFile {
  public:
-  // Throws unless `path` is a regular file, because importers read a file more than once.
   explicit TextFile(std::filesystem::path path, bool is_space_delimited = false);
 
   // Replaces `block` with the next whole records, without a UTF-8 byte order mark. It is empty at the end of
   // the file. Throws kInvalidArgument for damaged gzip data, a NUL byte or a line over kMaxLineBytes.
   void read_block(std::string& block);
 
-  double get_completed_share() const;
+  double get_completed_share() const { return file_.get_completed_share(); }
 
  private:
   // Returns false at the end of the file.
@@ -34,8 +32,7 @@ class TextFile {
 
   std::filesystem::path path_;
   bool is_space_delimited_;
-  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
-  uint64_t file_bytes_ = 0;
+  GzipReader file_;
   uint64_t text_offset_ = 0;
   std::string incomplete_line_;
 };

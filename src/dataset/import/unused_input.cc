@@ -60,8 +60,14 @@ void write_default_features(uint64_t node_count, bool is_requested, ImportContex
   if (context.has_output("features.npy")) {
     return;
   }
-  const std::string* name =
-      find_name(context.findings.other_names, R"(^x\b|^(?!edge).{0,99}(feat|attr|embed|nodes?\.|content))");
+  if (!context.findings.text_column_description.empty()) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "the input has no numeric node features, but {}; convert the features to numbers, or pass "
+                "--feature-columns none to use degrees instead",
+                context.findings.text_column_description);
+  }
+  const std::string* name = find_name(context.findings.other_names,
+                                      R"(^x\b|^(?!edge).{0,99}(feat|attr|embed|nodes?(\.|$)|content))");
   if (name != nullptr && !is_requested) {
     throw_error(
         ErrorCode::kInvalidArgument,

@@ -1,13 +1,17 @@
 """`prepare` gives the same dataset for a graph in every input format, and names the cause of bad input."""
 
+import bz2
 import gzip
 import json
+import lzma
 import re
 import zipfile
 
 import numpy as np
 import pytest
 from e2e_support import SHARED_DATA, make_community_graph, run_halograph
+from e2e_support.importing import FULL_SPLITS, assert_graph, import_graph, read_refusal, run_prepare
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_IDS, write_rows, write_tables
 
 SAMPLES = SHARED_DATA / "samples"
 GRAPH = make_community_graph(node_count=200)
@@ -15,6 +19,7 @@ NODE_COUNT = len(GRAPH.labels)
 EDGE_COUNT = GRAPH.edge_index.shape[1]
 SPLITS = {"train": GRAPH.train_index, "valid": GRAPH.valid_index, "test": GRAPH.test_index}
 ARRAYS = {name: array for name, array in vars(GRAPH).items() if array is not None}
+UNIQUE_EDGES = np.unique(EDGES, axis=0)
 needs_samples = pytest.mark.skipif(not SAMPLES.exists(), reason=f"{SAMPLES} is absent")
 
 
@@ -271,6 +276,17 @@ def test_damaged_npz_files_are_named(expect_error, tmp_path):
         ({"node_type": ["paper", "author"]}, "only graphs with one type"),
         ({"num_nodes_per_chunk": [[NODE_COUNT - 1]]}, r"edges-\d\.npy, row \d+: 199 is an unknown node ID"),
         ({"num_nodes_per_chunk": [[NODE_COUNT + 1]]}, r"feat-1\.npy ends at a row count of 200"),
+        (
+            {
+                "edges": {
+                    "paper:cites:paper": {
+                        "format": {"name": "numpy"},
+                        "data": ["edges-0.npy", "./edges-0.npy"],
+                    }
+                }
+            },
+            "twice",
+        ),
         ({"edges": {}}, "is not the metadata of DGL's chunked format"),
     ],
 )
@@ -284,3 +300,107 @@ def test_training_on_a_bare_edge_list_explains_that_labels_are_missing(tmp_path)
     result = run_halograph("train", *arguments, exit_status=None)
     assert result.returncode > 0
     assert re.search(r"error: .*(label|training nodes)", result.stderr), result.stderr
+
+
+@pytest.fixture
+def sparse():
+    return pytest.importorskip("scipy.sparse")
+
+
+@pytest.fixture
+def adjacency(sparse):
+    return sparse.csr_matrix((np.ones(len(UNIQUE_EDGES)), UNIQUE_EDGES.T))
+
+
+@pytest.mark.parametrize("matrix_format", ["csr", "csc", "coo"])
+def test_scipy_matrices_give_edges_and_features(graph, sparse, adjacency, matrix_format):
+    (write_tables(graph, speed=None, flow=None) / "edges.csv").unlink()
+    features = FEATURES * (FEATURES > 0)
+    sparse.save_npz(graph / "adj.npz", adjacency.asformat(matrix_format))
+    sparse.save_npz(graph / "features.npz", sparse.csr_matrix(features).asformat(matrix_format))
+    assert_graph(import_graph(graph), UNIQUE_EDGES, features)
+
+
+def test_benchmark_archives_are_read_with_one_of_their_splits(tmp_path, sparse, adjacency):
+    matrices = {"adj": adjacency, "attr": sparse.csr_matrix(FEATURES)}
+    fields = ("data", "indices", "indptr", "shape")
+    members = {f"{name}_{field}": getattr(matrices[name], field) for name in matrices for field in fields}
+    np.savez(tmp_path / "graph.npz", labels=LABELS, **members)
+    assert_graph(import_graph(tmp_path / "graph.npz"), UNIQUE_EDGES)
+    np.savez(tmp_path / "graph.npz", **members | {"adj_indptr": adjacency.indptr // 2})
+    assert "adj_indptr.npy in" in read_refusal(tmp_path / "graph.npz")
+
+    masks = np.stack([FULL_SPLITS == 1, FULL_SPLITS == 2])
+    for array in (masks, masks.T, masks.T.copy()):
+        np.savez(
+            tmp_path / "graph.npz", edges=EDGES, node_features=FEATURES, node_labels=LABELS, train_masks=array
+        )
+        assert "--split-index" in read_refusal(tmp_path / "graph.npz")
+        stored = import_graph(tmp_path / "graph.npz", "--split-index", 1)
+        assert_graph(stored)
+        np.testing.assert_array_equal(stored.splits, masks[1])
+
+
+def test_ogb_arrays_are_used_or_reported(tmp_path):
+    raw_directory = tmp_path / "graph/raw"
+    raw_directory.mkdir(parents=True)
+    arrays = {"edge_index": EDGES.T, "node_feat": FEATURES, "edge_feat": EDGES, "node_year": NODE_IDS}
+    np.savez(raw_directory / "data.npz", **arrays, num_nodes_list=[len(NODE_IDS)])
+    np.savez(raw_directory / "node-label.npz", node_label=LABELS)
+    stored = import_graph(tmp_path / "graph", "--directed")
+    np.testing.assert_array_equal(stored.edge_features, stored.edge_index.T)
+    assert "node_year.npy" in run_prepare(tmp_path / "graph", "--directed")
+    write_rows(tmp_path / "graph/split/time/split_dict.pt", None, [])
+    assert "split_dict.pt is a Python pickle" in read_refusal(tmp_path / "graph", "--directed")
+
+
+def test_missing_features_applies_to_dgl_chunks(graph):
+    np.save(graph / "feat.npy", [1, np.nan, 5])
+    np.save(graph / "edges.npy", [[0, 1]])
+    metadata = {"node_type": ["n"], "edge_type": ["e"], "num_nodes_per_type": [3], "num_edges_per_type": [1]}
+    metadata["edges"] = {"e": {"format": {"name": "numpy"}, "data": ["edges.npy"]}}
+    metadata["node_data"] = {"n": {"feat": {"format": {"name": "numpy"}, "data": ["feat.npy"]}}}
+    (graph / "metadata.json").write_text(json.dumps(metadata))
+    assert "NaN" in read_refusal(graph)
+    assert import_graph(graph, "--missing-features=mean").features.tolist() == [[1], [3], [5]]
+
+
+def test_dgl_data_of_an_undeclared_type_is_refused(tmp_path):
+    def save_chunk(name, values):
+        np.save(tmp_path / "graph" / name, values)
+        return {"format": {"name": "numpy"}, "data": [f"{name}.npy"]}
+
+    (tmp_path / "graph").mkdir()
+    metadata = {
+        "node_type": ["n"],
+        "edge_type": ["n:road:n"],
+        "num_nodes_per_type": [len(NODE_IDS)],
+        "num_edges_per_type": [len(EDGES)],
+        "edges": {"n:road:n": save_chunk("edges", EDGES)},
+        "edge_data": {"road": {"weight": save_chunk("weight", np.full(len(EDGES), 2.0))}},
+    }
+    (tmp_path / "graph/metadata.json").write_text(json.dumps(metadata))
+    assert 'edge_data has the type "road"' in read_refusal(tmp_path / "graph")
+
+
+def test_dense_attributes_beside_sparse_ones_are_refused(tmp_path):
+    matrix = {"data": [1.0, 1.0], "indices": [1, 0], "indptr": [0, 1, 2], "shape": [2, 2]}
+    members = {f"{prefix}_{name}": value for prefix in ("adj", "attr") for name, value in matrix.items()}
+    np.savez(tmp_path / "graph.npz", **members, attr_matrix=np.eye(2))
+    assert "attr_matrix.npy; keep one" in read_refusal(tmp_path / "graph.npz")
+
+
+@pytest.mark.parametrize(
+    ("contents", "message"),
+    [
+        (bz2.compress(b"1,2\n"), "is a bzip2 file; decompress"),
+        (lzma.compress(b"1,2\n"), "is an xz file; decompress"),
+        (b"PK\x03\x04", "is a ZIP archive"),
+        (b"<?xml version='1.0'?>\n<graphml>\n", "GraphML"),
+        (b'*Vertices 2\n1 "a"\n', "is a Pajek file"),
+    ],
+    ids=["bzip2", "xz", "zip", "graphml", "pajek"],
+)
+def test_another_format_is_named(tmp_path, contents, message):
+    (tmp_path / "roads").write_bytes(contents)
+    assert message in read_refusal(tmp_path / "roads")

@@ -6,7 +6,8 @@ import re
 import numpy as np
 import pytest
 from e2e_support import run_halograph, train_graph
-from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, write_rows
+from e2e_support.importing import assert_graph, import_graph, read_refusal
+from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COUNT, NODE_IDS, write_rows, write_tables
 
 LABEL_ROWS = list(enumerate(LABELS))
 
@@ -156,3 +157,26 @@ def test_a_run_of_0_2_0_continues_with_ambiguous_ids(graph, tmp_path):
     assert "already finished" in run_halograph(*arguments).stderr
     write_rows(graph / "labels.csv", "id,label", LABEL_ROWS[2:])
     assert "neither node 0" in run_halograph(*arguments, "--overwrite", exit_status=1).stderr
+
+
+@pytest.mark.parametrize("first_id", [0, 1])
+def test_tables_may_count_the_rows_of_matrix_market_from_0_or_1(tmp_path, first_id):
+    graph = tmp_path / "graph"
+    (write_tables(graph, id=NODE_IDS + first_id) / "edges.csv").unlink()
+    header = f"%%MatrixMarket matrix coordinate pattern general\n%\n{NODE_COUNT} {NODE_COUNT} {len(EDGES)}"
+    write_rows(graph / "roads.mtx", header, EDGES + 1, " ")
+    assert_graph(import_graph(graph))
+    write_rows(graph / "roads.mtx", header, EDGES[1:] + 1, " ")
+    assert f"its line of sizes states {len(EDGES)}" in read_refusal(graph)
+
+
+def test_a_symmetric_matrix_market_file_gets_its_other_triangle(tmp_path):
+    path = tmp_path / "graph.mtx"
+    path.write_text("%%MatrixMarket matrix coordinate real symmetric\n4 4 2\n2 1 0.5\n3 3 2\n")
+    stored = import_graph(path)
+    assert sorted(zip(*stored.edge_index, stored.edge_weight, strict=True)) == [
+        (0, 1, 0.5),
+        (1, 0, 0.5),
+        (2, 2, 2),
+    ]
+    assert (tmp_path / "dataset/node_ids.txt").read_text() == "1\n2\n3\n4\n"

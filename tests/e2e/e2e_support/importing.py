@@ -1,0 +1,41 @@
+"""Runs `prepare` on variants of the graph in tables.py."""
+
+import numpy as np
+
+from .binary import run_halograph
+from .dataset_reader import read_dataset
+from .tables import EDGES, FEATURES, LABELS, NODE_COUNT
+
+ORDER = np.random.default_rng(1).permutation(NODE_COUNT)
+SHUFFLED_ROWS = list(zip(ORDER, *FEATURES[ORDER].T, LABELS[ORDER], strict=True))
+SPLITS = np.repeat([1, 2, 3, 0], [200, 100, 90, 10])
+SPLIT_NAMES = np.array(["", "train", "valid", "test"])
+# Every node is in a split.
+FULL_SPLITS = np.repeat([1, 2, 3], [250, 100, 50])
+
+
+def run_prepare(path, *flags, exit_status=0):
+    output = path.parent / "dataset"
+    return run_halograph(
+        "prepare", path, "--threads=2", "--output", output, *flags, exit_status=exit_status
+    ).stderr
+
+
+def import_graph(path, *flags):
+    run_prepare(path, *flags)
+    return read_dataset(path.parent / "dataset")
+
+
+def read_refusal(path, *flags):
+    return run_prepare(path, *flags, exit_status=1)
+
+
+def assert_edges(stored, edges=EDGES):
+    assert sorted(stored.edge_index.T.tolist()) == sorted(edges.tolist())
+    assert stored.edge_weight is None
+
+
+def assert_graph(stored, edges=EDGES, features=FEATURES):
+    assert_edges(stored, edges)
+    np.testing.assert_array_equal(stored.features, features.astype(np.float32))
+    np.testing.assert_array_equal(stored.labels, LABELS)

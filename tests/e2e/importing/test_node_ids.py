@@ -1,0 +1,96 @@
+"""Which columns and values are node IDs."""
+
+import numpy as np
+import pytest
+from e2e_support.importing import SHUFFLED_ROWS, assert_edges, assert_graph, import_graph, read_refusal
+from e2e_support.tables import EDGES, write_rows
+
+
+def add_row_index(rows, first_index=0):
+    return [(index, *row) for index, row in enumerate(rows, first_index)]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [",sensor_id", '"",id', "Unnamed: 0,SensorID", "index,node", "row_id,sensor_id", "X,id", "...1,id"],
+)
+def test_a_row_index_is_neither_the_id_nor_a_feature(graph, names):
+    write_rows(graph / "nodes.csv", f"{names},speed,flow,label", add_row_index(SHUFFLED_ROWS))
+    write_rows(graph / "edges.csv", ",Unnamed: 0.1,a,b", add_row_index(add_row_index(EDGES)))
+    assert_graph(import_graph(graph))
+
+
+def test_the_row_index_is_the_id_if_no_other_column_can_be(graph):
+    write_rows(
+        graph / "nodes.csv",
+        ",zone_id,speed,flow,label",
+        [(node, node % 5, *row) for node, *row in SHUFFLED_ROWS],
+    )
+    assert_graph(import_graph(graph, "--ignore-columns", "zone_id"))
+
+
+@pytest.mark.parametrize(
+    "indices",
+    [range(len(EDGES)), range(5, 3 * len(EDGES) + 5, 3), np.random.default_rng(2).permutation(len(EDGES))],
+    ids=["whole", "filtered", "shuffled"],
+)
+def test_a_row_index_before_unnamed_endpoints_needs_a_flag(graph, indices):
+    write_rows(graph / "edges.csv", None, zip(indices, *EDGES.T, strict=True))
+    assert "or a row index" in read_refusal(graph)
+    assert "or a row index" in read_refusal(graph, "--weight-column", "none")
+    assert_graph(import_graph(graph, "--source-column", 2, "--destination-column", 3))
+
+
+def test_the_short_header_of_r_stands_above_the_right_columns(graph):
+    rows = [(f'"{index}"', *row) for index, *row in add_row_index(SHUFFLED_ROWS, 1)]
+    write_rows(graph / "nodes.csv", '"id" "speed" "flow" "label"', rows, " ")
+    assert_graph(import_graph(graph))
+
+
+@pytest.mark.parametrize("names", [",station", "OBJECTID,sensor_id", "id,sensor_id", None])
+def test_two_possible_id_columns_need_a_flag(graph, names):
+    write_rows(graph / "nodes.csv", names and f"{names},speed,flow,label", add_row_index(SHUFFLED_ROWS))
+    assert "select the IDs with --id-column" in read_refusal(graph)
+    assert_graph(import_graph(graph, "--id-column", 2, "--label-columns", 5))
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ["source,target\na,b\nTarget,Source\nc,b\n"],
+        ['source,target\na,b\n"source","target"\nb,c\n'],
+        ["# source,target\na,b\n", "target,source\nc,b\n"],
+        ["a,b\nb,c\n", "target,source\n"],
+        ["# source,target\na,b\n", "dst,src\nc,b\n"],
+        ["source,target\na,b\n", "cited,citing\nc,b\n"],
+        ["a,b\ntarget,source\nc,b\n"],
+        ["source,target\nString,String\na,b\nb,c\n"],
+    ],
+)
+def test_later_header_among_text_ids_is_refused(tmp_path, parts):
+    directory = tmp_path / "edges"
+    directory.mkdir()
+    for index, text in enumerate(parts):
+        (directory / f"part-{index}.csv").write_text(text)
+    table = write_rows(tmp_path / "table.csv", "id,label", zip("abc", [0, 1, 1], strict=True))
+    for flags in ([], ["--labels", table]):
+        message = read_refusal(directory, *flags)
+        assert "header" in message.partition("error:")[2].replace(str(tmp_path), "")
+        assert "--text-ids" in message
+    read_refusal(directory, "--nodes", table)
+    assert import_graph(directory, "--text-ids").manifest["edge_count"] == 3
+
+
+@pytest.mark.parametrize("flag", ["--nodes", "--labels"])
+def test_text_ids_need_no_flag_if_a_table_lists_every_node(tmp_path, flag):
+    edges = write_rows(tmp_path / "edges.csv", "source,target", ["ab", "bc"])
+    table = write_rows(tmp_path / "table.csv", "id,label", zip("abc", [0, 1, 1], strict=True))
+    assert_edges(import_graph(edges, flag, table), np.array([[0, 1], [1, 2]]))
+
+
+@pytest.mark.xfail(strict=True, reason="In a table of text, a row of column types is a valid node")
+def test_row_of_column_types_in_every_table_is_refused(tmp_path):
+    types = ("String", "String")
+    write_rows(tmp_path / "graph/edges.csv", "source,target", [types, "ab", "bc"])
+    write_rows(tmp_path / "graph/nodes.csv", "id,label", [types, "ax", "bx", "cy"])
+    read_refusal(tmp_path / "graph")
