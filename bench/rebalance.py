@@ -1,4 +1,4 @@
-"""Times a job with slow workers or a slow link, with and without a quorum and rebalancing. Needs root.
+"""Times a job with slow workers or a slow link, with and without rebalancing. Needs root.
 
 Run it from the repository's root as `python -m bench.rebalance DATASET`. Every worker has its own network
 namespace and core. A slow worker is stopped and continued many times per step.
@@ -40,23 +40,19 @@ class Scenario:
     rebalance: bool = True
     # The slowdown ends after this share of the steps.
     end_share: float = 1
-    quorum: str = "0.7"
     # Other workers become the slow ones at this interval.
     rotation_seconds: float = math.inf
 
 
 SCENARIOS = {
     "undisturbed": Scenario(),
-    "lockstep": Scenario(quorum="1"),
     "slow": Scenario(slow_worker_count=1),
-    "slow-off": Scenario(slow_worker_count=1, rebalance=False, quorum="1"),
-    "slow-lockstep": Scenario(slow_worker_count=1, quorum="1"),
+    "slow-off": Scenario(slow_worker_count=1, rebalance=False),
     "rotating": Scenario(slow_worker_count=2, rotation_seconds=2),
-    "rotating-lockstep": Scenario(slow_worker_count=2, rotation_seconds=2, quorum="1"),
     "three-slow": Scenario(slow_worker_count=3),
     "slow-ends": Scenario(slow_worker_count=1, end_share=0.4),
     "link": Scenario(has_slow_link=True),
-    "link-off": Scenario(has_slow_link=True, rebalance=False, quorum="1"),
+    "link-off": Scenario(has_slow_link=True, rebalance=False),
 }
 
 
@@ -136,7 +132,7 @@ class Benchmark:
     def run_scenario(self, scenario: Scenario, output_directory: Path) -> dict[str, Any]:
         flags = ["--workers", self.arguments.workers, "--threads", 1, "--steps", self.arguments.steps]
         flags += ["--hidden", 32, "--dropout", 0.1, "--checkpoint-interval", 100]
-        flags += ["--rebalance", "on" if scenario.rebalance else "off", "--quorum", scenario.quorum]
+        flags += ["--rebalance", "on" if scenario.rebalance else "off"]
         job_id = self.cluster.run_client("submit", self.arguments.dataset.resolve(), *flags).strip()
         observations = self.follow_job(job_id, scenario)
         if self.arguments.verbose:
@@ -153,7 +149,6 @@ def format_row(name: str, runs: list[dict[str, Any]]) -> str:
         f"{1e3 * statistics.median(run['late_step_seconds'] for run in runs):14.1f}"
         f"{max(run['naming_steps'] for run in runs):13.0f}{max(run['rebalance_count'] for run in runs):7}"
         f"{min(run['work_shares'] for run in runs):8.2f}"
-        f"{min(run['computed_pass_share'] for run in runs):8.3f}"
         f"{min(run['validation_accuracy'] for run in runs):10.4f}  "
     ) + " ".join(sorted({run["weights_digest"][:6] for run in runs}))
 
@@ -178,7 +173,7 @@ def main() -> None:
                 print(format_row(name, runs[-1:]), f"(load {os.getloadavg()[0]:.0f})", file=sys.stderr)
     print(
         "scenario             job s          range  late step ms  named after  moves  shares"
-        "  passes  accuracy  digests"
+        "  accuracy  digests"
     )
     for name, runs in results.items():
         print(format_row(name, runs))

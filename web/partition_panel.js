@@ -15,7 +15,6 @@ const PARTITION_COLUMNS = {
   Step: createColumn("step", formatCount),
   Busy: createColumn("busy_seconds", formatDuration),
   Waiting: createColumn("wait_seconds", formatDuration),
-  "Late passes": createColumn("late_pass_share", formatPercent),
   Staleness: createColumn("max_staleness"),
   "Work share": createColumn("work_share", formatPercent),
 };
@@ -30,17 +29,11 @@ const formatIdentity = ({ partition, worker, machine }) => `partition ${partitio
 
 function getCondition(partition) {
   if (partition.is_unresponsive) return "unresponsive";
-  if (partition.straggler) return "straggler";
-  return partition.late_pass_share > 0 ? "late" : "normal";
+  return partition.straggler ? "straggler" : "normal";
 }
 
 function sortBySlowness(partitions) {
-  const getKey = (entry) => [
-    entry.is_unresponsive,
-    entry.straggler,
-    entry.late_pass_share,
-    entry.busy_seconds,
-  ];
+  const getKey = (entry) => [entry.is_unresponsive, entry.straggler, entry.busy_seconds];
   return partitions.toSorted((first, second) => compareValues(getKey(second), getKey(first)));
 }
 
@@ -95,7 +88,6 @@ function renderNotices(partitions, stragglers, medianSeconds) {
       : `slow computation, ${(partition.busy_seconds / medianSeconds).toFixed(1)}× the median`;
   const formatAge = (partition) => `for ${formatDuration(partition.report_age_seconds)}`;
   const unresponsive = partitions.filter((partition) => partition.is_unresponsive);
-  const lateCount = partitions.filter((partition) => partition.late_pass_share > 0).length;
   // The straggler detector has no current timings unless the job is stepping.
   const isClear = displayedProgress.state === "running" && unresponsive.length + stragglers.length === 0;
   updateChildren(
@@ -105,7 +97,6 @@ function renderNotices(partitions, stragglers, medianSeconds) {
     createNote([
       isClear ? "No straggler detected. " : "",
       `Partition count: ${formatCount(partitions.length)}.`,
-      lateCount > 0 ? ` Recently late for an update: ${formatCount(lateCount)}.` : "",
     ]),
   );
 }

@@ -35,10 +35,8 @@ COMBINATION_VALUES: dict[str, tuple[float, ...]] = {
 }
 # The largest product of hidden width, hidden layers and steps.
 MAX_COMBINATION_WORK = 80_000
-# The settings that the synchronous runs of a job do not share. "timing" is a flag of training_accuracy.
-EXCHANGE_SETTINGS = frozenset(
-    {"staleness", "wire_bits", "correction", "guard", "precision", "quorum", "timing"}
-)
+# The settings that the synchronous runs of a job do not share.
+EXCHANGE_SETTINGS = frozenset({"staleness", "wire_bits", "correction", "guard", "precision"})
 
 
 @dataclass(frozen=True)
@@ -81,52 +79,30 @@ def list_raw_data_cells() -> list[Cell]:
     variants: list[Settings] = [
         {"learning_rate": 0.002},
         {"precision": "int8"},
-        {"quorum": 0.7, "timing": "fixed"},
-        {"learning_rate": 0.002, "dropout": 0.3, "quorum": 0.7, "timing": "fixed"},
+        {"learning_rate": 0.002, "dropout": 0.3},
     ]
     return [Cell("raw-data", graph, variant) for variant in variants for graph in RAW_DATA_GENERATORS]
 
 
 def list_cluster_event_cells() -> list[Cell]:
-    """Late passes under a quorum, a job that shrinks, and ten cache rebuilds."""
+    """A job that shrinks, and ten cache rebuilds."""
     rebuilds = tuple((step, 16) for step in range(150, 370, 22))
     return [
         cell
         for graph in AXIS_GRAPHS
         for cell in (
-            Cell("axes", graph, {"hidden": 32, "quorum": 0.7}, 16),
-            Cell("axes", graph, {**MAIN_JOB, "quorum": 0.7}, 64),
             Cell("axes", graph, {"hidden": 32, "staleness": 4}, 16, moves=((200, 10),)),
             Cell("axes", graph, MAIN_JOB, 16, moves=rebuilds),
         )
     ]
 
 
-def list_timing_cells() -> list[Cell]:
-    """A quorum with measured and adversarial machine speeds; see bench/micro/timing_scenarios.h."""
-    variants: list[Settings] = [{"hidden": 32}, MAIN_JOB]
-    graphs_by_timing = {
-        "class": ("class-regions", "cora", "amazon-computers"),
-        "labels": ("class-regions", "keyword-links", "cora", "heat-mesh"),
-        "fixed": ("class-regions", "payments", *AXIS_GRAPHS),
-        "measured": ("class-regions", "payments", *AXIS_GRAPHS),
-    }
-    return [
-        Cell("timing", graph, {**settings, "quorum": 0.7, "timing": timing}, 16)
-        for settings in variants
-        for timing, graphs in graphs_by_timing.items()
-        for graph in graphs
-    ]
-
-
 def list_last_step_cells() -> list[Cell]:
     """A job that stops at a step has the model that a longer job evaluates there."""
     settings = {**MAIN_JOB, "steps": 1000, "evaluation_interval": 1}
-    variants: list[tuple[Settings, int]] = [({}, count) for count in (16, 64, 1000)]
-    variants += [({"quorum": 0.7, "timing": "measured"}, count) for count in (16, 64)]
     return [
-        Cell("last-steps", graph, settings | variant, worker_count, first_compared_step=100)
-        for variant, worker_count in variants
+        Cell("last-steps", graph, settings, worker_count, first_compared_step=100)
+        for worker_count in (16, 64, 1000)
         for graph in LAST_STEP_SEEDS
     ]
 
@@ -172,7 +148,6 @@ def list_cells() -> list[Cell]:
         *list_raw_data_cells(),
         *list_axis_cells(),
         *list_cluster_event_cells(),
-        *list_timing_cells(),
         *list_ablation_cells(),
         *list_combination_cells(),
         Cell("defaults", WIDE_STAND_IN, {"hidden": 256, "dropout": 0.1}, 16),

@@ -170,8 +170,7 @@ class Runner:
         if (saved_outcome := self.get_outcome(job)) is not None:
             return saved_outcome
         name, worker_count, settings, moves = json.loads(job)
-        flags = ["--timing", settings.pop("timing", "random")]
-        flags += ["--workers", worker_count, "--config", json.dumps(settings)]
+        flags = ["--workers", worker_count, "--config", json.dumps(settings)]
         flags += [argument for move in moves for argument in ("--move", *move)]
         output = run_command(self._build_directory / "training_accuracy", self.graphs[name].dataset, *flags)
         outcome: Outcome = {"job": job, **json.loads(output)}

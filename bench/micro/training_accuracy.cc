@@ -1,6 +1,5 @@
 // Runs one job on the real trainer, with one thread per partition, and prints its outcome as a JSON line.
-// bench/accuracy.sh calls it for every cell of the accuracy matrix. A job is in lockstep unless its settings
-// have a `quorum`, whose timing is then emulated, so every outcome is reproducible. Bytes and times cover the
+// bench/accuracy.sh calls it for every cell of the accuracy matrix. Bytes and times cover the
 // steps after the last move.
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -12,7 +11,6 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "bench/micro/timing_scenarios.h"
 #include "collective/all_reduce.h"
 #include "common/median.h"
 #include "dataset/partition/partition_map.h"
@@ -22,8 +20,6 @@
 #include "model/metrics.h"
 #include "model/model.h"
 #include "net/memory_transport.h"
-#include "tests/support/timing_model.h"
-#include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -68,18 +64,6 @@ struct GenerationPlan {
   Bytes model_state;
   Step end_step = 0;
 };
-
-// Empty for a job in lockstep.
-ParticipationSource emulate_quorum(const Dataset& dataset, const TrainerOptions& options,
-                                   TimingScenario make_timing) {
-  const JobConfig& config = options.config;
-  if (config.quorum == "auto") {
-    return {};
-  }
-  const PartitionCounts counts = count_partition_nodes(dataset, options.partition_map);
-  return TimingModel({options.partition_map.partition_count, get_phase_count(config)},
-                     std::stod(config.quorum), make_timing(counts, config.seed), counts.weights);
-}
 
 PartitionOutcome run_trainer(const GenerationPlan& plan, const DatasetInfo& dataset, ShardData shards,
                              Transport& transport, ThreadPool& pool) {
@@ -182,7 +166,6 @@ nlohmann::json describe_outcome(const JobOutcome& outcome) {
       {"fresh_step_count", std::ranges::count_if(outcome.state.history(), &proto::StepRecord::is_fresh)},
       {"damped_step_count",
        std::ranges::count_if(outcome.state.history(), &proto::StepRecord::rate_reduction)},
-      {"late_pass_count", outcome.state.late_pass_count()},
       {"boundary_bytes", get_bytes(TrafficClass::kBoundary)},
       {"evaluation_bytes", get_bytes(TrafficClass::kEvaluation)},
       {"step_cpu_seconds", outcome.step_cpu_seconds},
@@ -212,15 +195,12 @@ int main(int argument_count, char** arguments) {
   std::string location;
   uint32_t partition_count = 0;
   std::string config = "{}";
-  std::string timing = "random";
   bool ignores_cut_edges = false;
   std::vector<int64_t> moves;  // pairs of a step and a partition count
   CLI::App application("Trains one job in this process and prints its metrics as JSON.");
   application.add_option("dataset", location, "A prepared dataset")->required();
   application.add_option("--workers", partition_count, "Number of partitions")->required();
   application.add_option("--config", config, "Job settings as a JSON object");
-  application.add_option("--timing", timing, "The machine speeds under a quorum; see timing_scenarios.h")
-      ->check(CLI::IsMember(list_timing_scenarios()));
   application.add_flag("--ignore-cut-edges", ignores_cut_edges,
                        "Use zeros for the halo rows of the hidden layers");
   application
@@ -240,8 +220,6 @@ int main(int argument_count, char** arguments) {
     JobOutcome outcome;
     for (size_t index = 0; index + 1 < moves.size(); index += 2) {
       plan.options.partition_map = compute_partition_map(*dataset, moves[index]);
-      plan.options.participation_source =
-          emulate_quorum(*dataset, plan.options, list_timing_scenarios().at(timing));
       plan.end_step = moves[index + 1];
       outcome = run_generation(*dataset, plan, ignores_cut_edges);
       plan.model_state = serialize_message(outcome.state);

@@ -22,26 +22,33 @@ constexpr size_t kMaxSingleRoundBytes = size_t{64} << 10;
 // The size at which a message's bytes take about as long as its fixed cost.
 constexpr size_t kMinSliceBytes = size_t{8} << 10;
 
+// Part `index` of `values` divided into `part_count` nearly equal parts.
+template <typename T>
+std::span<T> get_part(std::span<T> values, size_t index, size_t part_count) {
+  const size_t begin = values.size() * index / part_count;
+  return values.subspan(begin, values.size() * (index + 1) / part_count - begin);
+}
+
 template <typename T>
 class Reduction {
  public:
   using Members = std::span<const PartitionId>;
 
-  Reduction(Transport& transport, Lane lane, TrafficClass traffic)
-      : transport_(transport), lane_(lane), traffic_(traffic), self_(transport.get_partition()) {}
+  Reduction(Transport& transport, TrafficClass traffic)
+      : transport_(transport), traffic_(traffic), self_(transport.get_partition()) {}
 
-  // `members` is ascending and includes this partition. `attachment` travels with the first slice.
-  void reduce_values(Members members, std::span<T> values, Bytes& attachment) {
+  // `members` is ascending and includes this partition.
+  void reduce_values(Members members, std::span<T> values) {
     if (members.size() == 1) {
       return;
     }
     if (members.size() <= kMaxReductionGroupSize &&
         (members.size() - 1) * values.size_bytes() <= kMaxSingleRoundBytes) {
-      send_to_members(members, [&](size_t /*index*/) { return make_message(values, attachment); });
-      sum_from_members(members, values, attachment);
+      send_to_members(members, [&](size_t /*index*/) { return make_message(values); });
+      sum_from_members(members, values);
       return;
     }
-    const size_t group_count = choose_group_count(members.size());
+    const size_t group_count = divide_rounding_up(members.size(), kMaxReductionGroupSize);
     size_t group_index = 0;
     while (get_part(members, group_index, group_count).back() < self_) {
       ++group_index;
@@ -51,26 +58,21 @@ class Reduction {
         std::clamp<size_t>(values.size_bytes() / kMinSliceBytes, 1, members.size() / group_count));
     const auto get_slice = [&](size_t index) { return get_part(values, index, owners.size()); };
 
-    send_to_members(owners, [&](size_t index) {
-      return make_message(get_slice(index), index == 0 ? ByteView(attachment) : ByteView());
-    });
-    if (owners.front() != self_) {
-      attachment.clear();
-    }
+    send_to_members(owners, [&](size_t index) { return make_message(get_slice(index)); });
     if (const size_t own_index = find_own_index(owners); own_index < owners.size()) {
       const std::span<T> slice = get_slice(own_index);
-      sum_from_members(group, slice, attachment);
+      sum_from_members(group, slice);
       std::vector<PartitionId> slice_owners(group_count);
       for (size_t index = 0; index < group_count; ++index) {
         slice_owners[index] = get_part(members, index, group_count)[own_index];
       }
-      reduce_values(slice_owners, slice, attachment);
-      send_to_members(group, [&](size_t /*index*/) { return make_message(slice, attachment); });
+      reduce_values(slice_owners, slice);
+      send_to_members(group, [&](size_t /*index*/) { return make_message(slice); });
     }
     const std::vector<Bytes> results = receive_from_members(owners);
     for (size_t index = 0; index < owners.size(); ++index) {
       if (owners[index] != self_) {
-        attachment += copy_values(owners[index], results[index], get_slice(index));
+        copy_values(owners[index], results[index], get_slice(index));
       }
     }
   }
@@ -85,7 +87,8 @@ class Reduction {
     for (size_t offset = 1; offset <= members.size(); ++offset) {
       const size_t index = (own_index + offset) % members.size();
       if (members[index] != self_) {
-        transport_.send_message(members[index], lane_, kAllReduceTag, make_member_message(index), traffic_);
+        transport_.send_message(members[index], Lane::kReduction, kAllReduceTag, make_member_message(index),
+                                traffic_);
       }
     }
   }
@@ -94,41 +97,33 @@ class Reduction {
   std::vector<Bytes> receive_from_members(Members members) {
     std::vector<PartitionId> peers(members.begin(), members.end());
     const bool is_member = std::erase(peers, self_) > 0;
-    std::vector<Bytes> messages = transport_.receive_messages(peers, lane_, kAllReduceTag);
+    std::vector<Bytes> messages = transport_.receive_messages(peers, Lane::kReduction, kAllReduceTag);
     if (is_member) {
       messages.emplace(messages.begin() + find_own_index(members));
     }
     return messages;
   }
 
-  static Bytes make_message(std::span<const T> values, ByteView attachment) {
-    Bytes message;
-    message.reserve(values.size_bytes() + attachment.size());
-    message.append(view_bytes(values)).append(attachment);
-    return message;
-  }
+  static Bytes make_message(std::span<const T> values) { return Bytes(view_bytes(values)); }
 
-  // Returns the message's attachment.
-  static ByteView copy_values(PartitionId peer, ByteView message, std::span<T> values) {
-    if (message.size() < values.size_bytes()) {
+  static void copy_values(PartitionId peer, ByteView message, std::span<T> values) {
+    if (message.size() != values.size_bytes()) {
       throw_error(ErrorCode::kCorruption, "all_reduce: partition {} sent {} bytes, expected {}", peer,
                   message.size(), values.size_bytes());
     }
     message.copy(reinterpret_cast<char*>(values.data()), values.size_bytes());
-    return message.substr(values.size_bytes());
   }
 
-  // Replaces `values` with the sum of every member's values and `attachment` with their concatenation, both
-  // in member order.
-  void sum_from_members(Members members, std::span<T> values, Bytes& attachment) {
-    const Bytes own_attachment = std::exchange(attachment, {});
+  // Replaces `values` with the sum of every member's values, in member order.
+  void sum_from_members(Members members, std::span<T> values) {
     std::vector<T> sums(values.size());
     std::vector<T> received(values.size());
     const std::vector<Bytes> messages = receive_from_members(members);
     for (size_t index = 0; index < members.size(); ++index) {
       const PartitionId member = members[index];
-      attachment +=
-          member == self_ ? ByteView(own_attachment) : copy_values(member, messages[index], received);
+      if (member != self_) {
+        copy_values(member, messages[index], received);
+      }
       const T* terms = member == self_ ? values.data() : received.data();
       std::transform(sums.begin(), sums.end(), terms, sums.begin(), std::plus<>());
     }
@@ -136,7 +131,6 @@ class Reduction {
   }
 
   Transport& transport_;
-  Lane lane_;
   TrafficClass traffic_;
   PartitionId self_;
 };
@@ -145,24 +139,10 @@ template <typename T>
 void reduce_over_partitions(Transport& transport, std::span<T> values, TrafficClass traffic) {
   std::vector<PartitionId> members(transport.get_partition_count());
   std::iota(members.begin(), members.end(), 0);
-  Bytes excess_bytes;
-  Reduction<T>(transport, Lane::kReduction, traffic).reduce_values(members, values, excess_bytes);
-  if (!excess_bytes.empty()) {
-    throw_error(ErrorCode::kCorruption, "all_reduce: a partition sent more than the expected {} bytes",
-                values.size_bytes());
-  }
+  Reduction<T>(transport, traffic).reduce_values(members, values);
 }
 
 }  // namespace
-
-size_t choose_group_count(size_t member_count) {
-  return divide_rounding_up(member_count, kMaxReductionGroupSize);
-}
-
-void reduce_among_members(Transport& transport, Lane lane, std::span<const PartitionId> members,
-                          std::span<float> values, Bytes& attachment) {
-  Reduction<float>(transport, lane, TrafficClass::kAllReduce).reduce_values(members, values, attachment);
-}
 
 void all_reduce(Transport& transport, std::span<float> values, TrafficClass traffic) {
   reduce_over_partitions(transport, values, traffic);

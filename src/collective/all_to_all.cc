@@ -114,10 +114,6 @@ void AllToAll::start_sparse_round(uint8_t tag, std::vector<Bytes> payloads, Traf
   send_payloads(add_round(tag, traffic, pairing), tag, std::move(payloads), traffic, /*is_sparse=*/true);
 }
 
-void AllToAll::send_directly(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic) {
-  send_payloads({}, tag, std::move(payloads), traffic, /*is_sparse=*/true);
-}
-
 const AllToAll::Round& AllToAll::add_round(uint8_t tag, TrafficClass traffic, Pairing pairing) {
   std::deque<Round>& rounds = unfinished_rounds_[tag];
   for (const Round& earlier : rounds) {

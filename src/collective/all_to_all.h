@@ -76,11 +76,6 @@ class AllToAll {
                           Pairing pairing = {});
   std::vector<Bytes> finish_sparse_round(uint8_t tag, const std::function<bool(size_t)>& has_payload);
 
-  // Payloads outside any round, so partitions need not make the same calls. Each one that is not empty is a
-  // message. receive_directly waits for the oldest one from each get_neighbors()[i] with has_payload(i).
-  void send_directly(uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic);
-  std::vector<Bytes> receive_directly(uint8_t tag, const std::function<bool(size_t)>& has_payload);
-
  private:
   struct Round {
     Pairing pairing;
@@ -90,6 +85,7 @@ class AllToAll {
   const Round& add_round(uint8_t tag, TrafficClass traffic, Pairing pairing);
   void send_payloads(const Round& round, uint8_t tag, std::vector<Bytes> payloads, TrafficClass traffic,
                      bool is_sparse);
+  std::vector<Bytes> receive_directly(uint8_t tag, const std::function<bool(size_t)>& has_payload);
   // Null for direct messages.
   std::shared_ptr<const RelayRoute> get_route(Pairing pairing);
   bool is_relayed_to(const Round& round, size_t neighbor_index) const;

@@ -11,6 +11,8 @@ namespace {
 using Config = JobConfig;
 
 constexpr double kMaxSteps = 1e6;
+// The stored settings of releases 0.2.0 and 0.3.0 have this key.
+constexpr std::string_view kRetiredKey = "quorum";
 
 // A stored job that lacks the setting reads it as kAutomatic.
 JobConfigField make_automatic(JobConfigField field) {
@@ -24,17 +26,6 @@ bool is_automatic(const JobConfigField& field, const Value& value) {
 }
 
 void read_field(const JobConfigField& field, const nlohmann::json& value, std::string& output) {
-  // A string with limits is "auto" or a number.
-  if (field.maximum > 0 && value != "auto") {
-    const auto number =
-        value.is_string() ? nlohmann::json::parse(value.get<std::string>(), nullptr, false) : value;
-    if (!number.is_number() || number < field.minimum || number > field.maximum) {
-      throw_error(ErrorCode::kInvalidArgument, "{} is {}, expected auto or a number from {} to {}",
-                  field.name, value.dump(), field.minimum, field.maximum);
-    }
-    output = fmt::to_string(number.get<double>());
-    return;
-  }
   if (value.is_boolean() && (field.name == "linear_head" || field.name == "standardize")) {
     output = value == true ? "on" : "off";
     return;
@@ -183,8 +174,6 @@ std::span<const JobConfigField> get_job_config_fields() {
            "fewer can cost accuracy",
            0, kMaxSteps}),
       {"rebalance", &Config::rebalance, "Move work away from slow or lost workers"},
-      {"quorum", &Config::quorum, "Share of the nodes that an update waits for; 1 and auto are lockstep", 0.5,
-       1},
       {"precision",
        &Config::precision,
        "Precision of activations; auto is fp32, and the others can cost accuracy",
@@ -221,6 +210,9 @@ JobConfig parse_job_config(const nlohmann::json& object) {
     }
   }
   for (const auto& item : object.items()) {
+    if (item.key() == kRetiredKey) {
+      continue;
+    }
     const auto field = std::ranges::find(fields, item.key(), &JobConfigField::name);
     if (field == fields.end()) {
       throw_error(ErrorCode::kInvalidArgument, "'{}' is not a job setting; see halograph submit --help",

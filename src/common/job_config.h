@@ -53,7 +53,6 @@ struct JobConfig {
   bool guard = true;
   int64_t synchronous_steps = kAutomatic;  // stays automatic; the guard derives it from the optimizer
   bool rebalance = true;
-  std::string quorum = "auto";
   std::string precision = "auto";
   int64_t threads = 0;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <map>
 
 #include "common/checksum.h"
 #include "exchange/frame.h"
@@ -20,11 +19,7 @@ constexpr uint32_t kMinFirstPassBits = 8;
 
 BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& layout, AllToAll& all_to_all,
                                    ThreadPool& pool)
-    : settings_(std::move(settings)),
-      layout_(layout),
-      all_to_all_(all_to_all),
-      pool_(pool),
-      sent_versions_(layout.halo_groups.phase_count) {
+    : settings_(std::move(settings)), layout_(layout), all_to_all_(all_to_all), pool_(pool) {
   const auto add_channels = [&](std::string_view kind, const SlotGroups& sent, SlotMask sent_mask,
                                 const SlotGroups& received, SlotMask received_mask) {
     for (size_t point = 0; point < settings_.widths.size(); ++point) {
@@ -46,7 +41,7 @@ BoundaryExchange::BoundaryExchange(ExchangeSettings settings, const HaloLayout& 
   effects_.curvatures.resize(settings_.first_point + point_count);
   for (int point = 0; point < point_count && settings_.staleness_bound > 0; ++point) {
     Channel& embeddings = get_embedding_channel(point);
-    probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache);
+    probes_.emplace_back(embeddings.sender.get_references(), get_gradient_channel(point).cache.get_rows());
     if (layout.halo_groups.get_slot_count() > 0) {
       predictors_.emplace_back(layout, embeddings.cache, settings_.corrects_drift, pool);
     }
@@ -65,55 +60,10 @@ void BoundaryExchange::start_pass(Step step, const RowTrace* trace) {
                             ? get_first_stale_step(std::max(step, settings_.warm_up_step_count), phase_count)
                             : std::numeric_limits<Step>::max();
   }
-  is_quorum_pass_ = false;
-  start_planned_pass(
-      {.step = step,
-       .is_immediate = step < first_stale_step_,
-       .phases = get_sent_phases(step, first_stale_step_, phase_count),
-       .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)},
-      trace);
-}
-
-void BoundaryExchange::start_quorum_pass(Step step, PhaseSet phases, const RowTrace* trace) {
-  check_invariant(is_stale_step(step) && step > plan_.step, "a quorum pass has a later, stale step");
-  is_quorum_pass_ = true;
-  start_planned_pass({step, /*is_immediate=*/false, phases, settings_.wire_bits}, trace);
-}
-
-void BoundaryExchange::send_deferred_frames() {
-  if (!deferred_frames_.empty()) {
-    all_to_all_.send_directly(kStaleGradientsTag, std::exchange(deferred_frames_, {}),
-                              TrafficClass::kBoundary);
-  }
-}
-
-// Each version is a round, so that a neighbor's frames are decoded in the order in which it sent them.
-void BoundaryExchange::admit_passes(Step step, std::span<const JoinedPass> passes) {
-  const std::vector<PartitionId>& neighbors = layout_.neighbors;
-  std::map<Step, std::vector<PhaseSet>> version_phases;
-  version_phases.try_emplace(step, neighbors.size());
-  for (const JoinedPass& pass : passes) {
-    if (const auto found = std::ranges::equal_range(neighbors, pass.partition); !found.empty()) {
-      version_phases.try_emplace(pass.step, neighbors.size())
-          .first->second[found.begin() - neighbors.begin()] = pass.phases;
-    }
-  }
-  has_late_neighbor_ = std::ranges::any_of(version_phases.at(step), &PhaseSet::is_empty);
-  const size_t split_index = has_single_round(/*is_quorum_round=*/true) ? 0 : settings_.widths.size();
-  for (const auto& [version, neighbor_phases] : version_phases) {
-    const PassPlan plan = {.step = version, .is_immediate = false, .wire_bits = settings_.wire_bits};
-    const bool is_measured = version == step && plan_.step == step;
-    if (split_index > 0) {
-      pending_rounds_.push_back(
-          {kStaleEmbeddingsTag, std::span(channels_).first(split_index), plan, is_measured, neighbor_phases});
-    }
-    pending_rounds_.push_back(
-        {kStaleGradientsTag, std::span(channels_).subspan(split_index), plan, is_measured, neighbor_phases});
-  }
-}
-
-void BoundaryExchange::start_planned_pass(const PassPlan& plan, const RowTrace* trace) {
-  previous_pass_step_ = std::exchange(plan_, plan).step;
+  plan_ = {.step = step,
+           .is_immediate = step < first_stale_step_,
+           .phases = get_sent_phases(step, first_stale_step_, phase_count),
+           .wire_bits = has_rows_ ? settings_.wire_bits : std::max(settings_.wire_bits, kMinFirstPassBits)};
   // The threads share the first touch of the pages.
   for (size_t index = 0; index < channels_.size() && !has_rows_ && settings_.has_gradients; ++index) {
     channels_[index]->sender.get_references().initialize_rows(pool_);
@@ -126,10 +76,7 @@ void BoundaryExchange::start_planned_pass(const PassPlan& plan, const RowTrace* 
     channel->sender.start_pass(plan_);
   }
   for (CurvatureProbe& probe : probes_) {
-    probe.record_old_embeddings(plan.step, get_scheduled_version(plan.step));
-  }
-  for (const uint32_t phase : plan.phases) {
-    sent_versions_[phase] = plan.step;
+    probe.record_old_embeddings(step);
   }
 }
 
@@ -156,7 +103,7 @@ void BoundaryExchange::send_embeddings(int point) {
   const size_t point_count = settings_.widths.size();
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point, 1));
-  } else if (point + 1 == std::ssize(settings_.widths) && !has_single_round(is_quorum_pass_)) {
+  } else if (point + 1 == std::ssize(settings_.widths) && !has_single_round()) {
     start_round(kStaleEmbeddingsTag, std::span(channels_).first(point_count));
   }
 }
@@ -166,15 +113,14 @@ void BoundaryExchange::send_gradients(int point) {
   if (plan_.is_immediate) {
     start_round(kFreshRowsTag, std::span(channels_).subspan(point_count + point, 1));
   } else if (point == 0) {
-    start_round(kStaleGradientsTag,
-                std::span(channels_).subspan(has_single_round(is_quorum_pass_) ? 0 : point_count));
+    start_round(kStaleGradientsTag, std::span(channels_).subspan(has_single_round() ? 0 : point_count));
   }
 }
 
 void BoundaryExchange::wait_for_embeddings(int point) {
   prepare_cache(get_embedding_channel(point));
   if (!predictors_.empty()) {
-    predictors_[point].fit_maps(plan_, previous_pass_step_);
+    predictors_[point].fit_maps(plan_);
   }
 }
 
@@ -245,45 +191,32 @@ void BoundaryExchange::start_round(uint8_t tag, std::span<Channel* const> channe
   for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
     trace_->trace_frame("send", plan_, channels, neighbor, frames[neighbor]);
   }
-  if (is_quorum_pass_ && defers_frames()) {
-    deferred_frames_ = std::move(frames);
-    return;
-  }
-  if (is_quorum_pass_) {
-    all_to_all_.send_directly(tag, std::move(frames), TrafficClass::kBoundary);
-    return;
-  }
   const Pairing pairing =
       plan_.is_immediate ? Pairing{} : Pairing{layout_.halo_groups.phase_count, *plan_.phases.begin()};
   all_to_all_.start_sparse_round(
       tag, std::move(frames), settings_.has_gradients ? TrafficClass::kBoundary : TrafficClass::kEvaluation,
       pairing);
-  pending_rounds_.push_back({tag, channels, plan_, /*is_measured=*/!plan_.is_immediate});
+  pending_rounds_.push_back({tag, channels, plan_});
   pending_rounds_.back().plan.wire_bits = channels.front()->sender.get_wire_bits();
 }
 
 void BoundaryExchange::apply_oldest_round() {
   const Round round = std::move(pending_rounds_.front());
   pending_rounds_.pop_front();
-  const auto has_frame = [&](size_t neighbor) {
-    return expects_frame(round.channels, round.get_neighbor_plan(neighbor), neighbor);
-  };
-  const std::vector<Bytes> frames = round.plan.phases.is_empty()
-                                        ? all_to_all_.receive_directly(round.tag, has_frame)
-                                        : all_to_all_.finish_sparse_round(round.tag, has_frame);
+  const auto has_frame = [&](size_t neighbor) { return expects_frame(round.channels, round.plan, neighbor); };
+  const std::vector<Bytes> frames = all_to_all_.finish_sparse_round(round.tag, has_frame);
   apply_frames(round, frames);
   for (size_t neighbor = 0; neighbor < frames.size() && trace_ != nullptr; ++neighbor) {
-    trace_->trace_frame("receive", round.get_neighbor_plan(neighbor), round.channels, neighbor,
-                        frames[neighbor]);
+    trace_->trace_frame("receive", round.plan, round.channels, neighbor, frames[neighbor]);
   }
 }
 
 // A stale round has the channels of all points in one direction, or in both.
 void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> frames) {
   const size_t predictor_count =
-      round.is_measured && round.channels.front() == channels_.front() ? predictors_.size() : 0;
+      !round.plan.is_immediate && round.channels.front() == channels_.front() ? predictors_.size() : 0;
   const size_t probe_count =
-      round.is_measured && round.channels.back() == channels_.back() ? probes_.size() : 0;
+      !round.plan.is_immediate && round.channels.back() == channels_.back() ? probes_.size() : 0;
   for (size_t point = 0; point < predictor_count; ++point) {
     predictors_[point].record_forecasts(round.plan.step);
   }
@@ -291,14 +224,13 @@ void BoundaryExchange::apply_frames(const Round& round, std::span<const Bytes> f
     probes_[point].record_old_gradients(round.plan.step);
   }
   pool_.run_tasks(frames.size(), [&](size_t neighbor, int /*thread_index*/) {
-    apply_frame(round.channels, round.get_neighbor_plan(neighbor), neighbor, frames[neighbor]);
+    apply_frame(round.channels, round.plan, neighbor, frames[neighbor]);
   });
   for (size_t point = 0; point < predictor_count; ++point) {
     predictors_[point].score_forecasts(round.plan.step, effects_.cache_errors);
   }
   for (size_t point = 0; point < probe_count; ++point) {
-    effects_.curvatures[settings_.first_point + point] +=
-        probes_[point].measure_curvature(round.plan.step, get_scheduled_version(round.plan.step));
+    effects_.curvatures[settings_.first_point + point] += probes_[point].measure_curvature(round.plan.step);
   }
 }
 
@@ -400,23 +332,12 @@ void BoundaryExchange::restore_state(Step step, ByteReader& reader) {
   }
   effects_.cache_errors = reader.read_value<CacheErrorSums>();
   reader.read_sized_into(std::span(effects_.curvatures));
-  std::ranges::fill(sent_versions_, plan_.step);
   for (DriftPredictor& predictor : predictors_) {
     predictor.restore_state(reader);
   }
   for (Channel* channel : channels_) {
     channel->cache.restore_state(reader);
   }
-}
-
-std::vector<Step> BoundaryExchange::get_cached_versions(uint32_t neighbor) const {
-  std::vector<Step> versions(sent_versions_.size(), plan_.step);
-  for (uint32_t phase = 0; phase < versions.size(); ++phase) {
-    for (const Channel* channel : channels_) {
-      versions[phase] = channel->cache.get_version(phase, neighbor).value_or(versions[phase]);
-    }
-  }
-  return versions;
 }
 
 // One channel at a time, because its frames are as large as its caches. Relayed frames are small, and their
@@ -430,21 +351,14 @@ void BoundaryExchange::restore_references() {
     const std::span channels = std::span(channels_).subspan(first_index, channels_per_round);
     std::vector<Bytes> payloads(layout_.neighbors.size());
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
-      ByteWriter(payloads[neighbor]).write_sized(get_cached_versions(neighbor));
       for (const Channel* channel : channels) {
         channel->cache.get_rows().write_neighbor_rows(neighbor, payloads[neighbor]);
       }
     });
     all_to_all_.start_round(kCacheStateTag, std::move(payloads), TrafficClass::kSetup);
     payloads = all_to_all_.finish_round(kCacheStateTag);
-    std::vector<ByteReader> readers;
-    std::vector<Step> versions(sent_versions_.size());
-    for (const Bytes& payload : payloads) {
-      readers.emplace_back(payload, "frame of reference rows").read_sized_into(std::span(versions));
-      std::ranges::transform(sent_versions_, versions, sent_versions_.begin(), std::ranges::min);
-    }
     pool_.run_tasks(payloads.size(), [&](size_t neighbor, int /*thread_index*/) {
-      ByteReader& reader = readers[neighbor];
+      ByteReader reader(payloads[neighbor], "frame of reference rows");
       for (Channel* channel : channels) {
         channel->sender.get_references().read_neighbor_rows(neighbor, reader);
       }

@@ -43,23 +43,6 @@ class BoundaryExchange : public Boundary {
   // Precedes each pass of the model. Passes have consecutive steps. `trace` may be null.
   void start_pass(Step step, const RowTrace* trace);
 
-  // Whether a pass of `step` would send rows for later steps only.
-  bool is_stale_step(Step step) const { return has_rows_ && step >= first_stale_step_; }
-
-  // Replaces start_pass in a stale step of a job with a quorum, and is no collective call. Steps may be
-  // skipped.
-  void start_quorum_pass(Step step, PhaseSet phases, const RowTrace* trace);
-
-  // Follows each pass, once its gradient has been sent.
-  void send_deferred_frames();
-
-  // Makes the rows of the quorum passes that joined update `step` visible to the following passes. It is
-  // called for each such update in turn, after this partition's pass of `step` if it has one.
-  void admit_passes(Step step, std::span<const JoinedPass> passes);
-
-  // By phase, the step of the latest pass that sent it.
-  std::span<const Step> get_sent_versions() const { return sent_versions_; }
-
   // Whether the pass uses no row of an earlier step.
   bool is_fresh_pass() const { return plan_.is_immediate && plan_.phases.contains_phase(0); }
 
@@ -118,15 +101,6 @@ class BoundaryExchange : public Boundary {
     uint8_t tag = 0;
     std::span<Channel* const> channels;
     PassPlan plan;
-    // Whether it refreshes the rows that this partition's pass of the same step has sampled.
-    bool is_measured = false;
-    // What each neighbor sent, if that is not plan.phases.
-    std::vector<PhaseSet> neighbor_phases;
-
-    PassPlan get_neighbor_plan(size_t neighbor) const {
-      return {plan.step, plan.is_immediate, neighbor_phases.empty() ? plan.phases : neighbor_phases[neighbor],
-              plan.wire_bits};
-    }
   };
 
   Channel& get_gradient_channel(int point) const { return *channels_[settings_.widths.size() + point]; }
@@ -134,28 +108,15 @@ class BoundaryExchange : public Boundary {
     return {tile.rows.begin - layout_.owned_count, tile.rows.end - layout_.owned_count};
   }
 
-  Step get_scheduled_version(Step step) const { return sent_versions_[step % sent_versions_.size()]; }
   // Whether the stale rows of both directions share a round. After a later first point, enough of the pass
   // remains for all of them to travel.
-  bool has_single_round(bool is_quorum_round) const {
-    return settings_.first_point > 0 || (all_to_all_.is_relayed() && !is_quorum_round);
-  }
+  bool has_single_round() const { return settings_.first_point > 0 || all_to_all_.is_relayed(); }
 
-  // With one thread, sending takes its time from the pass. Rows that are not read before the middle of the
-  // next pass can leave during the wait for the update instead. Equally fast partitions hardly wait, and
-  // their rows would delay the update's own messages.
-  bool defers_frames() const {
-    return has_late_neighbor_ && settings_.first_point > 0 && pool_.get_thread_count() == 1;
-  }
-
-  void start_planned_pass(const PassPlan& plan, const RowTrace* trace);
   void start_round(uint8_t tag, std::span<Channel* const> channels);
   void apply_oldest_round();
   void apply_frames(const Round& round, std::span<const Bytes> frames);
   // Applies every round that is due for `channel` and checks the ages of its rows against the bound.
   void prepare_cache(const Channel& channel);
-  // By phase. A phase without rows has the step of the last pass.
-  std::vector<Step> get_cached_versions(uint32_t neighbor) const;
   // One checksum per neighbor, of its references or of its caches in all channels.
   std::vector<Bytes> hash_channel_ends(bool hashes_references);
   // Finishes the round that carries the checksums of the neighbors' references.
@@ -174,13 +135,8 @@ class BoundaryExchange : public Boundary {
   bool has_rows_ = false;
   Step first_stale_step_ = 0;
   PassPlan plan_;
-  bool is_quorum_pass_ = false;
-  bool has_late_neighbor_ = false;  // in the last update
-  Step previous_pass_step_ = 0;
-  std::vector<Step> sent_versions_;
   const RowTrace* trace_ = nullptr;
   std::deque<Round> pending_rounds_;
-  std::vector<Bytes> deferred_frames_;  // by neighbor, or empty
   int64_t max_staleness_ = 0;
   StalenessEffects effects_;
 };

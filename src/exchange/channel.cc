@@ -155,15 +155,6 @@ std::optional<Step> RowCache::get_version(uint32_t phase, uint32_t neighbor) con
   return versions_[groups_.get_group_index(phase, neighbor)];
 }
 
-std::vector<Step> RowCache::get_versions(const SlotSample& sample) const {
-  std::vector<Step> versions(sample.slot_count);
-  for (uint32_t index = 0; index < sample.slot_count; ++index) {
-    const uint32_t neighbor = groups_.find_slot_neighbor(sample.phase, sample.get_slot(index));
-    versions[index] = versions_[groups_.get_group_index(sample.phase, neighbor)];
-  }
-  return versions;
-}
-
 int64_t RowCache::get_max_age(Step step) const {
   Step oldest_version = step;
   for (size_t group = 0; group < versions_.size(); ++group) {

@@ -13,7 +13,7 @@
 
 namespace halograph {
 
-// What a pass sends. Both ends derive it from the job, the step and the participation record.
+// What a pass sends. Both ends derive it from the job and the step.
 struct PassPlan {
   Step step = 0;
   // Whether the sent rows are used in the step that computes them, as in fresh and start-up passes.
@@ -89,9 +89,6 @@ class RowCache {
 
   // Empty if the group has no slots.
   std::optional<Step> get_version(uint32_t phase, uint32_t neighbor) const;
-
-  // The version of each slot of `sample`.
-  std::vector<Step> get_versions(const SlotSample& sample) const;
 
   // The largest age of a row when it is used in `step`; 0 without rows.
   int64_t get_max_age(Step step) const;

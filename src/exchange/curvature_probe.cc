@@ -13,7 +13,7 @@ constexpr uint32_t kMaxSampleRows = 256;
 
 }  // namespace
 
-CurvatureProbe::CurvatureProbe(const SlotRows& sent_embeddings, const RowCache& received_gradients)
+CurvatureProbe::CurvatureProbe(const SlotRows& sent_embeddings, const SlotRows& received_gradients)
     : sent_embeddings_(sent_embeddings), received_gradients_(received_gradients) {
   for (Matrix* matrix : {&old_embeddings_[0].rows, &old_embeddings_[1].rows, &new_embeddings_,
                          &old_gradients_, &new_gradients_}) {
@@ -32,34 +32,26 @@ MatrixView CurvatureProbe::copy_sample(const SlotRows& rows, Step step, const Ma
   return copy;
 }
 
-void CurvatureProbe::record_old_embeddings(Step step, Step version) {
+void CurvatureProbe::record_old_embeddings(Step step) {
   std::swap(old_embeddings_[0], old_embeddings_[1]);
   old_embeddings_[0].step = step;
-  old_embeddings_[0].version = version;
   copy_sample(sent_embeddings_, step, old_embeddings_[0].rows);
 }
 
 void CurvatureProbe::record_old_gradients(Step step) {
-  copy_sample(received_gradients_.get_rows(), step, old_gradients_);
-  old_gradient_versions_ = received_gradients_.get_versions(sample_slots(step));
+  copy_sample(received_gradients_, step, old_gradients_);
 }
 
-double CurvatureProbe::measure_curvature(Step step, Step version) {
+double CurvatureProbe::measure_curvature(Step step) {
   const OldEmbeddings& old = old_embeddings_[old_embeddings_[0].step == step ? 0 : 1];
   const SlotSample sample = sample_slots(step);
-  const std::vector<Step> gradient_versions = received_gradients_.get_versions(sample);
   const MatrixView embeddings = copy_sample(sent_embeddings_, step, new_embeddings_);
   const float* new_embeddings = embeddings.get_row(0);
   const float* old_embeddings = old.rows.get_view().get_row(0);
-  const float* new_gradients = copy_sample(received_gradients_.get_rows(), step, new_gradients_).get_row(0);
+  const float* new_gradients = copy_sample(received_gradients_, step, new_gradients_).get_row(0);
   const float* old_gradients = old_gradients_.get_view().get_row(0);
   std::array<float, kColumnAlignment> sums = {};
-  uint32_t measured_row_count = 0;
   for (size_t row = 0; row < sample.slot_count; ++row) {
-    if (version != step || gradient_versions[row] != step || old_gradient_versions_[row] != old.version) {
-      continue;
-    }
-    ++measured_row_count;
     for (size_t column = 0; column < embeddings.column_count; column += sums.size()) {
       for (size_t lane = 0; lane < sums.size(); ++lane) {
         // The gradients are those of the ReLU's output.
@@ -73,7 +65,7 @@ double CurvatureProbe::measure_curvature(Step step, Step version) {
   const SlotGroups& groups = sent_embeddings_.get_groups();
   const double slots_per_measured_row =
       groups.get_phase_slots({sample.phase, sample.phase + 1}).get_row_count() /
-      std::max(1.0, 1.0 * measured_row_count);
+      std::max(1.0, 1.0 * sample.slot_count);
   return std::accumulate(sums.begin(), sums.end(), 0.0) * slots_per_measured_row * groups.phase_count;
 }
 

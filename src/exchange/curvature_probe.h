@@ -7,33 +7,28 @@
 #pragma once
 
 #include <array>
-#include <vector>
 
-#include "exchange/channel.h"
+#include "exchange/slot_rows.h"
 #include "kernels/matrix.h"
 
 namespace halograph {
 
 // For each stale pass: record_old_embeddings before the pass, and the other two methods around the
-// application of the gradient frames of its step and update, which may be as late as the next pass.
+// application of the gradient frames of its step, which may be as late as the next pass.
 class CurvatureProbe {
  public:
   // Both arguments have boundary slots and must outlive the probe.
-  CurvatureProbe(const SlotRows& sent_embeddings, const RowCache& received_gradients);
+  CurvatureProbe(const SlotRows& sent_embeddings, const SlotRows& received_gradients);
 
-  // `version` is that of the sent embeddings in the scheduled phase of `step`.
-  void record_old_embeddings(Step step, Step version);
+  void record_old_embeddings(Step step);
   void record_old_gradients(Step step);
 
-  // This partition's share of the sum, extrapolated from a sample of the scheduled phase to all phases. Zero
-  // if no sampled slot's embedding and gradient were refreshed in the same steps, as when this partition
-  // sends early.
-  double measure_curvature(Step step, Step version);
+  // This partition's share of the sum, extrapolated from a sample of the scheduled phase to all phases.
+  double measure_curvature(Step step);
 
  private:
   struct OldEmbeddings {
     Step step = -1;
-    Step version = 0;
     Matrix rows;
   };
 
@@ -42,9 +37,8 @@ class CurvatureProbe {
   MatrixView copy_sample(const SlotRows& rows, Step step, const Matrix& buffer) const;
 
   const SlotRows& sent_embeddings_;
-  const RowCache& received_gradients_;
+  const SlotRows& received_gradients_;
   std::array<OldEmbeddings, 2> old_embeddings_;  // of the last two passes, the later one first
-  std::vector<Step> old_gradient_versions_;
   Matrix new_embeddings_;
   Matrix old_gradients_;
   Matrix new_gradients_;

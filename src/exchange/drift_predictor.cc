@@ -81,7 +81,7 @@ void DriftPredictor::sample_owned_rows(const RowTile& owned_tile) {
   }
 }
 
-void DriftPredictor::fit_maps(const PassPlan& plan, Step previous_step) {
+void DriftPredictor::fit_maps(const PassPlan& plan) {
   if (!regression_) {
     return;
   }
@@ -96,13 +96,6 @@ void DriftPredictor::fit_maps(const PassPlan& plan, Step previous_step) {
     }
     if (plan.phases.contains_phase(0)) {
       return;
-    }
-  } else {
-    // A skipped step has the sample of the nearest pass.
-    for (Step step = previous_step + 1; step < plan.step; ++step) {
-      version_samples_[get_map_index(step)] = step - previous_step < plan.step - step
-                                                  ? version_samples_[get_map_index(previous_step)]
-                                                  : latest_sample_;
     }
   }
   index_map_runs();
@@ -146,7 +139,6 @@ void DriftPredictor::predict_rows(RowRange slots, const MatrixView& output) cons
 void DriftPredictor::record_forecasts(Step step) {
   const SlotSample sample = sample_scheduled_slots(groups_, step, kMaxScoredRows);
   const MatrixView rows = cache_.get_rows().view_sample(sample);
-  held_versions_ = cache_.get_versions(sample);
   copy_rows(rows, held_rows_.get_rows({0, rows.row_count}));
   const MatrixView drifts = forecast_drifts_.get_rows({0, rows.row_count});
   if (regression_ && rows.row_count > 0) {
@@ -160,7 +152,6 @@ void DriftPredictor::record_forecasts(Step step) {
 void DriftPredictor::score_forecasts(Step step, CacheErrorSums& error_sums) {
   const SlotSample sample = sample_scheduled_slots(groups_, step, kMaxScoredRows);
   const MatrixView rows = cache_.get_rows().view_sample(sample);
-  const std::vector<Step> versions = cache_.get_versions(sample);
   copy_rows(rows, arrived_rows_.get_rows({0, rows.row_count}));
   const float* held = held_rows_.get_view().get_row(0);
   const float* forecast = forecast_drifts_.get_view().get_row(0);
@@ -169,9 +160,7 @@ void DriftPredictor::score_forecasts(Step step, CacheErrorSums& error_sums) {
   double drift_squared = 0;
   Scores scores;
   for (size_t row = 0; row < rows.row_count; ++row) {
-    // An owner that is late or sends early has not followed the forecast's schedule.
-    if (!cache_.is_slot_refreshed(sample.get_slot(row)) || versions[row] != step ||
-        held_versions_[row] > std::max<Step>(step - groups_.phase_count, 0)) {
+    if (!cache_.is_slot_refreshed(sample.get_slot(row))) {
       continue;
     }
     for (size_t index = row * rows.column_count; index < (row + 1) * rows.column_count; ++index) {

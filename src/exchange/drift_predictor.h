@@ -20,8 +20,8 @@ namespace halograph {
 // The owned rows from which a predictor of rows of `width` learns, if the partition has that many.
 uint32_t get_predictor_sample_count(uint32_t width);
 
-// In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames that
-// have the step of a stale pass and joined its update: record_forecasts, then score_forecasts, both before
+// In each pass: sample_owned_rows for every boundary row, fit_maps, then predict_rows. Around the frames of
+// a stale pass: record_forecasts, then score_forecasts, both before
 // the next fit_maps.
 class DriftPredictor {
  public:
@@ -32,8 +32,7 @@ class DriftPredictor {
   // Thread-safe for disjoint tiles.
   void sample_owned_rows(const RowTile& owned_tile);
 
-  // `previous_step` is that of the preceding pass.
-  void fit_maps(const PassPlan& plan, Step previous_step);
+  void fit_maps(const PassPlan& plan);
 
   // Writes the cached rows of `slots` plus their predicted drift. Thread-safe. The predictor must be enabled.
   void predict_rows(RowRange slots, const MatrixView& output) const;
@@ -82,7 +81,6 @@ class DriftPredictor {
   std::vector<MapRun> map_runs_;
   std::vector<Matrix> transitions_;  // scratch space, by thread
 
-  std::vector<Step> held_versions_;
   Matrix held_rows_;
   Matrix forecast_drifts_;
   Matrix arrived_rows_;

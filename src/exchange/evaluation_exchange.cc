@@ -13,7 +13,6 @@ bool EvaluationExchange::can_build_on(const BoundaryExchange& training) const {
 }
 
 void EvaluationExchange::start_evaluation_pass(Step step, BoundaryExchange* training) {
-  direction_ = Direction::kBoth;
   forget_rows();
   start_pass(step, nullptr);
   if (get_settings().widths.empty()) {
@@ -30,38 +29,12 @@ void EvaluationExchange::start_evaluation_pass(Step step, BoundaryExchange* trai
       get_pool(), base_channel_ != nullptr ? &base_channel_->sender.get_references() : nullptr);
 }
 
-void EvaluationExchange::start_sending_pass(Step step) {
-  check_invariant(get_settings().widths.size() == 1, "a sending pass has one exchange point");
-  start_evaluation_pass(step, nullptr);
-  direction_ = Direction::kSending;
-}
-
-void EvaluationExchange::write_embeddings(int point, const RowTile& owned_tile) {
-  if (direction_ != Direction::kReceiving) {
-    BoundaryExchange::write_embeddings(point, owned_tile);
-  }
-}
-
-void EvaluationExchange::read_halo_embeddings(int point, const RowTile& halo_tile) {
-  if (direction_ == Direction::kSending) {
-    std::fill_n(halo_tile.values, halo_tile.rows.get_row_count() * halo_tile.stride, 0);
-  } else {
-    BoundaryExchange::read_halo_embeddings(point, halo_tile);
-  }
-}
-
 void EvaluationExchange::send_embeddings(int point) {
-  if (direction_ == Direction::kReceiving) {
-    return;
-  }
   get_embedding_channel(point).sender.get_references().discard_rows();
   BoundaryExchange::send_embeddings(point);
 }
 
 void EvaluationExchange::wait_for_embeddings(int point) {
-  if (direction_ == Direction::kSending) {
-    return;
-  }
   if (point > 0) {
     get_embedding_channel(point - 1).cache.get_rows().discard_rows();
   }

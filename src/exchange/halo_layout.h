@@ -33,11 +33,6 @@ struct SlotGroups {
     return {offsets[get_group_index(phases.begin, 0)], offsets[get_group_index(phases.end, 0)]};
   }
 
-  uint32_t find_slot_neighbor(uint32_t phase, SlotId slot) const {
-    const auto first_end = offsets.begin() + static_cast<ptrdiff_t>(get_group_index(phase, 1));
-    return std::upper_bound(first_end, first_end + neighbor_count, slot) - first_end;
-  }
-
   size_t count_neighbor_slots(PhaseSet phases, uint32_t neighbor) const {
     size_t slot_count = 0;
     for (const uint32_t phase : phases) {

@@ -25,7 +25,6 @@ class PhaseSet {
   };
 
   PhaseSet() = default;
-  explicit PhaseSet(uint64_t bits) : bits_(bits) {}
   PhaseSet(uint32_t begin_phase, uint32_t end_phase) {
     for (uint32_t phase = begin_phase; phase < end_phase; ++phase) {
       insert_phase(phase);
@@ -34,9 +33,7 @@ class PhaseSet {
 
   void insert_phase(uint32_t phase) { bits_ |= uint64_t{1} << phase; }
   bool contains_phase(uint32_t phase) const { return (bits_ >> phase & 1) != 0; }
-  bool is_empty() const { return bits_ == 0; }
   uint32_t get_phase_count() const { return std::popcount(bits_); }
-  uint64_t get_bits() const { return bits_; }
 
   std::vector<uint32_t> list_phases() const {
     std::vector<uint32_t> phases;

@@ -7,14 +7,9 @@
 // phase, and a phase is sent in each of them up to its first turn, so that the caches start with mixed ages.
 // Caches of one step would repeat that step's gradient for phase_count updates, which destabilizes a trained
 // model (journal/staleness-schedule.md).
-//
-// That schedule has no slack: each update needs every partition's pass. Under a quorum, a partition that may
-// be late sends each phase up to `lead` steps before it expires (journal/quorum.md).
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <span>
 
 #include "common/arithmetic.h"
 #include "common/ids.h"
@@ -50,35 +45,5 @@ inline PhaseSet get_sent_phases(Step step, Step first_stale_step, uint32_t phase
   }
   return {first_stale_step - step <= phase_count ? phase : 0, phase_count};
 }
-
-// The first update that cannot close without a further pass of the partition whose phases have
-// `sent_versions`.
-inline Step get_row_deadline(std::span<const Step> sent_versions) {
-  return std::ranges::min(sent_versions) + std::ssize(sent_versions);
-}
-
-// The phases of a stale pass after which get_row_deadline is above `step` + `lead`. Passes without a lead
-// return to the fixed schedule within one period.
-inline PhaseSet choose_sent_phases(Step step, int64_t lead, std::span<const Step> sent_versions) {
-  const int64_t phase_count = std::ssize(sent_versions);
-  PhaseSet phases;
-  phases.insert_phase(lead == 0 ? step % phase_count
-                                : std::ranges::min_element(sent_versions) - sent_versions.begin());
-  for (uint32_t phase = 0; phase < phase_count; ++phase) {
-    if (sent_versions[phase] + phase_count <= step + lead) {
-      phases.insert_phase(phase);
-    }
-  }
-  return phases;
-}
-
-// A pass whose gradient has entered an update, after which its rows are visible.
-struct JoinedPass {
-  PartitionId partition = 0;
-  Step step = 0;
-  PhaseSet phases;
-
-  bool operator==(const JoinedPass&) const = default;
-};
 
 }  // namespace halograph

@@ -157,10 +157,6 @@ class TiledModel final : public Model {
     return std::move(sums[0]);
   }
 
-  void compute_hidden_layers(std::span<const float> weights, Boundary& boundary) override {
-    select_layers(training_type_).run_forward_passes(weights, std::nullopt, boundary, nullptr);
-  }
-
  private:
   bool uses_fallback() const {
     return has_training_passes(spec_.config) && spec_.config.precision == "int8" &&

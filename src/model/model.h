@@ -54,9 +54,6 @@ class Model {
   // Unless it is null, `ranked_scores` receives the scores that define ROC-AUC.
   virtual std::vector<double> evaluate_nodes(std::span<const float> weights, Boundary& boundary,
                                              NodeOutputs* outputs, RankedScores* ranked_scores = nullptr) = 0;
-
-  // The same pass without its output layer, for the rows that it writes to `boundary`.
-  virtual void compute_hidden_layers(std::span<const float> weights, Boundary& boundary) = 0;
 };
 
 // A collective call. It precomputes everything that depends on the graph and features alone.

@@ -38,14 +38,13 @@ void Mailbox::post_receive(QueueId queue, ReceiveHandler handler) {
   }
 }
 
-bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done,
-                           std::optional<Instant> deadline) {
+bool Mailbox::run_handlers(PartitionId awaited_peer, const std::function<bool()>& is_done, bool may_block) {
   while (!is_done()) {
     std::unique_lock lock(mutex_);
-    if (deadline) {
-      wait_deadline_ = *deadline;
-      condition_->wait_until(lock, *deadline, [&] { return is_aborted_ || !matches_.empty(); });
-      wait_deadline_ = Instant::min();
+    if (may_block) {
+      is_waiting_ = true;
+      condition_->wait_until(lock, kNoDeadline, [&] { return is_aborted_ || !matches_.empty(); });
+      is_waiting_ = false;
     }
     if (is_aborted_) {
       throw_error(ErrorCode::kAborted, "the transport was aborted while receiving from partition {}",
@@ -73,9 +72,9 @@ void Mailbox::abort_waits() {
   condition_->notify_all();
 }
 
-bool Mailbox::is_consumer_waiting(Instant time) const {
+bool Mailbox::is_consumer_waiting() const {
   const std::lock_guard lock(mutex_);
-  return time < wait_deadline_ && !is_aborted_ && matches_.empty();
+  return is_waiting_ && !is_aborted_ && matches_.empty();
 }
 
 TrafficCounts TrafficCounter::get_counts() const {

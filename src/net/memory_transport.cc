@@ -12,13 +12,8 @@ namespace {
 
 class MemoryTransport final : public Transport {
  public:
-  MemoryTransport(PartitionId partition, const std::vector<std::unique_ptr<LaneMailboxes>>& mailboxes)
+  MemoryTransport(PartitionId partition, const std::vector<std::unique_ptr<Mailbox>>& mailboxes)
       : partition_(partition), mailboxes_(mailboxes) {}
-
-  ~MemoryTransport() override {
-    abort_transport();
-    quorum_thread_ = {};
-  }
 
   PartitionId get_partition() const override { return partition_; }
 
@@ -27,20 +22,15 @@ class MemoryTransport final : public Transport {
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     check_invariant(peer < mailboxes_.size(), "peer is a partition");
     traffic_.add_bytes(traffic, message.size());
-    mailboxes_[peer]->get_mailbox(lane).push_message({partition_, lane, tag}, std::move(message));
+    mailboxes_[peer]->push_message({partition_, lane, tag}, std::move(message));
   }
 
   void post_receive(QueueId queue, ReceiveHandler handler) override {
-    mailboxes_[partition_]->get_mailbox(queue.lane).post_receive(queue, std::move(handler));
+    mailboxes_[partition_]->post_receive(queue, std::move(handler));
   }
 
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
-    mailboxes_[partition_]->get_mailbox(queue.lane).run_handlers(queue.peer, is_done, deadline);
-  }
-
-  void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
-    check_invariant(!quorum_thread_.joinable(), "a transport has one quorum thread");
-    quorum_thread_ = std::jthread([this, body = std::move(body)] { body(*this, get_system_runtime()); });
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    mailboxes_[partition_]->run_handlers(queue.peer, is_done, /*may_block=*/true);
   }
 
   void abort_transport() override { mailboxes_[partition_]->abort_waits(); }
@@ -49,17 +39,16 @@ class MemoryTransport final : public Transport {
 
  private:
   PartitionId partition_;
-  const std::vector<std::unique_ptr<LaneMailboxes>>& mailboxes_;
+  const std::vector<std::unique_ptr<Mailbox>>& mailboxes_;
   TrafficCounter traffic_;
-  std::jthread quorum_thread_;
 };
 
 }  // namespace
 
 void run_partitions_in_memory(uint32_t partition_count, const std::function<void(Transport&)>& body) {
-  std::vector<std::unique_ptr<LaneMailboxes>> mailboxes(partition_count);
+  std::vector<std::unique_ptr<Mailbox>> mailboxes(partition_count);
   for (auto& mailbox : mailboxes) {
-    mailbox = std::make_unique<LaneMailboxes>(get_system_runtime());
+    mailbox = std::make_unique<Mailbox>(get_system_runtime());
   }
   std::atomic_flag has_failed;
   std::exception_ptr first_exception;

@@ -19,19 +19,6 @@ constexpr size_t kRoundTripSampleCount = 32;
 
 using LinkId = std::pair<PartitionId, Lane>;
 
-LinkId get_link_id(QueueId queue) {
-  return {queue.peer, queue.lane == Lane::kQuorum ? Lane::kRows : queue.lane};
-}
-
-uint8_t get_link_tag(QueueId queue) {
-  return queue.tag + (queue.lane == Lane::kQuorum ? kTransportTagCount : 0);
-}
-
-QueueId get_queue_id(LinkId id, uint8_t link_tag) {
-  return {id.first, link_tag < kTransportTagCount ? id.second : Lane::kQuorum,
-          static_cast<uint8_t>(link_tag % kTransportTagCount)};
-}
-
 bool is_loopback_address(const std::string& address) { return is_loopback_host(parse_address(address).host); }
 
 // What a TCP connection adds to `frame_byte_count` bytes: the length prefix and TLS 1.3 records.
@@ -52,12 +39,12 @@ class LinkTable final : public ConnectionPool::User {
         membership_(std::move(membership)),
         probe_interval_(std::min(kDefaultProbeInterval, membership_.failure_timeout / kMinProbesPerTimeout)),
         max_optional_attempt_delay_(membership_.failure_timeout * 3 / 4),
-        mailboxes_(runtime),
+        mailbox_(runtime),
         maintenance_condition_(runtime.make_condition_variable()),
         last_maintenance_time_(runtime.get_time()) {}
 
   const MeshMembership& get_membership() const { return membership_; }
-  LaneMailboxes& get_mailboxes() const { return mailboxes_; }
+  Mailbox& get_mailbox() const { return mailbox_; }
 
   void send_message(LinkId id, uint8_t tag, ByteView message, TrafficClass traffic) {
     const std::lock_guard lock(mutex_);
@@ -76,22 +63,16 @@ class LinkTable final : public ConnectionPool::User {
     connect_if_due(id, link, now);
   }
 
-  void set_awaited(QueueId queue, bool is_awaited) {
-    const LinkId id = get_link_id(queue);
+  void set_awaited(LinkId id, bool is_awaited) {
     const std::lock_guard lock(mutex_);
     const Instant now = runtime_.get_time();
     if (id.first != membership_.partition) {
       Link& link = get_link(id, now);
-      link.waiter_count += is_awaited ? 1 : -1;
-      if (link.waiter_count == (is_awaited ? 1 : 0)) {
-        link.stream.set_awaited(is_awaited, now);
-      }
+      link.stream.set_awaited(is_awaited, now);
       connect_if_due(id, link, now);
     }
-    if (queue.lane != Lane::kQuorum) {
-      finished_wait_time_ += now - wait_start_.value_or(now);
-      wait_start_ = is_awaited ? std::optional(now) : std::nullopt;
-    }
+    finished_wait_time_ += now - wait_start_.value_or(now);
+    wait_start_ = is_awaited ? std::optional(now) : std::nullopt;
   }
 
   void adopt_connections(std::vector<IdleConnection> connections) override {
@@ -146,8 +127,7 @@ class LinkTable final : public ConnectionPool::User {
     }
     lock.unlock();
     if (auto& tagged = delivery.tagged_message) {
-      const QueueId queue = get_queue_id(id, tagged->first);
-      mailboxes_.get_mailbox(queue.lane).push_message(queue, std::move(tagged->second));
+      mailbox_.push_message({id.first, id.second, tagged->first}, std::move(tagged->second));
     }
   }
 
@@ -238,12 +218,11 @@ class LinkTable final : public ConnectionPool::User {
     PeerLink stream;
     bool uses_tls;
     std::optional<Instant> request_time;  // of the link's creation or latest attempt, until the peer answers
-    int waiter_count = 0;
   };
 
   void observe_links(Instant now, Duration pause) {
     opened_connection_count_ = pending_handshake_count_ = 0;
-    bool is_blocked = pause == Duration{} && mailboxes_.are_consumers_waiting(kNoDeadline - Duration{1});
+    bool is_blocked = pause == Duration{} && mailbox_.is_consumer_waiting();
     for (auto& [id, link] : links_) {
       link.stream.discount_pause(pause, now);
       link.stream.record_partial_frames(now);
@@ -307,7 +286,7 @@ class LinkTable final : public ConnectionPool::User {
   const MeshMembership membership_;
   const Duration probe_interval_;
   const Duration max_optional_attempt_delay_;
-  mutable LaneMailboxes mailboxes_;
+  mutable Mailbox mailbox_;
   TrafficCounter traffic_;
 
   mutable std::mutex mutex_;
@@ -330,14 +309,13 @@ class LinkTable final : public ConnectionPool::User {
 class NetworkMesh final : public PeerMesh {
  public:
   NetworkMesh(ConnectionPool& pool, Runtime& runtime, MeshMembership membership)
-      : pool_(pool), runtime_(runtime), links_(pool, runtime, std::move(membership)) {
+      : pool_(pool), links_(pool, runtime, std::move(membership)) {
     maintenance_thread_ = runtime.start_thread("mesh", [this] { links_.maintain_links(); });
     pool.attach_user(links_);
   }
 
   ~NetworkMesh() override {
     abort_transport();
-    quorum_thread_.reset();
     pool_.detach_user();
   }
 
@@ -347,36 +325,29 @@ class NetworkMesh final : public PeerMesh {
 
   void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
     if (peer == get_partition()) {
-      links_.get_mailboxes().get_mailbox(lane).push_message({peer, lane, tag}, std::move(message));
+      links_.get_mailbox().push_message({peer, lane, tag}, std::move(message));
     } else {
-      links_.send_message(get_link_id({peer, lane}), get_link_tag({peer, lane, tag}), message, traffic);
+      links_.send_message({peer, lane}, tag, message, traffic);
     }
   }
 
   void post_receive(QueueId queue, ReceiveHandler handler) override {
     if (queue.peer != get_partition()) {
-      links_.request_connection(get_link_id(queue));
+      links_.request_connection({queue.peer, queue.lane});
     }
-    links_.get_mailboxes().get_mailbox(queue.lane).post_receive(queue, std::move(handler));
+    links_.get_mailbox().post_receive(queue, std::move(handler));
   }
 
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
-    Mailbox& mailbox = links_.get_mailboxes().get_mailbox(queue.lane);
-    if (!mailbox.run_handlers(queue.peer, is_done, std::nullopt)) {
-      links_.set_awaited(queue, true);
-      mailbox.run_handlers(queue.peer, is_done, deadline);
-      links_.set_awaited(queue, false);
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    Mailbox& mailbox = links_.get_mailbox();
+    if (!mailbox.run_handlers(queue.peer, is_done, /*may_block=*/false)) {
+      links_.set_awaited({queue.peer, queue.lane}, true);
+      mailbox.run_handlers(queue.peer, is_done, /*may_block=*/true);
+      links_.set_awaited({queue.peer, queue.lane}, false);
     }
   }
 
-  void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
-    check_invariant(!quorum_thread_, "a transport has one quorum thread");
-    links_.get_mailboxes().add_quorum_thread();
-    quorum_thread_ =
-        runtime_.start_thread("quorum", [this, body = std::move(body)] { body(*this, runtime_); });
-  }
-
-  void abort_transport() override { links_.get_mailboxes().abort_waits(); }
+  void abort_transport() override { links_.get_mailbox().abort_waits(); }
 
   TrafficCounts get_sent_byte_counts() const override { return links_.get_sent_byte_counts(); }
 
@@ -384,18 +355,14 @@ class NetworkMesh final : public PeerMesh {
     return links_.get_unreachable_peers(timeout);
   }
 
-  bool is_waiting_for_messages() const override {
-    return links_.get_mailboxes().are_consumers_waiting(runtime_.get_time());
-  }
+  bool is_waiting_for_messages() const override { return links_.get_mailbox().is_consumer_waiting(); }
 
   MeshStatistics get_statistics() const override { return links_.get_statistics(); }
 
  private:
   ConnectionPool& pool_;
-  Runtime& runtime_;
   LinkTable links_;
   std::unique_ptr<Thread> maintenance_thread_;
-  std::unique_ptr<Thread> quorum_thread_;
 };
 
 }  // namespace

@@ -13,11 +13,9 @@
 
 namespace halograph {
 
-// kReduction has its own connections, so an all-reduce never queues behind rows. kQuorum uses those of kRows,
-// because its peers change during a job and a handshake would delay an update. It has its own receiving
-// thread: its handlers run in the waits for its queues and in no others.
-enum class Lane : uint8_t { kRows, kReduction, kQuorum };
-constexpr size_t kLaneCount = 2;  // with connections
+// kReduction has its own connections, so an all-reduce never queues behind rows.
+enum class Lane : uint8_t { kRows, kReduction };
+constexpr size_t kLaneCount = 2;
 
 // Every tag is below this.
 constexpr uint8_t kTransportTagCount = 128;
@@ -39,8 +37,8 @@ struct QueueId {
 // May send messages and post receives, but not wait.
 using ReceiveHandler = std::function<void(Bytes message)>;
 
-// The messages of a queue arrive once and in order, whatever happens to the connections. One thread receives
-// on Lane::kQuorum and one on the other lanes; any thread may send, abort and read the counters.
+// The messages of a queue arrive once and in order, whatever happens to the connections. One thread receives;
+// any thread may send, abort and read the counters.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -55,19 +53,14 @@ class Transport {
   // Reserves the oldest unreserved message of `queue` for `handler`, and returns without calling it.
   virtual void post_receive(QueueId queue, ReceiveHandler handler) = 0;
 
-  // Runs the handlers of this thread's queues as their messages arrive, until `is_done()` or `deadline`.
+  // Runs the handlers of all queues as their messages arrive, until `is_done()`.
   // `queue` has a posted receive that `is_done` depends on; its peer is the one reported if it is silent.
   // Throws what a handler throws, and kAborted after abort_transport. The transport is then unusable.
-  virtual void wait_for_receives(QueueId queue, const std::function<bool()>& is_done,
-                                 Instant deadline = kNoDeadline) = 0;
+  virtual void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) = 0;
 
   // These post one receive per peer and wait for all of them.
   std::vector<Bytes> receive_messages(std::span<const PartitionId> peers, Lane lane, uint8_t tag);
   Bytes receive_message(PartitionId peer, Lane lane, uint8_t tag);
-
-  // Starts the thread that receives on Lane::kQuorum, at most once. The destructor aborts its waits and joins
-  // it. `body` must not throw.
-  virtual void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) = 0;
 
   // Makes every current and later wait throw.
   virtual void abort_transport() = 0;

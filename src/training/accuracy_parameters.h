@@ -19,11 +19,6 @@ struct AccuracyParameters {
   // A rise within this multiple of the average increase per step is not damped. That covers a sustained
   // oscillation, and Gaussian noise up to 3.4 standard deviations.
   double noise_margin = 6;
-  // The relative error that the loss of a late partition is assumed to have.
-  double late_loss_error = 0.1;
-  // The limit on the recent mean error of the predicted loss. Partitions that differ from the others, as by
-  // owning a class, exceed it.
-  double max_prediction_error = 0.005;
 
   // The first updates may raise the loss in any exchange mode, so the baseline starts after them. They have
   // this limit instead, relative to the smoothed loss.
@@ -73,15 +68,12 @@ struct AccuracyParameters {
   double max_averaging_loss = 0.001;
   double averaging_loss_per_fluctuation = 3;
 
-  // The number of steps for which a level is suspended. It grows with each alarm, and shrinks by one for
+  // The number of steps for which stale rows are suspended. It grows with each alarm, and shrinks by one for
   // every backoff_recovery_step_count steps without one.
   Step min_backoff = 32;
   Step max_backoff = 6'400;
   Step backoff_growth = 2;
   Step backoff_recovery_step_count = 8;
-  // The cause of a prediction error lasts as long as the partition map, and each return to the quorum does
-  // harm before it is measured.
-  Step min_prediction_backoff = 256;
   // After a fresh period, the limits are multiplied by probation_limit_factor for the start-up passes and
   // this many steps, or two staleness windows if that is more.
   Step min_probation_step_count = 24;

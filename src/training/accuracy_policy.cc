@@ -86,11 +86,9 @@ void AccuracyPolicy::restore_state(const proto::ModelState& model_state, bool is
   if (step_ == 0 && !model_state.has_accuracy_policy()) {
     state_.mutable_stale_rows()->set_end_step(get_warm_up_step_count(is_pretrained));
   }
-  for (const Step backoff : {state_.stale_rows().backoff(), state_.quorum().backoff()}) {
-    if (backoff < 0 || backoff > parameters_.max_backoff) {
-      throw_error(ErrorCode::kCorruption, "guard state has backoff={}, expected 0 to {}", backoff,
-                  parameters_.max_backoff);
-    }
+  if (const Step backoff = state_.stale_rows().backoff(); backoff < 0 || backoff > parameters_.max_backoff) {
+    throw_error(ErrorCode::kCorruption, "guard state has backoff={}, expected 0 to {}", backoff,
+                parameters_.max_backoff);
   }
   signals_.restore_state(state_.signals());
 }
@@ -110,38 +108,32 @@ Step AccuracyPolicy::get_probation_end_step() const {
                                std::max(parameters_.min_probation_step_count, 2 * Step{phase_count_});
 }
 
-AccuracyLevel AccuracyPolicy::get_level() const {
-  if (!has_stale_rows_ || step_ < state_.stale_rows().end_step()) {
-    return AccuracyLevel::kFresh;
-  }
-  return step_ < std::max(get_probation_end_step(), state_.quorum().end_step()) ? AccuracyLevel::kLockstep
-                                                                                : AccuracyLevel::kQuorum;
+ExchangeMode AccuracyPolicy::get_mode() const {
+  return has_stale_rows_ && step_ >= state_.stale_rows().end_step() ? ExchangeMode::kStale
+                                                                    : ExchangeMode::kFresh;
 }
 
 UpdateDecision AccuracyPolicy::observe_step(const StepObservation& observation) {
-  const AccuracyLevel level = get_level();
+  const ExchangeMode mode = get_mode();
   const bool is_synchronous = is_warming_up();
   const Step step = step_++;
   signals_.add_step(step, observation);
   UpdateDecision decision = {.averaging_rate = get_max_averaging_rate(traits_, static_cast<double>(step_)),
-                             .compensation_gain = update_compensation_gain(level)};
+                             .compensation_gain = update_compensation_gain(mode)};
   if (!is_enabled_) {
     return decision;
-  }
-  if (observation.late_share > 0) {
-    state_.set_last_late_step(step_);
   }
   if (!is_synchronous && step_ > parameters_.initial_step_count) {
     decision.learning_rate_factor = update_learning_rate_factor();
     decision.averaging_rate =
         std::min(decision.averaging_rate, std::max(parameters_.min_averaging_rate, compute_trend_share()));
   }
-  const std::string excess = level == AccuracyLevel::kFresh ? describe_permanent_excess(is_synchronous) : "";
+  const std::string excess = mode == ExchangeMode::kFresh ? describe_permanent_excess(is_synchronous) : "";
   if (!excess.empty()) {
     state_.mutable_stale_rows()->set_end_step(kPermanentEndStep);
     decision.description = "stays fresh: " + excess;
   } else if (has_stale_rows_) {
-    decision.description = update_level(level);
+    decision.description = update_mode(mode);
   }
   return decision;
 }
@@ -182,8 +174,8 @@ std::string AccuracyPolicy::describe_permanent_excess(bool is_synchronous) const
 
 // The gain follows a rising overshoot at once. It decays slowly, because it suppresses its own evidence. It
 // stays 0 without one, because it slows a stable job and destabilizes fresh passes.
-double AccuracyPolicy::update_compensation_gain(AccuracyLevel level) {
-  if (!corrects_drift_ || level == AccuracyLevel::kFresh) {
+double AccuracyPolicy::update_compensation_gain(ExchangeMode mode) {
+  if (!corrects_drift_ || mode == ExchangeMode::kFresh) {
     state_.clear_compensation_gain();
     return 0;
   }
@@ -219,16 +211,17 @@ double AccuracyPolicy::compute_trend_share() const {
 }
 
 // Start-up is shortest from a multiple of the phase count.
-void AccuracyPolicy::suspend_level(proto::LevelSuspension& suspension, Step min_backoff) {
-  suspension.set_backoff(
-      std::clamp(parameters_.backoff_growth * suspension.backoff(), min_backoff, parameters_.max_backoff));
+void AccuracyPolicy::suspend_stale_rows() {
+  proto::LevelSuspension& suspension = *state_.mutable_stale_rows();
+  suspension.set_backoff(std::clamp(parameters_.backoff_growth * suspension.backoff(),
+                                    parameters_.min_backoff, parameters_.max_backoff));
   suspension.set_end_step(round_up_to_window(step_ + suspension.backoff(), phase_count_));
 }
 
-std::string AccuracyPolicy::update_level(AccuracyLevel level) {
-  if (level == AccuracyLevel::kFresh) {
+std::string AccuracyPolicy::update_mode(ExchangeMode mode) {
+  if (mode == ExchangeMode::kFresh) {
     signals_.start_period();
-    return get_level() == level
+    return get_mode() == mode
                ? ""
                : fmt::format("returns to stale: on probation until step {}", get_probation_end_step());
   }
@@ -236,24 +229,13 @@ std::string AccuracyPolicy::update_level(AccuracyLevel level) {
   const std::string excess =
       signals_.describe_excess(step_ - 1, is_on_probation ? parameters_.probation_limit_factor : 1);
   if (excess.empty()) {
-    for (proto::LevelSuspension* suspension : {state_.mutable_stale_rows(), state_.mutable_quorum()}) {
-      if (step_ > suspension->end_step() && step_ % parameters_.backoff_recovery_step_count == 0) {
-        suspension->set_backoff(std::max<Step>(suspension->backoff() - 1, 0));
-      }
+    proto::LevelSuspension& suspension = *state_.mutable_stale_rows();
+    if (step_ % parameters_.backoff_recovery_step_count == 0) {
+      suspension.set_backoff(std::max<Step>(suspension.backoff() - 1, 0));
     }
-    return step_ == state_.quorum().end_step() && get_level() == AccuracyLevel::kQuorum ? "returns to quorum"
-                                                                                        : "";
+    return {};
   }
-  const bool was_recently_late =
-      state_.last_late_step() > 0 && step_ - state_.last_late_step() < 2 * Step{phase_count_};
-  if (level == AccuracyLevel::kQuorum && was_recently_late) {
-    suspend_level(*state_.mutable_quorum(), signals_.has_prediction_excess()
-                                                ? parameters_.min_prediction_backoff
-                                                : parameters_.min_backoff);
-    signals_.start_period();
-    return "switches to lockstep: " + excess;
-  }
-  suspend_level(*state_.mutable_stale_rows(), parameters_.min_backoff);
+  suspend_stale_rows();
   return "switches to fresh: " + excess;
 }
 

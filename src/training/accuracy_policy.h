@@ -2,13 +2,12 @@
 //
 // A job starts as synchronous training: with fresh rows, and without damping or averaging. If that training
 // is unstable or on a plateau, any deviation would lead to another model, so the job stays synchronous.
-// Otherwise, after this warm-up, it runs at the fastest level that is not suspended. When StepSignals reports
-// an excess, the policy suspends the quorum if passes were recently late, and otherwise stale rows, each with
-// its own backoff. A job that returns from fresh rows is on probation: it stays in lockstep and has tighter
-// limits. The policy also damps loss spikes and controls the weight average.
+// Otherwise, after this warm-up, it uses stale rows. When StepSignals reports an excess, the policy suspends
+// them with a backoff. A job that returns from fresh rows is on probation, with tighter limits. The policy
+// also damps loss spikes and controls the weight average.
 //
 // It reads all-reduced values only, so every partition makes the same decisions. None of them
-// depends on config.steps, so in lockstep an extended job equals one that was longer from the start.
+// depends on config.steps, so an extended job equals one that was longer from the start.
 #pragma once
 
 #include <cmath>
@@ -19,18 +18,14 @@
 
 namespace halograph {
 
-enum class AccuracyLevel : uint8_t {
-  kQuorum,    // stale rows, and an update may close on a quorum if the job has one
-  kLockstep,  // stale rows, and an update waits for every partition
-  kFresh,     // fresh rows, and an update waits for every partition
-};
+enum class ExchangeMode : uint8_t { kStale, kFresh };
 
 // Applies to the update that follows an observed pass.
 struct UpdateDecision {
   double learning_rate_factor = 1;  // in (0, 1]
   double averaging_rate = 1;        // in (0, 1]; see weight_update.h
   double compensation_gain = 0;     // likewise, at least 0
-  // Describes a change of the next pass's level for the history, or is empty.
+  // Describes a change of the next pass's mode for the history, or is empty.
   std::string description;
 };
 
@@ -53,7 +48,7 @@ class AccuracyPolicy {
  public:
   // With --guard off or --staleness 0, only the initial
   // fresh steps, the delay compensation and the optimizer's own averaging remain. Without `has_stale_rows`,
-  // the level is always kFresh.
+  // the mode is always kFresh.
   AccuracyPolicy(const ModelSpec& spec, const OptimizerTraits& traits, bool has_stale_rows,
                  double cut_edge_share = 0, const AccuracyParameters& parameters = {});
 
@@ -62,10 +57,10 @@ class AccuracyPolicy {
   void restore_state(const proto::ModelState& model_state, bool is_pretrained = false);
   void store_state(proto::ModelState& model_state) const;
 
-  // The level of the next pass and its update.
-  AccuracyLevel get_level() const;
+  // The mode of the next pass.
+  ExchangeMode get_mode() const;
 
-  // Follows the reduction of every step and precedes its update. It may change get_level().
+  // Follows the reduction of every step and precedes its update. It may change get_mode().
   UpdateDecision observe_step(const StepObservation& observation);
 
  private:
@@ -73,15 +68,15 @@ class AccuracyPolicy {
   bool is_warming_up() const;
   Step get_probation_end_step() const;
   bool is_on_plateau() const;
-  double update_compensation_gain(AccuracyLevel level);
+  double update_compensation_gain(ExchangeMode mode);
   double update_learning_rate_factor();
   double compute_trend_share() const;
   // These follow a pass, when step_ is already that of the next one.
   // Why the job must not use stale rows again, or empty. The pass was fresh.
   std::string describe_permanent_excess(bool is_synchronous) const;
-  // The pass was at `level`.
-  std::string update_level(AccuracyLevel level);
-  void suspend_level(proto::LevelSuspension& suspension, Step min_backoff);
+  // The pass was at `mode`.
+  std::string update_mode(ExchangeMode mode);
+  void suspend_stale_rows();
 
   OptimizerTraits traits_;
   AccuracyParameters parameters_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <optional>
 
 #include "collective/all_reduce.h"
 #include "training/evaluation_schedule.h"
@@ -10,41 +11,22 @@
 #include "training/non_finite_error.h"
 
 namespace halograph {
-namespace {
-
-// Such a job refines ROC-AUC in every evaluation, which takes more rounds than a deferred one has.
-bool selects_by_roc_auc(const ModelSpec& spec) { return spec.config.metric == "roc_auc"; }
-
-}  // namespace
 
 std::unique_ptr<EvaluationExchange> Evaluator::make_exchange(ExchangePurpose purpose) const {
   return std::make_unique<EvaluationExchange>(make_exchange_settings(context_.spec, context_.model, purpose),
                                               context_.layout, context_.all_to_all, context_.pool);
 }
 
-void Evaluator::evaluate_if_due(std::span<const float> weights, bool is_update_complete,
-                                BoundaryExchange& training_exchange) {
-  const bool is_due =
-      is_evaluation_scheduled(context_.spec.config, context_.state.target_forecast(), context_.state.step());
-  if (deferred_evaluation_ && (deferred_evaluation_->has_run_all_stages() || is_update_complete || is_due)) {
-    const Step step = deferred_evaluation_->get_step();
-    record_evaluation(context_.spec, step, view_bytes(deferred_evaluation_->get_weights()),
-                      derive_metrics(deferred_evaluation_->finish_evaluation(), step), context_.state);
-    deferred_evaluation_.reset();
-  }
-  if (!is_due) {
+void Evaluator::evaluate_if_due(std::span<const float> weights, BoundaryExchange& training_exchange) {
+  if (!is_evaluation_scheduled(context_.spec.config, context_.state.target_forecast(),
+                               context_.state.step())) {
     return;
   }
   if (!exchange_) {
     exchange_ = make_exchange(ExchangePurpose::kEvaluation);
   }
   const Step step = context_.state.step();
-  if (!is_update_complete && exchange_->get_settings().widths.size() == 1 &&
-      !context_.all_to_all.is_relayed() && !selects_by_roc_auc(context_.spec)) {
-    deferred_evaluation_.emplace(step, weights, context_.model, *exchange_, context_.transport);
-    return;
-  }
-  exchange_->start_evaluation_pass(step, is_update_complete ? &training_exchange : nullptr);
+  exchange_->start_evaluation_pass(step, &training_exchange);
   const Metrics metrics = evaluate_weights(weights, nullptr);
   if (step < context_.spec.config.steps) {
     record_evaluation(context_.spec, step, view_bytes(weights), metrics, context_.state);
@@ -52,12 +34,6 @@ void Evaluator::evaluate_if_due(std::span<const float> weights, bool is_update_c
     // evaluate_result records this step's exact metrics instead.
     *context_.state.mutable_final_evaluation_undo()->mutable_scheduled_metrics() = {metrics.begin(),
                                                                                     metrics.end()};
-  }
-}
-
-void Evaluator::continue_deferred_evaluation() {
-  if (deferred_evaluation_) {
-    deferred_evaluation_->run_due_stages(context_.state.step());
   }
 }
 
@@ -105,7 +81,7 @@ Metrics Evaluator::evaluate_weights(std::span<const float> weights, NodeOutputs*
   const auto sum_over_partitions = [&](std::span<double> values) {
     all_reduce(context_.transport, values, TrafficClass::kEvaluation);
   };
-  const bool refines_roc_auc = outputs != nullptr || selects_by_roc_auc(context_.spec);
+  const bool refines_roc_auc = outputs != nullptr || context_.spec.config.metric == "roc_auc";
   RankedScores ranked_scores;
   std::vector<double> sums =
       context_.model.evaluate_nodes(weights, *exchange_, outputs, refines_roc_auc ? &ranked_scores : nullptr);

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
+#include "exchange/evaluation_exchange.h"
 #include "model/metrics.h"
+#include "model/model.h"
 #include "training.pb.h"
-#include "training/deferred_evaluation.h"
 #include "training/exchange_settings.h"
 
 namespace halograph {
@@ -27,16 +27,8 @@ class Evaluator {
  public:
   explicit Evaluator(const EvaluatorContext& context) : context_(context) {}
 
-  // Follows each update, once the state has its record. Like a pass, no evaluation is in flight after a
-  // complete update.
-  void evaluate_if_due(std::span<const float> weights, bool is_update_complete,
-                       BoundaryExchange& training_exchange);
-
-  // While this is true, the state must keep its records.
-  bool has_deferred_evaluation() const { return deferred_evaluation_.has_value(); }
-
-  // Precedes each wait for an update.
-  void continue_deferred_evaluation();
+  // Follows each update, once the state has its record.
+  void evaluate_if_due(std::span<const float> weights, BoundaryExchange& training_exchange);
 
   // The exact forward pass of the job's result. Throws kNumerical if any partition has a non-finite score.
   NodeOutputs evaluate_result();
@@ -51,7 +43,6 @@ class Evaluator {
 
   EvaluatorContext context_;
   std::unique_ptr<EvaluationExchange> exchange_;  // kept, because new pages are slow to touch
-  std::optional<DeferredEvaluation> deferred_evaluation_;
 };
 
 }  // namespace halograph

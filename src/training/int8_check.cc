@@ -68,23 +68,21 @@ double compute_gradient_error(std::span<const float> actual, std::span<const flo
   return error_share_sum == 0 ? 0 : error_share_sum / signal_share_sum;
 }
 
-Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass* reference,
+Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass& reference,
                              Transport& transport) {
   // Each half is a gradient followed by its loss.
   const size_t weight_count = get_weight_count(spec);
   std::vector<float> sums(2 * (weight_count + 1));
   const std::span expected = std::span(sums).first(weight_count + 1);
   const std::span actual = std::span(sums).last(weight_count + 1);
-  if (reference != nullptr) {
-    std::ranges::copy(reference->gradient, expected.begin());
-    expected.back() = static_cast<float>(reference->loss);
-    std::ranges::copy(expected, actual.begin());
-  }
-  if (reference != nullptr && model.has_int8_layers()) {
-    ReadOnlyBoundary boundary(reference->boundary);
+  std::ranges::copy(reference.gradient, expected.begin());
+  expected.back() = static_cast<float>(reference.loss);
+  std::ranges::copy(expected, actual.begin());
+  if (model.has_int8_layers()) {
+    ReadOnlyBoundary boundary(reference.boundary);
     model.set_int8_enabled(true);
     actual.back() = static_cast<float>(
-        model.compute_gradient(reference->weights, reference->step, boundary, actual.first(weight_count)));
+        model.compute_gradient(reference.weights, reference.step, boundary, actual.first(weight_count)));
   }
   all_reduce(transport, sums, TrafficClass::kEvaluation);
 

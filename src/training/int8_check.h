@@ -36,8 +36,8 @@ struct ReferencePass {
 };
 
 // A collective call. Repeats `reference` in int8 with the remote rows that it received, and changes no state
-// of its boundary. `reference` is null if this partition skips the pass.
-Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass* reference,
+// of its boundary.
+Int8Error measure_int8_error(const ModelSpec& spec, Model& model, const ReferencePass& reference,
                              Transport& transport);
 
 }  // namespace halograph

@@ -23,11 +23,8 @@ class SetupLog::LoggingTransport final : public Transport {
   void post_receive(QueueId queue, ReceiveHandler handler) override {
     base_.post_receive(queue, std::move(handler));
   }
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
-    base_.wait_for_receives(queue, is_done, deadline);
-  }
-  void start_quorum_thread(std::function<void(Transport&, Runtime&)> /*body*/) override {
-    check_invariant(false, "the set-up starts no quorum thread");
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    base_.wait_for_receives(queue, is_done);
   }
   void abort_transport() override { base_.abort_transport(); }
   TrafficCounts get_sent_byte_counts() const override { return base_.get_sent_byte_counts(); }

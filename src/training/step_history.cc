@@ -15,7 +15,7 @@ namespace {
 
 using google::protobuf::internal::WireFormatLite;
 
-// Under a quorum, a record can take several bytes per partition.
+// A record with a partition map takes bytes for every shard.
 constexpr size_t kMaxUnsealedBytes = 1 << 20;
 
 // Calls visit_field(is_record, bytes) for each field of a serialized ModelState. `bytes` include the tag.

@@ -73,16 +73,12 @@ void StepSignals::add_step(Step step, const StepObservation& observation) {
     const double change = (loss - state_.average_loss()) / std::max(state_.average_loss(), kMinLossScale);
     initial_loss_change_ = step == 1 && !has_fast_start_ ? change : std::max(change, 0.0);
   }
-  late_margin_ = parameters_.late_loss_error * observation.late_share;
-  // An update without a late pass settles the errors of many steps at once.
-  prediction_error_ =
-      observation.late_share > 0 ? std::abs(observation.loss_settlement) / get_loss_scale() : 0;
   loss_rise_ = step_increase_ = 0;
   if (!is_initial) {
     const double noise = parameters_.noise_margin * state_.average_step_increase();
     // One step's dropout masks can raise its loss by any amount, so the previous step must confirm a rise.
     const double confirmed_loss = dropout_ > 0 ? std::min(loss, state_.previous_loss()) : loss;
-    loss_rise_ = (confirmed_loss - state_.baseline_loss() - noise) / get_loss_scale() - late_margin_;
+    loss_rise_ = (confirmed_loss - state_.baseline_loss() - noise) / get_loss_scale();
     const double increase = std::max(loss - state_.previous_loss(), 0.0);
     step_increase_ = increase / get_loss_scale();
     state_.set_average_step_increase(
@@ -165,16 +161,11 @@ std::string StepSignals::describe_excess(Step step, double limit_factor) const {
                        100 * (1 - state_.average_loss() / state_.window_loss()),
                        100 * (1 - 1 / parameters_.max_window_loss_ratio));
   }
-  if (has_prediction_excess()) {
-    return fmt::format(
-        "the predicted loss of the late partitions has an error of {:.1f}% of the loss scale (limit {:.1f}%)",
-        100 * prediction_error_, 100 * parameters_.max_prediction_error);
-  }
   if (std::string excess = describe_curvature_excess(step, limit_factor); !excess.empty()) {
     return excess;
   }
   const double rise = (state_.average_loss() - state_.lowest_loss()) / get_loss_scale();
-  const double limit = limit_factor * parameters_.max_loss_rise + late_margin_;
+  const double limit = limit_factor * parameters_.max_loss_rise;
   if (!(rise <= limit)) {
     return fmt::format("the training loss has risen by {:.1f}% of the loss scale (limit {:.1f}%)", 100 * rise,
                        100 * limit);

@@ -15,9 +15,6 @@ struct StepObservation {
   double loss = 0;
   std::vector<double> curvatures;  // by exchange point; zeros in a fresh step
   bool has_stale_rows = true;
-  // The share of the training nodes whose contribution to the loss and the gradient was predicted.
-  double late_share = 0;
-  double loss_settlement = 0;  // see StepTotals
 };
 
 class StepSignals {
@@ -59,8 +56,6 @@ class StepSignals {
   // not apply, so a vanishing loss still falls.
   bool is_decrease_below(double share) const;
 
-  bool has_prediction_excess() const { return prediction_error_ > parameters_.max_prediction_error; }
-
   // Names a measurement that exceeds `limit_factor` times its limit, with its value. Empty if there is none.
   std::string describe_excess(Step step, double limit_factor) const;
 
@@ -81,8 +76,6 @@ class StepSignals {
 
   double loss_rise_ = 0;
   double step_increase_ = 0;
-  double late_margin_ = 0;
-  double prediction_error_ = 0;
   // Zero unless the latest step followed an initial update and had stale rows.
   double initial_loss_change_ = 0;
 };

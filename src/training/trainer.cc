@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "collective/all_reduce.h"
+#include "common/build_info.h"
 #include "exchange/partition_builder.h"
 #include "exchange/static_exchange.h"
 #include "training/cut_edge_share.h"
@@ -14,11 +15,11 @@
 #include "training/evaluator.h"
 #include "training/exchange_settings.h"
 #include "training/int8_check.h"
-#include "training/job_quorum.h"
 #include "training/model_state.h"
 #include "training/node_results.h"
 #include "training/non_finite_error.h"
 #include "training/provenance.h"
+#include "training/replay_record.h"
 #include "training/step_reduction.h"
 #include "training/weight_update.h"
 
@@ -58,12 +59,7 @@ class PartitionTrainer final : public Trainer {
         input_node_ids_(partition.graph.input_node_ids.begin(),
                         partition.graph.input_node_ids.begin() + layout_.owned_count),
         uses_stale_rows_(uses_stale_rows(spec_.config, transport)),
-        partition_map_(options.partition_map),
-        quorum_options_{.shape = {transport.get_partition_count(), get_phase_count(spec_.config)},
-                        .node_count = layout_.owned_count,
-                        .training_node_count = static_cast<uint64_t>(
-                            std::ranges::count(partition.graph.targets.splits, Split::kTrain)),
-                        .participation_source = options.participation_source} {
+        partition_map_(options.partition_map) {
     TransportStaticExchange static_exchange(layout_, transport);
     model_ = make_model(spec_, std::move(partition.graph), static_exchange, pool);
   }
@@ -75,7 +71,6 @@ class PartitionTrainer final : public Trainer {
     transport_ = &transport;
     generation_ = generation;
     max_staleness_ = 0;
-    is_checkpoint_deferred_ = false;
     load_model_state(model_state);
     arithmetic_hash_ = compute_arithmetic_hash(spec_.config, transport);
     if (write_trace_line_) {
@@ -85,37 +80,28 @@ class PartitionTrainer final : public Trainer {
     evaluator_.emplace(EvaluatorContext{spec_, *model_, layout_, transport, *all_to_all_, pool_, state_});
     purpose_ = get_training_purpose();
     exchange_ = make_exchange(purpose_);
-    std::vector<float> previous_values;
-    const bool has_restored_caches = restore_caches(cache_state, previous_values);
+    const bool has_restored_caches = restore_caches(cache_state);
     if (!has_restored_caches) {
       state_.clear_partition_map_hash();
     }
-    JobQuorumOptions quorum_options = quorum_options_;
-    quorum_options.segments = reduction_->get_segments();
-    quorum_options.share = get_quorum_share(spec_.config, transport.get_partition_count());
-    quorum_options.limits_prediction_error = spec_.config.guard;
-    quorum_.emplace(transport, std::move(quorum_options), state_, std::move(previous_values));
     return has_restored_caches;
   }
 
   StepRequests run_step(StepRequests requests) override {
     check_invariant(!is_finished(), "run_step is not called on a finished job");
-    const bool is_replay = !state_.replay_record().empty();
     const StepTotals totals = compute_gradient(requests);
     const UpdateDecision decision = update_weights(totals);
     record_step(totals, decision);
-    evaluator_->evaluate_if_due(updater_->get_model_weights(), quorum_->is_update_complete(), *exchange_);
-    if (is_replay && state_.replay_record().empty()) {
+    const bool has_replay_ended = replay_verifier_->verify_step(state_);
+    evaluator_->evaluate_if_due(updater_->get_model_weights(), *exchange_);
+    if (has_replay_ended) {
       state_.set_stopped_early(state_.step() < spec_.config.steps);
     }
     apply_exchange_mode();
-    is_checkpoint_deferred_ =
-        totals.requests.checkpoint && !totals.requests.checkpoint_pending && !quorum_->is_update_complete();
-    return {totals.requests.checkpoint && quorum_->is_update_complete(), totals.requests.checkpoint_pending};
+    return totals.requests;
   }
 
   Snapshot take_snapshot(Bytes spare_buffer) override {
-    check_invariant(quorum_->is_update_complete(), "no pass is in flight at a snapshot");
     spare_buffer.clear();
     Snapshot snapshot = {.step = state_.step(),
                          .model_state = serialize_model_state(),
@@ -123,9 +109,6 @@ class PartitionTrainer final : public Trainer {
     ByteWriter writer(snapshot.cache_state);
     writer.write_value(get_cache_header());
     exchange_->save_state(snapshot.cache_state);
-    if (!quorum_->get_previous_values().empty()) {
-      writer.write_sized(quorum_->get_previous_values());
-    }
     return snapshot;
   }
 
@@ -166,17 +149,18 @@ class PartitionTrainer final : public Trainer {
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
     restore_stopping_state(spec_, state_);
+    replay_verifier_.emplace(state_.replay_record());
     has_int8_fallback_ = state_.has_int8_fallback();
     updater_.emplace(spec_, *optimizer_, state_);
     const std::vector<float>& weights = updater_->get_parameters().weights;
     policy_.restore_state(state_,
                           /*is_pretrained=*/state_.step() == 0 && weights != make_initial_weights(spec_));
     weights_digest_ = compute_weights_digest(updater_->get_model_weights());
-    reduction_.emplace(weights.size(), spec_.config, partition_map_.partition_count);
+    reduction_.emplace(weights.size(), spec_.config);
   }
 
   ExchangePurpose get_training_purpose() const {
-    const bool is_stale = policy_.get_level() != AccuracyLevel::kFresh;
+    const bool is_stale = policy_.get_mode() == ExchangeMode::kStale;
     return is_stale ? ExchangePurpose::kStaleTraining : ExchangePurpose::kFreshTraining;
   }
 
@@ -192,21 +176,21 @@ class PartitionTrainer final : public Trainer {
                                               *all_to_all_, pool_);
   }
 
-  bool restore_caches(ByteView cache_state, std::vector<float>& previous_values) {
+  bool restore_caches(ByteView cache_state) {
     if (state_.step() == 0 || !exchange_->has_state()) {
       return true;
     }
     ByteReader reader(cache_state, "cache state");
-    const bool is_usable = !cache_state.empty() && reader.read_value<CacheHeader>() == get_cache_header();
+    // The quorum of earlier releases sent rows outside the schedule.
+    const bool follows_schedule = !state_.depends_on_timing() || state_.release() == get_version();
+    const bool is_usable =
+        follows_schedule && !cache_state.empty() && reader.read_value<CacheHeader>() == get_cache_header();
     std::array<float, 1> unusable_count = {is_usable ? 0.0F : 1.0F};
     all_reduce(*transport_, unusable_count, TrafficClass::kSetup);
     if (unusable_count[0] > 0) {
       return false;
     }
     exchange_->restore_state(state_.step(), reader);
-    if (reader.get_remaining_size() > 0) {
-      previous_values = reader.read_sized_vector<float>();
-    }
     reader.expect_end();
     exchange_->restore_references();
     return true;
@@ -216,8 +200,8 @@ class PartitionTrainer final : public Trainer {
     return spec_.config.precision == "int8" && !has_int8_fallback_ && is_int8_check_scheduled(state_.step());
   }
 
-  // A collective call, also under a quorum.
-  void check_int8_error(const ReferencePass* reference) {
+  // A collective call.
+  void check_int8_error(const ReferencePass& reference) {
     const Int8Error error = measure_int8_error(spec_, *model_, reference, *transport_);
     has_int8_fallback_ = !error.is_tolerable();
     if (has_int8_fallback_) {
@@ -228,47 +212,21 @@ class PartitionTrainer final : public Trainer {
     }
   }
 
-  // Runs the pass that exchange_ has started, and returns this partition's share of the step's sums.
-  std::span<const float> compute_share(StepRequests requests) {
+  // Leaves the whole graph's gradient of the current step in reduction_.
+  StepTotals compute_gradient(StepRequests requests) {
     const Step step = state_.step();
+    exchange_->start_pass(step, trace_ ? &*trace_ : nullptr);
     reduction_->set_statistic_count(optimizer_->get_statistic_count(step));
     const std::span<const float> weights = updater_->get_parameters().weights;
     model_->set_int8_enabled(!has_int8_fallback_ && !is_int8_check_due());
     const double loss = model_->compute_gradient(weights, step, *exchange_, reduction_->get_gradient(),
                                                  reduction_->get_statistics());
     if (is_int8_check_due()) {
-      const ReferencePass reference = {weights, step, *exchange_, reduction_->get_gradient(), loss};
-      check_int8_error(&reference);
+      check_int8_error({weights, step, *exchange_, reduction_->get_gradient(), loss});
     }
-    return reduction_->encode_share({loss, exchange_->get_max_staleness(), requests,
-                                     exchange_->take_effects(), quorum_->get_prediction_error()},
-                                    weights_digest_);
-  }
-
-  // Whether a snapshot or the job's end may follow the next update.
-  bool is_barrier_due(StepRequests requests) const {
-    const JobConfig& config = spec_.config;
-    const Step next_step = state_.step() + 1;
-    const bool may_stop_early = (config.early_stopping_evaluations > 0 || config.target_metric != 0) &&
-                                is_evaluation_scheduled(config, state_.target_forecast(), next_step);
-    return next_step == config.steps || may_stop_early || is_checkpoint_deferred_ ||
-           (requests.checkpoint && !requests.checkpoint_pending);
-  }
-
-  // Leaves the whole graph's gradient of the current step in reduction_.
-  StepTotals compute_gradient(StepRequests requests) {
-    const bool allows_late_passes = policy_.get_level() == AccuracyLevel::kQuorum;
-    if (quorum_->start_pass(state_.step(), allows_late_passes, is_barrier_due(requests), *exchange_,
-                            trace_ ? &*trace_ : nullptr)) {
-      quorum_->submit_pass(compute_share(requests), *exchange_);
-      max_staleness_ = exchange_->get_max_staleness();
-    } else if (is_int8_check_due()) {
-      check_int8_error(nullptr);
-    }
-    evaluator_->continue_deferred_evaluation();
-    StepTotals totals = reduction_->decode_totals(quorum_->wait_for_update(*exchange_), weights_digest_);
-    quorum_->observe_totals(reduction_->get_gradient(), totals.prediction_error);
-    return totals;
+    max_staleness_ = exchange_->get_max_staleness();
+    return reduction_->reduce_share({loss, max_staleness_, requests, exchange_->take_effects()},
+                                    weights_digest_, *transport_);
   }
 
   // Applies the gradient that compute_gradient has left.
@@ -278,9 +236,7 @@ class PartitionTrainer final : public Trainer {
     }
     UpdateDecision decision = policy_.observe_step({.loss = totals.loss,
                                                     .curvatures = totals.effects.curvatures,
-                                                    .has_stale_rows = !exchange_->is_fresh_pass(),
-                                                    .late_share = quorum_->get_late_share(),
-                                                    .loss_settlement = totals.loss_settlement});
+                                                    .has_stale_rows = !exchange_->is_fresh_pass()});
     updater_->apply_update({reduction_->get_gradient(), reduction_->get_statistics(), totals.loss}, decision);
     const Parameters& parameters = updater_->get_parameters();
     if (!are_all_finite(parameters.weights) || !are_all_finite(parameters.optimizer.second_moments)) {
@@ -292,7 +248,7 @@ class PartitionTrainer final : public Trainer {
 
   // A new mode starts with empty caches, which its first pass fills.
   void apply_exchange_mode() {
-    if (get_training_purpose() != purpose_ && quorum_->is_update_complete()) {
+    if (get_training_purpose() != purpose_) {
       purpose_ = get_training_purpose();
       exchange_->apply_pending_frames();
       exchange_.reset();
@@ -306,9 +262,7 @@ class PartitionTrainer final : public Trainer {
     updater_->store_state(state_);
     policy_.store_state(state_);
     state_.set_has_int8_fallback(has_int8_fallback_);
-    if (!evaluator_->has_deferred_evaluation()) {
-      history_.take_records(state_);
-    }
+    history_.take_records(state_);
     proto::StepRecord& record = *state_.add_history();
     record.set_step(state_.step());
     record.set_generation(generation_);
@@ -322,7 +276,6 @@ class PartitionTrainer final : public Trainer {
     record.set_cache_error_before_correction(
         get_relative_error(errors.errors_before_correction, errors.rows));
     record.set_cache_error_after_correction(get_relative_error(errors.errors_after_correction, errors.rows));
-    quorum_->record_update(state_);
     record_arithmetic(partition_map_, arithmetic_hash_, state_);
     record_build(state_.step() - 1, state_);
   }
@@ -336,7 +289,6 @@ class PartitionTrainer final : public Trainer {
   const std::vector<InputNodeId> input_node_ids_;
   const bool uses_stale_rows_;
   const PartitionMap partition_map_;
-  const JobQuorumOptions quorum_options_;
   std::unique_ptr<Model> model_;
 
   Transport* transport_ = nullptr;
@@ -353,9 +305,8 @@ class PartitionTrainer final : public Trainer {
   std::optional<WeightUpdater> updater_;
   Bytes weights_digest_;
   std::optional<StepReduction> reduction_;
-  std::optional<JobQuorum> quorum_;
-  bool is_checkpoint_deferred_ = false;  // by the last update, which was not complete
-  bool has_int8_fallback_ = false;       // state_ has it after the update
+  std::optional<ReplayVerifier> replay_verifier_;
+  bool has_int8_fallback_ = false;  // state_ has it after the update
   int64_t max_staleness_ = 0;
 };
 

@@ -1,5 +1,5 @@
 // One partition's part of a training job. It does no I/O except through its Transport and reads no clock,
-// so its results depend only on the dataset, the settings, the partition map and the participation record.
+// so its results depend only on the dataset, the settings and the partition map.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +15,6 @@
 #include "model/model_spec.h"
 #include "net/transport.h"
 #include "training.pb.h"
-#include "training/quorum/participation.h"
 #include "training/step_history.h"
 
 namespace halograph {
@@ -42,8 +41,6 @@ struct TrainerOptions {
   PartitionMap partition_map;
   // With config.trace_rows, receives one JSON line for each frame sent and for each channel's rows in use.
   std::function<void(std::string_view line)> write_trace_line;
-  // If set, it decides which passes enter each update, instead of the timing.
-  ParticipationSource participation_source;
 };
 
 // Every method that is not const is a collective call: all partitions make the same calls in the same order.
@@ -63,14 +60,12 @@ class Trainer {
                                 ByteView cache_state) = 0;
 
   // Applies exactly one update and appends it to the history. Evaluations that are due run
-  // inside the call, except the last step's evaluation, which compute_results adds. One that follows an
-  // update with late passes may end in a later call, but before a snapshot. Returns the union of all
-  // partitions' requests; under a quorum, a checkpoint request may have to be repeated before it is returned.
+  // inside the call, except the last step's evaluation, which compute_results adds. Returns the union of all
+  // partitions' requests.
   virtual StepRequests run_step(StepRequests requests) = 0;
 
-  // Under a quorum, it must follow the last step or one that returned a checkpoint request. Waits for the
-  // frames in flight and copies the state. It does not change any later step. cache_state reuses the memory
-  // of `spare_buffer`.
+  // Waits for the frames in flight and copies the state. It does not change any later step. cache_state
+  // reuses the memory of `spare_buffer`.
   virtual Snapshot take_snapshot(Bytes spare_buffer = {}) = 0;
 
   // Snapshot::model_state alone.
@@ -84,8 +79,7 @@ class Trainer {
   // True after config.steps updates, or after early stopping.
   virtual bool is_finished() const = 0;
 
-  // The contents of Snapshot::model_state, with only the last record of the history or, up to the step in
-  // which an evaluation ends, those from its own step on.
+  // The contents of Snapshot::model_state, with only the last record of the history.
   virtual const proto::ModelState& get_model_state() const = 0;
 
   // If the history has at least `min_record_count` records before its last one, removes them from it and from

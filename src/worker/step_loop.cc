@@ -4,7 +4,6 @@
 
 #include "dataset/partition/partition_map_json.h"
 
-#include "training/quorum/participation.h"
 #include "training/step_summary.h"
 
 namespace halograph {
@@ -149,8 +148,6 @@ void StepLoop::run_step() {
   StepMeasurement measurement{
       .step = state.step(),
       .is_fresh = get_last_record(state).is_fresh(),
-      .is_late = is_partition_late(get_last_record(state).participation(), state.step() - 1,
-                                   context_.mesh.get_partition()),
       .step_time = runtime.get_time() - step_start_time,
       .wait_time = mesh_after.wait_time - mesh_before.wait_time,
       .thread_times = context_.get_thread_times() - thread_times,

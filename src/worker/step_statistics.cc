@@ -69,7 +69,6 @@ void StepStatistics::add_recent_step(const StepMeasurement& measurement) {
 
 void StepStatistics::add_step(const StepMeasurement& measurement) {
   const bool is_first_step = !totals_.phase_seconds().contains("steps");
-  recent_late_steps_[step_count_++ % recent_late_steps_.size()] = measurement.is_late;
   add_phase_time("snapshot", measurement.snapshot_time);
   const bool is_evaluation = measurement.kind == StepMeasurement::Kind::kEvaluation;
   // Evaluated steps are no sample of plain ones, but a job may evaluate every step.
@@ -109,8 +108,6 @@ void StepStatistics::add_phase_time(const std::string& phase, Duration duration)
 
 void StepStatistics::fill_report(proto::RunReport& report) const {
   report.set_busy_seconds(get_median_seconds(recent_steps_, get_busy_time));
-  report.set_late_pass_share(static_cast<float>(recent_late_steps_.count()) /
-                             std::clamp<uint64_t>(step_count_, 1, recent_late_steps_.size()));
   report.set_wait_seconds(get_median_seconds(recent_steps_, std::mem_fn(&StepMeasurement::wait_time)));
   for (const StepGroup& group : recent_groups_) {
     *report.add_recent_steps() = make_mean_timing(group.total, group.step_count);

@@ -1,7 +1,6 @@
 // The timings and byte counts of one generation's steps, in memory that does not grow with their number.
 #pragma once
 
-#include <bitset>
 #include <deque>
 #include <map>
 #include <string>
@@ -28,7 +27,6 @@ struct StepMeasurement {
   Kind kind = Kind::kPlain;
   Step step = 0;
   bool is_fresh = false;
-  bool is_late = false;      // The update closed without this partition's pass of its step.
   Duration step_time{};      // of Trainer::run_step
   Duration wait_time{};      // the part of step_time spent waiting for peers
   Duration snapshot_time{};  // for the previous commit before the step, and for a snapshot after it
@@ -62,8 +60,6 @@ class StepStatistics {
   StepGroup open_group_;
   std::map<int, uint64_t> step_time_histogram_;  // by logarithmic bucket
   uint64_t plain_step_count_ = 0;
-  uint64_t step_count_ = 0;
-  std::bitset<32> recent_late_steps_;
 };
 
 }  // namespace halograph

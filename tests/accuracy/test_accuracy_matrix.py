@@ -84,32 +84,6 @@ def test_job_reads_stale_rows_after_its_start_on_a_graph_that_plain_staleness_fa
     assert result.get_fresh_share() < 0.9
 
 
-def test_quorum_with_slow_owners_of_a_class_is_within_the_limit_at_any_last_step(runner):
-    settings = {"hidden": 16, "learning_rate_schedule": "cosine", "evaluation_interval": 5}
-    settings |= {"quorum": 0.7, "timing": "class"}
-    cell = Cell("last-steps", "class-regions", settings, 16, first_compared_step=5)
-    assert runner.prepare_graph(cell.graph)
-    job = runner.list_pending_jobs([cell])[0]
-
-    assert run_cell(runner, cell).get_worst_gap() > -1
-    assert runner.get_outcome(job)["late_pass_count"] > 0
-
-
-def test_quorum_after_the_synchronous_start_is_within_the_limit_at_any_last_step(runner):
-    settings = {"hidden": 16, "learning_rate": 0.0005, "synchronous_steps": 128, "evaluation_interval": 5}
-    settings |= {"quorum": 0.7, "timing": "fixed"}
-    cell = Cell("last-steps", "class-regions", settings, 8, first_compared_step=130)
-    assert runner.prepare_graph(cell.graph)
-    graph = runner.graphs[cell.graph]
-    outcome = runner.run_job(runner.list_pending_jobs([cell])[0])
-    scores = graph.list_scores(outcome, cell.first_compared_step)
-
-    assert run_cell(runner, cell).get_worst_gap() > -1
-    assert outcome["fresh_step_count"] >= 128
-    assert outcome["late_pass_count"] > 100
-    assert scores[-1] > scores[0] + 10
-
-
 def test_job_whose_first_updates_overshoot_is_within_the_limit(runner):
     settings = {"hidden": 128, "layers": 2, "dropout": 0.1, "learning_rate": 0.03, "steps": 150}
     result = run_cell(runner, Cell("last-steps", "keyword-links", settings, 4))

@@ -275,13 +275,12 @@ def test_one_straggler_among_1000_partitions_is_marked(browser, mock_coordinator
     browser.press_keys(ARROW_RIGHT + ARROW_DOWN)
     browser.wait_for_text("#selected-partition", "Selected: partition 141 ")
     partitions[5].update(report_age_seconds=60, is_unresponsive=True)
-    partitions[900]["late_pass_share"] = 0.25
     browser.wait_for_text("#stragglers", "partition 5 (worker-5 on machine-0), for 60 s")
     assert get_cell_classes(browser, 1)[5] == "unreported"
     assert browser.evaluate_expression("document.activeElement.id") == "heat-maps"
-    browser.wait_for_text("#partition-table", "25.0%")
-    assert get_column(browser, "#partition-table", "Partition")[:4] == ["5", "617", "900", "0"]
-    assert get_column(browser, "#partition-table", "Condition")[:3] == ["unresponsive", "straggler", "late"]
+    browser.wait_for_text("#partition-table", "unresponsive")
+    assert get_column(browser, "#partition-table", "Partition")[:4] == ["5", "617", "0", "1"]
+    assert get_column(browser, "#partition-table", "Condition")[:3] == ["unresponsive", "straggler", "normal"]
     for _ in range(2):
         browser.click_element("#partition-table [data-sort='Worker']")
     assert get_column(browser, "#partition-table", "Partition")[:2] == ["999", "998"]

@@ -95,14 +95,14 @@ def test_leading_zeros_do_not_mean_octal(shared_cluster, small_dataset, tmp_path
 
 
 def test_every_job_flag_has_a_toml_form(small_dataset, tmp_path):
-    flags = ("--steps=1", "--linear-head=on", "--standardize=off", "--quorum=1")
+    flags = ("--steps=1", "--linear-head=on", "--standardize=off")
     expected = train_graph(small_dataset, tmp_path / "flags", 1, *flags).read_summary()["config"]
     help_text = run_halograph("train", "--help").stdout.split("Job settings:")[1].split("\n\n")[0]
     names = [
         name.replace("-", "_") for name in re.findall(r"^ {1,12}(?:--\w+, ?)?--([\w-]+)", help_text, re.M)
     ]
     assert {*expected, "config"} == set(names)
-    native_values = {"on": True, "off": False, "1": 1}
+    native_values = {"on": True, "off": False}
     lines = [f"{name} = {json.dumps(native_values.get(value, value))}\n" for name, value in expected.items()]
     (tmp_path / "job.toml").write_text("".join(lines))
 

@@ -27,7 +27,7 @@ def test_the_default_job_stops_by_itself_and_exports_its_best_model(small_graph,
 
 
 def test_a_replay_of_the_default_job_returns_the_same_best_model(small_dataset, tmp_path):
-    original = train_graph(small_dataset, tmp_path / "original", 3, *WHITENED, "--quorum", 0.5)
+    original = train_graph(small_dataset, tmp_path / "original", 3, *WHITENED)
     assert original.read_summary()["exported_model"] == "best"
     run_halograph("train", small_dataset, "--replay", original.path, "--output", tmp_path / "replay")
     assert RunDirectory(tmp_path / "replay").read_digest() == original.read_digest()

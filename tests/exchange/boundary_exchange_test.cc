@@ -34,7 +34,7 @@ class ExchangeDriver {
 
   // Afterwards get_row returns the last point's embedding of a halo row, and the first point's sum of remote
   // gradients of an owned row.
-  void run_pass(Step step, const RowFunction& compute_value, PhaseSet quorum_phases = {}) {
+  void run_pass(Step step, const RowFunction& compute_value) {
     const RowRange owned = {0, get_graph().owned_count};
     const RowRange halo = {owned.end, owned.end + get_graph().halo_count};
     std::vector<float> inputs;
@@ -43,11 +43,7 @@ class ExchangeDriver {
         inputs.push_back(compute_value(node, step, column));
       }
     }
-    if (quorum_phases.is_empty()) {
-      exchange_.start_pass(step, nullptr);
-    } else {
-      exchange_.start_quorum_pass(step, quorum_phases, nullptr);
-    }
+    exchange_.start_pass(step, nullptr);
     outputs_.assign(inputs.size(), 0);
     for (int point = 0; point < kPointCount; ++point) {
       call_on_tiles(&Boundary::write_embeddings, point, owned, inputs);
@@ -158,63 +154,6 @@ TEST(BoundaryExchangeTest, ALaterStartNeverRepeatsTheRowsOfOneStep) {
       check_ages(driver, step, 8);
     }
   });
-}
-
-// Partition 1 computes every second pass, and each joins the update after its own.
-TEST(BoundaryExchangeTest, LateRowsBecomeVisibleAfterTheUpdateThatTheyJoined) {
-  const MemoryGraph graph = make_memory_graph(600);
-  run_partitions_in_memory(2, [&](Transport& transport) {
-    ExchangeDriver driver(graph, make_settings(8, 32), transport);
-    driver.run_pass(0, describe_row);
-    const PartitionId partition = transport.get_partition();
-    std::array<std::array<Step, 8>, 2> sent_versions = {};
-    std::array<Step, 8> visible_versions = {};
-    std::array<JoinedPass, 2> passes;
-    for (Step step = 1; step <= 30; ++step) {
-      for (PartitionId sender = 0; sender <= step % 2; ++sender) {
-        passes[sender] = {sender, step, choose_sent_phases(step, 2 * sender, sent_versions[sender])};
-        for (const uint32_t phase : passes[sender].phases) {
-          sent_versions[sender][phase] = step;
-        }
-      }
-      if (passes[partition].step == step) {
-        driver.run_pass(step, describe_row, passes[partition].phases);
-        for (uint32_t phase = 0; phase < 8; ++phase) {
-          const RowRange slots = driver.get_layout().halo_groups.get_phase_slots({phase, phase + 1});
-          for (SlotId slot = slots.begin; slot < slots.end; ++slot) {
-            const LocalRowId row = driver.get_graph().owned_count + slot;
-            EXPECT_EQ(driver.get_row(row)[0], driver.get_graph().input_node_ids[row]);
-            EXPECT_EQ(driver.get_row(row)[1], visible_versions[phase]);
-          }
-          EXPECT_LE(step - visible_versions[phase], 8);
-        }
-      }
-      const std::span joined_passes = std::span(passes).first(2 - step % 2);
-      driver.get_exchange().admit_passes(step, joined_passes);
-      if (1 - partition < joined_passes.size()) {
-        visible_versions = sent_versions[1 - partition];
-      }
-    }
-    Bytes state;
-    driver.get_exchange().save_state(state);
-    ByteReader reader(state, "state");
-    driver.get_exchange().restore_state(31, reader);
-    driver.get_exchange().restore_references();
-    EXPECT_TRUE(std::ranges::equal(driver.get_exchange().get_sent_versions(), sent_versions[partition]));
-  });
-}
-
-TEST(ScheduleTest, PassesWithoutALeadReturnToTheFixedSchedule) {
-  std::array<Step, 8> versions = {8, 9, 10, 11, 12, 13, 14, 15};
-  for (Step step = 16; step < 60; ++step) {
-    const int64_t lead = step < 35 ? 3 : 0;
-    const PhaseSet phases = choose_sent_phases(step, lead, versions);
-    for (const uint32_t phase : phases) {
-      versions[phase] = step;
-    }
-    EXPECT_GT(get_row_deadline(versions), step + lead);
-    EXPECT_TRUE(step < 43 || phases == get_sent_phases(step, 1, 8));
-  }
 }
 
 TEST(BoundaryExchangeTest, RelayedRoundsKeepTheSchedule) {

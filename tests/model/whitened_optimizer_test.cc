@@ -191,7 +191,6 @@ TEST(WhitenedOptimizerTest, TrainsOnFeaturesOfAnyScaleWithConstantAndRepeatedCol
   }
 }
 
-// Under a quorum, the statistics are sums over the partitions that were in time.
 TEST(WhitenedOptimizerTest, NormalizesStatisticsByTheirOwnWeightAndIgnoresEmptyOnes) {
   Training training(make_whitened_spec({.hidden = 16}, {}), make_test_graph({}));
   const double loss = training.run_steps(4);

@@ -98,7 +98,7 @@ struct SingleThreadRuntime final : Runtime {
     explicit Condition(SingleThreadRuntime& runtime) : runtime(runtime) {}
     void notify_all() override {}
     bool wait_for_notification(std::unique_lock<std::mutex>& /*lock*/, Instant deadline) override {
-      runtime.sleep_for(deadline - runtime.now);
+      runtime.sleep_for(deadline == kNoDeadline ? 1ms : deadline - runtime.now);
       return false;
     }
 
@@ -138,7 +138,7 @@ TEST(MeshProbeTest, AShortFailureTimeoutShortensTheProbeInterval) {
                                        encode_mesh_header({"job", 1, /*sender=*/0, /*receiver=*/1}));
   connection->messages.clear();
   // The link stays awaited.
-  EXPECT_THROW(mesh->wait_for_receives({.peer = 0}, [] { return false; }, runtime.now + 1ms), Error);
+  EXPECT_THROW(mesh->wait_for_receives({.peer = 0}, [] { return false; }), Error);
   runtime.end_time += 250ms;
   EXPECT_THROW(runtime.run_thread(), Error);
   EXPECT_EQ(connection->messages.size(), 1);
@@ -182,7 +182,7 @@ TEST_F(BusyMeshTest, DoesNotDuplicateThePeersAttemptWhileHandshakesAreSlow) {
 TEST_F(BusyMeshTest, ReplacesTheConnectionToARespondingHostOnlyShortlyBeforeTheTimeout) {
   request_link(2);
   answer_first_attempt();
-  EXPECT_THROW(mesh_->wait_for_receives({.peer = 2}, [] { return false; }, runtime_.now + 1ms), Error);
+  EXPECT_THROW(mesh_->wait_for_receives({.peer = 2}, [] { return false; }), Error);
   run_maintenance(7s);
   EXPECT_EQ(network_.connections.size(), 1);
   run_maintenance(1s);
@@ -201,13 +201,11 @@ class MeshWaitTest : public NetworkFixture {
       make_peer_mesh(pool_, get_system_runtime(), {"job", 1, 0, {network_->get_address()}});
 };
 
-TEST_F(MeshWaitTest, AReplayThatWaitsOnTheQuorumLaneHasNoWork) {
-  std::future<Bytes> message = start_receive(Lane::kQuorum);
+TEST_F(MeshWaitTest, ReportsAWaitingReceiverUntilItIsAborted) {
+  std::future<Bytes> message = start_receive(Lane::kRows);
   EXPECT_TRUE(wait_until([&] { return mesh_->is_waiting_for_messages(); }));
-  // With a quorum thread, the same waiter says nothing about the training thread.
-  mesh_->start_quorum_thread([](Transport&, Runtime&) {});
-  EXPECT_FALSE(mesh_->is_waiting_for_messages());
   mesh_->abort_transport();
+  EXPECT_FALSE(mesh_->is_waiting_for_messages());
   EXPECT_THROW(message.get(), Error);
 }
 

@@ -6,11 +6,12 @@ import re
 from promise_checker.evidence import TraceLog, compress_lines
 from promise_checker.report import Promise
 
-FALSIFICATIONS = {"small": [], "quorum": []}
+# By the fault of the run. A job that loses a cache has a replay.
+FALSIFICATIONS = {"pause_worker_briefly": [], "lose_cache": []}
 
 
-def expect_violation(promise, workload="small"):
-    return lambda function: FALSIFICATIONS[workload].append((promise, function))
+def expect_violation(promise, fault="pause_worker_briefly"):
+    return lambda function: FALSIFICATIONS[fault].append((promise, function))
 
 
 def append_progress(job, **fields):
@@ -182,7 +183,7 @@ def report_metric_that_history_lacks(evidence, job):
     append_progress(job, best_metric=1)
 
 
-@expect_violation(Promise.BEST_MODEL, "quorum")
+@expect_violation(Promise.BEST_MODEL, "lose_cache")
 def record_metrics_of_other_weights(evidence, job):
     job.best_model_summary["validation_accuracy"] += 0.011
 
@@ -279,74 +280,21 @@ def leak_descriptors(evidence, job):
     ]
 
 
-@expect_violation(Promise.QUORUM_RULES)
-def record_participation_in_lockstep(evidence, job):
-    job.result["history"][10]["participation"] = [{"partition": 0, "passes": [{"version": 10, "phases": []}]}]
+@expect_violation(Promise.EACH_PASS_ONCE)
+def apply_pass_that_was_not_computed(evidence, job):
+    edit_trace_events(job, "use", lambda event: event["step"] == 10 and event.update(event="none"))
 
 
-def find_settlement(job):
-    """Returns a history entry that settles a late pass, and the list of passes that starts with it."""
-    return next(
-        (entry, item["passes"])
-        for entry in job.result["history"]
-        for item in entry.get("participation", [])
-        if item["passes"] and item["passes"][0]["version"] < entry["step"] - 1
-    )
+@expect_violation(Promise.EACH_PASS_ONCE)
+def lose_the_passes_of_one_partition(evidence, job):
+    job.result["history"][0]["partition_map"]["partition_count"] -= 1
 
 
-@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
-def lose_settlement(evidence, job):
-    _, passes = find_settlement(job)
-    del passes[0]
-
-
-@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
-def double_settlement(evidence, job):
-    _, passes = find_settlement(job)
-    passes.insert(0, passes[0])
-
-
-@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
-def settle_pass_that_was_not_computed(evidence, job):
-    version = find_settlement(job)[1][0]["version"]
-    edit_trace_events(job, "use", lambda event: event["step"] == version and event.update(event="none"))
-
-
-@expect_violation(Promise.EACH_PASS_ONCE, "quorum")
-def use_rows_before_their_pass_joins(evidence, job):
-    def use_previous_version(event):
-        event["versions"] = {peer: [max(event["step"] - 1, 0)] for peer in event["versions"]}
-
-    edit_trace_events(job, "use", use_previous_version)
-
-
-@expect_violation(Promise.QUORUM_RULES, "quorum")
-def settle_pass_too_late(evidence, job):
-    entry, passes = find_settlement(job)
-    passes[0]["version"] = entry["step"] - 5
-
-
-@expect_violation(Promise.QUORUM_RULES, "quorum")
-def save_step_with_pass_in_flight(evidence, job):
-    append_progress(job, saved_step=find_settlement(job)[0]["step"] - 1)
-
-
-@expect_violation(Promise.QUORUM_RULES, "quorum")
-def hide_late_passes_in_summary(evidence, job):
-    job.result["summary"]["late_pass_share"] /= 2
-
-
-@expect_violation(Promise.SAME_REPLAY, "quorum")
+@expect_violation(Promise.SAME_REPLAY, "lose_cache")
 def change_one_replayed_digest(evidence, job):
     job.replay["history"][-2]["weights_digest"] = "0"
 
 
-@expect_violation(Promise.SAME_REPLAY, "quorum")
+@expect_violation(Promise.SAME_REPLAY, "lose_cache")
 def drop_replay(evidence, job):
     job.replay = None
-
-
-@expect_violation(Promise.JUSTIFIED_DIVERGENCE, "quorum")
-def rebuild_caches_after_late_pass(evidence, job):
-    job.result["history"][-1]["partition_map"] = job.result["history"][0]["partition_map"]
-    job.result["summary"]["cache_rebuild_count"] = 1

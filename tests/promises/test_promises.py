@@ -15,7 +15,6 @@ from promise_checker.checker import check_evidence, has_kept_int8
 from promise_checker.evidence import Evidence, load_records
 from promise_checker.local.faults import FAULTS, REPEATED_JOB_FAULTS
 from promise_checker.local.network import can_create_namespaces
-from promise_checker.report import Promise
 
 PROCESS_FAULTS = [name for name in REPEATED_JOB_FAULTS if not FAULTS[name].needs_namespaces]
 # The faulty worker keeps sending heartbeats.
@@ -45,10 +44,10 @@ def check_stale_rows(evidence, job, expects_stale_rows):
     assert has_stale_rows == (first_stale_step < first_single_partition_step and not stays_fresh), job.job_id
 
 
-def run_checker(output_directory, *flags, expects_stale_rows=True, exit_statuses=(0,)):
+def run_checker(output_directory, *flags, expects_stale_rows=True):
     """Returns the disturbed jobs' summaries. pytest shows the faults and the report if this fails."""
     command = [sys.executable, Path(__file__).parent, "run", "--output", output_directory, *map(str, flags)]
-    assert subprocess.run(command).returncode in exit_statuses
+    assert subprocess.run(command).returncode == 0
     evidence = Evidence(load_records(output_directory / "records"), 0.001)
     jobs = [job for job in evidence.jobs.values() if job.submission["role"] == "disturbed" and job.result]
     assert jobs
@@ -69,27 +68,13 @@ def test_promises_hold_under_network_cuts_full_disks_and_hangs(tmp_path, workloa
     run_checker(tmp_path / "run", "--seed", 3, "--workload", workload, "--faults", *faults)
 
 
-def test_promises_hold_under_a_quorum_with_int8_and_the_whitened_optimizer(tmp_path):
+def test_promises_hold_with_int8_and_the_whitened_optimizer(tmp_path):
     """At the default rate, int8 falls back."""
     config = {"model": "sage", "precision": "int8", "optimizer": "whitened", "learning_rate": 0.002}
-    flags = ["--workload", "quorum", "--config", json.dumps(config)]
+    flags = ["--workload", "slow-workers", "--config", json.dumps(config)]
     faults = ["kill_worker", "kill_leader", "drain_without_spare", "lose_cache"]
-    summaries = run_checker(
-        tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults, exit_statuses=(0, 1)
-    )
-    assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
-
-    # Depending on timing, late passes can cost a job without the guard up to two points.
-    evidence = Evidence(load_records(tmp_path / "run/records"), 0.001)
-    violations = check_evidence(evidence).violations
-    assert set(violations) <= {Promise.ACCURACY}
-    expected = evidence.find_result("fixed", "synchronous")["summary"]["validation_accuracy"]
-    for message in violations.get(Promise.ACCURACY, []):
-        (summary,) = (summary for summary in summaries if summary["job_id"] in message)
-        assert summary["late_pass_share"] and not summary["config"]["guard"]
-        assert summary["validation_accuracy"] >= expected - 0.02
-    if violations:
-        pytest.xfail("journal/unguarded-quorum-gap.md")
+    summaries = run_checker(tmp_path / "run", "--no-namespaces", *flags, "--faults", *faults)
+    assert any(has_kept_int8(summary) for summary in summaries)
 
 
 def test_promises_hold_for_jobs_that_stay_synchronous(tmp_path):
@@ -103,11 +88,11 @@ def test_promises_hold_for_damped_jobs(tmp_path):
     assert any(summary["damped_step_count"] for summary in summaries)
 
 
-def test_promises_hold_under_a_quorum_with_int8_and_the_guard(tmp_path):
-    flags = ["--no-namespaces", "--workload", "guarded-quorum"]
+def test_promises_hold_with_int8_and_the_guard(tmp_path):
+    flags = ["--no-namespaces", "--workload", "guarded-int8"]
     summaries = run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 3, "kill_leader")
     assert all(summary["config"]["guard"] for summary in summaries)
-    assert any(has_kept_int8(summary) and summary["late_pass_share"] for summary in summaries)
+    assert any(has_kept_int8(summary) for summary in summaries)
 
 
 def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
@@ -116,9 +101,9 @@ def test_aborted_int8_pass_does_not_change_the_next_generation(tmp_path):
     run_checker(tmp_path / "run", *flags, "--faults", *["kill_worker"] * 6, expects_stale_rows=False)
 
 
-@pytest.mark.parametrize("workload", FALSIFICATIONS)
-def test_checker_reports_each_falsified_record(tmp_path, workload):
-    flags = ["--no-namespaces", "--workload", workload, "--faults", "pause_worker_briefly"]
+@pytest.mark.parametrize("fault", FALSIFICATIONS)
+def test_checker_reports_each_falsified_record(tmp_path, fault):
+    flags = ["--no-namespaces", "--faults", fault]
     run_checker(tmp_path / "run", *flags)
     records = list(load_records(tmp_path / "run/records"))
     # One disturbed job and its references are enough, and keep each check short.
@@ -129,7 +114,7 @@ def test_checker_reports_each_falsified_record(tmp_path, workload):
     records = [record for record in records if record.get("job_id", job_ids[0]) in job_ids]
     assert not check_evidence(Evidence(records, 0.001)).violations
 
-    for promise, falsify_evidence in FALSIFICATIONS[workload]:
+    for promise, falsify_evidence in FALSIFICATIONS[fault]:
         evidence = Evidence(copy.deepcopy(records), 0.001)
         falsify_evidence(evidence, evidence.jobs[job_ids[-1]])
         assert promise in check_evidence(evidence).violations, falsify_evidence.__name__

@@ -1,8 +1,6 @@
 #include "tests/simulation/observed_trainer.h"
 
 #include "tests/simulation/outcome.h"
-#include "tests/support/forwarding_mesh.h"
-#include "training/job_quorum.h"
 
 namespace halograph::simulation {
 namespace {
@@ -21,7 +19,7 @@ class ObservedTrainer final : public Trainer {
     options.write_trace_line = [this](std::string_view line) {
       observers_.staleness_checker.check_trace_line(job_id_, start_.config.staleness, first_step_, line);
       if (line.starts_with(R"({"event":"use")") && !std::exchange(has_pass_, true)) {
-        observe_pass();
+        observers_.update_checker.record_pass(job_id_, generation_, partition_, get_model_state().step());
       }
     };
     if (has_defect(Defect::kLooseBound)) {
@@ -67,9 +65,7 @@ class ObservedTrainer final : public Trainer {
     record_event("step");
     check_step_interval();
     has_pass_ = false;
-    if (!has_quorum()) {
-      spend_step_times(1);
-    }
+    spend_step_times(1);
     const StepRequests result = trainer_->run_step(requests);
     if (const proto::ModelState& state = get_model_state(); state.step() == first_step_ + 1) {
       observers_.update_checker.record_generation(job_id_, *state.history().rbegin(), start_);
@@ -101,18 +97,6 @@ class ObservedTrainer final : public Trainer {
 
  private:
   bool has_defect(Defect defect) const { return observers_.scenario.defect == defect; }
-
-  bool has_quorum() const {
-    return get_quorum_share(start_.config, start_.partition_map.partition_count) < 1;
-  }
-
-  // Under a quorum the time passes inside the pass, so that a slow one is late.
-  void observe_pass() {
-    observers_.update_checker.record_pass(job_id_, generation_, partition_, get_model_state().step());
-    if (has_quorum()) {
-      spend_step_times(1);
-    }
-  }
 
   void check_step_interval() {
     // A due checkpoint waits briefly for the previous one's commit, and some messages are slow.
@@ -167,43 +151,15 @@ class ObservedTrainer final : public Trainer {
   std::unique_ptr<Trainer> trainer_;
 };
 
-// Scales the gradient of each pass that sends rows early, as those of a late partition do.
-class GradientScalingMesh final : public ForwardingMesh {
- public:
-  GradientScalingMesh(std::unique_ptr<PeerMesh> mesh, float factor)
-      : ForwardingMesh(std::move(mesh)), factor_(factor) {}
-
-  void send_message(PartitionId peer, Lane lane, uint8_t tag, Bytes message, TrafficClass traffic) override {
-    constexpr size_t kMinWeightCount = 64;
-    if (lane == Lane::kQuorum && tag == kOwnPassTag) {
-      ReceivedPass pass = decode_pass(message);
-      if (pass.header.is_barrier == 0 && pass.header.deadline > pass.header.step + 2) {
-        std::for_each_n(pass.values.begin(), kMinWeightCount, [&](float& value) { value *= factor_; });
-      }
-      message = encode_pass(pass.header, pass.values);
-    }
-    ForwardingMesh::send_message(peer, lane, tag, std::move(message), traffic);
-  }
-
- private:
-  float factor_;
-};
-
 }  // namespace
 
 void observe_training(const TrainingObservers& observers, Node& node, WorkerEnvironment& environment) {
   // Only the mesh, which a worker makes first, is told the job.
   const auto job_id = std::make_shared<std::string>();
-  environment.make_peer_mesh = [job_id, defect = observers.scenario.defect](
-                                   ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
+  environment.make_peer_mesh = [job_id](ConnectionPool& pool, Runtime& runtime, MeshMembership membership) {
     record_event("assignment");
     *job_id = membership.job_id;
-    std::unique_ptr<PeerMesh> mesh = make_peer_mesh(pool, runtime, std::move(membership));
-    if (defect == Defect::kLostSettlement || defect == Defect::kDoubledSettlement) {
-      mesh =
-          std::make_unique<GradientScalingMesh>(std::move(mesh), defect == Defect::kLostSettlement ? 0 : 2);
-    }
-    return mesh;
+    return make_peer_mesh(pool, runtime, std::move(membership));
   };
   environment.open_dataset = [&node, open_dataset = environment.open_dataset](const std::string& location,
                                                                               const DatasetOptions& options) {

@@ -75,13 +75,12 @@ void aim_faults_at_move(Scenario& scenario, Random& random) {
   job.config.checkpoint_interval = random.draw_element<int>({0, 0, 10});
 }
 
-void add_quorum(Scenario& scenario, Random& random) {
+void slow_down_stale_jobs(Scenario& scenario, Random& random) {
   // A larger slowdown would move work, which only the unrestricted mix allows.
   scenario.initial_slowdown = scenario.fault_mix == FaultMix::kAny ? random.draw_integer(1, 5) : 2;
   scenario.worker_count = std::max(scenario.worker_count, random.draw_chance(0.1) ? 18 : 5);
   scenario.jobs[0].worker_count = scenario.worker_count - random.draw_integer(0, 1);
   for (JobScenario& job : scenario.jobs) {
-    job.config.quorum = random.draw_element<std::string>({"0.5", "0.7"});
     job.config.staleness = random.draw_element<int>({4, 5, 8, 8});
     job.config.precision = random.draw_chance(0.5) ? "int8" : job.config.precision;
   }
@@ -161,8 +160,8 @@ Scenario draw_scenario(uint64_t seed) {
     aim_faults_at_storage(scenario, random);
   } else if (seed >= kFirstSlowLinkSeed) {
     slow_down_link_opening(scenario, random);
-  } else if (seed >= kFirstQuorumSeed) {
-    add_quorum(scenario, random);
+  } else if (seed >= kFirstSlowWorkerSeed) {
+    slow_down_stale_jobs(scenario, random);
   } else if (seed >= kFirstStragglerSeed) {
     aim_faults_at_move(scenario, random);
   }

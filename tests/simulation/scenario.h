@@ -12,14 +12,12 @@ namespace halograph::simulation {
 // A bug that the simulation plants around the real code, to show that a checker can fail.
 enum class Defect : uint8_t {
   kNone,
-  kLooseBound,         // The trainer uses a larger staleness bound than the job's.
-  kIgnoredSync,        // Disks ignore file syncs.
-  kRepeatedUpdate,     // A recovery restores weights that already have the next update.
-  kLostManifests,      // The workers' manifests vanish when the store is rolled back.
-  kShortRetention,     // A job keeps one checkpoint, whatever its user asked for.
-  kStuckRecovery,      // A recovery never ends.
-  kLostSettlement,     // A late pass arrives without its gradient.
-  kDoubledSettlement,  // A late pass arrives with twice its gradient.
+  kLooseBound,      // The trainer uses a larger staleness bound than the job's.
+  kIgnoredSync,     // Disks ignore file syncs.
+  kRepeatedUpdate,  // A recovery restores weights that already have the next update.
+  kLostManifests,   // The workers' manifests vanish when the store is rolled back.
+  kShortRetention,  // A job keeps one checkpoint, whatever its user asked for.
+  kStuckRecovery,   // A recovery never ends.
 };
 
 // What jobs call the dataset. Its real path differs between runs, and would change the manifests.
@@ -40,8 +38,8 @@ enum class Straggler : uint8_t { kNone, kCompute, kNetwork };
 
 // From this seed on, one worker is slow for long enough to be moved, and the first fault hits that move.
 constexpr uint64_t kFirstStragglerSeed = 1'000'000;
-// From this seed on, jobs have a quorum and one worker is slow throughout.
-constexpr uint64_t kFirstQuorumSeed = 2'000'000;
+// From this seed on, jobs have a stale schedule, and one worker is slow throughout.
+constexpr uint64_t kFirstSlowWorkerSeed = 2'000'000;
 // From this seed on, links between workers are slow to open, and nothing else is faulty.
 constexpr uint64_t kFirstSlowLinkSeed = 3'000'000;
 // From this seed on, one machine also lacks several of its links for good.

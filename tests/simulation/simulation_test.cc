@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 300;
 constexpr uint64_t kStragglerSeedCount = 40;
-constexpr uint64_t kQuorumSeedCount = 80;
+constexpr uint64_t kSlowWorkerSeedCount = 80;
 constexpr uint64_t kLinkSeedCount = 10;
 constexpr uint64_t kStorageSeedCount = 100;
 
@@ -114,11 +114,11 @@ TEST(SimulationTest, StragglersAreMovedUnderFaults) {
       {"shards moved", "job shrank", "job grew"});
 }
 
-TEST(SimulationTest, QuorumJobsSurviveFaults) {
+TEST(SimulationTest, StaleJobsWithASlowWorkerSurviveFaults) {
   expect_events(
-      expect_no_violation(draw_scenarios(kFirstQuorumSeed, kFirstQuorumSeed + kQuorumSeedCount - 1)),
-      {"late pass", "history continues across a recovery", "digest after a move or rebuild",
-       "finished job extended"});
+      expect_no_violation(
+          draw_scenarios(kFirstSlowWorkerSeed, kFirstSlowWorkerSeed + kSlowWorkerSeedCount - 1)),
+      {"history continues across a recovery", "digest after a move or rebuild", "finished job extended"});
 }
 
 TEST(SimulationTest, LinksThatAreSlowToOpenExcludeNoWorker) {
@@ -172,7 +172,6 @@ TEST(SimulationTest, JobFinishesWhileATrainingThreadHangs) {
   for (Scenario& scenario : scenarios) {
     scenario.fault_kind = "hung training thread";
     scenario.fault_count = 1;
-    scenario.jobs[0].config.quorum = scenario.seed % 2 == 0 ? "0.5" : "1";
     scenario.jobs[0].config.staleness = 4;
   }
   expect_events(expect_no_violation(scenarios), {"success despite a lasting fault", "state recovering"});
@@ -243,14 +242,6 @@ TEST(SimulationCheckerTest, CatchesRowsBeyondTheBound) { expect_detection(Defect
 TEST(SimulationCheckerTest, CatchesUnsyncedPieces) { expect_detection(Defect::kIgnoredSync, "durability"); }
 
 TEST(SimulationCheckerTest, CatchesARepeatedUpdate) { expect_detection(Defect::kRepeatedUpdate, "updates"); }
-
-TEST(SimulationCheckerTest, CatchesALostSettlement) {
-  expect_detection(Defect::kLostSettlement, "updates", kFirstQuorumSeed);
-}
-
-TEST(SimulationCheckerTest, CatchesADoubledSettlement) {
-  expect_detection(Defect::kDoubledSettlement, "updates", kFirstQuorumSeed);
-}
 
 TEST(SimulationCheckerTest, CatchesAFallingSavedStep) {
   expect_detection(Defect::kLostManifests, "progress");

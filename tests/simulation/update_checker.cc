@@ -2,9 +2,7 @@
 
 #include "net/memory_transport.h"
 #include "tests/simulation/outcome.h"
-#include "training/job_quorum.h"
 #include "training/model_state.h"
-#include "training/quorum/replay_record.h"
 
 namespace halograph::simulation {
 namespace {
@@ -14,10 +12,6 @@ struct Segment {
   GenerationStart start;
   Step last_step = 0;
 };
-
-bool is_lockstep_segment(const Segment& segment) {
-  return get_quorum_share(segment.start.config, segment.start.partition_map.partition_count) == 1;
-}
 
 Bytes train_segment(const Dataset& dataset, const Segment& segment, const Bytes& model_state) {
   const PartitionMap& map = segment.start.partition_map;
@@ -78,18 +72,16 @@ void UpdateChecker::record_pass(const std::string& job_id, Generation generation
   computed_passes_[{job_id, generation, step}].insert(partition);
 }
 
-void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelState& state,
-                                 uint32_t phase_count) const {
+void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelState& state) const {
   std::vector<std::multiset<PartitionId>> joined_passes(state.step());
-  QuorumShape shape = {.phase_count = phase_count};
+  uint32_t partition_count = 0;
   for (const proto::StepRecord& record : state.history()) {
     if (const std::string& decision = record.guard_decision(); !decision.empty()) {
       record_event("guard " + decision.substr(0, decision.find(':')));
     }
-    shape.partition_count = record.partition_count() > 0 ? record.partition_count() : shape.partition_count;
-    for (const JoinedPass& pass :
-         parse_participation(record.participation(), record.step() - 1, shape).passes) {
-      joined_passes[pass.step].insert(pass.partition);
+    partition_count = record.partition_count() > 0 ? record.partition_count() : partition_count;
+    for (PartitionId partition = 0; partition < partition_count; ++partition) {
+      joined_passes[record.step() - 1].insert(partition);
     }
   }
   for (Step step = 0; step < state.step(); ++step) {
@@ -104,12 +96,6 @@ void UpdateChecker::check_passes(const std::string& job_id, const proto::ModelSt
                        "partitions [{}] computed a pass of step {}, but those of [{}] joined an update",
                        fmt::join(computed, ", "), step, fmt::join(joined_passes[step], ", "));
     }
-  }
-  if (state.late_pass_count() > 0) {
-    record_event("late pass");
-  }
-  if (state.skipped_pass_count() > 0) {
-    report_violation("updates", "{} passes were never computed", state.skipped_pass_count());
   }
 }
 
@@ -137,9 +123,6 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
       }
     }
     segments.back().last_step = record.step();
-    if (!record.participation().empty() && std::ranges::all_of(segments, is_lockstep_segment)) {
-      report_violation("updates", "step {} of a job in lockstep has a participation record", record.step());
-    }
   }
   check_step_counts(state, step_count);
   if (is_digest_comparable && segments.size() > 1) {
@@ -148,17 +131,9 @@ void UpdateChecker::check_final_state(const std::string& job_id, const Dataset& 
   }
   record_event(segments.size() == 1 ? "digest of the undisturbed run" : "digest after a move or rebuild");
 
-  if (is_digest_comparable && state.depends_on_timing()) {
-    report_violation("updates", "digest_comparable is true, but the job has a participation record");
-  }
-  check_passes(job_id, state, get_phase_count(segments[0].start.config));
+  check_passes(job_id, state);
 
-  proto::ModelState initial_state =
-      parse_model_state(make_model_spec(segments[0].start.config, dataset.get_info()), {});
-  for (const proto::StepRecord& record : state.history()) {
-    append_replay_step(record.participation(), {}, *initial_state.mutable_replay_record());
-  }
-  Bytes model_state = initial_state.SerializeAsString();
+  Bytes model_state;
   for (const Segment& segment : segments) {
     model_state = train_segment(dataset, segment, model_state);
   }

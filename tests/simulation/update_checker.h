@@ -31,15 +31,15 @@ class UpdateChecker {
   void record_pass(const std::string& job_id, Generation generation, PartitionId partition, Step step);
 
   // Trains the job again without faults, a network or checkpoints, and compares every step's weights. That
-  // run changes its partition map or rebuilds its caches only where the surviving history did, and follows
-  // its participation record. `is_digest_comparable` is the job's own claim that it never did. Runs outside
+  // run changes its partition map or rebuilds its caches only where the surviving history did.
+  // `is_digest_comparable` is the job's own claim that it never did. Runs outside
   // the simulation.
   void check_final_state(const std::string& job_id, const Dataset& dataset, const proto::ModelState& state,
                          Step step_count, bool is_digest_comparable) const;
 
  private:
   // Each pass that was computed for a step of the surviving history has joined exactly one update.
-  void check_passes(const std::string& job_id, const proto::ModelState& state, uint32_t phase_count) const;
+  void check_passes(const std::string& job_id, const proto::ModelState& state) const;
 
   std::map<std::pair<std::string, Generation>, int> start_counts_;
   // By job, generation and step.

@@ -15,11 +15,8 @@ class ForwardingMesh : public PeerMesh {
   void post_receive(QueueId queue, ReceiveHandler handler) override {
     mesh_->post_receive(queue, std::move(handler));
   }
-  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done, Instant deadline) override {
-    mesh_->wait_for_receives(queue, is_done, deadline);
-  }
-  void start_quorum_thread(std::function<void(Transport&, Runtime&)> body) override {
-    mesh_->start_quorum_thread(std::move(body));
+  void wait_for_receives(QueueId queue, const std::function<bool()>& is_done) override {
+    mesh_->wait_for_receives(queue, is_done);
   }
   PartitionId get_partition() const override { return mesh_->get_partition(); }
   uint32_t get_partition_count() const override { return mesh_->get_partition_count(); }

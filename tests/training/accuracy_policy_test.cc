@@ -21,14 +21,13 @@ using testing::IsEmpty;
 using testing::Pair;
 using testing::StartsWith;
 
-// What a stale step observes. A fresh step has the same loss and no curvature, and only a step at the quorum
-// level has late passes.
+// What a stale step observes. A fresh step has the same loss and no curvature.
 using Scenario = std::function<StepObservation(Step step)>;
 
 // The vectors are indexed by step.
 struct PolicyRun {
   std::map<Step, std::string> decisions;
-  std::vector<AccuracyLevel> levels;
+  std::vector<ExchangeMode> modes;
   std::vector<double> factors;
   std::vector<double> averaging_rates;
   std::vector<double> gains;
@@ -42,11 +41,10 @@ PolicyRun run_configured_policy(Step step_count, const Scenario& observe_step, c
   for (Step step = 0; step < step_count; state.set_step(++step)) {
     AccuracyPolicy policy({.config = config, .output_count = 16}, traits, has_stale_rows);
     policy.restore_state(state);
-    const AccuracyLevel level = run.levels.emplace_back(policy.get_level());
+    const ExchangeMode mode = run.modes.emplace_back(policy.get_mode());
     StepObservation observation = observe_step(step);
-    observation.late_share = level == AccuracyLevel::kQuorum ? observation.late_share : 0;
     const UpdateDecision decision = policy.observe_step(
-        level == AccuracyLevel::kFresh ? StepObservation{observation.loss, {0, 0}, false} : observation);
+        mode == ExchangeMode::kFresh ? StepObservation{observation.loss, {0, 0}, false} : observation);
     if (!decision.description.empty()) {
       run.decisions[step] = decision.description;
     }
@@ -71,10 +69,8 @@ Scenario observe_curvatures(std::function<double(Step)> get_curvature) {
   };
 }
 
-Scenario observe_losses(std::function<double(Step)> get_loss, double late_share = 0) {
-  return [get_loss = std::move(get_loss), late_share](Step step) {
-    return StepObservation{get_loss(step), {0, 0}, true, late_share};
-  };
+Scenario observe_losses(std::function<double(Step)> get_loss) {
+  return [get_loss = std::move(get_loss)](Step step) { return StepObservation{get_loss(step), {0, 0}}; };
 }
 
 // The loss falls by 6% per 32 steps, so that a default synchronous start sees no plateau.
@@ -89,12 +85,12 @@ double draw_noise(Step step) { return convert_to_unit_interval(hash_keys(0, step
 const auto kSwitchesToFresh = StartsWith("switches to fresh");
 const auto kReturnsToStale = StartsWith("returns to stale");
 
-TEST(AccuracyLevelTest, AJobWithinTheLimitsKeepsTheQuorum) {
-  EXPECT_THAT(run_policy(20'000, observe_curvatures([](Step) { return 0.039; })).levels,
-              Each(AccuracyLevel::kQuorum));
+TEST(ExchangeModeTest, AJobWithinTheLimitsStaysStale) {
+  EXPECT_THAT(run_policy(20'000, observe_curvatures([](Step) { return 0.039; })).modes,
+              Each(ExchangeMode::kStale));
 }
 
-TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
+TEST(ExchangeModeTest, NoticesCurvatureOrARisingLossLateInALongJob) {
   EXPECT_THAT(
       run_policy(9'920, observe_curvatures([](Step step) { return step >= 9'900 ? 1 : 0; })).decisions,
       ElementsAre(Pair(9'900, HasSubstr("curvature behind the stale rows of layer 1"))));
@@ -102,14 +98,14 @@ TEST(AccuracyLevelTest, NoticesCurvatureOrARisingLossLateInALongJob) {
               ElementsAre(Pair(9'900, HasSubstr("training loss has risen by 5.0%"))));
 }
 
-TEST(AccuracyLevelTest, NegativeCurvatureHasItsOwnLimit) {
+TEST(ExchangeModeTest, NegativeCurvatureHasItsOwnLimit) {
   EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return -0.044; })).decisions, IsEmpty());
   EXPECT_THAT(run_policy(50, observe_curvatures([](Step) { return -0.046; })).decisions,
               ElementsAre(Pair(_, HasSubstr("(limit -4.5%)"))));
 }
 
 // The first losses of 256 features and hidden 256 at rate 0.01 are like these, in synchronous training too.
-TEST(AccuracyLevelTest, ARiseInTheFirstUpdatesEndsAStaleStartButNotAFreshOne) {
+TEST(ExchangeModeTest, ARiseInTheFirstUpdatesEndsAStaleStartButNotAFreshOne) {
   const Scenario scenario = observe_losses([](Step step) { return step == 1 ? 4.2 : 2.8; });
   EXPECT_THAT(run_policy(400, scenario, {}, {.overshoots_initially = true}).decisions,
               ElementsAre(Pair(7, kReturnsToStale)));
@@ -117,7 +113,7 @@ TEST(AccuracyLevelTest, ARiseInTheFirstUpdatesEndsAStaleStartButNotAFreshOne) {
               ElementsAre(Pair(1, HasSubstr("the training loss by +50.0%"))));
 }
 
-TEST(AccuracyLevelTest, ALossThatCollapsesIsAnAlarmOnlyEarlyAndOnlyIfTheOptimizerDoesNotExpectIt) {
+TEST(ExchangeModeTest, ALossThatCollapsesIsAnAlarmOnlyEarlyAndOnlyIfTheOptimizerDoesNotExpectIt) {
   const auto collapse_from = [](Step first_step, double ratio) {
     return observe_losses(
         [=](Step step) { return 2 * std::pow(ratio, std::max<Step>(step - first_step, 0)); });
@@ -133,8 +129,8 @@ TEST(AccuracyLevelTest, ALossThatCollapsesIsAnAlarmOnlyEarlyAndOnlyIfTheOptimize
 TEST(SynchronousStartTest, ItsLengthFollowsTheOptimizerUnlessTheJobSetsIt) {
   const auto count_fresh_steps = [](const JobConfig& config, const OptimizerTraits& traits = {}) {
     return std::ranges::count(
-        run_configured_policy(7'000, observe_falling_losses([](Step) { return 1; }), config, traits).levels,
-        AccuracyLevel::kFresh);
+        run_configured_policy(7'000, observe_falling_losses([](Step) { return 1; }), config, traits).modes,
+        ExchangeMode::kFresh);
   };
   EXPECT_EQ(count_fresh_steps({}), 128);
   EXPECT_EQ(count_fresh_steps({}, {.time_scale = 160}), 640);
@@ -154,7 +150,7 @@ TEST(SynchronousStartTest, DampingAndAveragingBeginAfterItAndContinueInLaterFres
                                                 {.overshoots_initially = true}, has_stale_rows);
     EXPECT_THAT(std::span(run.factors).first(250), Each(1));
     EXPECT_THAT(std::span(run.averaging_rates).first(128), Each(1));
-    EXPECT_THAT(std::span(run.levels).subspan(251), Each(AccuracyLevel::kFresh));
+    EXPECT_THAT(std::span(run.modes).subspan(251), Each(ExchangeMode::kFresh));
     EXPECT_THAT(std::span(run.factors).subspan(250), Each(testing::Lt(1)));
     EXPECT_THAT(std::span(run.averaging_rates).subspan(128), Each(testing::Lt(1)));
   }
@@ -165,7 +161,7 @@ TEST(SynchronousStartTest, AnUpdateThatRaisesTheLossKeepsTheJobSynchronous) {
   for (const bool has_stale_rows : {true, false}) {
     const PolicyRun run = run_configured_policy(7'000, scenario, {}, {}, has_stale_rows);
     EXPECT_THAT(run.decisions, ElementsAre(Pair(127, StartsWith("stays fresh: a synchronous update"))));
-    EXPECT_THAT(run.levels, Each(AccuracyLevel::kFresh));
+    EXPECT_THAT(run.modes, Each(ExchangeMode::kFresh));
     EXPECT_THAT(run.factors, Each(1));
     EXPECT_THAT(run.averaging_rates, Each(1));
   }
@@ -187,7 +183,7 @@ TEST(SynchronousStartTest, APlateauKeepsTheJobSynchronousEvenIfItEndsDuringTheSt
     const PolicyRun run = run_configured_policy(1'000, scenario, {}, {}, has_stale_rows);
     EXPECT_THAT(run.decisions,
                 ElementsAre(Pair(32, StartsWith("stays fresh: the training loss is on a plateau"))));
-    EXPECT_THAT(run.levels, Each(AccuracyLevel::kFresh));
+    EXPECT_THAT(run.modes, Each(ExchangeMode::kFresh));
     EXPECT_THAT(run.averaging_rates, Each(1));
   }
   EXPECT_THAT(run_configured_policy(300, scenario, {.synchronous_steps = 128}).decisions,
@@ -210,13 +206,13 @@ TEST(SynchronousStartTest, APlateauIsRelativeToTheLossAndTheTimeScaleAndCountsOn
   EXPECT_THAT(list_decisions(0.9995, 700, {.time_scale = 160}), ElementsAre(Pair(639, kReturnsToStale)));
 }
 
-TEST(AccuracyLevelTest, FailedReturnsBecomeRarer) {
+TEST(ExchangeModeTest, FailedReturnsBecomeRarer) {
   EXPECT_THAT(run_policy(400, observe_curvatures([](Step) { return std::nan(""); })).decisions,
               ElementsAre(Pair(0, kSwitchesToFresh), Pair(39, kReturnsToStale), Pair(40, kSwitchesToFresh),
                           Pair(111, kReturnsToStale), _, Pair(247, kReturnsToStale), _));
 }
 
-TEST(AccuracyLevelTest, RareAlarmsCostFewFreshStepsEach) {
+TEST(ExchangeModeTest, RareAlarmsCostFewFreshStepsEach) {
   const auto alarm_every = [](Step interval) {
     return observe_curvatures([interval](Step step) { return step % interval == 7 ? 1 : 0; });
   };
@@ -227,50 +223,13 @@ TEST(AccuracyLevelTest, RareAlarmsCostFewFreshStepsEach) {
   EXPECT_THAT(run_policy(140, alarm_every(80)).decisions, ElementsAre(_, _, Pair(87, kSwitchesToFresh)));
 }
 
-TEST(AccuracyLevelTest, ProbationHasHalfTheLimitsAndNoQuorum) {
+TEST(ExchangeModeTest, ProbationHasHalfTheLimits) {
   const auto run_with_curvature = [](double curvature) {
     return run_policy(100, observe_curvatures([=](Step step) { return step == 9 ? 1 : curvature; }));
   };
   EXPECT_THAT(run_with_curvature(0.03).decisions, ElementsAre(_, _, Pair(_, HasSubstr("(limit 2.0%)"))));
-  const std::vector<AccuracyLevel> levels = run_with_curvature(0.01).levels;
-  EXPECT_THAT(std::span(levels).subspan(48, 32), Each(AccuracyLevel::kLockstep));
-  EXPECT_THAT(std::span(levels).subspan(80), Each(AccuracyLevel::kQuorum));
-}
-
-TEST(AccuracyLevelTest, AJobWithLatePassesTriesLockstepBeforeFreshRows) {
-  const auto run_with_excess_until = [](Step last_step) {
-    return run_policy(260,
-                      [=](Step step) {
-                        return StepObservation{1, {step >= 200 && step <= last_step ? 1.0 : 0, 0}, true, 0.2};
-                      })
-        .decisions;
-  };
-  const auto switches_to_lockstep = Pair(200, StartsWith("switches to lockstep"));
-  EXPECT_THAT(run_with_excess_until(200), ElementsAre(switches_to_lockstep, Pair(239, "returns to quorum")));
-  EXPECT_THAT(run_with_excess_until(220), ElementsAre(switches_to_lockstep, Pair(_, kSwitchesToFresh), _));
-}
-
-TEST(AccuracyLevelTest, APredictionErrorEndsTheQuorumUnlessTheUpdateIsComplete) {
-  const auto list_decisions = [](double late_share, double loss_settlement) {
-    return run_policy(272,
-                      [=](Step step) {
-                        return StepObservation{1, {0, 0}, true, late_share, step < 9 ? 0 : loss_settlement};
-                      })
-        .decisions;
-  };
-  EXPECT_THAT(list_decisions(0.2, -0.004), IsEmpty());
-  EXPECT_THAT(list_decisions(0.2, -0.006),
-              ElementsAre(Pair(9, StartsWith("switches to lockstep: the predicted loss")),
-                          Pair(271, "returns to quorum")));
-  EXPECT_THAT(list_decisions(0, 0.1), IsEmpty());
-}
-
-TEST(AccuracyLevelTest, TheNoiseOfAnEstimatedLossChangesNothing) {
-  const auto get_loss = [](Step step) { return 1 + 0.05 * static_cast<double>(step / 8 % 2); };
-  const PolicyRun run = run_policy(1'000, observe_losses(get_loss, /*late_share=*/0.25));
-  EXPECT_THAT(run.decisions, IsEmpty());
-  EXPECT_THAT(run.factors, Each(1));
-  EXPECT_FALSE(run_policy(1'000, observe_losses(get_loss)).decisions.empty());
+  const std::vector<ExchangeMode> modes = run_with_curvature(0.01).modes;
+  EXPECT_THAT(std::span(modes).subspan(48), Each(ExchangeMode::kStale));
 }
 
 std::vector<double> compute_factors(std::function<double(Step)> get_loss, const JobConfig& config = {}) {
@@ -408,7 +367,7 @@ proto::ModelState make_release_010_state(Step step) {
 TEST(AccuracyPolicyTest, AJobOfRelease010WhoseTrialIsDueStaysFreshForOneStep) {
   AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
   policy.restore_state(make_release_010_state(96));
-  EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
+  EXPECT_EQ(policy.get_mode(), ExchangeMode::kFresh);
   EXPECT_THAT(policy.observe_step({1, {0, 0}, false}).description, kReturnsToStale);
 }
 
@@ -416,9 +375,9 @@ TEST(AccuracyPolicyTest, ContinuesTheFreshPeriodAndTheDampingOfRelease010) {
   const proto::ModelState state = make_release_010_state(95);
   AccuracyPolicy policy({}, {}, /*has_stale_rows=*/true);
   policy.restore_state(state);
-  EXPECT_EQ(policy.get_level(), AccuracyLevel::kFresh);
+  EXPECT_EQ(policy.get_mode(), ExchangeMode::kFresh);
   EXPECT_DOUBLE_EQ(policy.observe_step({1, {0, 0}, false}).learning_rate_factor, 0.5 + 1.0 / 24);
-  EXPECT_EQ(policy.get_level(), AccuracyLevel::kLockstep);
+  EXPECT_EQ(policy.get_mode(), ExchangeMode::kStale);
   EXPECT_THAT([&] { AccuracyPolicy({.config = {.layers = 4}}, {}, true).restore_state(state); },
               throws_error(ErrorCode::kCorruption, "guard state"));
 }

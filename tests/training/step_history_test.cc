@@ -81,14 +81,14 @@ TEST(StepHistoryTest, SealsAllRecordsButTheLastAndKeepsTheirTotals) {
   EXPECT_EQ(saved_state.sealed_history().latest_results().guard_decision(), "fresh");
 }
 
-TEST(StepHistoryTest, LargeParticipationRecordsDoNotAccumulateInTheModelState) {
+TEST(StepHistoryTest, LargeRecordsDoNotAccumulateInTheModelState) {
   StepHistory history;
   proto::ModelState state;
   for (int step = 1; step <= 1'000; ++step) {
     state.set_step(step);
     history.take_records(state);
     state.add_history()->set_step(step);
-    state.mutable_history(0)->set_participation(Bytes(4'000, 'p'));
+    state.mutable_history(0)->mutable_shard_partitions()->Resize(4'000, 1);
     history.seal_records(/*min_record_count=*/8'192, state);
   }
   EXPECT_LT(history.serialize_state(state).size(), 1'100'000);

@@ -9,33 +9,15 @@
 #include "dataset/partition/partition_map_json.h"
 #include "training/evaluation_schedule.h"
 #include "training/model_state.h"
-#include "training/quorum/replay_record.h"
+#include "training/replay_record.h"
 
 namespace halograph {
 namespace {
 
 using nlohmann::json;
 
-Bytes encode_participation(const json& entries, Step step) {
-  Bytes record;
-  for (const json& item : entries) {
-    PartitionEntry entry = {item.at("partition")};
-    for (const json& pass : item.at("passes")) {
-      entry.passes.push_back({entry.partition, pass.at("version")});
-      for (const uint32_t phase : pass.at("phases")) {
-        if (phase >= 64) {
-          throw_error(ErrorCode::kInvalidArgument, "phase={} is not below 64", phase);
-        }
-        entry.passes.back().phases.insert_phase(phase);
-      }
-    }
-    append_partition_entry(entry, step, record);
-  }
-  return record;
-}
-
-// `line` describes update `step`. `shape` and `map` are those of the previous line, and are updated.
-void add_history_line(const json& line, Step step, QuorumShape& shape, PartitionMap& map, Replay& replay) {
+// `line` describes update `step`. `map` is that of the previous line, and is updated.
+void add_history_line(const json& line, Step step, PartitionMap& map, Replay& replay) {
   if (line.at("step") != step + 1) {
     throw_error(ErrorCode::kInvalidArgument, "it has step={}; export the job without --recent-history",
                 line.at("step").dump());
@@ -43,12 +25,13 @@ void add_history_line(const json& line, Step step, QuorumShape& shape, Partition
   if (line.contains("partition_map")) {
     const PartitionMap previous = std::exchange(map, parse_partition_map(line.at("partition_map"), map));
     replay.partition_maps.emplace_back(format_partition_map(map, previous))["first_step"] = step;
-    shape.partition_count = map.partition_count;
+    replay.worker_count = std::max<int>(replay.worker_count, map.partition_count);
   }
-  replay.worker_count = std::max<int>(replay.worker_count, shape.partition_count);
-  const Bytes record = encode_participation(line.value("participation", json::array()), step);
-  append_replay_step(parse_participation(record, step, shape).record,
-                     boost::algorithm::unhex(line.at("weights_digest").get<std::string>()), replay.record);
+  if (line.contains("participation")) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "it has the participation record of a quorum, which only the job's own release can replay");
+  }
+  append_replay_step(boost::algorithm::unhex(line.at("weights_digest").get<std::string>()), replay.record);
 }
 
 // `line` describes a step before the last. `forecast` is that of the previous line, and is updated.
@@ -66,23 +49,6 @@ void require_scheduled_evaluation(const json& line, const ModelSpec& spec, proto
 }
 
 }  // namespace
-
-void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& line) {
-  if (record.partition_count() > 0) {
-    line["partition_map"] = {{"partition_count", record.partition_count()},
-                             {"shard_partitions", record.shard_partitions()}};
-  }
-  if (record.late_share() > 0) {
-    line["is_loss_estimated"] = true;
-  }
-  for (const PartitionEntry& entry : parse_partition_entries(record.participation(), record.step() - 1)) {
-    nlohmann::ordered_json passes = nlohmann::ordered_json::array();
-    for (const JoinedPass& pass : entry.passes) {
-      passes.push_back({{"version", pass.step}, {"phases", pass.phases.list_phases()}});
-    }
-    line["participation"].push_back({{"partition", entry.partition}, {"passes", std::move(passes)}});
-  }
-}
 
 Replay read_replay(const std::filesystem::path& run_directory) {
   const json summary = read_json_file(run_directory / "summary.json");
@@ -103,7 +69,6 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     if (returns_best_model(config) && summary.at("is_finished") == false) {
       replay.settings["early_stopping_evaluations"] = 0;
     }
-    QuorumShape shape = {summary.at("workers"), get_phase_count(config)};
     PartitionMap map{};
     std::optional<ModelSpec> best_model_spec;
     if (summary.value("exported_model", "") == "best") {
@@ -114,7 +79,7 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     std::ifstream history(run_directory / "history.jsonl");
     for (std::string line; std::getline(history >> std::ws, line); ++step) {
       const json record = json::parse(line);
-      add_history_line(record, step, shape, map, replay);
+      add_history_line(record, step, map, replay);
       if (best_model_spec && step + 1 < summary.at("steps")) {
         require_scheduled_evaluation(record, *best_model_spec, forecast);
       }

@@ -1,4 +1,4 @@
-// The participation record in history.jsonl, and the submission that replays it.
+// The submission that replays a job from its summary.json and history.jsonl.
 #pragma once
 
 #include <filesystem>
@@ -11,14 +11,11 @@
 
 namespace halograph {
 
-// Adds to a line of history.jsonl what timing decided in that step.
-void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& line);
-
 struct Replay {
   nlohmann::json settings;
   std::string dataset_checksum;
   int worker_count = 0;  // the largest that the job had
-  Bytes record;          // see training/quorum/replay_record.h
+  Bytes record;          // see training/replay_record.h
   // All of them, in the form of a submission's partition_maps.
   nlohmann::json partition_maps = nlohmann::json::array();
 };

@@ -49,7 +49,6 @@ JobConfig make_variant_config(JobConfig config, std::string_view variant) {
   if (variant != kJob) {
     // With a bound of 1, every row is fresh and the guard stays enabled.
     config.staleness = variant == kSynchronous ? 0 : 1;
-    config.quorum = "auto";
     config.precision = "fp32";
     config.wire_bits = 32;
   }

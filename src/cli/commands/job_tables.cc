@@ -34,13 +34,13 @@ void print_partitions(json partitions) {
     fmt::print("The {} slowest of {} partitions; --json lists all:\n", kMaxListedPartitionCount,
                partitions.size());
     std::ranges::stable_sort(partitions.get_ref<json::array_t&>(), std::greater(), [](const json& partition) {
-      return json::array({partition.at("is_unresponsive"), partition.at("straggler"),
-                          partition.value("late_pass_share", json()), partition.at("busy_seconds")});
+      return json::array(
+          {partition.at("is_unresponsive"), partition.at("straggler"), partition.at("busy_seconds")});
     });
     partitions.erase(partitions.begin() + kMaxListedPartitionCount, partitions.end());
   }
   print_table(partitions, {"partition", "worker", "machine", "step", "max_staleness", "busy_seconds",
-                           "wait_seconds", "straggler", "report_age_seconds", "late_pass_share"});
+                           "wait_seconds", "straggler", "report_age_seconds"});
 }
 
 std::string describe_early_stopping(const json& progress) {

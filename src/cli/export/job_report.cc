@@ -4,7 +4,6 @@
 
 #include "checkpoint/manifest.h"
 #include "cli/client/piece_transfer.h"
-#include "cli/client/replay.h"
 #include "cli/exit_status.h"
 #include "cli/export/text_writer.h"
 #include "cli/notice.h"
@@ -19,6 +18,26 @@ namespace {
 
 nlohmann::json format_metrics(const google::protobuf::Map<std::string, double>& metrics) {
   return Metrics(metrics.begin(), metrics.end());
+}
+
+// Only steps that ran under the quorum of releases 0.2.0 and 0.3.0 have these keys.
+void add_participation(const proto::StepRecord& record, nlohmann::ordered_json& line) {
+  if (record.late_share() > 0) {
+    line["is_loss_estimated"] = true;
+  }
+  for (ByteReader reader(record.participation(), "participation record"); reader.get_remaining_size() > 0;) {
+    const uint64_t partition = reader.read_varint();
+    nlohmann::ordered_json passes = nlohmann::ordered_json::array();
+    for (const uint64_t pass_count = reader.read_varint() / 2; passes.size() < pass_count;) {
+      const Step version = record.step() - 1 - reader.read_value<uint8_t>();
+      std::vector<int> phases;
+      for (uint64_t bits = reader.read_varint(); bits != 0; bits &= bits - 1) {
+        phases.push_back(std::countr_zero(bits));
+      }
+      passes.push_back({{"version", version}, {"phases", phases}});
+    }
+    line["participation"].push_back({{"partition", partition}, {"passes", std::move(passes)}});
+  }
 }
 
 nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
@@ -39,6 +58,10 @@ nlohmann::ordered_json format_step_record(const proto::StepRecord& record) {
     line["learning_rate_factor"] = 1 - record.rate_reduction();
   }
   line.update(format_metrics(record.metrics()));
+  if (record.partition_count() > 0) {
+    line["partition_map"] = {{"partition_count", record.partition_count()},
+                             {"shard_partitions", record.shard_partitions()}};
+  }
   add_participation(record, line);
   return line;
 }

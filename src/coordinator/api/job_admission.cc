@@ -25,7 +25,7 @@ constexpr size_t kMaxUnfinishedJobsPerUser = 1000;
 // The settings that do not affect the steps already taken or the meaning of the saved state.
 constexpr auto kChangeableSettings = std::to_array<std::string_view>(
     {"steps", "learning_rate", "checkpoint_interval", "keep_checkpoints", "archive_directory", "trace_rows",
-     "rebalance", "quorum", "output_scores", "output_embeddings", "threads", "early_stopping_evaluations",
+     "rebalance", "output_scores", "output_embeddings", "threads", "early_stopping_evaluations",
      "target_metric"});
 
 // A server may resolve dot segments after decoding, so a URL must have none in either form.

@@ -250,7 +250,6 @@ json format_partitions(const ClusterState& state, const Job& job) {
          {"machine", member.machine()},
          {"step", std::max(report.step(), job_step)},
          {"max_staleness", report.max_staleness()},
-         {"late_pass_share", report.late_pass_share()},
          {"busy_seconds", report.busy_seconds()},
          {"wait_seconds", report.wait_seconds()},
          {"round_trip_seconds", report.round_trip_seconds()},

@@ -164,7 +164,7 @@ bool is_shutdown_checkpoint_pending(const ClusterState& state, const Job& job) {
       continue;
     }
     const bool is_training = report->phase() == proto::RunReport::TRAINING;
-    // A quorum may be ahead of this member, but can take no further checkpoint without it.
+    // The other members can take no further checkpoint without this one.
     if (is_training && report->step() <= get_saved_step(job)) {
       return false;
     }

@@ -32,7 +32,6 @@ def make_partitions(partition_count: int) -> list[dict[str, Any]]:
             "work_share": 1,
             "report_age_seconds": 0.2,
             "is_unresponsive": False,
-            "late_pass_share": 0,
         }
         for index in range(partition_count)
     ]

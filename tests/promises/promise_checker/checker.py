@@ -8,7 +8,7 @@ from .checks.checkpoints import check_checkpoints
 from .checks.damping import check_damping, count_damped_recoveries
 from .checks.evaluations import check_evaluations
 from .checks.holdings import Holdings
-from .checks.participation import check_participation
+from .checks.replays import check_replays
 from .checks.replies import check_replies
 from .checks.resources import check_resources
 from .checks.results import check_results
@@ -34,10 +34,6 @@ def describe_features(jobs: list[JobEvidence]) -> str:
             job.result["summary"]["steps"]
             for job in jobs
             if job.result and has_kept_int8(job.result["summary"])
-        ),
-        "updates without some partition": sum("is_loss_estimated" in entry for entry in entries),
-        "evaluations at such updates": sum(
-            "is_loss_estimated" in entry and "validation_accuracy" in entry for entry in entries
         ),
         "switches to fresh": sum(decision.startswith("switches to fresh") for decision in decisions),
         "returns to stale": sum(decision.startswith("returns to stale") for decision in decisions),
@@ -66,9 +62,6 @@ def check_coverage(evidence: Evidence, report: Report) -> None:
         if report.confirmed_counts[promise] <= report.undecided_counts[promise]:
             report.check_promise(promise, False, "too few records: at most half of the cases are confirmed")
     summaries = [job.result["summary"] for job in jobs if job.result]
-    if any(job.quorum_share < 1 for job in jobs):
-        has_late_pass = any(summary["late_pass_share"] for summary in summaries)
-        report.check_promise(Promise.EACH_PASS_ONCE, has_late_pass, "too few records: no pass was late")
     keys = ("steps", "recovery_count", "rebalance_count", "cache_rebuild_count", "digest_comparable")
     totals = ", ".join(f"{key} {sum(summary[key] for summary in summaries)}" for key in keys)
     faults = Counter(fault["kind"] for fault in evidence.records["fault"])
@@ -88,7 +81,7 @@ def check_evidence(evidence: Evidence) -> Report:
     check_archives(evidence, report)
     check_traces(evidence, report)
     check_results(evidence, holdings, report)
-    check_participation(evidence, report)
+    check_replays(evidence, report)
     check_evaluations(evidence, report)
     check_damping(evidence, report)
     check_resources(evidence, report)

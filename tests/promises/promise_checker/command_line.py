@@ -149,9 +149,9 @@ def build_parser() -> argparse.ArgumentParser:
         if name == "run":
             workloads = (
                 "small",
-                "quorum",
+                "slow-workers",
                 "main",
-                "guarded-quorum",
+                "guarded-int8",
                 "long",
                 "heavy",
                 "damped",

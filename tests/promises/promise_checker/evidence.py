@@ -69,11 +69,6 @@ class JobEvidence:
     def staleness_bound(self) -> int:
         return int(self.submission["config"].get("staleness", 8))
 
-    @property
-    def quorum_share(self) -> float:
-        quorum = self.submission["config"].get("quorum", "auto")
-        return 1 if quorum == "auto" else float(quorum)
-
     @cached_property
     def deletion_time(self) -> float:
         """When a coordinator confirmed the job's deletion, or infinity."""

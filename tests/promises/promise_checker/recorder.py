@@ -18,7 +18,7 @@ from typing import Any
 from .api_client import ApiClient, ClusterAccess
 from .records import RecordWriter
 
-REFERENCE_SETTINGS = {"rebalance": False, "quorum": "1", "trace_rows": False, "archive_directory": ""}
+REFERENCE_SETTINGS = {"rebalance": False, "trace_rows": False, "archive_directory": ""}
 ROLE_SETTINGS: dict[str, dict[str, Any]] = {
     "disturbed": {},
     "undisturbed": REFERENCE_SETTINGS,

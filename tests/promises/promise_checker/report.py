@@ -17,14 +17,11 @@ class Promise(enum.Enum):
     FILES_DELETED = "a deleted job's files disappear from every worker"
     RESUMES_FROM_SAVED_STEP = "no saved step is computed again"
     EACH_STEP_ONCE = "the history has each step once"
-    EACH_PASS_ONCE = "each computed pass joins exactly one update, and its rows are used only after it"
-    QUORUM_RULES = "an update has its quorum, a barrier every partition, and a pass is at most L steps late"
+    EACH_PASS_ONCE = "each computed pass joins exactly one update"
     SAME_REPLAY = "a job whose digest is not comparable has its replay's history and predictions"
     SAME_DIGEST = "each step's digest equals the undisturbed run's"
     SAME_RESULTS = "a job with a comparable digest has the undisturbed run's history and predictions"
-    JUSTIFIED_DIVERGENCE = (
-        "digests differ only after a late pass, a new partition map or the loss of a cache's replicas"
-    )
+    JUSTIFIED_DIVERGENCE = "digests differ only after a new partition map or the loss of a cache's replicas"
     EVALUATIONS = "each due step has its metrics, over all nodes"
     BEST_MODEL = "the best model has the weights and the metrics of the best evaluation"
     DAMPING = "only the guard lowers the learning rate, which regains at most 1/24 per step"

@@ -86,7 +86,7 @@ def check_digests(
     evidence: Evidence, holdings: Holdings, job: JobEvidence, result: Record, report: Report
 ) -> None:
     reference = evidence.find_result(job.submission["label"], "undisturbed")
-    history, summary = result["history"], result["summary"]
+    history = result["history"]
     reference_history = reference["history"] if reference else []
     pairs = zip(history, reference_history, strict=False)
     first = next(
@@ -96,12 +96,6 @@ def check_digests(
         report.check_promise(Promise.SAME_DIGEST, False, f"no undisturbed run has all steps of {job.job_id}")
         return
     report.confirmed_counts[Promise.SAME_DIGEST] += first["step"] - 1 if first else len(history)
-    if first is None:
-        return
-    is_after_late_pass = any("participation" in entry for entry in history[: first["step"]])
-    if job.quorum_share < 1 and is_after_late_pass and not summary["digest_comparable"]:
-        # A late pass justifies no cache rebuild.
-        first = next((entry for entry in history[1:] if "partition_map" in entry), None)
     if first:
         check_divergence(evidence, holdings, job, result, first, report)
 

@@ -10,7 +10,6 @@ from functools import lru_cache
 from ..evidence import Evidence, JobEvidence, create_process_pool
 from ..records import Record
 from ..report import Promise, Report
-from .participation import list_joined_passes
 
 TRACE_NAME = re.compile(r"trace\.generation-(\d+)\.partition-(\d+)\.jsonl")
 # A wide run has hundreds of millions of these lines, too many to parse each as JSON.
@@ -29,9 +28,6 @@ class TraceSummary:
     sent_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
     received_frames: dict[Stream, list[str]] = field(default_factory=lambda: defaultdict(list))
     staleness_by_step: dict[int, int] = field(default_factory=dict)
-    sent_layouts_by_version: dict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
-    # By sender and version, the first step that used rows of that pass.
-    first_use_steps: dict[tuple[int, int], int] = field(default_factory=dict)
     # By sender and channel, the last received version of each phase.
     received_versions: dict[tuple[int, str], dict[int, int]] = field(
         default_factory=lambda: defaultdict(dict)
@@ -63,8 +59,6 @@ def check_use(job: JobEvidence, name: str, event: Record, summary: TraceSummary,
     report.check_promise(Promise.TRACED_STALENESS, is_within_bound, name, event)
     report.check_promise(Promise.TRACE_MATCHES, is_received, name, "received no frame for", event)
     summary.staleness_by_step[step] = max(summary.staleness_by_step.get(step, 0), *ages)
-    for used_pass in used_passes:
-        summary.first_use_steps.setdefault(used_pass, step)
 
 
 def check_reader(job: JobEvidence, name: str, lines: Iterable[str], report: Report) -> TraceSummary:
@@ -76,7 +70,6 @@ def check_reader(job: JobEvidence, name: str, lines: Iterable[str], report: Repo
             frame = f"{version_text} {byte_count} {checksum}"
             if event_name == "send":
                 summary.sent_frames[peer, layout].append(frame)
-                summary.sent_layouts_by_version[version].add(layout)
             else:
                 summary.received_frames[peer, layout].append(frame)
                 channels, versions = parse_layout(layout, version)
@@ -125,37 +118,34 @@ def check_history_staleness(
                 )
 
 
+def list_partition_counts(history: list[Record]) -> list[int]:
+    counts = [0]
+    for entry in history:
+        counts.append(entry.get("partition_map", {}).get("partition_count", counts[-1]))
+    return counts[1:]
+
+
 def check_passes(job: JobEvidence, summaries: dict[tuple[int, int], TraceSummary], report: Report) -> None:
-    """Matches the passes in the traces with the participation record, except those that a rollback undid."""
+    """Matches the passes in the traces with the history, except those that a rollback undid."""
     if not job.result:
         return
     history = job.result["history"]
-    passes = {(item.partition, item.version): item for item in list_joined_passes(history)}
+    partition_counts = list_partition_counts(history)
     generations = {step: entry["generation"] for step, entry in enumerate(history)}
     for (generation, partition), summary in summaries.items():
         name = f"{job.job_id} generation {generation}: partition {partition}"
         for step in summary.staleness_by_step:
             if generations.get(step) == generation:
-                has_joined = (partition, step) in passes
+                has_joined = partition < partition_counts[step]
                 report.check_promise(Promise.EACH_PASS_ONCE, has_joined, name, "lost its pass", step)
-        for key, step in summary.first_use_steps.items():
-            item = passes.get(key)
-            if item and item.version < item.update and generations[item.update] == generation:
-                report.check_promise(
-                    Promise.EACH_PASS_ONCE, step > item.update, name, "at", step, "used", item
-                )
-    for item in passes.values():
-        summary = summaries.get((generations[item.update], item.partition)) or TraceSummary()
-        if item.version >= next(reversed(summary.staleness_by_step), -1):
-            report.undecided_counts[Promise.EACH_PASS_ONCE] += 1
-            continue
-        # A phase without rows is not sent.
-        layouts = summary.sent_layouts_by_version[item.version]
-        sent_phases = {phase for layout in layouts for phase in parse_layout(layout, item.version)[1]}
-        is_traced = item.version in summary.staleness_by_step and sent_phases <= set(
-            item.phases or sent_phases
-        )
-        report.check_promise(Promise.EACH_PASS_ONCE, is_traced, job.job_id, "has no trace of", item)
+    for step, partition_count in enumerate(partition_counts):
+        for partition in range(partition_count):
+            summary = summaries.get((generations[step], partition)) or TraceSummary()
+            if step >= next(reversed(summary.staleness_by_step), -1):
+                report.undecided_counts[Promise.EACH_PASS_ONCE] += 1
+                continue
+            message = f"{job.job_id} has no trace of step {step} on partition {partition}"
+            report.check_promise(Promise.EACH_PASS_ONCE, step in summary.staleness_by_step, message)
 
 
 def check_job_traces(job: JobEvidence) -> Report:

@@ -14,7 +14,7 @@ from .cluster import MACHINES, WORKER_MACHINES, Cluster
 from .driver import FaultDriver
 from .faults import FAULTS, REPEATED_JOB_FAULTS, STORE_LOSS_FAULTS, Targets, slow_worker
 from .resource_sampler import record_resources
-from .workloads import SHAPES, SLOW_WORKER_INDEXES, make_workloads
+from .workloads import SHAPES, make_workloads
 
 # The first uses no resource that block_leader_ports does not. The others restart every coordinator, which
 # would hide a leak.
@@ -80,10 +80,6 @@ def run_soak(
     """The undisturbed run has its own cluster. Without `names`, one machine's nodes never restart."""
     dataset = prepare_graph(make_community_graph(node_count=40_000, seed=seed), directory)
     config = {"steps": 1_000_000, "hidden": 32, "threads": 1, "dropout": 0.2, "seed": seed}
-    has_quorum = overrides.get("quorum", "1") not in ("1", "auto")
-    if has_quorum:
-        # On a graph this small, the guard allows late passes only without dropout and at a low rate.
-        config |= {"dropout": 0, "learning_rate": 1e-6, "synchronous_steps": 8}
     config |= {"checkpoint_interval": 50, "rebalance": False} | overrides
     options = RecorderOptions(BINARY, poll_interval=0.5)
     protected_machines = [] if names else MACHINES[:1]
@@ -110,16 +106,11 @@ def run_soak(
             reference.cancel_request.set()
             reference_thread.join()
 
-        if has_quorum:
-            # From the first late pass on, the job's replay is its reference.
-            finish_reference(0)
-            slow_down_workers(cluster, SLOW_WORKER_INDEXES, stack)
         thread = start_thread(recorder.record_job, "disturbed")
         start_thread(record_resources, cluster, recorder, recorder.cancel_request)
         targets = Targets(cluster, dataset, random.Random(seed), protected_machines)
         FaultDriver(targets, [recorder], names, overlap_probability=0).inject_faults(duration)
         recorder.cancel_request.set()
         thread.join()
-        if not has_quorum:
-            finish_reference(recorder.latest_progress["step"])
+        finish_reference(recorder.latest_progress["step"])
     recorder.wait_for_replays()

@@ -36,29 +36,27 @@ class Shape:
 
 SHAPES = {
     "small": Shape(make_low_cut_graph, (400, 2000, 4000)),
-    # Late passes, also around recoveries and moves.
-    "quorum": Shape(
+    "slow-workers": Shape(
         make_low_cut_graph,
         (400, 1000),
         worker_counts=(4, 3),
-        config={"quorum": "0.6"},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
-    # The main benchmark's settings. One point is exchanged, so evaluations are deferred.
+    # The main benchmark's settings.
     "main": Shape(
         make_low_cut_graph,
         (400, 1000),
         worker_counts=(4, 3),
-        config={"model": "sage", "precision": "int8", "quorum": "0.6", "staleness": 8, "dropout": 0.1}
+        config={"model": "sage", "precision": "int8", "staleness": 8, "dropout": 0.1}
         | {"evaluation_interval": 13},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
-    # Without dropout and at a low rate, the guard allows late passes and int8 does not fall back.
-    "guarded-quorum": Shape(
+    # Without dropout and at a low rate, int8 does not fall back.
+    "guarded-int8": Shape(
         make_low_cut_graph,
         (300,),
         worker_counts=(4, 3),
-        config={"model": "sage", "precision": "int8", "quorum": "0.6", "staleness": 8, "dropout": 0}
+        config={"model": "sage", "precision": "int8", "staleness": 8, "dropout": 0}
         | {"learning_rate": 0.0007, "guard": True, "synchronous_steps": 8},
         slow_worker_indexes=SLOW_WORKER_INDEXES,
     ),
@@ -114,10 +112,7 @@ def make_workloads(
         return COMMON_CONFIG | drawn_settings | settings | shape.config
 
     fixed_formats, elastic_formats = ({}, ROUNDED_FORMATS) if seed % 2 else (ROUNDED_FORMATS, {})
-    # With dropout or the default rate, the guard allows almost no late pass on graphs this small.
-    fixed_config = draw_config(
-        seed, rebalance=False, guard=seed % 3 == 2 and "quorum" not in shape.config, **fixed_formats
-    )
+    fixed_config = draw_config(seed, rebalance=False, guard=seed % 3 == 2, **fixed_formats)
     return [
         Workload("fixed", str(dataset), shape.worker_counts[0], fixed_config),
         Workload("elastic", str(dataset), shape.worker_counts[1], draw_config(seed + 2, **elastic_formats)),

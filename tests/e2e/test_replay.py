@@ -1,4 +1,4 @@
-"""Updates that close on a quorum, and their replay, with real processes."""
+"""Replays, and the staleness bound under a paused worker, with real processes."""
 
 import json
 import shutil
@@ -6,10 +6,7 @@ import shutil
 import pytest
 from e2e_support import RunDirectory, make_community_graph, prepare_graph, run_halograph, train_graph
 
-from bench.slowdown import stop_periodically
-
-# A step must span several periods of the slowdown's duty cycle, which needs a wide model.
-QUORUM_JOB = ("--quorum", 0.6, "--hidden", 128, "--guard", "off", "--threads", 1, "--steps", 100_000)
+STALE_JOB = ("--hidden", 128, "--guard", "off", "--threads", 1, "--steps", 100_000)
 STALENESS = 8
 
 
@@ -22,18 +19,10 @@ def find_partition(progress, worker):
     return next((item for item in progress["partitions"] if item["worker"] == worker), {})
 
 
-def wait_until_late(cluster, job_id, worker):
-    return cluster.wait_for_progress(
-        job_id, lambda progress: find_partition(progress, worker).get("late_pass_share")
-    )
-
-
-def test_replay_repeats_late_passes_and_a_shrink_despite_a_crash(start_cluster, dataset, tmp_path):
+def test_replay_repeats_a_shrink_despite_a_crash(start_cluster, dataset, tmp_path):
     cluster = start_cluster(machines=4)
-    job_id = cluster.submit_job(dataset, 4, *QUORUM_JOB, "--checkpoint-interval", 20)
+    job_id = cluster.submit_job(dataset, 4, *STALE_JOB, "--checkpoint-interval", 20)
     cluster.wait_for_saved_step(job_id)
-    with stop_periodically([cluster.processes["worker-1"]["pid"]], slowdown=3):
-        cluster.wait_for_saved_step(job_id, wait_until_late(cluster, job_id, "worker-1")["step"] + 20)
     cluster.run_command("drain", "machine-3")
     progress = cluster.wait_for_progress(job_id, lambda progress: progress["workers"] < 4)
     cluster.wait_for_saved_step(job_id, progress["step"] + 60)
@@ -41,7 +30,6 @@ def test_replay_repeats_late_passes_and_a_shrink_despite_a_crash(start_cluster, 
     cluster.run_command("drain", "machine-3", "--undo")
     original = cluster.export_job(job_id, tmp_path / "original", "--checkpoint")
     summary = original.read_summary()
-    assert summary["late_pass_share"] > 0
     assert not summary["digest_comparable"]
 
     replay_id = cluster.run_command("submit", dataset, "--replay", original.path).stdout.strip()
@@ -50,18 +38,15 @@ def test_replay_repeats_late_passes_and_a_shrink_despite_a_crash(start_cluster, 
     cluster.restart_process("worker-2")
     replay = cluster.finish_job(replay_id, tmp_path / "replay")
     assert replay.read_digest() == original.read_digest()
-    for key in ("participation", "partition_map"):
-        expected = [record.get(key) for record in original.read_history()]
-        assert sum(map(bool, expected)) >= 2
-        assert [record.get(key) for record in replay.read_history()] == expected
+    expected = [record.get("partition_map") for record in original.read_history()]
+    assert sum(map(bool, expected)) >= 2
+    assert [record.get("partition_map") for record in replay.read_history()] == expected
 
 
 def test_paused_worker_stops_the_job_within_the_bound_and_is_named(start_cluster, dataset):
     cluster = start_cluster("--failure-timeout", 3, machines=4)
-    job_id = cluster.submit_job(dataset, 4, *QUORUM_JOB, "--rebalance", "off", "--trace-rows")
-    cluster.wait_for_progress(job_id, lambda progress: progress["step"] > 0)
-    with stop_periodically([cluster.processes["worker-1"]["pid"]], slowdown=3):
-        wait_until_late(cluster, job_id, "worker-1")
+    job_id = cluster.submit_job(dataset, 4, *STALE_JOB, "--rebalance", "off", "--trace-rows")
+    cluster.wait_for_progress(job_id, lambda progress: progress["step"] > 2 * STALENESS)
     cluster.pause_process("worker-1")
     progress = cluster.wait_for_progress(job_id, lambda progress: progress["state"] == "stalled")
     assert "worker-1" in progress["reason"]
@@ -104,3 +89,6 @@ def test_train_replays_a_default_job_and_refuses_an_incomplete_record(small_data
     history_path = shutil.copytree(original.path, tmp_path / "recent") / "history.jsonl"
     history_path.write_text("".join(history_path.read_text().splitlines(keepends=True)[10:]))
     assert "--recent-history" in get_replay_error(history_path.parent)
+    first_record = original.read_history()[0] | {"participation": [{"partition": 0, "passes": []}]}
+    history_path.write_text(json.dumps(first_record))
+    assert "record of a quorum" in get_replay_error(history_path.parent)
