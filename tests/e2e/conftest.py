@@ -4,7 +4,7 @@ import contextlib
 import shutil
 
 import pytest
-from e2e_support import LocalCluster, make_community_graph, prepare_graph
+from e2e_support import BINARY, LocalCluster, make_community_graph, prepare_graph
 from e2e_support.namespaces import enter_private_namespaces
 
 running_clusters = []
@@ -72,3 +72,10 @@ def small_graph():
 def small_dataset(small_graph, tmp_path_factory):
     """`small_graph`, prepared. Its NumPy files are in the sibling directory named input."""
     return prepare_graph(small_graph, tmp_path_factory.mktemp("small"))
+
+
+@pytest.fixture
+def python_package_environment(monkeypatch, tmp_path):
+    """The package runs the binary under test, and relative paths are temporary."""
+    monkeypatch.setenv("HALOGRAPH_BINARY", str(BINARY.absolute()))
+    monkeypatch.chdir(tmp_path)

@@ -5,7 +5,7 @@ import resource
 import halograph
 import numpy as np
 import pytest
-from e2e_support import BINARY, run_halograph
+from e2e_support import run_halograph
 from e2e_support.dataset_reader import read_dataset
 from e2e_support.tables import EDGES, FEATURES, LABELS, NODE_COLUMNS, NODE_COUNT, NODE_IDS
 
@@ -16,11 +16,7 @@ SPLITS = np.repeat([0, 1, 2, 3], [300, 50, 30, 20])
 SPLIT_NAMES = np.array([None, "train", "valid", "test"])
 EDGE_COLUMNS = {"source": EDGES[:, 0], "destination": EDGES[:, 1]}
 
-
-@pytest.fixture(autouse=True)
-def configure_environment(monkeypatch, tmp_path):
-    monkeypatch.setenv("HALOGRAPH_BINARY", str(BINARY.absolute()))
-    monkeypatch.chdir(tmp_path)
+pytestmark = pytest.mark.usefixtures("python_package_environment")
 
 
 def make_nodes(**columns):

@@ -275,7 +275,7 @@ def test_parquet_features_take_four_bytes_each_during_the_conversion(write_parqu
     other_columns = {
         "postal_code": ["02139"] * 500,
         "day": np.arange(500).astype("M8[D]"),
-        "details": [{"a": 1}] * 500,
+        "details": [{"a": "b"}] * 500,
     }
     nodes = write_parquet("nodes.parquet", id=np.arange(500)[::-1], embedding=list(features), **other_columns)
     edges = write_parquet("edges.parquet", source=[0], destination=[1])

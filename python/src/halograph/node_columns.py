@@ -15,16 +15,26 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from .binary import run_command
+from .column_types import contains_numbers, get_element_type, is_list_type, is_number_type, is_text_type
 from .dataset import convert_command_errors, translate_input_errors
 from .errors import InputError, UsageError
-from .parquet_table import ParquetTable, get_value_type, is_list_type, is_text_type, is_unnamed_index
-from .table_parts import TablePart, find_column_types, find_first_part, list_index_names
+from .hive_partitions import MISSING_SPELLINGS
+from .parquet_table import ParquetTable, is_unnamed_index
+from .table_parts import (
+    SAMPLE_ROW_COUNT,
+    TablePart,
+    check_no_ambiguous_null,
+    find_column_types,
+    find_first_part,
+)
 
-SAMPLE_ROW_COUNT = 256
 SEARCH_ROW_COUNT = 1 << 14
-# The binary reads these as missing values, in any letter case.
-MISSING_SPELLINGS = ("", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "?", "\\n")
-NUMBER_PATTERN = re.compile(r"[\s\[(]*[-+]?\.?\d.*|true|false|nan|inf", re.IGNORECASE)
+# Strings that the binary would parse. The first kind is a code or a category, and the second a measurement.
+CODE_PATTERN = re.compile(r"[-+]?\d+|true|false|nan|[-+]?inf(inity)?", re.IGNORECASE)
+NUMBERS_PATTERN = re.compile(
+    r"[\s\[({]*+([-+]?(\d++\.?\d*+|\.\d++)(e[-+]?\d++)?([\s,;|\])}]++|$))+", re.IGNORECASE
+)
+FEATURE_REMEDY = "convert it, leave it out with ignore_columns, or select the features with feature_columns"
 
 
 @dataclass(frozen=True)
@@ -36,6 +46,31 @@ class NodeColumns:
     split_headers: dict[str, str]
     # The quoted names of other columns that may be a split.
     possible_split_names: list[str]
+    # The columns without numbers and without a role that ignore_columns does not select.
+    unused_text_names: list[str]
+
+    def check_defaults(self, parts: Sequence[TablePart], options: Mapping[str, object]) -> None:
+        """Refuses a default that may replace or misread a column. `options` are those of prepare_parquet."""
+        has_split = self.split_headers or options.get("splits") or options.get("train_ids")
+        if (
+            self.possible_split_names
+            and self.label_names
+            and options["split_column"] is None
+            and not has_split
+        ):
+            raise InputError(
+                f"{parts[0].name} has no recognized split, but column {self.possible_split_names[0]} "
+                'may be one; select it with split_column, or pass split_column="none" for a random split'
+            )
+        has_features = self.feature_names or options.get("features")
+        if self.unused_text_names and options["feature_columns"] is None and not has_features:
+            raise InputError(
+                f"{parts[0].name} has no features, because the columns {self.unused_text_names} are not "
+                'numbers; convert them, or pass feature_columns="none" for degree features'
+            )
+        if not options.get("text_labels"):
+            remedy = "pass it as missing_label for null, or text_labels=True for the text"
+            check_no_ambiguous_null(parts, self.label_names, remedy, null_text=options.get("missing_label"))
 
     def list_text_names(self) -> list[str]:
         """Returns the columns that `write_text_table` needs."""
@@ -44,7 +79,10 @@ class NodeColumns:
     def write_text_table(self, table: ParquetTable, path: Path) -> dict[str, object]:
         """Writes the IDs, labels and splits, and returns the flags with which `prepare` reads them."""
         labels = [flat for name in self.label_names for flat in table.get_flat_names(name)]
-        if len(labels) > 1 or not any(map(table.has_text, self.label_names)):
+        table.check_single_values([self.id_name])
+        if len(labels) == 1 and labels == self.label_names:
+            table.check_single_values(labels)
+        else:
             table.check_number_columns(self.label_names)
         for name in self.split_headers:
             if (width := len(table.get_flat_names(name))) != 1:
@@ -67,6 +105,7 @@ class NodeColumns:
         if not self.feature_names:
             return {"feature_columns": "none"}
         table = ParquetTable(parts, self.feature_names)
+        table.check_number_columns(self.feature_names, FEATURE_REMEDY)
         table.write_npy(directory / "features.npy", np.float32, allows_missing)
         names = (flat for name in self.feature_names for flat in table.get_flat_names(name))
         (directory / "names").write_text("".join(f"{join_lines(name)}\n" for name in names), encoding="utf-8")
@@ -90,10 +129,15 @@ def format_sample_value(value: Any) -> str:
     if isinstance(value, numbers.Number):
         return str(value)
     text = join_lines(value.decode(errors="replace") if isinstance(value, bytes) else str(value))[:200]
-    return f"text {text}" if NUMBER_PATTERN.fullmatch(text) else text
+    if CODE_PATTERN.fullmatch(text):
+        return f"text {text}"
+    # The binary refuses to leave numbers in this form out of the default features.
+    return f"string({text})" if NUMBERS_PATTERN.fullmatch(text) else text
 
 
 def read_sample_values(column: Any) -> list[str]:
+    if is_text_type(column.type):
+        column = column.cast(pa.large_binary())  # An unused column need not be valid UTF-8.
     return [format_sample_value(value) for value in column[:SAMPLE_ROW_COUNT].to_pylist()]
 
 
@@ -105,7 +149,7 @@ def find_first_values(parts: Sequence[TablePart], name: str) -> list[str]:
     """Returns a column's first values that are not missing, in the format of the sample."""
     for part in (part for part in parts if name in part.schema.names):
         for batch in part.read_batches(SEARCH_ROW_COUNT, [name]):
-            column = batch[name].cast(get_value_type(batch[name].type))
+            column = batch[name]
             if is_text_type(column.type):
                 texts = pc.ascii_lower(pc.ascii_trim_whitespace(column.cast(pa.string(), safe=False)))
                 column = column.cast(pa.binary()).filter(
@@ -116,18 +160,46 @@ def find_first_values(parts: Sequence[TablePart], name: str) -> list[str]:
     return []
 
 
+def find_unreadable_columns(parts: Sequence[TablePart]) -> dict[str, bool]:
+    """Tells for each column that is not numbers, strings or lists of them whether it contains numbers."""
+    element_types = {
+        name: get_element_type(column_type) for name, column_type in find_column_types(parts).items()
+    }
+    return {
+        name: contains_numbers(element_type)
+        for name, element_type in element_types.items()
+        if not is_number_type(element_type) and not is_text_type(element_type)
+    } | {
+        name: failure.contains_numbers or contains_numbers(element_types[name])
+        for part in parts
+        for name, failure in part.conversion_failures.items()
+        if part.row_count > 0
+    }
+
+
 def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: Path) -> None:
-    """Writes the first rows. A column without a value in them gets its first values, as in a text table."""
+    """Writes the first rows. A column without a value in them gets its first values, as in a text table.
+
+    An unreadable column that contains numbers is written as a number. It thus becomes a default feature,
+    which is refused, instead of being left out.
+    """
     part = find_first_part(parts)
     column_types = find_column_types(parts)
-    batch = next(part.read_batches(SAMPLE_ROW_COUNT, [name for name in part.schema.names if name in headers]))
-    samples = {name: read_sample_values(batch[name]) for name in batch.schema.names}
+    row_count = min(part.row_count, SAMPLE_ROW_COUNT)
+    samples = {
+        name: ["0.5" if has_numbers else "text"] * row_count
+        for name, has_numbers in find_unreadable_columns(parts).items()
+    }
+    if readable_names := [name for name in part.schema.names if name in headers and name not in samples]:
+        batch = next(part.read_batches(row_count, readable_names))
+        row_count = len(batch)
+        samples |= {name: read_sample_values(batch[name]) for name in readable_names}
     columns = []
     for name, header in headers.items():
-        values = samples.get(name, [""] * len(batch))
+        values = samples.get(name, [""] * row_count)[:row_count]
         column_type = column_types[name]
         if has_only_missing_values(values) and not is_list_type(column_type):
-            values = (find_first_values(parts, name) + values)[: len(batch)]
+            values = (find_first_values(parts, name) + values)[:row_count]
         # Without any value, the type tells what a column holds. A column of only NaN is empty.
         if has_only_missing_values(values) and not pa.types.is_null(column_type):
             if is_text_type(column_type):
@@ -147,7 +219,8 @@ def select_columns(
     names = [name for name in part.schema.names if not is_unnamed_index(name)]
     if len(set(names)) < len(names):
         raise InputError(f"{part.name} has several columns of the same name: {names}")
-    names = [name for name in find_column_types(parts) if not is_unnamed_index(name)]
+    column_types = find_column_types(parts)
+    names = [name for name in column_types if not is_unnamed_index(name)]
     # A flag would read a name such as "7" as a position.
     headers = {name: join_lines(f"column {name}" if name.isdigit() else name) for name in names}
     flags: dict[str, object] = {"delimiter": "comma", "header": "nodes", "no_comments": True}
@@ -197,7 +270,7 @@ def select_columns(
         return select_without_columns(other_names)
     # A directory such as bucket=3 describes the storage, so its key is a feature only if it is selected.
     partition_keys = [
-        name for name in get_names("features") if any(name in item.partition_keys for item in parts)
+        name for name in get_names("features") if any(name in item.partition_values for item in parts)
     ]
     if partition_keys and selections.get("feature_columns") is None:
         if not quiet:
@@ -213,9 +286,7 @@ def select_columns(
         raise InputError(f"{part.name} has no ID column; pass id_column, or give a DataFrame's index a name")
     id_name = get_names("id")[0]
     # Arrow stores the index last, so the rule for a first column that ends in "id" would never select it.
-    index_names = [
-        name for name in list_index_names(part) if name in names and name not in get_names("ignored")
-    ]
+    index_names = [name for name in part.index_names if name in names and name not in get_names("ignored")]
     is_selected_by_position = id_name == names[0] and re.fullmatch(r"(?!node_?id).+id", id_name.lower())
     if (
         selections.get("id_column") is None
@@ -227,6 +298,20 @@ def select_columns(
             f"{part.name}: the node IDs may be column {id_name!r} or the index {index_names[0]!r}; "
             "pass id_column"
         )
+    assigned_names = {name for role in result["roles"] for name in get_names(role)}
+    unreadable_columns = find_unreadable_columns(parts)
+    unused_text_names = [
+        name
+        for name in names
+        if name not in assigned_names
+        and name not in part.partition_values
+        and (name in unreadable_columns or is_text_type(get_element_type(column_types[name])))
+    ]
     return NodeColumns(
-        id_name, get_names("features"), get_names("labels"), split_headers, result["possible_split_columns"]
+        id_name,
+        get_names("features"),
+        get_names("labels"),
+        split_headers,
+        result["possible_split_columns"],
+        unused_text_names,
     )

@@ -50,7 +50,7 @@ def prepare_parquet(
     """
     from .node_columns import select_columns
     from .parquet_table import ParquetTable, translate_locations
-    from .table_parts import open_parts
+    from .table_parts import check_no_ambiguous_null, open_parts
 
     selections = {
         "id_column": id_column,
@@ -65,7 +65,14 @@ def prepare_parquet(
     edge_features = (
         [edge_feature_columns] if isinstance(edge_feature_columns, str) else list(edge_feature_columns)
     )
-    edge_table = ParquetTable(open_parts(edges, "edges"), [*edge_columns, *edge_features])
+    checks_parts = not options.get("skip_part_checks")
+    used_names = [*edge_columns, *edge_features]
+    edge_table = ParquetTable(open_parts(edges, "edges", checks_parts, used_names), used_names)
+    edge_table.check_single_values(edge_columns)
+    if not options.get("text_ids"):
+        check_no_ambiguous_null(
+            edge_table.parts, edge_columns, "remove it, or pass text_ids=True for the text"
+        )
     edge_table.check_number_columns(edge_table.column_names[2:])
     if not quiet and (unused_names := edge_table.list_unused_names()):
         print(
@@ -88,19 +95,9 @@ def prepare_parquet(
     with make_conversion_directory(output_directory, options) as directory:
         tables = {directory / "edges.csv": edge_table}
         if nodes is not None:
-            parts = open_parts(nodes, "nodes")
+            parts = open_parts(nodes, "nodes", checks_parts)
             columns = select_columns(parts, selections, directory, quiet)
-            has_split = columns.split_headers or any(options.get(name) for name in ("splits", "train_ids"))
-            if (
-                columns.possible_split_names
-                and columns.label_names
-                and split_column is None
-                and not has_split
-            ):
-                raise InputError(
-                    f"{parts[0].name} has no recognized split, but column {columns.possible_split_names[0]} "
-                    'may be one; select it with split_column, or pass split_column="none" for a random split'
-                )
+            columns.check_defaults(parts, {**options, **selections})
             node_table = tables[directory / "nodes.csv"] = ParquetTable(parts, columns.list_text_names())
             flags |= columns.write_text_table(node_table, directory / "nodes.csv")
             flags |= columns.write_features(parts, directory, flags["missing_features"] != "refuse")
@@ -140,7 +137,7 @@ def prepare_dgl_chunks(
                 f"{metadata_path} is not the metadata of DGL's chunked format: {error!r}"
             ) from None
         for entry, dtype in parquet_lists:
-            convert_chunks(entry, dtype, directory, original_paths)
+            convert_chunks(entry, dtype, directory, original_paths, not options.get("skip_part_checks"))
         (directory / "metadata.json").write_text(json.dumps(metadata), encoding="utf-8")
         with translate_input_errors(functools.partial(replace_paths, original_paths)):
             return prepare_files(directory, output_directory, quiet=quiet, **options)
@@ -158,13 +155,16 @@ def find_chunk_lists(metadata: Any) -> list[tuple[Any, type[np.generic]]]:
 
 
 def convert_chunks(
-    entry: Any, dtype: type[np.generic], directory: Path, original_paths: dict[Path, Path]
+    entry: Any, dtype: type[np.generic], directory: Path, original_paths: dict[Path, Path], checks_parts: bool
 ) -> None:
     """Rewrites a list of Parquet chunks as NumPy chunks in `directory`, and records their origins."""
     from .parquet_table import ParquetTable
+    from .part_files import check_distinct_files
     from .table_parts import open_parquet_file
 
     parts = [open_parquet_file(Path(path)) for path in entry["data"]]
+    if checks_parts:
+        check_distinct_files([Path(part.name) for part in parts if part.row_count > 0])
     entry.update(format={"name": "numpy"}, data=[])
     for part in (part for part in parts if part.row_count > 0):
         converted_path = directory / f"{len(original_paths)}.npy"

@@ -1,5 +1,6 @@
 """Reads Parquet files and DataFrames in batches, and writes them in formats that `prepare` imports."""
 
+import itertools
 import re
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
@@ -13,6 +14,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
+from .column_types import get_element_type, is_list_type, is_number_type, is_text_type
 from .dataset import CHUNK_VALUE_COUNT, write_array_chunks
 from .errors import InputError
 from .table_parts import TablePart, find_column_types, find_first_part, translate_read_errors
@@ -20,18 +22,6 @@ from .table_parts import TablePart, find_column_types, find_first_part, translat
 MAX_BATCH_ROW_COUNT = 1 << 16
 WIDTH_SEARCH_ROW_COUNT = 256
 FORMAT_THREAD_COUNT = 4
-
-
-def get_value_type(column_type: Any) -> Any:
-    return column_type.value_type if pa.types.is_dictionary(column_type) else column_type
-
-
-def is_list_type(column_type: Any) -> bool:
-    return isinstance(column_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
-
-
-def is_text_type(column_type: Any) -> bool:
-    return re.fullmatch(r"(large_)?(string|binary)(_view)?", str(get_value_type(column_type))) is not None
 
 
 def is_unnamed_index(name: str) -> bool:
@@ -43,13 +33,14 @@ class ParquetTable:
 
     def __init__(self, parts: Sequence[TablePart], column_names: Sequence[str] | None = None) -> None:
         """By default the table has every column but the index that pandas stores."""
-        self.parts = parts
-        self.row_counts = [part.row_count for part in parts]
-        schema = find_first_part(parts).schema
+        first_part = find_first_part(parts)
+        self.parts = [part for part in parts if part.row_count > 0]
+        self.row_counts = [part.row_count for part in self.parts]
         self._column_types = find_column_types(parts)
-        index_names = (schema.pandas_metadata or {}).get("index_columns", [])
-        self.column_names = column_names or [name for name in schema.names if name not in index_names]
-        for part in (find_first_part(parts), *parts):
+        self.column_names = column_names or [
+            name for name in first_part.schema.names if name not in first_part.index_names
+        ]
+        for part in self.parts:
             self._check_schema(part)
         self._list_widths = {
             name: self._find_list_width(name)
@@ -60,14 +51,29 @@ class ParquetTable:
     def has_text(self, name: str) -> bool:
         return is_text_type(self._column_types[name])
 
-    def check_number_columns(self, names: Sequence[str]) -> None:
-        """Refuses strings and lists of them, which Arrow or `prepare` would parse."""
+    def check_number_columns(self, names: Sequence[str], remedy: str = "convert it") -> None:
+        """Refuses other types, of which Arrow or `prepare` would parse strings."""
+        for part, name in itertools.product(self.parts, names):
+            column_type = part.schema.field(name).type
+            if is_number_type(element_type := get_element_type(column_type)):
+                continue
+            message = (
+                f"column {name!r} of {part.name} has type {column_type}, expected numbers, bools or lists of "
+                f"them; {remedy}"
+            )
+            if is_text_type(element_type):
+                message += "; strings are never read as numbers"
+            elif pa.types.is_struct(element_type):
+                message += "; vector_to_array converts a vector of Spark"
+            raise InputError(message)
+
+    def check_single_values(self, names: Sequence[str]) -> None:
         for name in names:
             column_type = self._column_types[name]
-            if is_text_type(column_type.value_type if is_list_type(column_type) else column_type):
+            if len(self.get_flat_names(name)) != 1 or pa.types.is_nested(get_element_type(column_type)):
                 raise InputError(
-                    f"column {name!r} of {self.parts[0].name} has type {column_type}, expected numbers or "
-                    "bools; strings are never read as numbers"
+                    f"column {name!r} of {self.parts[0].name} has type {column_type}, "
+                    "expected one value per row"
                 )
 
     def list_unused_names(self) -> list[str]:
@@ -94,9 +100,9 @@ class ParquetTable:
 
         def format_batch(first_row: int, columns: list[Any]) -> Any:
             columns = [
-                flat_column
+                self._convert_for_csv(name, flat_column, first_row, name in id_names)
                 for name, column in zip(self.column_names, columns, strict=True)
-                for flat_column in self._flatten_column(name, column, first_row, name in id_names)
+                for flat_column in self._flatten_column(name, column)
             ]
             stream = pa.BufferOutputStream()
             options = pyarrow.csv.WriteOptions(include_header=first_row == 0)
@@ -142,6 +148,8 @@ class ParquetTable:
         width = self._list_widths.get(name, 1)
         values = column.flatten() if name in self._list_widths else column
         with translate_read_errors(f"column {name!r} of {self.parts[0].name}"):
+            if pa.types.is_decimal(values.type) and dtype is np.float32:
+                values = values.cast(pa.float64())  # Arrow's direct cast often misses the nearest float32.
             # An unsafe cast may round, but must not truncate an ID.
             values = values.cast(pa.from_numpy_dtype(dtype), safe=np.issubdtype(dtype, np.integer))
         rows: NDArray[Any] = values.to_numpy(zero_copy_only=False).reshape(-1, width)
@@ -157,11 +165,15 @@ class ParquetTable:
         for name in self.column_names:
             if schema.names.count(name) != 1:
                 raise InputError(f"{part.name} must have one column {name!r}; its columns are {schema.names}")
+            if failure := part.conversion_failures.get(name):
+                raise InputError(
+                    f"cannot read column {name!r} of {part.name}: {failure.cause}; give its values one type, "
+                    "or leave it out, as with ignore_columns"
+                )
         for name in self.column_names:
             actual, expected = schema.field(name).type, self._column_types[name]
             is_same_kind = all(test(actual) == test(expected) for test in (is_list_type, is_text_type))
-            is_all_null = pa.types.is_null(actual) and not is_list_type(expected)
-            if not is_same_kind and not is_all_null:
+            if not is_same_kind and not pa.types.is_null(actual):
                 raise InputError(
                     f"{part.name}: column {name!r} has type {actual}, but another file has {expected}"
                 )
@@ -180,11 +192,14 @@ class ParquetTable:
         first_row = 0
         for part in self.parts:
             for batch in part.read_batches(batch_size, list(set(self.column_names))):
-                ids = {name: self._convert_ids(name, batch[name], first_row) for name in id_names}
+                columns = {name: batch[name] for name in self.column_names}
                 for name, length in self._list_widths.items():
-                    is_invalid = pc.not_equal(pc.list_value_length(batch[name]), length)
+                    if pa.types.is_null(columns[name].type):
+                        columns[name] = pa.nulls(len(batch), self._column_types[name])
+                    is_invalid = pc.not_equal(pc.list_value_length(columns[name]), length)
                     self._refuse_rows(is_invalid, first_row, name, f"is not a list of length {length}")
-                yield first_row, [ids.get(name, batch[name]) for name in self.column_names]
+                columns |= {name: self._convert_ids(name, columns[name], first_row) for name in id_names}
+                yield first_row, [columns[name] for name in self.column_names]
                 first_row += len(batch)
 
     def _convert_ids(self, name: str, column: Any, first_row: int) -> Any:
@@ -207,12 +222,18 @@ class ParquetTable:
         if (row := pc.index(is_invalid, True).as_py()) >= 0:
             raise InputError(f"{self.describe_row(first_row + row)}: column {name!r} {cause}")
 
-    def _flatten_column(self, name: str, column: Any, first_row: int, is_required: bool) -> list[Any]:
+    def _flatten_column(self, name: str, column: Any) -> list[Any]:
         if width := self._list_widths.get(name):
             # A null list is null in every flat column.
             return [pc.list_element(column, index) for index in range(width)]
+        return [column]
+
+    def _convert_for_csv(self, name: str, column: Any, first_row: int, is_required: bool) -> Any:
+        if pa.types.is_decimal(column.type):
+            # Arrow writes 0 with 9 decimal places as 0E-9, and 7 as 7.000000000.
+            return pc.replace_substring_regex(column.cast(pa.string()), r"^(0)E.*|\.0+$", r"\1")
         if is_text_type(column.type):
-            column = column.cast(get_value_type(column.type)).cast(pa.string())
+            column = column.cast(pa.string())
             # A text table would not preserve these values.
             causes = {
                 r"[\r\n\x00]": "has a line end or a NUL",
@@ -220,7 +241,7 @@ class ParquetTable:
             }
             for pattern, cause in (causes | ({"^$": "is empty"} if is_required else {})).items():
                 self._refuse_rows(pc.match_substring_regex(column, pattern), first_row, name, cause)
-        return [column]
+        return column
 
 
 def translate_locations(message: str, tables: Mapping[Path, ParquetTable]) -> str:

@@ -2,11 +2,10 @@
 
 import contextlib
 import functools
+import numbers
 import os
-import re
-import urllib.parse
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -14,24 +13,40 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from .column_types import decode_column, decode_type
 from .errors import InputError
+from .hive_partitions import MISSING_SPELLINGS, read_partition_columns
+from .part_files import check_distinct_files, list_parquet_files
 
 READ_BUFFER_BYTES = 1 << 16
-NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
-# These formats keep the files of deleted and replaced rows, and list the current ones in a log.
-TABLE_LOG_FORMATS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+SAMPLE_ROW_COUNT = 256
+
+
+@dataclass(frozen=True)
+class ConversionFailure:
+    """Of a pandas column that has no Arrow type."""
+
+    cause: str
+    contains_numbers: bool
 
 
 @dataclass(frozen=True)
 class TablePart:
-    """`read_batches(row_count, column_names)` yields record batches of at most `row_count` rows."""
+    """`read_batches(row_count, column_names)` yields record batches of at most `row_count` rows.
+
+    The batches and `schema` have the types that `decode_type` returns.
+    """
 
     name: str
     schema: Any
     row_count: int
     read_batches: Callable[[int, list[str]], Iterator[Any]]
-    # The columns that only `key=value` directories hold.
-    partition_keys: frozenset[str] = frozenset()
+    # Of pandas' index.
+    index_names: Sequence[str] = ()
+    # The values of the columns that only `key=value` directories hold.
+    partition_values: Mapping[str, object] = field(default_factory=dict)
+    # These columns have the type null, and must not be used.
+    conversion_failures: Mapping[str, ConversionFailure] = field(default_factory=dict)
 
 
 @contextlib.contextmanager
@@ -43,63 +58,80 @@ def translate_read_errors(name: str, *error_types: type[Exception]) -> Iterator[
         raise InputError(f"cannot read {name}: {error}") from error
 
 
+def make_part(
+    name: str, schema: Any, row_count: int, read_encoded_batches: Callable[[int, list[str]], Iterator[Any]]
+) -> TablePart:
+    def read_batches(batch_row_count: int, column_names: list[str]) -> Iterator[Any]:
+        with translate_read_errors(name):
+            for batch in read_encoded_batches(batch_row_count, column_names):
+                yield pa.record_batch(list(map(decode_column, batch.columns)), names=batch.schema.names)
+
+    indices = (schema.pandas_metadata or {}).get("index_columns", [])
+    index_names = [str(index.get("name")) if isinstance(index, dict) else index for index in indices]
+    plain_schema = pa.schema([(column.name, decode_type(column.type)) for column in schema], schema.metadata)
+    return TablePart(name, plain_schema, row_count, read_batches, index_names)
+
+
 def open_parquet_file(path: Path) -> TablePart:
     def open_file() -> Any:
         """With these options, memory use does not depend on the size of the row groups."""
         return pq.ParquetFile(path, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
 
     def read_batches(row_count: int, column_names: list[str]) -> Iterator[Any]:
-        with translate_read_errors(str(path)), open_file() as file:
+        with open_file() as file:
             yield from file.iter_batches(row_count, columns=column_names)
 
     with translate_read_errors(str(path)), open_file() as file:
-        return TablePart(str(path), file.schema_arrow, file.metadata.num_rows, read_batches)
+        return make_part(str(path), file.schema_arrow, file.metadata.num_rows, read_batches)
 
 
-def convert_data_frame(frame: Any, name: str) -> TablePart:
-    with translate_read_errors(name, pa.ArrowException, TypeError, ValueError):
-        if hasattr(frame, "iloc"):  # pandas, whose index is a column if it has a name
-            table = pa.Table.from_pandas(frame.rename(columns=str), preserve_index=any(frame.index.names))
-        else:
-            table = pa.table(frame)
-
+def open_arrow_table(table: Any, name: str) -> TablePart:
     def read_batches(row_count: int, column_names: list[str]) -> Iterator[Any]:
         return filter(len, table.select(column_names).to_batches(row_count))
 
-    return TablePart(name, table.schema, len(table), read_batches)
+    return make_part(name, table.schema, len(table), read_batches)
 
 
-def check_no_table_log(directory: Path) -> None:
-    for log_name, format_name in TABLE_LOG_FORMATS.items():
-        if any((parent / log_name).is_dir() for parent in (directory, *directory.resolve().parents)):
-            raise InputError(
-                f"{directory} has files of a {format_name} table, which may hold deleted rows; read it with "
-                "its own library, and pass the resulting Arrow table or the list of its current files"
-            )
+def is_numeric_object(value: object) -> bool:
+    """Whether `value` is a number, an array or a tensor, or a container of one."""
+    if isinstance(value, dict | list | tuple):
+        return any(map(is_numeric_object, value.values() if isinstance(value, dict) else value))
+    return not isinstance(value, str) and (isinstance(value, numbers.Number) or hasattr(value, "shape"))
 
 
-def list_parquet_files(path: Path) -> list[Path]:
-    """A directory stands for all files below it, in name order, without markers such as _SUCCESS.
+def convert_pandas_frame(frame: Any, name: str, used_names: Collection[str] | None) -> TablePart:
+    """A named level of the index is a column. A column outside `used_names` gets the type null."""
+    columns = [(str(key), series) for key, series in frame.items()]
+    levels = [
+        (str(key), frame.index.get_level_values(level))
+        for level, key in enumerate(frame.index.names)
+        if key and str(key) not in dict(columns)
+    ]
+    failures = {}
 
-    Unlike Path.rglob, this follows links to directories, and skips no unreadable entry.
-    """
-    visited_directories: dict[Path, Path] = {}
+    def convert_series(key: str, series: Any) -> Any:
+        if used_names is None or key in used_names:
+            try:
+                return pa.array(
+                    series.to_numpy() if str(series.dtype).startswith("Sparse") else series, from_pandas=True
+                )
+            except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+                sample = series.array.dropna()[:SAMPLE_ROW_COUNT]
+                failures[key] = ConversionFailure(str(error), any(map(is_numeric_object, sample)))
+        return pa.nulls(len(frame))
 
-    def list_files(entry: Path) -> Iterator[Path]:
-        if not entry.is_dir():
-            yield entry
-            return
-        if (first_path := visited_directories.setdefault(entry.resolve(), entry)) != entry:
-            raise InputError(
-                f"{first_path} and {entry} are the same directory; remove the link, or pass a list of files"
-            )
-        check_no_table_log(entry)
-        for child in sorted(entry.iterdir()):
-            if child.name[0] not in "._":
-                yield from list_files(child)
+    columns += levels
+    table = pa.table([convert_series(*column) for column in columns], names=[key for key, _ in columns])
+    return replace(
+        open_arrow_table(table, name), index_names=list(dict(levels)), conversion_failures=failures
+    )
 
-    with translate_read_errors(str(path)):
-        return list(list_files(path))
+
+def convert_data_frame(frame: Any, name: str, used_names: Collection[str] | None) -> TablePart:
+    with translate_read_errors(name, pa.ArrowException, TypeError, ValueError):
+        if hasattr(frame, "iloc") and frame.ndim == 2:
+            return convert_pandas_frame(frame, name, used_names)
+        return open_arrow_table(pa.table(frame), name)
 
 
 def add_column(part: TablePart, name: str, make_values: Callable[[int, int], Any]) -> TablePart:
@@ -116,12 +148,7 @@ def add_column(part: TablePart, name: str, make_values: Callable[[int, int], Any
             first_row += len(batch)
 
     schema = part.schema.append(pa.field(name, make_values(0, 0).type))
-    return TablePart(part.name, schema, part.row_count, read_batches)
-
-
-def list_index_names(part: TablePart) -> list[str]:
-    indices = (part.schema.pandas_metadata or {}).get("index_columns", [])
-    return [str(index.get("name")) if isinstance(index, dict) else index for index in indices]
+    return replace(part, schema=schema, read_batches=read_batches)
 
 
 def add_range_index(part: TablePart) -> TablePart:
@@ -141,41 +168,39 @@ def add_range_index(part: TablePart) -> TablePart:
     )
 
 
-def convert_partition_values(texts: Sequence[str | None]) -> Any:
-    """Returns an array of integers, floats or bools if all `texts` spell one kind, else of strings."""
-    strings = pa.array(texts, pa.string())
-    for value_type, pattern in (
-        (pa.int64(), r"-?(0|[1-9]\d*)"),
-        (pa.float64(), r"-?(0|[1-9]\d{0,14})(\.\d+([eE][-+]?\d+)?)?|[nN]a[nN]"),
-        (pa.bool_(), r"[tT]rue|[fF]alse"),
-    ):
-        if all(text is None or re.fullmatch(pattern, text) for text in texts):
-            with contextlib.suppress(pa.ArrowInvalid):  # An integer exceeds 64 bits.
-                return strings.cast(value_type)
-    return strings
-
-
 def repeat_value(value: Any, _first_row: int, row_count: int) -> Any:
     return pa.repeat(value, row_count)
+
+
+def add_partition_value(part: TablePart, key: str, value: Any) -> TablePart:
+    if key in part.schema.names:
+        return part
+    part = add_column(part, key, functools.partial(repeat_value, value))
+    return replace(part, partition_values={**part.partition_values, key: value.as_py()})
 
 
 def open_parquet_files(paths: Sequence[Path], base_directory: str) -> list[TablePart]:
     """A directory `key=value` below `base_directory` gives its files that column, as in Hive and Spark."""
     parts = [add_range_index(open_parquet_file(path)) for path in paths]
-    partitions: dict[str, dict[int, str]] = {}
-    for index, path in enumerate(paths):
-        for name in Path(os.path.relpath(path, base_directory)).parent.parts:
-            key, separator, text = map(urllib.parse.unquote, name.partition("="))
-            if separator and text != NULL_PARTITION_VALUE:
-                partitions.setdefault(key, {})[index] = text
-    added_keys = [frozenset(partitions).difference(part.schema.names) for part in parts]
-    for key, texts in partitions.items():
-        values = convert_partition_values([texts.get(index) for index in range(len(parts))])
-        parts = [
-            add_column(part, key, functools.partial(repeat_value, value))
-            for part, value in zip(parts, values, strict=True)
-        ]
-    return [replace(part, partition_keys=keys) for part, keys in zip(parts, added_keys, strict=True)]
+    with translate_read_errors(base_directory):
+        columns = read_partition_columns(paths, base_directory)
+    for key, values in columns.items():
+        parts = [add_partition_value(part, key, value) for part, value in zip(parts, values, strict=True)]
+    return parts
+
+
+def check_no_ambiguous_null(
+    parts: Sequence[TablePart], column_names: Sequence[str], remedy: str, null_text: object = None
+) -> None:
+    """A directory name has no type, so among strings, `key=NULL` may be a null or that string."""
+    for part in parts:
+        for name in column_names:
+            value = part.partition_values.get(name)
+            if isinstance(value, str) and value not in ("", null_text) and value.lower() in MISSING_SPELLINGS:
+                raise InputError(
+                    f"{part.name}: the directory {name}={value} may stand for null or for the text "
+                    f"{value!r}; {remedy}"
+                )
 
 
 def flatten_sources(source: Any, parameter: str) -> Iterator[tuple[str, Any]]:
@@ -186,21 +211,33 @@ def flatten_sources(source: Any, parameter: str) -> Iterator[tuple[str, Any]]:
         yield parameter, source
 
 
-def open_parts(source: Any, parameter: str) -> list[TablePart]:
-    """`source` is a path, a DataFrame or a sequence of them. Messages name a DataFrame by `parameter`."""
+def open_parts(
+    source: Any, parameter: str, checks_parts: bool, used_names: Collection[str] | None = None
+) -> list[TablePart]:
+    """`source` is a path, a DataFrame or a sequence of them. Messages name a DataFrame by `parameter`.
+
+    With `used_names`, only those columns may be read.
+    """
     sources = dict(flatten_sources(source, parameter))
     paths = {name: Path(item) for name, item in sources.items() if isinstance(item, str | os.PathLike)}
-    files = {name: list_parquet_files(path) for name, path in paths.items()}
+    files = {}
+    for name, path in paths.items():
+        with translate_read_errors(str(path)):
+            files[name] = list_parquet_files(path, checks_parts)
     if not sources or not all(files.values()):
         empty_source = next((paths[name] for name in files if not files[name]), source)
         raise InputError(f"{empty_source} has no Parquet files")
     all_files = [file for source_files in files.values() for file in source_files]
     base_directory = os.path.commonpath([os.path.abspath(path) for path in paths.values()] or ["/"])
     file_parts = dict(zip(all_files, open_parquet_files(all_files, base_directory), strict=True))
+    if checks_parts:
+        check_distinct_files(all_files)
     parts = []
     for name, item in sources.items():
         parts += (
-            [file_parts[file] for file in files[name]] if name in files else [convert_data_frame(item, name)]
+            [file_parts[file] for file in files[name]]
+            if name in files
+            else [convert_data_frame(item, name, used_names)]
         )
     return parts
 
@@ -209,9 +246,9 @@ def find_column_types(parts: Sequence[TablePart]) -> dict[str, Any]:
     """Returns each column's type in the first part that has rows and does not give it the type null."""
     column_types: dict[str, Any] = {}
     for part in parts:
-        for field in part.schema if part.row_count > 0 else []:
-            if pa.types.is_null(column_types.get(field.name, pa.null())):
-                column_types[field.name] = field.type
+        for column in part.schema if part.row_count > 0 else []:
+            if pa.types.is_null(column_types.get(column.name, pa.null())):
+                column_types[column.name] = column.type
     return column_types
 
 
