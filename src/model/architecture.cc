@@ -1,6 +1,7 @@
 #include "model/architecture.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "common/error.h"
@@ -49,9 +50,14 @@ std::unique_ptr<Layer> add_model_options(const ModelContext& context, const Laye
 
 }  // namespace
 
+std::span<const Architecture* const> list_architectures() {
+  static constexpr std::array kArchitectures = {&kSageArchitecture, &kGcnArchitecture, &kGatArchitecture,
+                                                &kGinArchitecture, &kGineArchitecture};
+  return kArchitectures;
+}
+
 const Architecture& get_architecture(const ModelSpec& spec) {
-  for (const Architecture* architecture :
-       {&kSageArchitecture, &kGcnArchitecture, &kGatArchitecture, &kGinArchitecture, &kGineArchitecture}) {
+  for (const Architecture* architecture : list_architectures()) {
     if (architecture->name == spec.config.model) {
       return *architecture;
     }
@@ -91,13 +97,10 @@ std::vector<std::string> describe_unused_settings(const ModelSpec& spec) {
       !architecture.has_own_dropout) {
     notes.emplace_back("--dropout has no effect, because the model has no hidden layer.");
   }
-  const auto is_norm_tensor = [](const TensorSpec& tensor) {
-    return tensor.key.find("norms.") != std::string::npos;
-  };
-  if (config.layer_norm && std::ranges::none_of(list_model_tensors(spec), is_norm_tensor)) {
+  if (config.layer_norm && !uses_layer_norm(spec)) {
     notes.emplace_back("--layer-norm has no effect, because the model has no hidden layer.");
   }
-  if (config.residual && !has_residual(spec, 0) && (config.layers == 1 || !has_residual(spec, 1))) {
+  if (config.residual && !uses_residual(spec)) {
     notes.emplace_back(
         "--residual has no effect, because no layer has a hidden input and a hidden output; "
         "--linear-residual applies to every layer.");
@@ -178,6 +181,25 @@ bool uses_edge_features(const ModelSpec& spec) {
 bool uses_edge_weights(const ModelSpec& spec) {
   return spec.dataset_has_edge_weights && spec.config.edge_weights;
 }
+
+bool uses_layer_norm(const ModelSpec& spec) {
+  return spec.config.layer_norm &&
+         std::ranges::any_of(list_model_tensors(spec), is_norm_key, &TensorSpec::key);
+}
+
+bool uses_residual(const ModelSpec& spec) {
+  return has_residual(spec, 0) || (spec.config.layers > 1 && has_residual(spec, 1));
+}
+
+Standardization get_used_standardization(const ModelSpec& spec) {
+  Standardization standardization = spec.standardization;
+  if (!uses_edge_features(spec)) {
+    standardization.edge_features.clear();
+  }
+  return standardization;
+}
+
+bool is_norm_key(std::string_view key) { return key.find("norms.") != std::string_view::npos; }
 
 // The projection of a mean of features is not the mean of their projections.
 bool can_split_hubs(const JobConfig& config) {

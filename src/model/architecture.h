@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -72,6 +73,8 @@ extern const Architecture kGinArchitecture;
 extern const Architecture kGineArchitecture;
 extern const Architecture kSageArchitecture;
 
+std::span<const Architecture* const> list_architectures();
+
 // Throws kInvalidArgument if spec.config.model is not in the table.
 const Architecture& get_architecture(const ModelSpec& spec);
 
@@ -104,8 +107,17 @@ std::vector<AffineKeys> list_affine_keys(const ModelSpec& spec, int layer_index)
 std::unique_ptr<LayerFactory> make_layer_factory(const ModelContext& context, CsrMatrix in_edges,
                                                  StaticExchange& exchange);
 
+// Whether the setting is on and some layer applies it. A linear residual connection counts as a residual one.
 bool uses_edge_weights(const ModelSpec& spec);
 bool uses_edge_features(const ModelSpec& spec);
+bool uses_layer_norm(const ModelSpec& spec);
+bool uses_residual(const ModelSpec& spec);
+
+// spec.standardization without that of unused edge features.
+Standardization get_used_standardization(const ModelSpec& spec);
+
+// Whether the tensor belongs to a layer normalization.
+bool is_norm_key(std::string_view key);
 
 // Whether the owners of a hub's in-neighbors send partial means instead of rows.
 bool can_split_hubs(const JobConfig& config);

@@ -1,7 +1,10 @@
 #include "model/export.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
@@ -14,6 +17,8 @@ using nlohmann::json;
 
 constexpr std::string_view kMetadataKey = "__metadata__";
 constexpr const char* kInputDescriptionKey = "halograph_input";
+constexpr const char* kArchitectureKey = "halograph_architecture";
+constexpr const char* kModelDescriptionKey = "halograph_model";
 constexpr size_t kHeaderAlignment = 8;
 constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
 // The header, a tensor, its shape and the shape's numbers.
@@ -51,27 +56,58 @@ json read_header(ByteView& file) {
   return header;
 }
 
-// Returns the offset of the tensor in `data`.
-uint64_t read_tensor(json entry, const TensorLayout& layout, ByteView data, std::span<float> values) {
-  if (!entry.is_object() || entry["dtype"] != "F32" || entry["shape"] != json(layout.shape)) {
+struct BFloat16 {
+  uint16_t bits;
+
+  explicit operator float() const { return std::bit_cast<float>(uint32_t{bits} << 16); }
+};
+
+struct ElementType {
+  std::string_view name;
+  size_t byte_count;
+  void (*convert_values)(ByteView data, std::span<float> values);
+};
+
+template <typename Element>
+constexpr ElementType make_element_type(std::string_view name) {
+  return {name, sizeof(Element), [](ByteView data, std::span<float> values) {
+            for (size_t index = 0; index < values.size(); ++index) {
+              Element element{};
+              std::memcpy(&element, &data[index * sizeof(Element)], sizeof(Element));
+              values[index] = static_cast<float>(element);
+            }
+          }};
+}
+
+constexpr std::array kElementTypes = {make_element_type<float>("F32"), make_element_type<_Float16>("F16"),
+                                      make_element_type<BFloat16>("BF16"), make_element_type<double>("F64")};
+
+// Returns the offset and byte count of the tensor in `data`.
+std::pair<uint64_t, uint64_t> read_tensor(json entry, const TensorLayout& layout, ByteView data,
+                                          std::span<float> values) {
+  if (!entry.is_object() || entry["shape"] != json(layout.shape)) {
     refuse_file(
-        "describes '{}' as {}, expected dtype F32 and shape [{}]; if only the outputs differ, pass "
-        "--new-output-layer",
+        "describes '{}' as {}, expected shape [{}]; if only the outputs differ, pass --new-output-layer",
         layout.key, entry.dump(), fmt::join(layout.shape, ","));
   }
+  const auto* type = std::ranges::find_if(
+      kElementTypes, [&](const ElementType& candidate) { return entry["dtype"] == json(candidate.name); });
+  if (type == kElementTypes.end()) {
+    refuse_file("has dtype {} for '{}', expected F32, F16, BF16 or F64", entry["dtype"].dump(), layout.key);
+  }
+  const uint64_t byte_count = values.size() * type->byte_count;
   const json& offsets = entry["data_offsets"];
   const bool has_begin = offsets.is_array() && !offsets.empty() && offsets[0].is_number_unsigned();
   const uint64_t begin = has_begin ? offsets[0].get<uint64_t>() : 0;
-  if (begin > data.size() || values.size_bytes() > data.size() - begin ||
-      offsets != json{begin, begin + values.size_bytes()}) {
+  if (begin > data.size() || byte_count > data.size() - begin || offsets != json{begin, begin + byte_count}) {
     refuse_file("has data_offsets {} for '{}', expected {} bytes within the {} bytes of data", offsets.dump(),
-                layout.key, values.size_bytes(), data.size());
+                layout.key, byte_count, data.size());
   }
-  data.copy(reinterpret_cast<char*>(values.data()), values.size_bytes(), begin);
+  type->convert_values(data.substr(begin), values);
   if (!std::ranges::all_of(values, [](float value) { return std::isfinite(value); })) {
-    refuse_file("has a value in '{}' that is not finite", layout.key);
+    refuse_file("has a value in '{}' that is not finite in F32", layout.key);
   }
-  return begin;
+  return {begin, byte_count};
 }
 
 // The format allows no overlap and no byte outside a tensor. `ranges` holds each offset and byte count.
@@ -109,10 +145,7 @@ json describe_extensions(const ModelSpec& spec) {
   if (config.input_projection) {
     arguments["input_projection"] = true;
   }
-  Standardization standardization = spec.standardization;
-  if (!uses_edge_features(spec)) {
-    standardization.edge_features.clear();
-  }
+  const Standardization standardization = get_used_standardization(spec);
   if (!standardization.is_identity()) {
     arguments["standardization"] = format_standardization(standardization);
   }
@@ -124,7 +157,10 @@ json describe_extensions(const ModelSpec& spec) {
 Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights,
                          const std::string& input_description) {
   check_invariant(weights.size() == get_weight_count(spec), "weights has get_weight_count values");
-  json header = {{kMetadataKey, {{"format", "pt"}}}};
+  json header = {{kMetadataKey,
+                  {{"format", "pt"},
+                   {kArchitectureKey, describe_architecture(spec).dump()},
+                   {kModelDescriptionKey, describe_model(spec).dump()}}}};
   if (!input_description.empty()) {
     header[kMetadataKey][kInputDescriptionKey] = input_description;
   }
@@ -145,20 +181,26 @@ Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights,
   return file;
 }
 
-std::string decode_input_description(ByteView file) {
-  json metadata = read_header(file)[kMetadataKey];
-  return metadata.is_object() && metadata[kInputDescriptionKey].is_string()
-             ? metadata[kInputDescriptionKey].get<std::string>()
-             : "";
+WeightsHeader decode_weights_header(ByteView file) {
+  ByteView data = file;
+  json header = read_header(data);
+  WeightsHeader result{
+      .is_native = header.contains(kMetadataKey) && file.substr(sizeof(uint64_t)).starts_with(header.dump()),
+      .data_offset = file.size() - data.size()};
+  // decode_safetensors names a malformed entry.
+  for (const auto& [key, entry] : header.items()) {
+    if (key != kMetadataKey && entry.is_object() && entry["shape"].is_array() &&
+        std::ranges::all_of(entry["shape"], &json::is_number_unsigned)) {
+      entry["shape"].get_to(result.shapes[key]);
+    }
+  }
+  const auto get_metadata = [&metadata = header[kMetadataKey]](const char* key) {
+    return metadata.is_object() && metadata[key].is_string() ? metadata[key].get<std::string>() : "";
+  };
+  result.input_description = get_metadata(kInputDescriptionKey);
+  result.architecture = get_metadata(kArchitectureKey);
+  return result;
 }
-
-bool has_native_header(ByteView file) {
-  ByteView tensors = file;
-  const json header = read_header(tensors);
-  return header.contains(kMetadataKey) && file.substr(sizeof(uint64_t)).starts_with(header.dump());
-}
-
-bool has_tensor(ByteView file, const std::string& key) { return read_header(file).contains(key); }
 
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, OutputLayer output_layer) {
   json header = read_header(file);
@@ -180,7 +222,7 @@ std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file, Outp
       refuse_file("lacks the tensor '{}'; check the job's model and layers", layout.key);
     }
     const std::span<float> values = std::span(weights).subspan(layout.offset, layout.element_count);
-    ranges.emplace_back(read_tensor(header[layout.key], layout, file, values), values.size_bytes());
+    ranges.push_back(read_tensor(header[layout.key], layout, file, values));
     header.erase(layout.key);
     if (layout.is_constant_zero && weights[layout.offset] != 0) {
       refuse_file("has {} in '{}', expected 0, because the tensor is not trained", weights[layout.offset],

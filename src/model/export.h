@@ -7,23 +7,29 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "model/architecture_settings.h"
 #include "model/model_spec.h"
 
 namespace halograph {
 
-// Unless it is empty, `input_description` is stored in the file's metadata.
+// The file's metadata has describe_architecture, describe_model and, unless it is empty, `input_description`.
 Bytes encode_safetensors(const ModelSpec& spec, std::span<const float> weights,
                          const std::string& input_description = "");
 
-// Empty if `file` has none. Throws kInvalidArgument for an invalid header.
-std::string decode_input_description(ByteView file);
+struct WeightsHeader {
+  // From the metadata. Each is empty if the file has none.
+  std::string input_description;
+  std::string architecture;
+  TensorShapes shapes;
+  // Whether the header has metadata and sorted keys, as every release writes it. The safetensors library
+  // starts a tensor with "dtype" instead.
+  bool is_native = false;
+  // Where the tensors begin in the file.
+  size_t data_offset = 0;
+};
 
 // Throws kInvalidArgument for an invalid header.
-bool has_tensor(ByteView file, const std::string& key);
-
-// Whether the header has metadata and sorted keys, as every release writes it. The safetensors library starts
-// a tensor with "dtype" instead. Throws kInvalidArgument for an invalid header.
-bool has_native_header(ByteView file);
+WeightsHeader decode_weights_header(ByteView file);
 
 enum class OutputLayer : uint8_t {
   kFromFile,
@@ -32,7 +38,7 @@ enum class OutputLayer : uint8_t {
 };
 
 // Throws kInvalidArgument, naming the key, unless `file` holds exactly the tensors of `spec`, apart from a
-// new output layer.
+// new output layer. F16, BF16 and F64 are converted.
 std::vector<float> decode_safetensors(const ModelSpec& spec, ByteView file,
                                       OutputLayer output_layer = OutputLayer::kFromFile);
 

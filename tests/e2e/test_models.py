@@ -208,6 +208,7 @@ def test_optimizer_options_from_initial_weights_match_pytorch(model_name, datase
     safetensors.save_file(model.state_dict(), tmp_path / "initial.safetensors")
 
     flags += ("--initial-weights", tmp_path / "initial.safetensors", "--steps", 12, "--weight-decay", 0.01)
+    flags += ("--residual=off", "--standardize=on")
     run = run_job(dataset, *flags, "--max-gradient-norm", 0.3, "--learning-rate-schedule", "cosine")
 
     assert run.read_losses() == pytest.approx(train_reference(model, run, graph), rel=2e-4)
@@ -547,7 +548,7 @@ def test_default_layers_yield_to_a_flag_and_to_initial_weights(model_name, flag,
 
 def test_initial_weights_with_a_trained_gin_eps_are_refused(datasets, run_job, shared_cluster, tmp_path):
     dataset = datasets["multiclass"][1]
-    flags = (*EXACT, "--model", "gin", "--steps", 0)
+    flags = (*EXACT, "--model", "gin", "--steps", 0, "--residual=off", "--edge-weights=on")
     weights = safetensors.load_file(run_job(dataset, *flags).path / "model.safetensors")
     safetensors.save_file(weights | {"convs.1.eps": torch.tensor([0.25])}, tmp_path / "weights")
 

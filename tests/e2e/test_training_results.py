@@ -85,7 +85,17 @@ def test_exact_training_matches_pytorch_geometric(is_degenerate, small_graph, sm
     weights = tmp_path / "initial.safetensors"
     expected_losses = train_reference(graph, weights, step_count=20, hidden=24)
 
-    flags = (*EXACT, "--steps", 20, "--hidden", 24, "--initial-weights", weights, "--scores")
+    flags = (
+        *EXACT,
+        "--steps",
+        20,
+        "--hidden",
+        24,
+        "--initial-weights",
+        weights,
+        "--residual=off",
+        "--scores",
+    )
     run = train_graph(dataset, tmp_path / "run", 4, *flags)
 
     assert run.read_losses() == pytest.approx(expected_losses, rel=1e-4)

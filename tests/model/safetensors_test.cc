@@ -43,6 +43,24 @@ TEST_F(SafetensorsTest, ReadsTensorsInAnyOrder) {
   EXPECT_THAT(decode_safetensors(spec_, make_file(make_header(bias_entry_))), testing::ElementsAre(3, 2, 1));
 }
 
+TEST_F(SafetensorsTest, ConvertsEveryFloatingPointType) {
+  const auto read_bias = [&](std::string_view type_name, auto element) {
+    Bytes file =
+        make_file(make_header(fmt::format(R"({{"dtype": "{}", "shape": [1], "data_offsets": [8, {}]}})",
+                                          type_name, 8 + sizeof(element))),
+                  {1, 2});
+    ByteWriter(file).write_value(element);
+    return decode_safetensors(spec_, file).front();
+  };
+  EXPECT_EQ(read_bias("F16", uint16_t{0xbe00}), -1.5F);
+  EXPECT_EQ(read_bias("F16", uint16_t{1}), 0x1p-24F);
+  EXPECT_EQ(read_bias("BF16", uint16_t{0xbfc0}), -1.5F);
+  EXPECT_EQ(read_bias("F64", 0.1), 0.1F);
+  EXPECT_THAT([&] { read_bias("F16", uint16_t{0x7c00}); },
+              throws_error(ErrorCode::kInvalidArgument, "not finite"));
+  EXPECT_THAT([&] { read_bias("F64", 1e300); }, throws_error(ErrorCode::kInvalidArgument, "not finite"));
+}
+
 TEST_F(SafetensorsTest, RefusesEveryTruncation) {
   const Bytes file = make_file(make_header(bias_entry_));
   for (size_t size = 0; size < file.size(); ++size) {
@@ -51,7 +69,7 @@ TEST_F(SafetensorsTest, RefusesEveryTruncation) {
 }
 
 TEST_F(SafetensorsTest, NamesAMalformedTensor) {
-  for (const char* entry : {"7", "{}", R"({"dtype": "F16", "shape": [1], "data_offsets": [8, 10]})",
+  for (const char* entry : {"7", "{}", R"({"dtype": "I32", "shape": [1], "data_offsets": [8, 12]})",
                             R"({"dtype": "F32", "shape": [2], "data_offsets": [4, 12]})",
                             R"({"dtype": "F32", "shape": [1], "data_offsets": [-4, 0]})",
                             R"({"dtype": "F32", "shape": [1], "data_offsets": [18446744073709551614, 2]})"}) {

@@ -13,7 +13,8 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
 import torch
-from safetensors.torch import load_file
+from safetensors import safe_open
+from safetensors.torch import load_file, save_file
 from torch import Tensor
 from torch_geometric.nn import GINEConv, models
 from torch_geometric.nn.models.basic_gnn import BasicGNN
@@ -212,6 +213,21 @@ def build_model(description: Mapping[str, Any]) -> torch.nn.Module:
     return model
 
 
+def check_description(path: Path, recorded: Mapping[str, Any], description: Mapping[str, Any]) -> None:
+    """Raises ValueError if `description` gives the weights in `path` another function than `recorded`."""
+    expected, actual = (
+        {**entry["arguments"], "uses_edge_weights": bool(entry.get("uses_edge_weights"))}
+        for entry in (recorded, description)
+    )
+    # A user may remove the standardization, to apply it outside a stock class.
+    ignored_names = {"dropout"} | ({"standardization"} - actual.keys())
+    for name in sorted((expected.keys() | actual.keys()) - ignored_names):
+        if expected.get(name) != actual.get(name):
+            raise ValueError(
+                f"{name} is {expected.get(name)} in {path}, but {actual.get(name)} in model.json"
+            )
+
+
 def load_model(
     run_directory: str | os.PathLike[str], weights: Literal["final", "best"] = "final"
 ) -> torch.nn.Module:
@@ -219,6 +235,19 @@ def load_model(
     if weights not in WEIGHT_FILE_NAMES:
         raise ValueError(f"weights is {weights!r}, expected 'final' or 'best'")
     directory = Path(run_directory)
-    model = build_model(json.loads((directory / "model.json").read_text(encoding="utf-8")))
-    model.load_state_dict(load_file(directory / WEIGHT_FILE_NAMES[weights]), strict=True)
-    return model.eval()
+    path = directory / WEIGHT_FILE_NAMES[weights]
+    description = json.loads((directory / "model.json").read_text(encoding="utf-8"))
+    model: Any = build_model(description)
+    model.load_state_dict(load_file(path), strict=True)
+    with safe_open(path, framework="pt") as file:
+        model.halograph_metadata = file.metadata() or {}
+    if recorded := model.halograph_metadata.get("halograph_model"):
+        check_description(path, json.loads(recorded), description)
+    result: torch.nn.Module = model.eval()
+    return result
+
+
+def save_weights(model: torch.nn.Module, path: str | os.PathLike[str]) -> None:
+    """Writes a file for `initial_weights`. A model from `load_model` keeps the metadata of its file."""
+    tensors = {key: tensor.contiguous() for key, tensor in model.state_dict().items()}
+    save_file(tensors, path, metadata={"format": "pt", **getattr(model, "halograph_metadata", {})})

@@ -10,6 +10,7 @@
 #include "dataset/input_description.h"
 #include "dataset/job_view.h"
 #include "model/export.h"
+#include "training/initial_architecture.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -29,19 +30,21 @@ void attach_replay_record(Submission& submission) {
   submission.initial_model_state = serialize_message(state);
 }
 
-// The optional layers that a model has by default follow its initial weights.
-void apply_layers_of_weights(const std::filesystem::path& path, const nlohmann::json& settings,
-                             JobConfig& config) {
-  try {
-    if (config.model.starts_with("gin") && !settings.contains("layer_norm")) {
-      config.layer_norm = has_tensor(read_file(path), "norms.0.weight");
-    }
-    if (config.model == "gcn" && config.linear_head == "auto" && has_tensor(read_file(path), "lin.weight")) {
-      config.linear_head = "on";
-    }
-  } catch (const Error& error) {
-    throw_error(error.get_code(), "{}: {}", path.native(), error.what());
+// The value of standardize that gives `graph` the units of `training`. Those of other outputs fit no target.
+std::string adapt_standardization(DatasetInfo training, const DatasetInfo& graph, bool has_new_output_layer) {
+  if (has_new_output_layer || (training.feature_count > 0 && (training.task != graph.task ||
+                                                              training.output_count != graph.output_count))) {
+    training.standardization.targets = graph.standardization.targets;
   }
+  // The shape of the first layer is then refused.
+  if (training.feature_count > 0 && training.feature_count != graph.feature_count) {
+    training.standardization.features = graph.standardization.features;
+  }
+  training.task = graph.task;
+  training.output_count = graph.output_count;
+  JobConfig config;
+  adapt_job_settings(training, graph, config);
+  return config.standardize;
 }
 
 }  // namespace
@@ -49,15 +52,16 @@ void apply_layers_of_weights(const std::filesystem::path& path, const nlohmann::
 void SubmissionFlags::add_to_command(CLI::App& command) {
   add_workers_flag(command, worker_count_);
   command.add_option("--name", name_, "A name for the job in lists and on the dashboard");
-  CLI::Option* initial_weights =
-      command
-          .add_option("--initial-weights", initial_weights_path_,
-                      "Start from a safetensors file with PyTorch Geometric's keys")
-          ->type_name("FILE");
+  CLI::Option* initial_weights = command
+                                     .add_option("--initial-weights", initial_weights_path_,
+                                                 "Start from a safetensors file with PyTorch Geometric's "
+                                                 "keys; the architecture settings default to the file's")
+                                     ->type_name("FILE");
   command.add_flag("--new-output-layer", has_new_output_layer_,
                    "Replace the output layer of --initial-weights with a random one, for other labels");
   command.add_flag("--allow-mismatch", allows_mismatch_,
-                   "Match the features and classes of --initial-weights by position, whatever their names");
+                   "Match the features and classes of --initial-weights by position, whatever their names, "
+                   "and accept settings that conflict with their architecture");
   command
       .add_option("--resume-from", resume_directory_,
                   "Continue from the output of export --checkpoint or from an --archive-directory; the "
@@ -105,10 +109,10 @@ Submission SubmissionFlags::read_submission(const std::string& model_checksum) c
     throw CommandExit(kExitUsage, "--workers is required");
   }
   settings.update(job_flags_.read_settings());
-  submission.config = parse_job_config(settings);
   if (!initial_weights_path_.empty()) {
-    apply_layers_of_weights(initial_weights_path_, settings, submission.config);
+    settings = merge_architecture(read_architecture(initial_weights_path_), std::move(settings));
   }
+  submission.config = parse_job_config(settings);
   return submission;
 }
 
@@ -165,16 +169,50 @@ void SubmissionFlags::attach_dataset(Submission& submission, const std::string& 
   }
 }
 
+JobConfig SubmissionFlags::match_initial_weights(const Submission& submission, const DatasetInfo& training,
+                                                 const DatasetInfo& dataset) const {
+  nlohmann::json settings = submission.replay ? submission.replay->settings : nlohmann::json::object();
+  settings.update(job_flags_.read_settings());
+  if (settings.value("standardize", nlohmann::json()) == "auto") {
+    settings.erase("standardize");
+  }
+  nlohmann::json architecture = read_architecture(initial_weights_path_);
+  if (training.feature_count > 0 || architecture.value("standardize", nlohmann::json()) == "off") {
+    JobConfig config = submission.config;
+    config.standardize = "auto";
+    architecture["standardize"] =
+        adapt_standardization(training, view_dataset_info(config, dataset), has_new_output_layer_);
+  }
+  // A new output layer may add or remove the linear head, so the weights are matched with their own.
+  const bool may_change_head = has_new_output_layer_ && settings.erase("linear_head") > 0;
+  auto [config, conflict] = match_architecture(architecture, settings, dataset);
+  if (may_change_head) {
+    config.linear_head = submission.config.linear_head;
+  }
+  if (!conflict.empty()) {
+    if (!allows_mismatch_ && !submission.replay) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "{}: {}. Omit a setting to get the weights' value, or pass --allow-mismatch to change the model; "
+          "--new-output-layer may change linear_head",
+          initial_weights_path_, conflict);
+    }
+    print_notice("warning: {}", conflict);
+  }
+  return config;
+}
+
 void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_from_input_files) const {
-  const DatasetInfo graph =
-      view_dataset_info(submission.config, open_dataset(submission.dataset_location)->get_info());
+  const DatasetInfo dataset = open_dataset(submission.dataset_location)->get_info();
+  const DatasetInfo training = read_input_description(initial_weights_path_);
+  submission.config = match_initial_weights(submission, training, dataset);
+  const DatasetInfo graph = view_dataset_info(submission.config, dataset);
   const ModelSpec spec = make_model_spec(submission.config, graph);
   validate_model_spec(spec);
   submission.initial_model_state = make_initial_model_state(
       spec, read_weights_file(spec, initial_weights_path_,
                               has_new_output_layer_ ? OutputLayer::kNew : OutputLayer::kFromFile));
 
-  DatasetInfo training = read_input_description(initial_weights_path_);
   if (!allows_mismatch_ && training.feature_count > 0) {
     check_feature_names(training, graph);
     check_edge_feature_names(spec, training, graph);
@@ -189,22 +227,10 @@ void SubmissionFlags::attach_initial_weights(Submission& submission, bool is_fro
     check_reverse_edges(training, graph);
     check_missing_value_replacements(spec, training, graph);
   }
-  if (submission.config.standardize != "auto") {
-    return;
-  }
-  // The weights fit only the units that they were trained in. Those of another task fit no target's.
-  if (has_new_output_layer_ || (training.feature_count > 0 && training.task != graph.task)) {
-    training.standardization.targets = graph.standardization.targets;
-  }
-  training.task = graph.task;
-  training.output_count = graph.output_count;
-  JobConfig adapted_config = submission.config;
-  adapt_job_settings(training, graph, adapted_config);
-  submission.config.standardize = adapted_config.standardize;
-  if (submission.config.standardize == "off") {
+  if (submission.config.standardize == "off" && !has_setting("standardize")) {
     print_notice(
         "warning: the dataset has badly scaled columns, but --initial-weights were trained without a "
-        "standardization, so the job uses none; --standardize on applies the dataset's");
+        "standardization, so the job uses none; --standardize on --allow-mismatch applies the dataset's");
   }
 }
 

@@ -22,6 +22,11 @@ class SubmissionFlags {
   // Whether a flag or the --config file has the job setting `name`.
   bool has_setting(const std::string& name) const { return job_flags_.read_settings().contains(name); }
 
+  // Whether attach_dataset may still change the job setting `name`.
+  bool depends_on_dataset(std::string_view name) const {
+    return !initial_weights_path_.empty() && is_architecture_setting(name);
+  }
+
   // Throws kConflict if results in `output_directory` could replace --initial-weights, unless those are an
   // earlier result in it.
   void check_weights_are_kept(const std::filesystem::path& output_directory) const;
@@ -38,6 +43,9 @@ class SubmissionFlags {
                       bool is_from_input_files = false) const;
 
  private:
+  // The settings with which the job computes on `dataset` what --initial-weights computed on `training`.
+  JobConfig match_initial_weights(const Submission& submission, const DatasetInfo& training,
+                                  const DatasetInfo& dataset) const;
   void attach_initial_weights(Submission& submission, bool is_from_input_files) const;
 
   JobFlags job_flags_;

@@ -14,6 +14,7 @@
 #include "common/checksum.h"
 #include "dataset/job_view.h"
 #include "model/architecture.h"
+#include "training/initial_architecture.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -84,6 +85,22 @@ JobConfig adapt_config_to_graph(JobConfig config, const DatasetInfo& training, c
   return config;
 }
 
+// The user may have replaced the file with the weights of another run.
+std::vector<float> read_run_weights(const PredictFlags& flags, const JobConfig& config,
+                                    const DatasetInfo& training) {
+  const std::filesystem::path path =
+      flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName);
+  const ModelSpec spec = make_model_spec(config, training);
+  std::vector<float> weights = read_weights_file(spec, path);
+  const std::string conflict =
+      match_architecture(read_architecture(path), describe_architecture(spec), training).conflict;
+  if (!conflict.empty()) {
+    throw_error(ErrorCode::kInvalidArgument, "{} does not belong to the {} beside it, because {}",
+                path.native(), kSummaryFileName, conflict);
+  }
+  return weights;
+}
+
 void check_no_training_results(const std::filesystem::path& directory) {
   if (std::filesystem::exists(directory / kModelFileName) || !find_result_files(directory).job_id.empty()) {
     throw_error(ErrorCode::kConflict, "{} holds the results of a training job; choose another --output",
@@ -142,9 +159,7 @@ void run_predict_command(const PredictFlags& flags) {
   const JobConfig config = parse_job_config(training_summary.at("config"));
   const DatasetInfo training =
       view_dataset_info(config, parse_dataset_info(training_summary.at("dataset_info")));
-  const std::vector<float> weights = read_weights_file(
-      make_model_spec(config, training),
-      flags.run_directory / (flags.selection.model == "best" ? kBestModelFileName : kModelFileName));
+  const std::vector<float> weights = read_run_weights(flags, config, training);
   check_no_training_results(flags.output_directory);
   flags.input.check_files_are_kept(flags.output_directory);
 

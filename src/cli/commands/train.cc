@@ -118,8 +118,13 @@ class TrainingRun {
     check_archive_is_kept(run_directory_, submission.config.archive_directory,
                           flags_.export_options.has_checkpoint);
     // The settings are compared first by themselves, because preparing the input may take minutes.
-    bool continues =
-        !settings_.empty() && can_continue_run(describe_settings(submission, /*has_dataset=*/false));
+    nlohmann::json known_settings = describe_settings(submission, /*has_dataset=*/false);
+    for (const JobConfigField& field : get_job_config_fields()) {
+      if (flags_.submission.depends_on_dataset(field.name)) {
+        known_settings.erase(get_flag_name(field.name));
+      }
+    }
+    bool continues = !settings_.empty() && can_continue_run(known_settings);
     const nlohmann::json settings = attach_dataset(
         submission,
         make_dataset(submission, continues && (state_.has_unfinished_job() || (is_finished && !overwrites))));

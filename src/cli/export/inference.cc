@@ -3,6 +3,7 @@
 #include "cli/client/job_progress.h"
 #include "cli/client/temporary_job.h"
 #include "cli/export/node_results.h"
+#include "model/architecture_settings.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -10,28 +11,22 @@ namespace {
 
 // Keeps only the settings that define the forward pass and its metrics.
 JobConfig make_inference_config(const JobConfig& training, const ResultSelection& selection) {
-  return {.model = training.model,
-          .layers = training.layers,
-          .hidden = training.hidden,
-          .heads = training.heads,
-          .layer_norm = training.layer_norm,
-          .residual = training.residual,
-          .linear_residual = training.linear_residual,
-          .input_projection = training.input_projection,
-          .linear_head = training.linear_head,
-          .edge_weights = training.edge_weights,
-          .edge_features = training.edge_features,
-          .standardize = training.standardize,
-          .model_outputs = training.model_outputs,
-          .steps = 0,
-          .loss = training.loss,
-          .huber_delta = training.huber_delta,
-          .focal_gamma = training.focal_gamma,
-          .class_weights = training.class_weights,
-          .metric = training.metric,
-          .staleness = 0,
-          .output_scores = selection.has_scores,
-          .output_embeddings = selection.has_embeddings};
+  JobConfig config = {.model_outputs = training.model_outputs,
+                      .steps = 0,
+                      .loss = training.loss,
+                      .huber_delta = training.huber_delta,
+                      .focal_gamma = training.focal_gamma,
+                      .class_weights = training.class_weights,
+                      .metric = training.metric,
+                      .staleness = 0,
+                      .output_scores = selection.has_scores,
+                      .output_embeddings = selection.has_embeddings};
+  for (const JobConfigField& field : get_job_config_fields()) {
+    if (is_architecture_setting(field.name)) {
+      std::visit([&](auto member) { config.*member = training.*member; }, field.member);
+    }
+  }
+  return config;
 }
 
 }  // namespace

@@ -7,12 +7,14 @@
 #include "cli/export/saved_job.h"
 #include "cli/json_files.h"
 #include "cli/notice.h"
+#include "common/checksum.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "dataset/import/fields.h"
 #include "dataset/input_description.h"
 #include "model/architecture.h"
 #include "model/export.h"
+#include "training/trainer.h"
 
 namespace halograph {
 namespace {
@@ -27,6 +29,19 @@ void read_direction_from_summary(const std::filesystem::path& weights_path, Data
     training.checksum = recorded.checksum;
     training.is_direction_unknown = recorded.is_direction_unknown;
   }
+}
+
+// Empty unless the summary beside the file describes it. No summary has the digest of the best weights.
+nlohmann::json read_architecture_from_summary(const std::filesystem::path& weights_path, ByteView data) {
+  if (is_result_file(weights_path)) {
+    const nlohmann::json summary = read_json_file(weights_path.parent_path() / kSummaryFileName);
+    if (weights_path.filename() == kBestModelFileName ||
+        summary.at("weights_digest") == encode_hex(compute_sha256(data))) {
+      return describe_architecture(make_model_spec(parse_job_config(summary.at("config")),
+                                                   parse_dataset_info(summary.at("dataset_info"))));
+    }
+  }
+  return nlohmann::json::object();
 }
 
 void compare_replacements(std::string_view subject, const ReplacementRecord& training,
@@ -82,17 +97,46 @@ DatasetInfo read_input_description(const std::filesystem::path& weights_path) {
   const Bytes file = read_file(weights_path);
   DatasetInfo training{.has_legacy_values = true};
   try {
-    const std::string text = decode_input_description(file);
+    const WeightsHeader header = decode_weights_header(file);
+    const std::string& text = header.input_description;
     if (!text.empty()) {
       training = parse_input_description(text);
     }
-    if (text.empty() ? has_native_header(file) : !nlohmann::json::parse(text).contains("is_symmetric")) {
+    if (text.empty() ? header.is_native : !nlohmann::json::parse(text).contains("is_symmetric")) {
       read_direction_from_summary(weights_path, training);
     }
   } catch (const std::exception& error) {
     throw_error(ErrorCode::kInvalidArgument, "{}: {}", weights_path.native(), error.what());
   }
   return training;
+}
+
+nlohmann::json read_architecture(const std::filesystem::path& weights_path) {
+  const Bytes file = read_file(weights_path);
+  try {
+    const WeightsHeader header = decode_weights_header(file);
+    nlohmann::json architecture = infer_architecture(header.shapes);
+    if (header.is_native && header.input_description.empty()) {
+      architecture["standardize"] = "off";  // Release 0.1.0 had no standardization.
+    }
+    if (!header.architecture.empty()) {
+      architecture.update(parse_architecture(header.architecture));
+    } else if (header.is_native) {
+      architecture.update(
+          read_architecture_from_summary(weights_path, ByteView(file).substr(header.data_offset)));
+    }
+    if (!architecture.contains("model")) {
+      throw_error(
+          ErrorCode::kInvalidArgument,
+          "the safetensors file has {}, expected all keys of a supported layer type below 'convs.0.', "
+          "such as 'convs.0.lin_l.bias', 'convs.0.lin_l.weight' and 'convs.0.lin_r.weight'",
+          header.shapes.empty() ? "no tensor"
+                                : fmt::format("keys such as '{}'", header.shapes.begin()->first));
+    }
+    return architecture;
+  } catch (const std::exception& error) {
+    throw_error(ErrorCode::kInvalidArgument, "{}: {}", weights_path.native(), error.what());
+  }
 }
 
 bool has_reverse_edges(const DatasetInfo& dataset) {

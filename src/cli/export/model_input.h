@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 
 #include "dataset/dataset.h"
@@ -14,6 +15,10 @@ namespace halograph {
 // result has no names and no standardization. It has_legacy_values, as the weights of release 0.1.0 look the
 // same. The files of releases up to 0.2.0 lack the edges' direction, so their RUN_DIR's summary supplies it.
 DatasetInfo read_input_description(const std::filesystem::path& weights_path);
+
+// The known part of the describe_architecture of a safetensors file. Files of releases up to 0.3.0 get it
+// from their RUN_DIR's summary. Without either, it has only what the tensors determine.
+nlohmann::json read_architecture(const std::filesystem::path& weights_path);
 
 // Whether each edge of `dataset` is known to have a reverse, possibly with other values.
 bool has_reverse_edges(const DatasetInfo& dataset);

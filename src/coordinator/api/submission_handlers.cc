@@ -20,6 +20,7 @@
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
+#include "training/initial_architecture.h"
 #include "training/model_state.h"
 #include "training/trainer.h"
 
@@ -40,6 +41,7 @@ struct Submission {
   std::string expected_dataset_checksum;  // empty for any
   uint32_t worker_count = 0;
   std::string name;
+  json settings;  // only those of the request
   JobConfig config;
   std::string upload_id;
   json partition_maps;
@@ -80,6 +82,7 @@ Submission parse_submission(const ApiCall& call) {
           .expected_dataset_checksum = get_json_string(body, "dataset_checksum", kMaxNameBytes).value_or(""),
           .worker_count = static_cast<uint32_t>(*worker_count),
           .name = get_json_string(body, "name", kMaxNameBytes).value_or(""),
+          .settings = config,
           .config = parse_job_config(config),
           .upload_id = get_json_string(body, "initial_state_upload", kMaxNameBytes).value_or(""),
           .partition_maps = body.value("partition_maps", json::array()),
@@ -181,11 +184,25 @@ bool is_checkpoint_upload(const Submission& submission) {
   return submission.upload.upload_manifest().generation() > 0;
 }
 
+void apply_uploaded_architecture(const DatasetInfo& dataset, Submission& submission) {
+  const std::string& architecture = submission.upload.upload_architecture_json();
+  const auto [config, conflict] = match_architecture(
+      architecture.empty() ? json::object() : json::parse(architecture), submission.settings, dataset);
+  if (!conflict.empty()) {
+    throw Error(ErrorCode::kConflict, conflict);
+  }
+  submission.config = config;
+  submission.predicted_config =
+      resolve_job_config(config, static_cast<int>(submission.predicted_config.threads));
+}
+
 void plan_submission(const Dataset& dataset, Submission& submission) {
   const DatasetInfo& info = dataset.get_info();
   if (submission.upload_id.empty()) {
     submission.config = add_default_layers(make_model_spec(submission.config, info));
     submission.predicted_config = add_default_layers(make_model_spec(submission.predicted_config, info));
+  } else if (!is_checkpoint_upload(submission)) {
+    apply_uploaded_architecture(info, submission);
   }
   submission.config = make_model_spec(submission.config, info).config;
   validate_job_for_dataset(submission.config, info);
@@ -294,6 +311,7 @@ std::string accept_submission(ClusterState& state, const ApiCall& call, const Su
     proto::Manifest manifest = record.upload_manifest();
     manifest.set_dataset_checksum(submission.dataset_checksum);
     record.clear_upload_manifest();
+    record.clear_upload_architecture_json();
     commit_uploaded_manifest(state, job, std::move(manifest));
   } else {
     revise_manifest(state, job);

@@ -12,6 +12,7 @@
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/replica_repair.h"
+#include "model/architecture_settings.h"
 #include "training.pb.h"
 
 namespace halograph {
@@ -22,6 +23,7 @@ constexpr size_t kMaxManifestBytes = size_t{384} << 10;
 // The model, 1,000 caches, and the history of the longest job.
 constexpr int kMaxPieceCount = 1200;
 constexpr int kMaxNonTensorBytes = 64 << 10;
+constexpr size_t kMaxArchitectureBytes = size_t{128} << 10;
 constexpr Generation kMaxGeneration = Generation{1} << 48;
 // Half of a client's default --retry-timeout, which does not grow with the failure timeout.
 constexpr Duration kMaxWriteFailureDuration = std::chrono::seconds(30);
@@ -78,14 +80,24 @@ bool consists_of_tensors(const Bytes& body) {
   return false;
 }
 
-uint64_t get_uploaded_weight_bytes(const Bytes& body) {
+struct UploadedWeights {
+  uint64_t byte_count = 0;
+  std::string architecture_json;
+};
+
+UploadedWeights describe_uploaded_weights(const Bytes& body) {
   proto::ModelState model;
   if (!consists_of_tensors(body) || !model.ParseFromString(body) || model.step() != 0 ||
       model.weights().empty()) {
     throw_error(ErrorCode::kInvalidArgument,
                 "the body is not a serialized ModelState with weights at step 0");
   }
-  return model.weights().size();
+  const std::string& architecture = model.architecture_json();
+  if (architecture.size() > kMaxArchitectureBytes) {
+    throw_error(ErrorCode::kInvalidArgument, "architecture_json has {} bytes, expected at most {}",
+                architecture.size(), kMaxArchitectureBytes);
+  }
+  return {model.weights().size(), architecture.empty() ? "" : parse_architecture(architecture).dump()};
 }
 
 // Ranks machines with a failed upload last: a firewall or a full disk affects each of their workers.
@@ -111,7 +123,7 @@ std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, 
   return candidates;
 }
 
-std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t weight_bytes) {
+std::string register_upload(ApiCall& call, proto::Manifest manifest, const UploadedWeights& weights) {
   std::string upload_id;
   call.access_state([&](ClusterState& state) {
     if (!has_two_live_machines(state)) {
@@ -119,7 +131,8 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t we
     }
     Job& job = create_job(state, call.get_caller().name(), call.get_environment().runtime);
     upload_id = job.record.job_id();
-    const std::vector<StorageCandidate> candidates = list_upload_candidates(state, job, weight_bytes > 0);
+    const std::vector<StorageCandidate> candidates =
+        list_upload_candidates(state, job, weights.byte_count > 0);
     for (proto::Piece& piece : *manifest.mutable_pieces()) {
       Holders targets;
       for (const std::string& name : select_copy_targets(upload_id + piece.name(), 0, {}, 2, candidates)) {
@@ -130,7 +143,8 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, uint64_t we
     manifest.set_job_id(upload_id);
     job.record.set_state(proto::JobRecord::UPLOADING);
     job.record.set_generation(manifest.generation());
-    job.record.set_upload_weight_bytes(weight_bytes);
+    job.record.set_upload_weight_bytes(weights.byte_count);
+    job.record.set_upload_architecture_json(weights.architecture_json);
     *job.record.mutable_upload_manifest() = manifest;
     job.queue_time = state.now;
     mark_job_changed(state, job);
@@ -209,11 +223,11 @@ void write_upload_range(ApiCall& call, const std::string& upload_id, const Uploa
 
 std::string upload_model_state(ApiCall& call) {
   const Bytes& body = call.get_request().body;
-  const uint64_t weight_bytes = get_uploaded_weight_bytes(body);
+  const UploadedWeights weights = describe_uploaded_weights(body);
   const EncodedPiece encoded = describe_payload(kModelPieceName, /*step=*/0, /*generation=*/0, body);
   proto::Manifest manifest;
   *manifest.add_pieces() = encoded.piece;
-  std::string upload_id = register_upload(call, std::move(manifest), weight_bytes);
+  std::string upload_id = register_upload(call, std::move(manifest), weights);
   write_upload_range(call, upload_id, find_upload_targets(call, upload_id, encoded.piece.name()), 0,
                      {encoded.header, body});
   return upload_id;
@@ -249,7 +263,7 @@ ApiResponse handle_create_upload(ApiCall& call) {
   return make_json_response(
       {{"upload_id", kind == "model"
                          ? upload_model_state(call)
-                         : register_upload(call, parse_uploaded_manifest(call.get_request().body), 0)}});
+                         : register_upload(call, parse_uploaded_manifest(call.get_request().body), {})}});
 }
 
 ApiResponse handle_put_upload_piece(ApiCall& call) {
