@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from e2e_support import run_halograph, train_graph
+from e2e_support.proxy import run_proxy
 
 
 def forward_bytes(source, destination, bytes_per_second):
@@ -60,4 +61,28 @@ def test_upload_of_weights_outlasts_the_request_timeout(start_cluster, small_dat
         flags += ("--initial-weights", weights, "--cluster", client_file, "--retry-timeout", 20)
         job_id = run_halograph("submit", small_dataset, "--workers", 1, *flags).stdout.strip()
 
+    cluster.run_command("wait", job_id)
+
+
+@pytest.mark.parametrize("is_responsive", [True, False])
+def test_upload_of_weights_is_repeated_only_if_the_coordinator_stops_answering(
+    start_cluster, small_dataset, tmp_path, is_responsive
+):
+    flags = ("--threads", 1, "--steps", 1)
+    weights = train_graph(small_dataset, tmp_path / "run", 1, *flags).path / "model.safetensors"
+    cluster = start_cluster(machines=2, coordinators=1)
+    has_first_upload, has_second_upload = threading.Event(), threading.Event()
+
+    def delay_reply(path, body):
+        if path == "/v1/uploads":
+            (has_second_upload if has_first_upload.is_set() else has_first_upload).set()
+        if path == "/v1/uploads" or (has_first_upload.is_set() and not is_responsive):
+            has_second_upload.wait(45 if is_responsive else 120)
+        return body
+
+    with run_proxy(cluster, tmp_path, delay_reply) as client_file:
+        flags += ("--initial-weights", weights, "--cluster", client_file)
+        job_id = run_halograph("submit", small_dataset, "--workers", 1, *flags).stdout.strip()
+
+    assert has_second_upload.is_set() != is_responsive
     cluster.run_command("wait", job_id)

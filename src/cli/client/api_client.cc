@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "cli/certificate_validity.h"
+#include "cli/client/liveness_monitor.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/terminal_text.h"
@@ -113,6 +114,28 @@ ApiClient::ApiClient(ClientOptions options)
   }
 }
 
+HttpResponse ApiClient::send_attempt(const std::string& coordinator_url, HttpRequest attempt) {
+  attempt.url.insert(0, coordinator_url);
+  if (attempt.timeout < kMonitoredRequestTimeout) {
+    return http_client_.send_request(attempt);
+  }
+  const LivenessMonitor monitor(http_client_, coordinator_url);
+  bool is_unresponsive = false;
+  attempt.is_cancelled = [&] {
+    is_unresponsive |= monitor.is_unresponsive();
+    return is_unresponsive || is_interrupted();
+  };
+  try {
+    return http_client_.send_request(attempt);
+  } catch (const Error&) {
+    if (is_unresponsive) {
+      throw_error(ErrorCode::kTimeout, "{} {}: the coordinator stopped answering", attempt.method,
+                  attempt.url);
+    }
+    throw;
+  }
+}
+
 ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest()>& make_attempt,
                                                  bool accepts_unconfirmed) {
   Round round;
@@ -124,9 +147,8 @@ ApiClient::Round ApiClient::try_each_coordinator(const std::function<HttpRequest
     }
     const size_t index = (first_index + offset) % cluster_.coordinator_urls.size();
     HttpRequest attempt = make_attempt();
-    attempt.url.insert(0, cluster_.coordinator_urls[index]);
     try {
-      HttpResponse response = http_client_.send_request(attempt);
+      HttpResponse response = send_attempt(cluster_.coordinator_urls[index], std::move(attempt));
       has_reached_cluster_ = true;
       if (accepts_unconfirmed && get_condition(response) == kUnconfirmedCondition) {
         response.status = 202;

@@ -15,6 +15,10 @@ namespace halograph {
 // Short, because a paused coordinator accepts the connection and never answers.
 constexpr Duration kFirstAttemptTimeout = std::chrono::seconds(3);
 
+// The timeout of a request that may take as long as its coordinator passes a LivenessMonitor. It is longer
+// than the largest body takes at the lowest rate that a coordinator accepts.
+constexpr Duration kMonitoredRequestTimeout = std::chrono::hours(2);
+
 struct ClientOptions {
   std::string cluster_file;
   // Overrides the token_file of the cluster file.
@@ -48,6 +52,7 @@ class ApiClient {
  private:
   struct Round;
 
+  HttpResponse send_attempt(const std::string& coordinator_url, HttpRequest attempt);
   Round try_each_coordinator(const std::function<HttpRequest()>& make_attempt, bool accepts_unconfirmed);
 
   const ClientOptions options_;

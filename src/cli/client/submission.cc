@@ -20,16 +20,14 @@ namespace {
 const HttpHeaders kBinaryHeaders = {{"Content-Type", "application/octet-stream"}};
 
 std::string create_upload(ApiClient& client, const std::string& path, Bytes body) {
-  // Longer than the largest body takes at the lowest rate that a coordinator accepts.
-  constexpr Duration kMaxUploadDuration = std::chrono::hours(2);
-  constexpr std::chrono::seconds kUploadIdleTimeout{30};
+  // The connection is idle while the leader stores the body. A follower waits as long for the leader.
+  constexpr std::chrono::minutes kUploadIdleTimeout{5};
   const Bytes reply = client.send_request({.method = "POST",
                                            .url = path,
                                            .headers = kBinaryHeaders,
                                            .body = std::move(body),
-                                           .timeout = kMaxUploadDuration,
-                                           .idle_timeout = kUploadIdleTimeout,
-                                           .is_cancelled = is_interrupted});
+                                           .timeout = kMonitoredRequestTimeout,
+                                           .idle_timeout = kUploadIdleTimeout});
   return nlohmann::json::parse(reply).at("upload_id");
 }
 
