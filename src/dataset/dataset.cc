@@ -122,6 +122,22 @@ class ShardedDataset final : public Dataset {
     return data;
   }
 
+  void verify_file_sizes() const override {
+    // A server's 404 may be an outage, and workers may have the blocks in their caches.
+    if (is_http_url(location_)) {
+      return;
+    }
+    const auto read_last_byte = [&](const BlockFile& file) {
+      char byte = 0;
+      if (file.offsets.back() > 0) {
+        read_range({file.name, file.offsets.back() - 1, {&byte, 1}, /*content_checksum=*/"", [] {}});
+      }
+    };
+    read_last_byte(edge_file_);
+    read_last_byte(node_file_);
+    std::ranges::for_each(feature_files_, read_last_byte);
+  }
+
   bool has_auxiliary_file(const std::string& name) const override {
     return manifest_.auxiliary_files.contains(name);
   }

@@ -111,6 +111,9 @@ class Dataset {
     return read_shards(shards, pool);
   }
 
+  // Throws kNotFound or kCorruption if a local file that read_shards needs is absent or truncated.
+  virtual void verify_file_sizes() const {}
+
   virtual bool has_auxiliary_file(const std::string& /*name*/) const { return false; }
 
   // Returns the contents of an auxiliary file of the dataset, such as the shard graph.

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from e2e_support import EndlessJob, run_halograph
+from e2e_support import EndlessJob, make_community_graph, prepare_graph, run_halograph
 from e2e_support.blocked_mount import block_directory
 
 
@@ -30,17 +30,17 @@ def test_a_link_after_an_absent_component_is_refused(start_cluster, root, small_
 
 @pytest.mark.parametrize("name", ["dataset.json", "nodes.bin"])
 def test_a_dataset_file_that_links_outside_is_not_read(start_cluster, root, small_dataset, name):
+    cluster = start_cluster("--dataset-root", root)
+    other_dataset = prepare_graph(make_community_graph(node_count=200), root / "other")
+    blocking_job = EndlessJob(cluster, other_dataset, 2)
+    job_id = post_job(cluster, root / "dataset").parse_json()["job_id"]
     (root / "dataset" / name).unlink()
     (root / "dataset" / name).symlink_to(small_dataset / name)
-    cluster = start_cluster("--dataset-root", root)
 
-    response = post_job(cluster, root / "dataset")
+    cluster.run_command("cancel", blocking_job.job_id, "--no-save")
 
-    if name == "dataset.json":
-        assert response.status == 403
-    else:
-        job_id = response.parse_json()["job_id"]
-        assert cluster.wait_for_progress(job_id, lambda job: "dataset_roots" in job["reason"])["step"] == 0
+    assert post_job(cluster, root / "dataset").status == 403
+    assert cluster.wait_for_progress(job_id, lambda job: "dataset_roots" in job["reason"])["step"] == 0
 
 
 def test_an_archive_that_becomes_a_link_is_not_written(start_cluster, root, tmp_path):

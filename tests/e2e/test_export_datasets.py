@@ -1,7 +1,6 @@
 """How `export` treats the directories of datasets."""
 
 import shutil
-import subprocess
 
 import pytest
 from e2e_support import prepare_graph, run_halograph
@@ -28,18 +27,21 @@ def test_export_keeps_the_node_ids_of_a_dataset(shared_cluster, small_graph, tmp
     shared_cluster.export_job(job_id, tmp_path / "run")
 
 
-@pytest.mark.xfail(
-    raises=subprocess.TimeoutExpired, strict=True, reason="journal/export-of-partly-moved-dataset.md"
-)
-def test_export_uses_the_copy_of_a_partly_moved_dataset(start_cluster, small_graph, tmp_path):
+@pytest.mark.parametrize(("file_name", "is_truncated"), [("edges.bin", False), ("nodes.bin", True)])
+def test_export_uses_the_copy_of_a_partly_moved_dataset(
+    start_cluster, small_graph, tmp_path, file_name, is_truncated
+):
     cluster, dataset = start_cluster(machines=2), prepare_graph(small_graph, tmp_path)
     job_id = cluster.submit_job(dataset, 2, *JOB)
     cluster.finish_job(job_id, tmp_path / "finished")
     copy = shutil.copytree(dataset, tmp_path / "copy")
-    (dataset / "edges.bin").unlink()
+    (dataset / file_name).unlink()
+    if is_truncated:
+        (dataset / file_name).write_bytes((copy / file_name).read_bytes()[:-1])
 
     cluster.run_command(
         "export", job_id, "--output", tmp_path / "run", "--scores", "--dataset", copy, timeout=20
     )
 
     assert (tmp_path / "run/scores.npy").exists()
+    assert file_name in cluster.run_command("submit", dataset, "--workers", 2, exit_status=1).stderr

@@ -119,6 +119,7 @@ void read_dataset(const CoordinatorEnvironment& environment, std::string& locati
   try {
     location = resolve_allowed_location("dataset", location, options.roots);
     const std::unique_ptr<Dataset> dataset = environment.open_dataset(location, options);
+    dataset->verify_file_sizes();
     controls.is_opening_dataset = false;
     try {
       use_dataset(*dataset);

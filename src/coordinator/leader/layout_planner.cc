@@ -64,6 +64,7 @@ proto::Layout make_layout(const Dataset& dataset, const JobConfig& config, const
 }
 
 void verify_planning_files(const Dataset& dataset) {
+  dataset.verify_file_sizes();
   read_shard_graph(dataset, read_shard_table(dataset));
   read_stored_map(dataset, /*partition_count=*/0);  // No map matches, so all are parsed.
 }

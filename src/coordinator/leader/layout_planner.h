@@ -21,7 +21,7 @@ struct LayoutResult {
   bool is_dataset_unreadable = false;
 };
 
-// Throws unless every file that planning reads is intact.
+// Throws unless every file that planning reads is intact, and the dataset passes verify_file_sizes.
 void verify_planning_files(const Dataset& dataset);
 
 // Whether an error of planning on an open dataset comes from its files.
