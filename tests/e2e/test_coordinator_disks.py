@@ -124,23 +124,42 @@ def test_archive_that_no_two_coordinators_share_is_refused_without_a_failover(
     assert cluster.get_json("/v1/health")["leader"] == leader
 
 
-@pytest.mark.parametrize(
-    "has_checksum",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="the leader's copy counts", strict=True))],
-)
-def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(
-    has_checksum, cluster, small_dataset, tmp_path
-):
-    outdated_dataset = prepare_graph(make_community_graph(node_count=500), tmp_path)
-    pid = cluster.processes[cluster.get_json("/v1/health")["leader"]]["pid"]
-    command = ["nsenter", f"--mount=/proc/{pid}/ns/mnt", "mount", "--bind", outdated_dataset, small_dataset]
-    subprocess.run(command, check=True)
+def mount_outdated_copy(cluster, names, dataset, directory):
+    outdated_dataset = prepare_graph(make_community_graph(node_count=500), directory)
+    for name in names:
+        namespace = f"--mount=/proc/{cluster.processes[name]['pid']}/ns/mnt"
+        subprocess.run(["nsenter", namespace, "mount", "--bind", outdated_dataset, dataset], check=True)
 
-    if has_checksum:
-        job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
-    else:
-        body = {"dataset": str(small_dataset), "workers": 2}
-        job_id = cluster.send_request("POST", "/v1/jobs", body=body).parse_json()["job_id"]
+
+ONLY_WORKERS_DIFFER = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/outdated-leader-copy.md"
+)
+
+
+@pytest.mark.parametrize("outdated", ["leader", "followers", pytest.param("all", marks=ONLY_WORKERS_DIFFER)])
+def test_submission_without_a_checksum_is_refused_if_the_copies_differ(
+    outdated, cluster, small_dataset, tmp_path
+):
+    coordinators, leader = (
+        set(cluster.get_process_names("coordinator")),
+        {cluster.get_json("/v1/health")["leader"]},
+    )
+    names = {"leader": leader, "followers": coordinators - leader, "all": coordinators}[outdated]
+    body = {"dataset": str(small_dataset), "workers": 2, "config": {"steps": 1}}
+    assert cluster.send_request("POST", "/v1/jobs", body=body).status == 200
+    mount_outdated_copy(cluster, names, small_dataset, tmp_path)
+
+    response = cluster.send_request("POST", "/v1/jobs", body=body)
+
+    assert response.status == 409
+    assert "different versions of dataset" in response.parse_json()["error"]
+    assert len(cluster.get_json("/v1/jobs")["jobs"]) == 1
+
+
+def test_job_ignores_an_outdated_copy_of_the_dataset_on_the_leader(cluster, small_dataset, tmp_path):
+    mount_outdated_copy(cluster, [cluster.get_json("/v1/health")["leader"]], small_dataset, tmp_path)
+
+    job_id = cluster.submit_job(small_dataset, 2, "--steps", 5, "--threads", 1)
 
     assert cluster.get_json(f"/v1/jobs/{job_id}")["dataset_info"]["node_count"] != 500
     cluster.run_command("wait", job_id)

@@ -1,11 +1,13 @@
 """Commands that outlast a damaged replica, a lost upload target or a slow dataset."""
 
 import contextlib
+import subprocess
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+import pytest
 from e2e_support import make_community_graph, prepare_graph, run_halograph, start_halograph, wait_until
 from e2e_support.proxy import run_proxy
 
@@ -123,6 +125,26 @@ def test_submit_retries_a_stalled_dataset_response(start_cluster, small_dataset)
     with serve_dataset(small_dataset, stalled_response_count=1) as url:
         cluster = start_cluster("--dataset-root", url)
         cluster.run_command("wait", cluster.submit_job(url, 2, "--steps", 5))
+
+
+@pytest.mark.xfail(
+    raises=subprocess.TimeoutExpired, strict=True, reason="journal/export-of-partly-moved-dataset.md"
+)
+def test_export_uses_the_copy_of_a_partly_moved_dataset_on_a_server(start_cluster, small_dataset, tmp_path):
+    absent_paths = set()
+    with serve_dataset(small_dataset, is_unavailable=absent_paths.__contains__) as url:
+        cluster = start_cluster("--dataset-root", url, "--dataset-root", small_dataset)
+        # The job's workers never read the URL, so their caches lack its blocks.
+        job_id = cluster.submit_job(small_dataset, 2, "--steps", 2)
+        cluster.run_command("wait", job_id)
+        absent_paths.add("/edges.bin")
+        cluster.run_command("resume", job_id, "--steps", 4, "--dataset", url)
+        cluster.run_command("cancel", job_id, "--no-save")
+
+        flags = ("--output", tmp_path / "run", "--scores", "--dataset", small_dataset)
+        cluster.run_command("export", job_id, *flags, timeout=20)
+
+    assert (tmp_path / "run/scores.npy").exists()
 
 
 def test_train_reports_an_unavailable_server_and_continues_after_its_return(small_dataset, tmp_path):

@@ -264,6 +264,21 @@ Submission examine_locations(ApiCall& call, const Submission& request) {
       }));
 }
 
+// Without a checksum from the client, nothing says which of two versions is meant: a majority may be outdated
+// too.
+void require_unambiguous_dataset(const ApiCall& call, const Submission& submission) {
+  if (submission.expected_dataset_checksum.empty() && !is_checkpoint_upload(submission) &&
+      !is_http_url(submission.dataset_location) &&
+      call.get_environment().has_other_dataset_version(submission.dataset_location,
+                                                       submission.dataset_checksum)) {
+    throw_error(ErrorCode::kConflict,
+                "the machines have different versions of dataset {}: it has checksum {} on {}, but not on "
+                "another coordinator; update every copy, or select a version with dataset_checksum, which "
+                "submit sends if it can read that path",
+                submission.dataset_location, submission.dataset_checksum, call.get_options().name);
+  }
+}
+
 bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upload) {
   return std::ranges::all_of(upload.upload_manifest().pieces(), [&](const proto::Piece& piece) {
     return spans_two_machines(state.replicas.get_piece_holders(upload.job_id(), piece));
@@ -438,6 +453,7 @@ ApiResponse handle_submit_job(ApiCall& call) {
     return make_json_response({{"job_id", job_id}});
   }
   submission = examine_locations(call, submission);
+  require_unambiguous_dataset(call, submission);
   // The inventories that show an upload's last piece may still be on their way.
   call.access_state(
       [&](ClusterState& state) {

@@ -21,6 +21,11 @@ bool answer_probe(const HttpServerRequest& request, const std::vector<std::strin
     return answer_archive_probe(
         {request.body, request.query.at("marker_id"), request.query.at("creates_marker") == "true"}, roots);
   }
+  if (request.query.contains("leader_checksum")) {
+    return open_dataset(resolve_allowed_location("dataset", request.body, roots), {.roots = roots})
+               ->get_info()
+               .checksum != request.query.at("leader_checksum");
+  }
   const DatasetOptions options{
       .expected_checksum = request.query.at("checksum"), .roots = roots, .request_timeout = kProbeTimeout};
   verify_planning_files(*open_dataset(resolve_allowed_location("dataset", request.body, roots), options));
@@ -40,6 +45,12 @@ bool DatasetProbe::can_others_read_dataset(const std::string& location,
   const std::vector<bool> answers =
       collect_answers("/dataset-probe?checksum=" + encode_url_component(expected_checksum), location);
   return !answers.empty() && std::ranges::count(answers, false) == 0;
+}
+
+bool DatasetProbe::has_other_dataset_version(const std::string& path, const std::string& checksum) {
+  return std::ranges::count(
+             collect_answers("/version-probe?leader_checksum=" + encode_url_component(checksum), path),
+             true) > 0;
 }
 
 std::vector<bool> DatasetProbe::probe_archive(const ArchiveProbe& probe) {
@@ -85,7 +96,7 @@ std::optional<HttpResponse> DatasetProbe::handle_request(const HttpServerRequest
                                                DatasetTasks::Controls& /*controls*/) {
                            return std::any(answer_probe(request, roots));
                          }});
-    return std::any_cast<bool>(answer) ? HttpResponse() : make_error_response(404, "the marker is absent");
+    return std::any_cast<bool>(answer) ? HttpResponse() : make_error_response(404, "the answer is no");
   } catch (const Error& error) {
     return make_error_response(404, error.what());
   }

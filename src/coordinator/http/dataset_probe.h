@@ -19,6 +19,9 @@ class DatasetProbe {
   // As CoordinatorEnvironment::can_others_read_dataset.
   bool can_others_read_dataset(const std::string& location, const std::string& expected_checksum);
 
+  // As CoordinatorEnvironment::has_other_dataset_version.
+  bool has_other_dataset_version(const std::string& path, const std::string& checksum);
+
   // As CoordinatorEnvironment::probe_archive.
   std::vector<bool> probe_archive(const ArchiveProbe& probe);
 

@@ -57,6 +57,10 @@ struct CoordinatorEnvironment {
   std::function<std::vector<bool>(const ArchiveProbe& probe)> probe_archive = [](const ArchiveProbe&) {
     return std::vector<bool>();
   };
+  // Whether another coordinator answers that its dataset at `path` does not have `checksum`. It blocks for a
+  // few seconds at most.
+  std::function<bool(const std::string& path, const std::string& checksum)> has_other_dataset_version =
+      [](const std::string&, const std::string&) { return false; };
 };
 
 }  // namespace halograph
