@@ -138,7 +138,8 @@ def test_export_uses_the_copy_of_a_partly_moved_dataset_on_a_server(start_cluste
         job_id = cluster.submit_job(small_dataset, 2, "--steps", 2)
         cluster.run_command("wait", job_id)
         absent_paths.add("/edges.bin")
-        cluster.run_command("resume", job_id, "--steps", 4, "--dataset", url)
+        body = {"steps": 4, "dataset": url}
+        assert cluster.send_request("POST", f"/v1/jobs/{job_id}/resume", body=body).status == 200
         cluster.run_command("cancel", job_id, "--no-save")
 
         flags = ("--output", tmp_path / "run", "--scores", "--dataset", small_dataset)
