@@ -8,4 +8,4 @@
 
 **Fix.** They are also compared when the results are computed.
 
-**Test.** tests/e2e/test_resumed_digest.py.
+**Test.** tests/e2e/continuation/test_digest_comparability.py.

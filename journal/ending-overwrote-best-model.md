@@ -8,4 +8,4 @@
 
 **Fix.** It evaluates the last weights for the history, and then the result's weights if those differ.
 
-**Test.** In `tests/e2e/test_continuation.py`, `test_ending_a_job_at_its_saved_step_keeps_its_best_model`, which fails on 0.2.0.
+**Test.** In `tests/e2e/continuation/test_extension.py`, `test_ending_a_job_at_its_saved_step_keeps_its_best_model`, which fails on 0.2.0.

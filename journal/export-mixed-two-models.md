@@ -8,4 +8,4 @@
 
 **Fix.** `download_saved_job` takes the settings from the manifest.
 
-**Test.** In `tests/e2e/test_continuation.py`, `test_the_export_of_a_queued_extension_has_the_finished_model`, which fails on 0.2.0.
+**Test.** In `tests/e2e/continuation/test_continued_exports.py`, `test_the_export_of_a_queued_extension_has_the_finished_model`, which fails on 0.2.0.

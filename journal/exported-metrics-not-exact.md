@@ -8,4 +8,4 @@
 
 **Fix.** A summary's metrics come only from an exact pass over its weights, and are null without one. The inference job has the class weights.
 
-**Test.** In `tests/e2e/test_continuation.py`, `test_the_same_weights_have_the_same_metrics_in_every_export`, which fails on 0.2.0.
+**Test.** In `tests/e2e/continuation/test_continued_exports.py`, `test_the_same_weights_have_the_same_metrics_in_every_export`, which fails on 0.2.0.

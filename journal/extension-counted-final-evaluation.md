@@ -8,5 +8,5 @@
 
 **Fix.** The final evaluation is recorded with `final_evaluation_undo`, which an extension applies. Not recording it at all was rejected: the last step could then never be the best one, and the history and the progress would lose their exact last metrics. The cost is one more evaluation for a job whose last step is a scheduled one. A final checkpoint of 0.2.0 has nothing to undo with, and its extension has `digest_comparable` false.
 
-**Test.** In `tests/e2e/test_continuation.py`, `test_a_job_that_is_extended_at_every_other_step_ends_as_if_it_had_never_stopped`, which fails on 0.2.0.
+**Test.** In `tests/e2e/continuation/test_extension.py`, `test_a_job_that_is_extended_at_every_other_step_ends_as_if_it_had_never_stopped`, which fails on 0.2.0.
 `test_resume_on_another_worker_count` expected that evaluation to stay in the history, and now requires it to be gone.

@@ -8,4 +8,4 @@
 
 **Fix.** The final pass counts the non-finite scores of all partitions, and any fails the job.
 
-**Test.** In `tests/e2e/test_continuation.py`, `test_non_finite_scores_of_unlabeled_nodes_are_not_exported`, which fails on 0.2.0.
+**Test.** In `tests/e2e/continuation/test_continued_exports.py`, `test_non_finite_scores_of_unlabeled_nodes_are_not_exported`, which fails on 0.2.0.

@@ -8,6 +8,6 @@
 
 **Fix.** `resume` compares the best metric with the target. `status` names both possible causes, because a job's progress lacks its target.
 
-**Still open.** A checkpoint does not name its task, so `--resume-from` still refuses such a replay if it also raises `--steps` and keeps the target. Its error names a way to continue. `test_checkpoint_of_a_replay_below_its_target_is_extended` is expected to fail.
+That left `--resume-from` refusing such a replay with more `--steps`, because a checkpoint does not name its task. [One function for continuation](continuation-rules.md) replaced both inferences, and `status` now names the one cause.
 
 **Test.** `test_replay_of_an_unfinished_job_below_its_target_is_resumed`.

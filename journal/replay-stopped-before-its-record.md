@@ -8,4 +8,4 @@
 
 **Fix.** Only the end of its record stops a replay.
 
-**Test.** In `tests/e2e/test_continuation.py`, `test_a_replay_follows_a_job_past_its_later_stopping_rule`, which fails on 0.2.0.
+**Test.** In `tests/e2e/continuation/test_continued_replays.py`, `test_a_replay_follows_a_job_past_its_later_stopping_rule`, which fails on 0.2.0.

@@ -172,4 +172,11 @@ SelectionMetric get_selection_metric(const ModelSpec& spec) {
   return {"validation_" + name, !is_regression};
 }
 
+Task find_validated_task(const Metrics& metrics) {
+  if (metrics.contains("validation_rmse")) {
+    return Task::kRegression;
+  }
+  return metrics.contains("validation_macro_f1") ? Task::kMultilabel : Task::kMulticlass;
+}
+
 }  // namespace halograph

@@ -41,4 +41,7 @@ struct SelectionMetric {
 // Throws kInvalidArgument if the task has no metric config.metric.
 SelectionMetric get_selection_metric(const ModelSpec& spec);
 
+// The task for which compute_metrics returns these keys. kMulticlass if there are no validation metrics.
+Task find_validated_task(const Metrics& metrics);
+
 }  // namespace halograph

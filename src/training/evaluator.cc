@@ -27,14 +27,7 @@ void Evaluator::evaluate_if_due(std::span<const float> weights, BoundaryExchange
   }
   const Step step = context_.state.step();
   exchange_->start_evaluation_pass(step, &training_exchange);
-  const Metrics metrics = evaluate_weights(weights, nullptr);
-  if (step < context_.spec.config.steps) {
-    record_evaluation(context_.spec, step, view_bytes(weights), metrics, context_.state);
-  } else {
-    // evaluate_result records this step's exact metrics instead.
-    *context_.state.mutable_final_evaluation_undo()->mutable_scheduled_metrics() = {metrics.begin(),
-                                                                                    metrics.end()};
-  }
+  record_scheduled_evaluation(context_.spec, evaluate_weights(weights, nullptr), context_.state);
 }
 
 NodeOutputs Evaluator::evaluate_result() {
@@ -47,6 +40,7 @@ NodeOutputs Evaluator::evaluate_result() {
     metrics = evaluate_exactly(load_parameters(spec, state).weights, outputs);
     record_final_evaluation(spec, *metrics, state);
   }
+  record_result_model(spec, state);
   if (const std::vector<float> weights = load_result_weights(spec, state);
       !metrics || view_bytes(weights) != state.weights()) {
     metrics = evaluate_exactly(weights, outputs);

@@ -51,30 +51,83 @@ void copy_selection(const proto::ModelState& source, proto::ModelState& destinat
   }
 }
 
-// Only its record ends a replay, because the original may have changed its stopping rule.
-bool should_stop_early(const ModelSpec& spec, const google::protobuf::Map<std::string, double>& metrics,
-                       const proto::ModelState& state) {
+ContinuationFacts collect_facts(const ModelSpec& spec, const proto::ModelState& state) {
   const SelectionMetric selection = get_selection_metric(spec);
-  if (!metrics.contains(selection.key) || state.step() >= spec.config.steps ||
-      !state.replay_record().empty()) {
-    return false;
+  ContinuationFacts facts = {
+      .step = state.step(),
+      .is_higher_better = selection.is_higher_better,
+      .evaluations_since_best = state.evaluations_since_best(),
+      .replay_phase = state.replay_record().empty() ? ReplayPhase::kNone : ReplayPhase::kRunning,
+      .has_best_model = !state.best_weights().empty(),
+      .stays_synchronous = stays_synchronous(state),
+      .best_train_loss = find_metric(state.best_metrics(), "train_loss")};
+  if (state.has_applied_settings()) {
+    facts.applied_settings = state.applied_settings();
   }
-  const int64_t limit = spec.config.early_stopping_evaluations;
-  return has_reached_target(spec.config, selection, metrics) ||
-         (limit > 0 && state.evaluations_since_best() >= limit);
+  if (!state.history().empty()) {
+    facts.metric = find_metric(state.history().rbegin()->metrics(), selection.key);
+    facts.train_loss = find_metric(state.history().rbegin()->metrics(), "train_loss");
+  }
+  return facts;
 }
 
-// The best validated model of a job that merely overfits has a higher training loss than the last one.
-bool ends_in_undamped_spike(const JobConfig& config, const proto::ModelState& state) {
-  constexpr double kMinSpikeLossRatio = 1.25;
-  if (!stays_synchronous(state) || state.step() < config.steps || state.history().empty()) {
-    return false;
+Continuation apply_continuation(const JobConfig& config, const ContinuationFacts& facts,
+                                proto::ModelState& state) {
+  Continuation continuation = plan_continuation(config, facts);
+  state.set_stopped_early(continuation.has_stopped_early());
+  state.set_has_numerical_change(state.has_numerical_change() || !continuation.is_comparable);
+  if (!continuation.keeps_result || state.result_model() == proto::NO_RESULT) {
+    state.clear_result_model();
+    state.clear_final_metrics();
   }
-  const proto::StepRecord& record = *state.history().rbegin();
-  const auto loss = record.metrics().find("train_loss");
-  const auto best_loss = state.best_metrics().find("train_loss");
-  return loss != record.metrics().end() && best_loss != state.best_metrics().end() &&
-         loss->second > kMinSpikeLossRatio * best_loss->second;
+  return continuation;
+}
+
+void record_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
+  check_invariant(!state.history().empty(), "state.history has the record of the last step");
+  const Step step = state.step();
+  proto::StepRecord& record = *state.mutable_history()->rbegin();
+  record.mutable_metrics()->insert(metrics.begin(), metrics.end());
+  const SelectionMetric selection = get_selection_metric(spec);
+  const auto metric = metrics.find(selection.key);
+  // Whether roc_auc is defined depends on the labels alone, so no later evaluation would have it.
+  if (metric == metrics.end() && spec.config.metric == "roc_auc" && metrics.contains("validation_loss")) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "metric is roc_auc, which is undefined, because no output has both positive and negative "
+                "validation nodes; change the split or the metric");
+  }
+  if (metric == metrics.end() || std::isnan(metric->second)) {
+    return;
+  }
+  const auto best_metric = state.best_metrics().find(selection.key);
+  if (best_metric == state.best_metrics().end() ||
+      (selection.is_higher_better ? metric->second > best_metric->second
+                                  : metric->second < best_metric->second)) {
+    state.set_best_step(step);
+    state.set_best_weights(state.weights());
+    *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
+    state.set_evaluations_since_best(0);
+  } else if (step != state.target_forecast().predicted_step()) {
+    state.set_evaluations_since_best(state.evaluations_since_best() + 1);
+  }
+  // F1 can stay at 0 long after the loss has begun to fall, and this job stops early by default.
+  if (returns_best_model(spec.config) && update_min_validation_loss(metrics, state)) {
+    state.set_evaluations_since_best(0);
+  }
+  if (spec.config.target_metric != 0) {
+    update_target_forecast(spec, step, metric->second, *state.mutable_target_forecast());
+  }
+}
+
+void undo_final_evaluation(const ModelSpec& spec, proto::ModelState& state) {
+  const std::unique_ptr<proto::FinalEvaluationUndo> undo(state.release_final_evaluation_undo());
+  if (undo->has_previous_selection()) {
+    copy_selection(undo->previous_selection(), state);
+  }
+  state.mutable_history()->rbegin()->clear_metrics();
+  if (const auto& metrics = undo->scheduled_metrics(); !metrics.empty()) {
+    record_evaluation(spec, {metrics.begin(), metrics.end()}, state);
+  }
 }
 
 }  // namespace
@@ -139,110 +192,53 @@ void store_parameters(const Parameters& parameters, proto::ModelState& state) {
   state.set_optimizer_step_count(parameters.optimizer.step_count);
 }
 
-bool is_training_finished(const JobConfig& config, const proto::ModelState& state) {
-  return state.step() >= config.steps || state.stopped_early();
-}
-
-// This optimizer overfits within the evaluations that early stopping waits for.
-bool returns_best_model(const JobConfig& config) {
-  return is_whitened(config) && config.early_stopping_evaluations > 0;
-}
-
-bool has_best_model_as_result(const JobConfig& config, const proto::ModelState& state) {
-  return (returns_best_model(config) || ends_in_undamped_spike(config, state)) &&
-         is_training_finished(config, state) && !state.best_weights().empty();
-}
-
 std::vector<float> load_result_weights(const ModelSpec& spec, const proto::ModelState& state) {
-  return load_array(has_best_model_as_result(spec.config, state) ? state.best_weights() : state.weights(),
+  return load_array(state.result_model() == proto::BEST_MODEL ? state.best_weights() : state.weights(),
                     get_weight_count(spec), "weights");
 }
 
-void record_evaluation(const ModelSpec& spec, Step step, ByteView weights, const Metrics& metrics,
-                       proto::ModelState& state) {
-  check_invariant(state.step() - step < state.history_size(), "state.history has the record of step");
-  proto::StepRecord& record = state.mutable_history()->rbegin()[state.step() - step];
-  record.mutable_metrics()->insert(metrics.begin(), metrics.end());
-  const SelectionMetric selection = get_selection_metric(spec);
-  const auto metric = metrics.find(selection.key);
-  // Whether roc_auc is defined depends on the labels alone, so no later evaluation would have it.
-  if (metric == metrics.end() && spec.config.metric == "roc_auc" && metrics.contains("validation_loss")) {
-    throw_error(ErrorCode::kInvalidArgument,
-                "metric is roc_auc, which is undefined, because no output has both positive and negative "
-                "validation nodes; change the split or the metric");
+void record_scheduled_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
+  if (state.step() < spec.config.steps) {
+    record_evaluation(spec, metrics, state);
+  } else {
+    *state.mutable_final_evaluation_undo()->mutable_scheduled_metrics() = {metrics.begin(), metrics.end()};
   }
-  if (metric == metrics.end() || std::isnan(metric->second)) {
-    return;
-  }
-  const auto best_metric = state.best_metrics().find(selection.key);
-  if (best_metric == state.best_metrics().end() ||
-      (selection.is_higher_better ? metric->second > best_metric->second
-                                  : metric->second < best_metric->second)) {
-    state.set_best_step(step);
-    state.mutable_best_weights()->assign(weights);
-    *state.mutable_best_metrics() = {metrics.begin(), metrics.end()};
-    state.set_evaluations_since_best(0);
-  } else if (step != state.target_forecast().predicted_step()) {
-    state.set_evaluations_since_best(state.evaluations_since_best() + 1);
-  }
-  // F1 can stay at 0 long after the loss has begun to fall, and this job stops early by default.
-  if (returns_best_model(spec.config) && update_min_validation_loss(metrics, state)) {
-    state.set_evaluations_since_best(0);
-  }
-  if (spec.config.target_metric != 0) {
-    update_target_forecast(spec, step, metric->second, *state.mutable_target_forecast());
-  }
-  state.set_stopped_early(should_stop_early(spec, record.metrics(), state));
 }
 
 void record_final_evaluation(const ModelSpec& spec, const Metrics& metrics, proto::ModelState& state) {
   proto::ModelState& previous = *state.mutable_final_evaluation_undo()->mutable_previous_selection();
   copy_selection(state, previous);
-  const bool stopped_early = state.stopped_early();  // by the end of a replay's record
-  record_evaluation(spec, state.step(), state.weights(), metrics, state);
-  state.set_stopped_early(stopped_early);
+  record_evaluation(spec, metrics, state);
   if (state.best_step() == previous.best_step()) {
     previous.clear_best_weights();
   }
 }
 
-void restore_stopping_state(const ModelSpec& spec, proto::ModelState& state) {
-  if (state.history().empty()) {
-    return;
+Continuation continue_from_checkpoint(const ModelSpec& spec, proto::ModelState& state) {
+  if (state.has_final_evaluation_undo() && !state.history().empty() && state.step() < spec.config.steps) {
+    undo_final_evaluation(spec, state);
   }
-  proto::StepRecord& record = *state.mutable_history()->rbegin();
-  if (state.has_final_evaluation_undo() && state.step() < spec.config.steps) {
-    const std::unique_ptr<proto::FinalEvaluationUndo> undo(state.release_final_evaluation_undo());
-    if (undo->has_previous_selection()) {
-      copy_selection(undo->previous_selection(), state);
-    }
-    record.clear_metrics();
-    if (const auto& metrics = undo->scheduled_metrics(); !metrics.empty()) {
-      record_evaluation(spec, state.step(), state.weights(), {metrics.begin(), metrics.end()}, state);
-    }
-  }
-  state.set_stopped_early(should_stop_early(spec, record.metrics(), state));
+  return apply_continuation(spec.config, collect_facts(spec, state), state);
 }
 
-bool has_reached_target(const JobConfig& config, const SelectionMetric& selection,
-                        const google::protobuf::Map<std::string, double>& metrics) {
-  const auto metric = metrics.find(selection.key);
-  const double target = config.target_metric;
-  return target != 0 && metric != metrics.end() &&
-         (selection.is_higher_better ? metric->second >= target : metric->second <= target);
+Continuation continue_after_step(const ModelSpec& spec, bool has_replay_ended, proto::ModelState& state) {
+  *state.mutable_applied_settings() = make_applied_settings(spec.config);
+  ContinuationFacts facts = collect_facts(spec, state);
+  if (has_replay_ended) {
+    facts.replay_phase = ReplayPhase::kEnded;
+  }
+  return apply_continuation(spec.config, facts, state);
 }
 
-void refuse_extension_after_early_stop(const JobConfig& config, Step step, bool stopped_early,
-                                       bool may_have_reached_target, int64_t evaluations_since_best) {
-  // The replay of an unfinished job has stopped_early too.
-  const int64_t limit = config.early_stopping_evaluations;
-  if (stopped_early && (may_have_reached_target || (limit > 0 && evaluations_since_best >= limit))) {
-    throw_error(
-        ErrorCode::kConflict,
-        "the job stopped early at step {} with early_stopping_evaluations={} and target_metric={}, as it "
-        "would with more steps; to train on, change one of the two with --resume-from",
-        step, limit, config.target_metric);
-  }
+void record_result_model(const ModelSpec& spec, proto::ModelState& state) {
+  *state.mutable_applied_settings() = make_applied_settings(spec.config);
+  state.set_result_model(plan_continuation(spec.config, collect_facts(spec, state)).result_model);
+}
+
+std::optional<double> find_metric(const google::protobuf::Map<std::string, double>& metrics,
+                                  const std::string& key) {
+  const auto metric = metrics.find(key);
+  return metric == metrics.end() || std::isnan(metric->second) ? std::nullopt : std::optional(metric->second);
 }
 
 Bytes serialize_message(const google::protobuf::MessageLite& message) {

@@ -7,20 +7,11 @@
 
 namespace halograph {
 
-uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport) {
+uint64_t compute_arithmetic_hash(Transport& transport) {
   std::vector<float> instruction_sets(transport.get_partition_count());
   instruction_sets[transport.get_partition()] = static_cast<float>(get_instruction_set());
   all_reduce(transport, instruction_sets, TrafficClass::kSetup);
-  Bytes bytes(view_bytes(instruction_sets));
-  ByteWriter writer(bytes);
-  writer.write_value(config.threads);
-  writer.write_value(config.learning_rate);
-  writer.write_value(config.learning_rate_schedule == "cosine" ? config.steps : 0);
-  // A target adds evaluations, each of which may select the result.
-  if (config.target_metric != 0) {
-    writer.write_value(config.target_metric);
-  }
-  return compute_hash(bytes);
+  return compute_hash(view_bytes(instruction_sets));
 }
 
 void record_arithmetic_change(uint64_t arithmetic_hash, proto::ModelState& state) {

@@ -1,19 +1,16 @@
 // Records in the model state what computed its steps, which decides whether their digests are comparable.
 #pragma once
 
-#include "common/job_config.h"
 #include "dataset/partition/partition_map.h"
 #include "net/transport.h"
 #include "training.pb.h"
 
 namespace halograph {
 
-// A collective call. Hashes the partitions' instruction sets, and the settings that both affect the result
-// and may differ between generations.
-uint64_t compute_arithmetic_hash(const JobConfig& config, Transport& transport);
+// A collective call. Hashes the partitions' instruction sets.
+uint64_t compute_arithmetic_hash(Transport& transport);
 
-// Notes if the steps so far had another `arithmetic_hash`. Results report the present settings, even if no
-// step has used them.
+// Precedes the computation of the results. Notes if the steps so far had another `arithmetic_hash`.
 void record_arithmetic_change(uint64_t arithmetic_hash, proto::ModelState& state);
 
 // Follows each step. Also adds `map` to the step's record unless it has state.partition_map_hash.

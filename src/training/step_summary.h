@@ -17,6 +17,10 @@ void summarize_model_state(const auto& state, proto::StepSummary& summary) {
   *summary.mutable_best_metrics() = state.best_metrics();
   summary.set_evaluations_since_best(state.evaluations_since_best());
   summary.set_stopped_early(state.stopped_early());
+  summary.clear_applied_settings();
+  if (state.has_applied_settings()) {
+    *summary.mutable_applied_settings() = state.applied_settings();
+  }
 }
 
 bool is_digest_comparable(const auto& state) {

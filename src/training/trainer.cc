@@ -72,7 +72,7 @@ class PartitionTrainer final : public Trainer {
     generation_ = generation;
     max_staleness_ = 0;
     load_model_state(model_state);
-    arithmetic_hash_ = compute_arithmetic_hash(spec_.config, transport);
+    arithmetic_hash_ = compute_arithmetic_hash(transport);
     if (write_trace_line_) {
       trace_.emplace(write_trace_line_, generation, transport.get_partition(), layout_.neighbors);
     }
@@ -94,9 +94,7 @@ class PartitionTrainer final : public Trainer {
     record_step(totals, decision);
     const bool has_replay_ended = replay_verifier_->verify_step(state_);
     evaluator_->evaluate_if_due(updater_->get_model_weights(), *exchange_);
-    if (has_replay_ended) {
-      state_.set_stopped_early(state_.step() < spec_.config.steps);
-    }
+    is_finished_ = continue_after_step(spec_, has_replay_ended, state_).is_finished();
     apply_exchange_mode();
     return totals.requests;
   }
@@ -123,7 +121,7 @@ class PartitionTrainer final : public Trainer {
     return encode_node_results(spec_, input_node_ids_, evaluator_->evaluate_result());
   }
 
-  bool is_finished() const override { return is_training_finished(spec_.config, state_); }
+  bool is_finished() const override { return is_finished_; }
 
   const proto::ModelState& get_model_state() const override { return state_; }
 
@@ -148,7 +146,9 @@ class PartitionTrainer final : public Trainer {
 
   void load_model_state(ByteView model_state) {
     state_ = parse_model_state(spec_, history_.extract_records(model_state));
-    restore_stopping_state(spec_, state_);
+    const Continuation continuation = continue_from_checkpoint(spec_, state_);
+    require_accepted(continuation);
+    is_finished_ = continuation.is_finished();
     replay_verifier_.emplace(state_.replay_record());
     has_int8_fallback_ = state_.has_int8_fallback();
     updater_.emplace(spec_, *optimizer_, state_);
@@ -258,7 +258,6 @@ class PartitionTrainer final : public Trainer {
 
   void record_step(const StepTotals& totals, const UpdateDecision& decision) {
     state_.set_step(state_.step() + 1);
-    state_.clear_final_metrics();
     updater_->store_state(state_);
     policy_.store_state(state_);
     state_.set_has_int8_fallback(has_int8_fallback_);
@@ -301,6 +300,7 @@ class PartitionTrainer final : public Trainer {
   std::optional<Evaluator> evaluator_;
 
   proto::ModelState state_;
+  bool is_finished_ = false;
   StepHistory history_;
   std::optional<WeightUpdater> updater_;
   Bytes weights_digest_;

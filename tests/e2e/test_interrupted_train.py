@@ -119,6 +119,21 @@ def test_resume_without_a_learning_rate_keeps_that_of_the_run(small_dataset, tmp
     assert interrupt_job(small_dataset, tmp_path / "run", "--resume")["config"]["learning_rate"] == 0.002
 
 
+def test_resume_refuses_another_learning_rate_once_the_job_has_succeeded(small_dataset, tmp_path):
+    run = RunDirectory(tmp_path / "run")
+    with start_job(small_dataset, run.path, "--learning-rate", 0.002) as (process, cluster, job_id):
+        with pause_and_end_job(process, cluster, job_id):
+            process.kill()
+        process.wait()
+    wait_until(lambda: not find_processes_using(cluster.directory), "the end of the cluster")
+    train = ("train", small_dataset, "--output", run.path, *ENDLESS_JOB, "--learning-rate")
+
+    assert "no step would use" in run_halograph(*train, 0.5, "--resume", exit_status=1).stderr
+
+    run_halograph(*train, 0.002)
+    assert run.read_summary()["config"]["learning_rate"] == 0.002
+
+
 def test_a_run_of_release_0_1_0_keeps_the_defaults_of_that_release(small_dataset, tmp_path):
     run = tmp_path / "run"
     model = ("--model", "gin", "--hidden", 128)

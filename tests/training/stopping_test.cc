@@ -64,14 +64,14 @@ std::vector<Step> list_evaluated_steps(const ModelSpec& spec,
                                        const std::function<Metrics(double)>& get_metrics) {
   std::vector<Step> steps;
   proto::ModelState state;
-  while (!is_training_finished(spec.config, state)) {
+  do {
     state.set_step(state.step() + 1);
     state.add_history();
     if (is_evaluation_scheduled(spec.config, state.target_forecast(), state.step())) {
       steps.push_back(state.step());
-      record_evaluation(spec, state.step(), {}, get_metrics(static_cast<double>(state.step())), state);
+      record_scheduled_evaluation(spec, get_metrics(static_cast<double>(state.step())), state);
     }
-  }
+  } while (!continue_after_step(spec, /*has_replay_ended=*/false, state).is_finished());
   return steps;
 }
 

@@ -66,7 +66,8 @@ Replay read_replay(const std::filesystem::path& run_directory) {
     replay.worker_count = summary.at("workers");
     const JobConfig config = parse_job_config(replay.settings);
     // The export of an unfinished job has its last model, which the finished replay must return too.
-    if (returns_best_model(config) && summary.at("is_finished") == false) {
+    if (returns_best_model(config) && summary.at("is_finished") == false &&
+        summary.at("exported_model") != "best") {
       replay.settings["early_stopping_evaluations"] = 0;
     }
     PartitionMap map{};

@@ -88,19 +88,24 @@ std::string upload_checkpoint(ApiClient& client, const StoredCheckpoint& checkpo
   return upload_id;
 }
 
-// With its own steps and stopping rule, a checkpoint of a finished job restores that job's results.
-void require_effective_extension(const StoredCheckpoint& checkpoint, const JobConfig& config) {
-  const JobConfig saved = parse_job_config(nlohmann::json::parse(checkpoint.manifest.config_json()));
+// The workers would refuse the same settings, but only after the upload and the job's wait in the queue.
+void require_valid_continuation(const StoredCheckpoint& checkpoint, const JobConfig& config) {
   const proto::Piece* model = find_piece(checkpoint.manifest, kModelPieceName);
   proto::ModelState state;
-  if (config.steps > saved.steps && config.early_stopping_evaluations == saved.early_stopping_evaluations &&
-      config.target_metric == saved.target_metric && model != nullptr &&
-      state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
-    // A checkpoint does not name its task, which selects the metric.
-    refuse_extension_after_early_stop(saved, state.step(), state.stopped_early(),
-                                      /*may_have_reached_target=*/saved.target_metric != 0,
-                                      state.evaluations_since_best());
+  // The leader resolves these two automatic values from the dataset.
+  if (config.steps == kAutomatic || config.early_stopping_evaluations == kAutomatic || model == nullptr ||
+      !state.ParseFromString(read_piece_payload(get_system_file_system(), checkpoint.directory, *model))) {
+    return;
   }
+  const JobConfig saved = parse_job_config(nlohmann::json::parse(checkpoint.manifest.config_json()));
+  if (!state.has_applied_settings()) {
+    *state.mutable_applied_settings() = make_applied_settings(saved);
+  }
+  // This host may be unable to read the dataset. Before the first validation, no metric stops the job.
+  ModelSpec spec = {.config = replace_automatic_numbers(config, saved),
+                    .task = find_validated_task({state.best_metrics().begin(), state.best_metrics().end()})};
+  spec.config.metric = state.best_metrics().empty() ? "auto" : saved.metric;
+  require_accepted(continue_from_checkpoint(spec, state));
 }
 
 // Empty for a URL, and for a dataset that only the cluster can read.
@@ -126,7 +131,7 @@ std::string upload_and_submit(ApiClient& client, const Submission& submission) {
     body["dataset_checksum"] = checksum;
   }
   if (submission.checkpoint) {
-    require_effective_extension(*submission.checkpoint, submission.config);
+    require_valid_continuation(*submission.checkpoint, submission.config);
     body["initial_state_upload"] = upload_checkpoint(client, *submission.checkpoint);
   } else if (!submission.initial_model_state.empty()) {
     body["initial_state_upload"] = create_upload(client, "/v1/uploads", submission.initial_model_state);

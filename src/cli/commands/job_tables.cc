@@ -45,13 +45,16 @@ void print_partitions(json partitions) {
 
 std::string describe_early_stopping(const json& progress) {
   const json& limit = progress.at("early_stopping_evaluations");
-  if (progress.at("stopped_early")) {
-    if (limit == 0 || progress.at("evaluations_since_best") < limit) {
-      return fmt::format("stopped at step {}, on reaching target_metric or the end of a replay",
-                         progress.at("step").dump());
-    }
-    return fmt::format("stopped at step {}, after {} evaluations without improvement",
-                       progress.at("step").dump(), limit.dump());
+  const json reason = progress.value("stop_reason", json());
+  const std::string prefix = fmt::format("stopped at step {}, ", progress.at("step").dump());
+  if (reason == "target_metric") {
+    return prefix + "on reaching target_metric";
+  }
+  if (reason == "replay_end") {
+    return prefix + "the end of a replay";
+  }
+  if (reason == "early_stopping") {
+    return prefix + fmt::format("after {} evaluations without improvement", limit.dump());
   }
   return limit == 0 ? "off"
                     : fmt::format("{} of {} evaluations without improvement",

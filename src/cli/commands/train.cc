@@ -140,7 +140,7 @@ class TrainingRun {
       print_notice("This run has already finished; pass --overwrite to repeat it.");
     } else if (continues && state_.has_unfinished_job() &&
                !(overwrites && settings_.contains(kChangedRateKey))) {
-      update_learning_rate(settings.at(kLearningRateKey));
+      request_learning_rate(settings.at(kLearningRateKey));
       run_job(submission);
     } else {
       begin_new_run(settings);
@@ -284,10 +284,12 @@ class TrainingRun {
     return differences.empty();
   }
 
-  void update_learning_rate(const nlohmann::json& learning_rate) {
+  // start_job writes it once the coordinator has accepted it.
+  void request_learning_rate(const nlohmann::json& learning_rate) {
     if (flags_.submission.has_setting("learning_rate") && settings_.at(kLearningRateKey) != learning_rate) {
-      settings_.update({{kLearningRateKey, learning_rate}, {kChangedRateKey, true}});
+      settings_[kChangedRateKey] = true;
       state_.write_settings(settings_);
+      settings_[kLearningRateKey] = learning_rate;
     }
   }
 
@@ -322,17 +324,19 @@ class TrainingRun {
         !is_same_directory(archive, description.at("config").at("archive_directory"))) {
       resumption["archive_directory"] = archive;
     }
-    const bool has_changed = description.at("config").at("learning_rate") != learning_rate ||
-                             description.at("dataset") != submission.dataset_location ||
+    const bool has_other_rate = description.at("config").at("learning_rate") != learning_rate;
+    const bool has_changed = has_other_rate || description.at("dataset") != submission.dataset_location ||
                              resumption.contains("archive_directory");
     while (has_changed && !has_job_ended(job)) {
       job = client.send_json("POST", get_job_path(job_id, "/cancel?wait_seconds=2"), {{"save", false}});
     }
     const nlohmann::json& saved_step = job.at("saved_step");
     print_notice("Resuming from step {}.", saved_step.is_null() ? "0" : saved_step.dump());
-    if (has_job_ended(job) && job.at("state") != "succeeded") {
+    // The leader refuses another rate for a job that has succeeded.
+    if (has_job_ended(job) && (job.at("state") != "succeeded" || has_other_rate)) {
       client.send_json("POST", get_job_path(job_id, "/resume"), resumption);
     }
+    state_.write_settings(settings_);
     return job_id;
   }
 

@@ -96,7 +96,7 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"late_pass_share", static_cast<double>(state.late_pass_count()) / pass_count},
       {"digest_comparable", summary.value("digest_comparable", true) && is_digest_comparable(state)},
       {"build_commit", get_training_commit(state)},
-      {"exported_model", has_best_model_as_result(job.spec.config, state) ? "best" : "final"},
+      {"exported_model", state.result_model() == proto::BEST_MODEL ? "best" : "final"},
       {"weights_digest", encode_hex(compute_weights_digest(load_result_weights(job.spec, state)))},
       {"validation_accuracy", nullptr},
       {"test_accuracy", nullptr},
@@ -108,10 +108,7 @@ nlohmann::json make_summary(const SavedJob& job) {
       {"dataset_checksum", job.dataset.checksum},
       {"dataset_info", job.description.at("dataset_info")},
   });
-  // A finished job's state keeps the metrics of its result until the first step of an extension.
-  if (is_training_finished(job.spec.config, state)) {
-    summary.update(get_saved_metrics(state));
-  }
+  summary.update(get_saved_metrics(state));
   if (summary.contains(kFallbackCountKey)) {
     summary[kFallbackCountKey] = summary[kFallbackCountKey].get<int64_t>();
   }

@@ -156,7 +156,7 @@ nlohmann::json write_run_directory(ApiClient& client, const SavedJob& job, const
   write_history(client, job, directory / kHistoryFileName);
 
   nlohmann::json summary = make_summary(job);
-  if (options.selection.model == "best" && !has_best_model_as_result(job.spec.config, job.state)) {
+  if (options.selection.model == "best" && job.state.result_model() != proto::BEST_MODEL) {
     describe_best_model(weights, summary);
   }
   summary.update(write_node_files(client, job, weights, options, directory));

@@ -40,6 +40,12 @@ SavedJob download_saved_job(ApiClient& client, const CheckpointLease& lease) {
 
   job.state = parse_model_state(job.spec,
                                 download_payload(client, job_id, *find_piece(job.manifest, kModelPieceName)));
+  if (!job.manifest.is_final()) {
+    // The manifest of a backup may have settings that no step has used yet.
+    continue_from_checkpoint(job.spec, job.state);
+  } else if (job.state.result_model() == proto::NO_RESULT) {
+    record_result_model(job.spec, job.state);  // Releases before 0.4.0 did not.
+  }
   return job;
 }
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "coordinator/api/continuation_facts.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "dataset/format.h"
@@ -77,6 +78,7 @@ json estimate_remaining_seconds(const Job& job, Step step) {
 json format_model_selection(const Job& job) {
   const auto [key, is_higher_better] = get_job_metric(job);
   const proto::StepSummary& summary = job.record.summary();
+  const std::string_view stop_reason = get_stop_reason_name(find_job_stop_reason(job));
   const bool has_best = summary.best_metrics().contains(key);
   return {{"selection_metric", key},
           {"is_higher_metric_better", is_higher_better},
@@ -84,7 +86,8 @@ json format_model_selection(const Job& job) {
           {"best_step", make_nullable(has_best, summary.best_step())},
           {"evaluations_since_best", summary.evaluations_since_best()},
           {"early_stopping_evaluations", job.config.early_stopping_evaluations},
-          {"stopped_early", summary.stopped_early()}};
+          {"stopped_early", summary.stopped_early()},
+          {"stop_reason", make_nullable(!stop_reason.empty(), stop_reason)}};
 }
 
 std::string get_job_reason(const ClusterState& state, const Job& job) {

@@ -7,6 +7,7 @@
 #include "common/checksum.h"
 #include "common/cluster_config.h"
 #include "coordinator/api/archive_admission.h"
+#include "coordinator/api/continuation_facts.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_admission.h"
 #include "coordinator/api/job_views.h"
@@ -21,7 +22,6 @@
 #include "model/architecture.h"
 #include "model/metrics.h"
 #include "training/initial_architecture.h"
-#include "training/model_state.h"
 #include "training/trainer.h"
 
 namespace halograph {
@@ -174,13 +174,6 @@ std::any run_planning_task(ApiCall& call, const std::string& location, const std
   }
 }
 
-void require_steps_from(Step saved_step, const JobConfig& config) {
-  if (config.steps < saved_step) {
-    throw_error(ErrorCode::kConflict, "steps is {}, but the checkpoint is already at step {}", config.steps,
-                saved_step);
-  }
-}
-
 bool is_checkpoint_upload(const Submission& submission) {
   return submission.upload.upload_manifest().generation() > 0;
 }
@@ -209,7 +202,7 @@ void plan_submission(const Dataset& dataset, Submission& submission) {
   validate_job_for_dataset(submission.config, info);
   const proto::Manifest& manifest = submission.upload.upload_manifest();
   if (is_checkpoint_upload(submission)) {
-    require_steps_from(manifest.step(), submission.config);
+    require_accepted(plan_continuation(submission.config, {.step = manifest.step()}));
   } else if (!submission.upload_id.empty()) {
     const uint64_t byte_count = get_weight_count(make_model_spec(submission.config, info)) * sizeof(float);
     if (submission.upload.upload_weight_bytes() != byte_count) {
@@ -340,19 +333,7 @@ void require_resumable(const Job& job, const JobConfig& config) {
     throw_error(ErrorCode::kConflict, "job {} is {}; only a job that has ended can be resumed",
                 job.record.job_id(), get_job_state_name(job));
   }
-  if (job.record.state() == proto::JobRecord::SUCCEEDED) {
-    const proto::StepSummary& summary = job.record.summary();
-    const Step step = get_committed_step(job);
-    refuse_extension_after_early_stop(
-        job.config, step, summary.stopped_early(),
-        has_reached_target(job.config, get_job_metric(job), summary.best_metrics()),
-        summary.evaluations_since_best());
-    if (config.steps <= step) {
-      throw_error(ErrorCode::kConflict, "job {} has finished its {} steps; resume it with more --steps",
-                  job.record.job_id(), step);
-    }
-  }
-  require_steps_from(get_committed_step(job), config);
+  require_accepted(plan_continuation(config, collect_continuation_facts(job)));
 }
 
 struct Resumption {

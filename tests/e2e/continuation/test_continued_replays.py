@@ -133,7 +133,16 @@ def test_best_model_is_replayed_only_with_the_evaluations_that_selected_it(small
     assert not continued.read_summary()["digest_comparable"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/replay-claimed-target.md")
+def test_a_replay_follows_a_job_past_its_later_stopping_rule(jobs):
+    first = jobs.run_job("--steps", 150)
+    original = jobs.run_job("--resume-from", first.path, "--steps", 300, "--early-stopping-evaluations", 1)
+
+    replay = jobs.run_job("--replay", original.path)
+
+    assert replay.read_digest() == original.read_digest()
+    assert not replay.read_summary()["digest_comparable"]
+
+
 def test_checkpoint_of_a_replay_below_its_target_is_extended(shared_cluster, small_dataset, tmp_path):
     flags = (*MODEL, "--steps", 999_999, "--learning-rate", 1e-9, "--target-metric", 1)
     job_id = shared_cluster.submit_job(small_dataset, 2, *flags)
