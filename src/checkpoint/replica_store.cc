@@ -204,6 +204,9 @@ void ReplicaStore::read_or_discard(const std::string& job_id, const proto::Piece
       }
       throw;
     }
+    if (const std::lock_guard lock(mutex_); !jobs_.contains(job_id) || jobs_.at(job_id).is_deleted) {
+      throw_error(ErrorCode::kNotFound, "{} was deleted with its job", path.native());
+    }
     delete_pieces(job_id, [&](const JobInventory& /*inventory*/, const proto::Piece& stored_piece) {
       const bool is_match = get_piece_file_name(stored_piece) == path.filename();
       if (is_match) {
@@ -339,7 +342,8 @@ void ReplicaStore::apply_retention(const proto::Retention& retention) {
     return;
   }
   std::unique_lock lock(mutex_);
-  if (jobs_.contains(retention.job_id())) {
+  if (const auto job = jobs_.find(retention.job_id()); job != jobs_.end()) {
+    job->second.is_deleted = true;
     lock.unlock();
     file_system_.remove_path(get_directory(retention.job_id()));
     lock.lock();

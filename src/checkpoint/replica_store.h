@@ -87,6 +87,7 @@ class ReplicaStore {
     // Files that have left the inventory, but whose deletion is pending or failed.
     std::set<std::string> undeleted_files;
     bool has_durable_directory = false;
+    bool is_deleted = false;  // Its files are being removed.
   };
 
   void load_job(const std::string& job_id);

@@ -29,6 +29,7 @@ class FaultyFileSystem final : public MemoryFileSystem {
   void remove_path(const std::filesystem::path& path) override {
     before_removal(path);
     MemoryFileSystem::remove_path(path);
+    after_removal(path);
   }
 
   std::atomic<int> read_error_count = 0;  // of the next reads
@@ -36,6 +37,7 @@ class FaultyFileSystem final : public MemoryFileSystem {
   // Set them before another thread uses the file system.
   Hook before_creation = [](const std::filesystem::path& /*path*/) {};
   Hook before_removal = before_creation;
+  Hook after_removal = before_creation;
 };
 
 }  // namespace halograph

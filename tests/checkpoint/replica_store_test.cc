@@ -3,6 +3,7 @@
 #include "checkpoint/manifest.h"
 #include "common/files.h"
 #include "common/large_vector.h"
+#include "tests/checkpoint/faulty_file_system.h"
 #include "tests/checkpoint/piece_factory.h"
 #include "tests/support/error_matchers.h"
 #include "tests/support/memory_file_system.h"
@@ -63,6 +64,25 @@ class ReplicaStoreTest : public testing::Test {
   std::optional<ReplicaStore> store_;
   const EncodedPiece model_ = make_piece("model", 10);
 };
+
+TEST(ReplicaDeletionTest, AReadDuringTheDeletionOfItsJobFindsNoDamage) {
+  FaultyFileSystem file_system;
+  ReplicaStore store(file_system, "/data/worker", [] {});
+  const EncodedPiece model = encode_piece(kModelPieceName, 10, 1, "weights");
+  store.store_piece(kJobId, model);
+  bool has_read = false;
+  file_system.after_removal = [&](const std::filesystem::path& /*path*/) {
+    if (!std::exchange(has_read, true)) {
+      EXPECT_THAT([&] { store.verify_size(kJobId, model.piece); },
+                  throws_error(ErrorCode::kNotFound, "was deleted with its job"));
+    }
+  };
+  proto::Retention retention;
+  retention.set_job_id(kJobId);
+  retention.set_is_deleted(true);
+  store.apply_retention(retention);
+  EXPECT_TRUE(has_read);
+}
 
 TEST_F(ReplicaStoreTest, ReportedPiecesSurviveAPowerLoss) {
   store_->store_piece(kJobId, model_);
