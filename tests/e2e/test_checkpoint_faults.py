@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from e2e_support import make_high_cut_graph, prepare_graph, wait_until
+from e2e_support import EndlessJob, make_high_cut_graph, prepare_graph, wait_until
 from e2e_support.store_faults import kill_processes, restart_processes
 
 pytestmark = pytest.mark.private_namespaces
@@ -127,3 +127,13 @@ def test_worker_is_usable_after_an_abandoned_upload_that_exceeded_its_disk(
         "the workers to be usable",
         10 * timeout_seconds,
     )
+
+
+def test_a_repeated_request_with_min_step_saves_no_further_step(start_cluster, small_dataset):
+    cluster = start_cluster(machines=2, coordinators=1)
+    job = EndlessJob(cluster, small_dataset, 2, "--checkpoint-interval", 1_000_000, "--rebalance", "off")
+    path, body = f"/v1/jobs/{job.job_id}/checkpoint", {"min_step": job.advance_steps(1)["step"]}
+    cluster.send_request("POST", path, body=body)
+    saved_step = cluster.wait_for_saved_step(job.job_id, body["min_step"])["saved_step"]
+    job.advance_steps(5)
+    assert cluster.send_request("POST", path, body=body).parse_json()["requested_step"] == saved_step

@@ -70,7 +70,8 @@ void request_checkpoint(ApiClient& client, const JobCommandFlags& flags) {
       return;
     }
     // Repeated, because a request does not outlast a recovery.
-    client.send_json("POST", get_job_path(flags.job_id, "/checkpoint"));
+    client.send_json("POST", get_job_path(flags.job_id, "/checkpoint"),
+                     {{"min_step", std::max<int64_t>(step.get<int64_t>(), 1)}});
   }
 }
 

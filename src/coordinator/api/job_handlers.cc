@@ -104,12 +104,18 @@ ApiResponse handle_delete_job(ApiCall& call) {
 }
 
 ApiResponse handle_request_checkpoint(ApiCall& call) {
+  const std::optional<Step> min_step =
+      get_json_integer(call.parse_json_body({"min_step"}), "min_step", 1, INT32_MAX);
   Step step = 0;
   call.access_state([&](ClusterState& state) {
     Job& job = call.get_owned_job(state);
     if (!job.record.is_generation_running()) {
       throw_error(ErrorCode::kConflict, "job {} is {}, so it takes no checkpoint", job.record.job_id(),
                   get_job_state_name(job));
+    }
+    step = std::max(job.record.requested_checkpoint_step(), get_committed_step(job));
+    if (min_step && step >= *min_step) {
+      return;
     }
     // A job that pauses at the requested step could never reach a later one.
     step = is_job_pausing(job) ? job.record.requested_checkpoint_step() : request_checkpoint(state, job);
