@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <array>
+#include <boost/crc.hpp>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -23,21 +23,12 @@ constexpr uint64_t kMinFreeBytes = uint64_t{16} << 20;
 constexpr uint64_t kPreallocatedLogBytes = 128'000'000;
 
 uint32_t extend_crc32c(uint32_t checksum, ByteView bytes) {
-  static const auto table = [] {
-    std::array<uint32_t, 256> remainders{};
-    for (uint32_t byte = 0; byte < remainders.size(); ++byte) {
-      remainders[byte] = byte;
-      for (int bit = 0; bit < 8; ++bit) {
-        remainders[byte] = (remainders[byte] >> 1) ^ ((remainders[byte] & 1) * 0x82f63b78);
-      }
-    }
-    return remainders;
-  }();
-  checksum = ~checksum;
-  for (const char byte : bytes) {
-    checksum = table[(checksum ^ static_cast<uint8_t>(byte)) & 0xff] ^ (checksum >> 8);
-  }
-  return ~checksum;
+  using Crc32c = boost::crc_optimal<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, true>;
+  // Boost takes the initial remainder in unreflected bit order. The checksum of no bytes reflects and inverts
+  // it.
+  Crc32c crc(Crc32c(checksum).checksum());
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
 }
 
 // Each record follows a 64-bit header with its size in the low 56 bits and its padding in the next three.
