@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "common/cpu_affinity.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -24,17 +25,11 @@ size_t find_numa_node(int core) {
 }
 
 std::vector<int> read_numa_core_counts() {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof(cores), &cores) != 0) {
-    throw_system_error("sched_getaffinity", "of this process");
-  }
   std::vector<int> core_counts;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores)) {
-      const size_t node = find_numa_node(core);
-      core_counts.resize(std::max(core_counts.size(), node + 1));
-      ++core_counts[node];
-    }
+  for (const int core : list_allowed_cores()) {
+    const size_t node = find_numa_node(core);
+    core_counts.resize(std::max(core_counts.size(), node + 1));
+    ++core_counts[node];
   }
   return core_counts;
 }

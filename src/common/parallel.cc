@@ -2,7 +2,6 @@
 
 #include <oneapi/tbb/parallel_for.h>
 #include <oneapi/tbb/task_arena.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <atomic>
@@ -12,6 +11,7 @@
 
 #include "common/cgroup.h"
 #include "common/compute_progress.h"
+#include "common/cpu_affinity.h"
 #include "common/error.h"
 
 namespace halograph {
@@ -60,12 +60,8 @@ void ThreadPool::run_erased_tasks(size_t task_count, const void* context,
 }
 
 int get_core_count() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) {
-    throw_system_error("sched_getaffinity", "of this process");
-  }
-  return static_cast<int>(
-      std::min<double>(CPU_COUNT(&cores), std::ceil(get_cgroup_limits().core_count.value)));
+  return static_cast<int>(std::min(static_cast<double>(list_allowed_cores().size()),
+                                   std::ceil(get_cgroup_limits().core_count.value)));
 }
 
 }  // namespace halograph

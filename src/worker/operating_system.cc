@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <malloc.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -15,6 +14,7 @@
 #include "common/build_info.h"
 #include "common/cgroup.h"
 #include "common/checksum.h"
+#include "common/cpu_affinity.h"
 #include "common/files.h"
 #include "common/parallel.h"
 #include "common/random.h"
@@ -34,10 +34,7 @@ std::string read_host_id() {
 }
 
 uint64_t hash_cpu_affinity() {
-  std::array<cpu_set_t, 1> cores{};
-  if (::sched_getaffinity(0, sizeof(cores), cores.data()) != 0) {
-    throw_system_error("sched_getaffinity", "of this process");
-  }
+  const std::vector<int> cores = list_allowed_cores();
   return compute_hash(view_bytes(cores));
 }
 

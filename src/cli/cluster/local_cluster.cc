@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/split.hpp>
 #include <ranges>
 #include <set>
 
@@ -36,6 +37,14 @@ std::string read_log_end(const std::filesystem::path& path) {
   std::string text(std::min<uint64_t>(size, 1000), '\0');
   file.read_at(size - text.size(), text);
   return text.size() < size ? text.substr(text.find('\n') + 1) : text;
+}
+
+// A coordinator restarts its etcd member without a limit.
+bool has_etcd_failed_repeatedly(const std::filesystem::path& log_path, uint64_t offset) {
+  constexpr size_t kMaxExitCount = 5;
+  const std::string log = read_log_start(log_path, offset);
+  std::vector<std::string> exits;
+  return boost::find_all(exits, log, ") ended with ").size() >= kMaxExitCount;
 }
 
 // Returns an empty string once the coordinator at `url` has a leader with `worker_count` workers.
@@ -215,9 +224,16 @@ void LocalCluster::wait_until_ready() {
         check_log_for_resource_error(get_log_path(node), node.log_offset);
       }
       restart_ended_nodes();
-      if (runtime.get_time() > deadline) {
-        throw_error(ErrorCode::kTimeout, "the cluster is not ready after {} s: {}; see the logs in {}/logs",
-                    convert_to_seconds(kStartTimeout), reason, directory_.native());
+      // Only other coordinators could repair the member.
+      const std::filesystem::path log_path = get_log_path(nodes_.front());
+      const bool has_failed =
+          layout_.coordinator_count == 1 && has_etcd_failed_repeatedly(log_path, nodes_.front().log_offset);
+      if (has_failed || runtime.get_time() > deadline) {
+        // The error quotes the log, because a temporary cluster's directory is removed.
+        throw_error(
+            ErrorCode::kTimeout, "the cluster is not ready after {}: {}. The end of {}:\n{}",
+            has_failed ? "repeated failures of etcd" : fmt::format("{} s", convert_to_seconds(kStartTimeout)),
+            reason, log_path.native(), read_log_end(log_path));
       }
       runtime.sleep_for(kPollInterval);
     }

@@ -22,10 +22,15 @@ std::string describe_limit(int resource, uint64_t unit) {
 
 }  // namespace
 
-void check_log_for_resource_error(const std::filesystem::path& log_path, uint64_t offset) {
+std::string read_log_start(const std::filesystem::path& log_path, uint64_t offset) {
   const File file(log_path, O_RDONLY);
   std::string log(std::min(std::max(file.get_size(), offset) - offset, kMaxSearchedBytes), '\0');
   file.read_at(offset, log);
+  return log;
+}
+
+void check_log_for_resource_error(const std::filesystem::path& log_path, uint64_t offset) {
+  const std::string log = read_log_start(log_path, offset);
   const auto has_any = [&](std::initializer_list<std::string_view> texts) {
     return std::ranges::any_of(texts, [&](std::string_view text) { return boost::icontains(log, text); });
   };

@@ -3,8 +3,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 namespace halograph {
+
+// Up to 64 KiB of the log, from `offset` on.
+std::string read_log_start(const std::filesystem::path& log_path, uint64_t offset);
 
 // Throws kResourceExhausted, naming the resource and the remedy, if the log has such an error after `offset`.
 // A node and its etcd member retry after one, so without this check only a timeout would show it.

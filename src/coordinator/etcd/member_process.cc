@@ -75,7 +75,6 @@ std::vector<std::string> make_arguments(const MemberOptions& options) {
       // With 1,000 workers of the longest names, a job's record and manifest exceed the default of 1.5 MiB.
       "--max-request-bytes=8388608",
       "--snapshot-count=1000",
-      "--max-snapshots=2",
       "--max-wals=2",
       "--logger=zap",
       "--log-outputs=stderr",
