@@ -33,6 +33,12 @@ words has real nodes named `source`, and a pipeline would start failing on the d
 IDs always need a table of all nodes or `--text-ids`. With that flag or `--skip-unknown-edges`, a header with other names still
 passes. So does a row of types that a node table without any numeric column repeats.
 
+At first, `--text-ids` also accepted `target,source` below `source,target`. Once the flag was mandatory, that reversed the later
+edges silently, so such a row now needs `--header` or `--no-header` too.
+
 ## gzip
 
-`gzread` discards trailing bytes and reports nothing. `GzipReader` calls `inflate` instead.
+`gzread` discards trailing bytes and reports nothing. A reader of 145 lines around `inflate` refused them. Boost.Iostreams'
+`gzip_decompressor` does too, and replaced it. One pass over 12 million gzipped edges, 7 alternating runs on a loaded machine, took
+0.83 to 0.97 s (median 0.94) before and 0.89 to 1.03 s (median 0.98) after; a whole `prepare` of 4 million edges was no slower.
+The library also refuses a padding of zeros, and does not tell truncation from damage.

@@ -39,7 +39,7 @@ install_packages() (
 
 # Installs the compiler and the libraries, and lets all checkouts share the compiler cache.
 prepare_build() {
-  install_packages g++ cmake ninja-build ccache mold pkg-config etcd-server \
+  install_packages g++ cmake ninja-build ccache mold pkg-config etcd-server libboost-iostreams1.81-dev \
     libboost1.81-dev libprotobuf-dev protobuf-compiler libhwy-dev libmetis-dev libtbb-dev libssl-dev \
     libcurl4-openssl-dev libxxhash-dev zlib1g-dev libzip-dev libunistring-dev nlohmann-json3-dev libcli11-dev \
     libspdlog-dev libfmt-dev libtomlplusplus-dev libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev

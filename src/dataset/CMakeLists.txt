@@ -1,2 +1,2 @@
-add_halograph_module(dataset halograph_common CURL::libcurl ZLIB::ZLIB PkgConfig::libzip ${METIS_LIBRARY}
-                     ${UNISTRING_LIBRARY})
+add_halograph_module(dataset halograph_common CURL::libcurl ${BOOST_IOSTREAMS_LIBRARY} ZLIB::ZLIB
+                     PkgConfig::libzip ${METIS_LIBRARY} ${UNISTRING_LIBRARY})

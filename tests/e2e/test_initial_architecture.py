@@ -212,6 +212,23 @@ def test_weights_of_0_3_0_get_their_architecture_only_from_their_own_summary(
         assert_equal_scores(start_from_weights(weights, residual="on", edge_weights="on"), trained)
 
 
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="No summary has the best weights' digest"
+)
+def test_best_weights_of_0_3_0_ignore_the_summary_of_another_run(
+    get_trained_run, start_from_weights, tmp_path
+):
+    other = shutil.copytree(get_trained_run("edge_weights").path, tmp_path / "other")
+    weights = remove_metadata(
+        get_trained_run("residual").path / "best_model.safetensors",
+        other / "best_model.safetensors",
+        {"halograph_architecture", "halograph_model"},
+    )
+
+    with pytest.raises(RefusalError, match="do not record residual"):
+        start_from_weights(weights)
+
+
 @pytest.mark.parametrize("route", ["submit", "api"])
 def test_a_dataset_without_the_edge_weights_of_the_model_is_refused(
     route, get_trained_run, start_from_weights, tmp_path

@@ -141,6 +141,16 @@ def read_sample_values(column: Any) -> list[str]:
     return [format_sample_value(value) for value in column[:SAMPLE_ROW_COUNT].to_pylist()]
 
 
+def mark_integer_strings(values: list[str]) -> list[str]:
+    """Strings of digits may be a feature. Codes have one width, or a leading zero or plus sign."""
+    integers = {
+        value: value.removeprefix("text ") for value in values if re.fullmatch(r"text [-+]?\d+", value)
+    }
+    if len(set(map(len, integers))) < 2 or any(str(int(text)) != text for text in integers.values()):
+        return values
+    return [f"string({integers[value]})" if value in integers else value for value in values]
+
+
 def has_only_missing_values(values: Sequence[str]) -> bool:
     return all(value.lower() in MISSING_SPELLINGS for value in values)
 
@@ -206,7 +216,7 @@ def write_sample(parts: Sequence[TablePart], headers: Mapping[str, str], path: P
                 values[0] = "text"
             elif is_list_type(column_type) or not any(values):
                 values[0] = "0.5"
-        columns.append([header, *values])
+        columns.append([header, *(values if header.lower().endswith("id") else mark_integer_strings(values))])
     with path.open("w", encoding="utf-8", newline="") as file:
         csv.writer(file).writerows(zip(*columns, strict=True))
 

@@ -28,7 +28,7 @@ def check_no_table_format(path: Path, directories: Iterable[Path]) -> None:
                 raise InputError(
                     f"{path} may hold deleted rows, because {marker} marks a table in {format_name} format; "
                     "read it with its own library, and pass the resulting Arrow table or the list of its "
-                    "current files"
+                    "current files with skip_part_checks=True"
                 )
 
 
@@ -55,6 +55,30 @@ def check_distinct_files(paths: Sequence[Path]) -> None:
         paths_by_inode[status.st_dev, status.st_ino] = path
 
 
+def check_directories(directories: Sequence[Path], markers_only: bool = False) -> None:
+    with convert_command_errors():
+        for start in range(0, len(directories), DIRECTORIES_PER_COMMAND):
+            run_command(
+                "check-parts",
+                directories[start : start + DIRECTORIES_PER_COMMAND],
+                {"markers_only": markers_only or None},
+            )
+
+
+def check_listed_directories(files: Sequence[Path]) -> None:
+    """Looks for markers in each directory of which `files` has every finished part, as a glob does."""
+    listed_files = set(files)
+
+    def is_part_or_hidden(entry: Path) -> bool:
+        return entry in listed_files or entry.name[0] in "._" or ".parquet" in entry.suffixes[:-1]
+
+    directories = sorted({file.parent for file in files})
+    check_directories(
+        [directory for directory in directories if all(map(is_part_or_hidden, directory.iterdir()))],
+        markers_only=True,
+    )
+
+
 def list_parquet_files(path: Path, checks_parts: bool) -> list[Path]:
     """A directory stands for all files below it, in name order, without markers such as _SUCCESS.
 
@@ -79,9 +103,6 @@ def list_parquet_files(path: Path, checks_parts: bool) -> list[Path]:
     files = list(list_files(path))
     check_no_table_format(path, visited_directories)
     if checks_parts:
-        directories = list(visited_directories.values())
-        with convert_command_errors():
-            for start in range(0, len(directories), DIRECTORIES_PER_COMMAND):
-                run_command("check-parts", directories[start : start + DIRECTORIES_PER_COMMAND], {})
+        check_directories(list(visited_directories.values()))
         check_summary_file(path / "_metadata", files)
     return files

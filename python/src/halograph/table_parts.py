@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 from .column_types import decode_column, decode_type
 from .errors import InputError
 from .hive_partitions import MISSING_SPELLINGS, read_partition_columns
-from .part_files import check_distinct_files, list_parquet_files
+from .part_files import check_distinct_files, check_listed_directories, list_parquet_files
 
 READ_BUFFER_BYTES = 1 << 16
 SAMPLE_ROW_COUNT = 256
@@ -232,6 +232,9 @@ def open_parts(
     file_parts = dict(zip(all_files, open_parquet_files(all_files, base_directory), strict=True))
     if checks_parts:
         check_distinct_files(all_files)
+        if not isinstance(source, str | os.PathLike):
+            with translate_read_errors(parameter):
+                check_listed_directories([path for path in paths.values() if path.is_file()])
     parts = []
     for name, item in sources.items():
         parts += (

@@ -9,11 +9,19 @@ namespace {
 
 void add_check_parts_command(CLI::App& app) {
   const auto directories = std::make_shared<std::vector<std::filesystem::path>>();
-  app.add_subcommand("check-parts", "Check that each directory holds the part files of one finished write")
-      ->callback([directories] {
-        check_part_files(*directories, [](const auto& path) { return !std::filesystem::is_empty(path); });
-      })
-      ->add_option("DIRECTORY", *directories, "A table's directory; its subdirectories are not checked")
+  CLI::App* command = app.add_subcommand(
+      "check-parts", "Check that each directory holds the part files of one finished write");
+  const CLI::Option* markers_only =
+      command->add_flag("--markers-only")
+          ->description("Check only for markers of an unfinished or replaced write");
+  command->callback([directories, markers_only] {
+    if (markers_only->as<bool>()) {
+      check_no_write_markers(*directories);
+    } else {
+      check_part_files(*directories, [](const auto& path) { return !std::filesystem::is_empty(path); });
+    }
+  });
+  command->add_option("DIRECTORY", *directories, "A table's directory; its subdirectories are not checked")
       ->type_name("")
       ->check(CLI::ExistingDirectory)
       ->required();

@@ -35,6 +35,21 @@ bool is_formatted_number(const std::string& text) {
   return text.size() <= 40 && std::regex_match(fold_unicode_text(text), kForm);
 }
 
+// The matcher's stack grows with the text.
+constexpr size_t kMaxPrefixBytes = 64;
+
+// Whether `text` is an array such as tensor([1, 2]), or contains a decimal fraction that is no part of a
+// word, a path or a time. Geometry in well-known text is excepted.
+bool has_embedded_numbers(const std::string& text) {
+  static const std::regex kTimeOrGeometry(R"(\d:\d\d:\d\d|^(SRID=\d+;)?[A-Z ]{5,}\()");
+  static const std::regex kFraction(R"((^|[^\w./])\d+\.\d+($|[^\d./]))");
+  static const std::regex kArrayStart(R"(^([\w.]*[\[({]\s*)+[-+.]*\d)");
+  const std::string prefix = text.substr(0, kMaxPrefixBytes);
+  return !std::regex_search(prefix, kTimeOrGeometry) &&
+         (std::regex_search(prefix, kFraction) ||
+          (text.find_last_of("])}") == text.size() - 1 && std::regex_search(prefix, kArrayStart)));
+}
+
 // The columns of a position such as "3" or "-1", or of a range such as "2-9".
 std::vector<size_t> match_positions(std::string_view selector, int64_t column_count) {
   int64_t first = 0;
@@ -184,10 +199,7 @@ ColumnValues describe_values(const Table& table, size_t column) {
 }
 
 bool has_unreadable_numbers(const Table& table, size_t column) {
-  // The matcher's stack grows with the text.
-  constexpr size_t kMaxPrefixBytes = 64;
-  static const std::regex kBracketForm(R"(^([\w.]*[\[({]\s*)+[-+.]*\d)");
-  static const std::regex kUnitForm(R"([-+]?\d+([.,]\d+)? ?([^\d\s]+))");
+  static const std::regex kUnitForm(R"([-+]?\d+(,\d+)? ?([^\d\s.@]+))");
   std::unordered_set<std::string> texts;
   size_t numeric_count = 0;
   std::map<std::string, size_t> counts_by_unit;
@@ -197,7 +209,7 @@ bool has_unreadable_numbers(const Table& table, size_t column) {
     if (is_missing_value(text) || !texts.insert(text).second) {
       continue;
     }
-    if (parse_number(text) || std::regex_search(text, kBracketForm)) {
+    if (parse_number(text) || has_embedded_numbers(row[column])) {
       ++numeric_count;
     } else if (std::smatch match; std::regex_match(text, match, kUnitForm)) {
       max_unit_count = std::max(max_unit_count, ++counts_by_unit[match[2]]);

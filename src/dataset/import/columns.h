@@ -77,8 +77,8 @@ struct ColumnValues {
 
 ColumnValues describe_values(const Table& table, size_t column);
 
-// Whether the column's sampled values hold numbers in a form that cannot be parsed: in brackets, as in
-// tensor([1, 2]), with one unit, as in 5 km, or as most of its distinct values, beside a placeholder.
+// Whether most distinct sampled values of a text column are numbers, arrays such as tensor([1, 2]), texts
+// with a decimal fraction, or integers with one unit, such as 5 km.
 bool has_unreadable_numbers(const Table& table, size_t column);
 
 // A shortened list of `columns` for a message.

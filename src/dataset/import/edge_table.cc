@@ -212,11 +212,14 @@ EdgeTable open_edge_table(const TableOptions& options, ImportContext& context) {
   }
   const std::vector<size_t> other_columns = select_edge_columns(edges, source, destination, weight, options);
   if (source.selector.empty()) {
-    edges.table.set_name_conflict_check([columns = edges.endpoint_columns](std::span<const std::string> names,
-                                                                           bool has_spaces) {
+    edges.table.set_name_conflict_check([=, columns = edges.endpoint_columns](
+                                            std::span<const std::string> names, bool has_spaces) {
       const std::string& source_name = names[columns[0]];
       const std::string& destination_name = names[columns[1]];
-      return has_reversed_names(source_name, destination_name) ||
+      const bool has_moved_endpoints =
+          source.is_named_in(names) && destination.is_named_in(names) &&
+          !(source.is_named_in({&source_name, 1}) && destination.is_named_in({&destination_name, 1}));
+      return has_moved_endpoints || has_reversed_names(source_name, destination_name) ||
              (!has_spaces &&
               (matches_name(source_name, kDestinationNames) || matches_name(destination_name, kSourceNames)));
     });

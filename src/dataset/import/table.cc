@@ -17,8 +17,12 @@
 namespace halograph {
 namespace {
 
-constexpr std::string_view kLaterHeaderCause =
-    "may be another header; give all rows one header and column order, or pass --text-ids if it is data";
+std::string describe_later_header(const std::string& role, bool has_header_line) {
+  return fmt::format(
+      "may be another header; give all rows one header and column order, or pass --text-ids and --{}header "
+      "{} if it is data",
+      has_header_line ? "" : "no-", role);
+}
 
 // Whether the first `fields` are `names` in any order and letter case. A row that starts with a digit is
 // data.
@@ -37,19 +41,13 @@ bool has_letter(std::string_view text) {
                              [](unsigned char byte) { return byte >= 0x80 || std::isalpha(byte) != 0; });
 }
 
-// Whether `names` has at least two of `expected_names`, and one of them in another column.
-bool has_reordered_names(std::span<const std::string> names, std::span<const std::string> expected_names) {
+// Whether `names` differ from `expected_names`, but include at least two of them.
+bool has_changed_names(std::span<const std::string> names, std::span<const std::string> expected_names) {
   std::set<std::string> known_names;
   std::ranges::transform(expected_names, std::inserter(known_names, known_names.end()), normalize_name);
-  size_t known_count = 0;
-  bool has_moved_name = false;
-  for (size_t column = 0; column < std::min(names.size(), expected_names.size()); ++column) {
-    if (const std::string name = normalize_name(names[column]); known_names.contains(name)) {
-      ++known_count;
-      has_moved_name |= name != normalize_name(expected_names[column]);
-    }
-  }
-  return known_count >= 2 && has_moved_name;
+  const auto is_known = [&](const std::string& name) { return known_names.contains(normalize_name(name)); };
+  return std::ranges::count_if(names, is_known) >= 2 &&
+         !std::ranges::equal(names, expected_names, {}, normalize_name, normalize_name);
 }
 
 }  // namespace
@@ -119,10 +117,10 @@ void Table::add_part(const std::filesystem::path& path) {
     throw_error(ErrorCode::kInvalidArgument, "{} has the header {}, but {} has {}", path.native(),
                 quote_text(layout.header_line), layout_path, quote_text(layout_.header_line));
   }
-  if (format.has_header != format_.has_header && !format_.has_text_ids && format_.is_known_header &&
+  if (format.has_header != format_.has_header && !format_.has_names_as_data && format_.is_known_header &&
       !layout.sample_rows.empty() && format_.is_known_header(layout.sample_rows[0])) {
     throw_error(ErrorCode::kInvalidArgument, "{}, line {}: the row {}", path.native(), layout.first_data_line,
-                kLaterHeaderCause);
+                describe_later_header(format_.role, /*has_header_line=*/false));
   }
   const bool repeats_comment_header =
       !layout.preamble_comments.empty() &&
@@ -220,16 +218,19 @@ bool Table::is_conflicting_header(std::string_view comment, const Part& part) co
   if (names.empty() || std::ranges::equal(names, layout_.column_names, {}, normalize_name, normalize_name)) {
     return false;
   }
-  // Below a header line, it may describe the columns, and above integer pairs it may be a title.
-  if (!part.has_header_line && !is_integer_pair_list()) {
+  // Below a header line, it may describe the columns, and above integer pairs it may be a title. Concatenated
+  // files repeat the titles above a commented header.
+  const bool is_repeated_title =
+      has_header() && std::ranges::count(layout_.preamble_comments, comment.substr(1)) > 0;
+  if (!part.has_header_line && !is_integer_pair_list() && !is_repeated_title) {
     return true;
   }
-  const auto reorders_comment = [&](const std::string& first_comment) {
-    return has_reordered_names(names, split_comment_names(first_comment, layout_));
+  const auto changes_comment = [&](const std::string& first_comment) {
+    return has_changed_names(names, split_comment_names(first_comment, layout_));
   };
   const bool has_spaces = trim_spaces(comment.substr(1)).find(' ') != std::string_view::npos;
-  return (has_header() ? has_reordered_names(names, layout_.column_names)
-                       : std::ranges::any_of(layout_.preamble_comments, reorders_comment)) ||
+  return (has_header() ? has_changed_names(names, layout_.column_names)
+                       : std::ranges::any_of(layout_.preamble_comments, changes_comment)) ||
          (has_name_conflict_ && has_name_conflict_(names, has_spaces));
 }
 
@@ -295,8 +296,10 @@ void Table::parse_block(const std::string& block, uint64_t line_offset, size_t s
                                        quote_text(fields[0]), used_count > count ? "long" : "short",
                                        fields.size(), count));
         }
-        if (!format_.has_text_ids && is_header_variant(fields, layout_.column_names)) {
-          throw_line_error(line_number, fmt::format("{} {}", quote_text(line), kLaterHeaderCause));
+        if (!format_.has_names_as_data && is_header_variant(fields, layout_.column_names)) {
+          throw_line_error(line_number,
+                           fmt::format("{} {}", quote_text(line),
+                                       describe_later_header(format_.role, !layout_.header_line.empty())));
         }
         parse_row({*this, line_number, fields}, slot);
       });
@@ -359,8 +362,7 @@ TableFormat make_table_format(const std::string& role, const TableOptions& optio
   TableFormat format{.role = role,
                      .has_comment_header = std::ranges::count(options.roles_with_comment_header, role) > 0,
                      .has_comments = options.has_comments,
-                     .skips_part_checks = options.skips_part_checks,
-                     .has_text_ids = options.has_text_ids};
+                     .skips_part_checks = options.skips_part_checks};
   if (!options.delimiter.empty()) {
     format.delimiter = kDelimiters.at(options.delimiter);
   }
@@ -375,6 +377,8 @@ TableFormat make_table_format(const std::string& role, const TableOptions& optio
   }
   if (has_header || has_no_header) {
     format.has_header = has_header;
+    // Every edge list of text without a node table needs --text-ids, so that flag alone does not decide this.
+    format.has_names_as_data = options.has_text_ids;
   }
   return format;
 }

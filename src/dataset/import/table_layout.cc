@@ -318,9 +318,14 @@ std::vector<std::string> split_comment_names(std::string_view comment, const Tab
   if (const size_t key_end = std::min(comment.find(": "), comment.find("= ")); key_end < comment.size()) {
     comment.remove_prefix(key_end + 2);
   }
-  Fields names = split_fields(comment, layout.delimiter);
-  names.resize(count_used_fields(names));
-  if (layout.delimiter == kWhitespaceDelimiter || names.size() != layout.column_count) {
+  Fields names;
+  for (const char delimiter : {layout.delimiter, '\t', ','}) {
+    if (delimiter != kWhitespaceDelimiter && names.size() != layout.column_count) {
+      names = split_fields(comment, delimiter);
+      names.resize(count_used_fields(names));
+    }
+  }
+  if (names.size() != layout.column_count) {
     std::string text(comment);
     std::ranges::replace_if(text, [](char byte) { return byte == ',' || byte == ';' || byte == '|'; }, ' ');
     names = split_fields(text, kWhitespaceDelimiter);

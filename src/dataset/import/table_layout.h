@@ -21,8 +21,8 @@ struct TableFormat {
   bool has_comment_header = false;
   bool has_comments = true;
   bool skips_part_checks = false;
-  // With --text-ids, a row of column names is data unless it repeats the header exactly.
-  bool has_text_ids = false;
+  // Whether a later row of column names is data, unless it repeats the header exactly.
+  bool has_names_as_data = false;
   // A list of IDs has one column, so a space does not separate fields.
   bool is_list = false;
   // Whether a row has the column names that this kind of table usually has. May be empty.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/iostreams/filter/gzip.hpp>
+#include <boost/iostreams/filtering_streambuf.hpp>
 
 #include "common/error.h"
 #include "dataset/import/foreign_formats.h"
@@ -10,16 +12,45 @@ namespace halograph {
 namespace {
 
 constexpr size_t kBlockBytes = size_t{512} << 10;
+constexpr std::streamsize kGzipBufferBytes = 64 << 10;
 
 }  // namespace
 
 TextFile::TextFile(std::filesystem::path path, bool is_space_delimited)
-    : path_(std::move(path)), is_space_delimited_(is_space_delimited), file_(path_) {}
+    : path_(std::move(path)), is_space_delimited_(is_space_delimited) {
+  if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
+    throw_error(ErrorCode::kInvalidArgument, "{} is a directory, pipe or device; expected a regular file",
+                path_.native());
+  }
+  if (file_.open(path_, std::ios::in | std::ios::binary) == nullptr) {
+    throw_system_error("open", path_.native());
+  }
+  file_bytes_ = std::filesystem::file_size(path_);
+  if (file_.sgetc() == boost::iostreams::gzip::magic::id1) {
+    auto decompressor = std::make_unique<boost::iostreams::filtering_istreambuf>();
+    decompressor->push(
+        boost::iostreams::gzip_decompressor(boost::iostreams::gzip::default_window_bits, kGzipBufferBytes),
+        kGzipBufferBytes);
+    decompressor->push(file_, kGzipBufferBytes);
+    decompressor_ = std::move(decompressor);
+  }
+}
 
 bool TextFile::append_bytes(std::string& block) {
   const size_t old_size = block.size();
   block.resize(old_size + kBlockBytes);
-  const size_t byte_count = file_.read_bytes(std::span(block).subspan(old_size));
+  size_t byte_count = 0;
+  try {
+    byte_count = (decompressor_ ? *decompressor_ : file_).sgetn(block.data() + old_size, kBlockBytes);
+  } catch (const boost::iostreams::gzip_error&) {
+    throw_error(ErrorCode::kInvalidArgument,
+                "{}: the gzip file is truncated, damaged or followed by uncompressed bytes; copy or download "
+                "it again, or compress the appended rows too",
+                path_.native());
+  } catch (const std::ios::failure& error) {
+    errno = error.code().value();
+    throw_system_error("read", path_.native());
+  }
   block.resize(old_size + byte_count);
   if (text_offset_ == 0) {
     block.erase(0, block.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
@@ -55,6 +86,11 @@ void TextFile::read_block(std::string& block) {
                   path_.native(), text_offset_ - block.size(), kMaxLineBytes >> 20);
     }
   }
+}
+
+double TextFile::get_completed_share() {
+  return static_cast<double>(file_.pubseekoff(0, std::ios::cur)) /
+         static_cast<double>(std::max<uint64_t>(file_bytes_, 1));
 }
 
 uint64_t count_line_ends(std::string_view text) {

@@ -5,11 +5,11 @@
 #include <cstdint>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
-
-#include "dataset/import/gzip_reader.h"
 
 namespace halograph {
 
@@ -18,13 +18,16 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 class TextFile {
  public:
+  // Throws unless `path` is a regular file, because importers read a file more than once.
   explicit TextFile(std::filesystem::path path, bool is_space_delimited = false);
+  TextFile(const TextFile&) = delete;
+  TextFile& operator=(const TextFile&) = delete;
 
   // Replaces `block` with the next whole records, without a UTF-8 byte order mark. It is empty at the end of
   // the file. Throws kInvalidArgument for damaged gzip data, a NUL byte or a line over kMaxLineBytes.
   void read_block(std::string& block);
 
-  double get_completed_share() const { return file_.get_completed_share(); }
+  double get_completed_share();
 
  private:
   // Returns false at the end of the file.
@@ -32,7 +35,10 @@ class TextFile {
 
   std::filesystem::path path_;
   bool is_space_delimited_;
-  GzipReader file_;
+  std::filebuf file_;
+  uint64_t file_bytes_ = 0;
+  // Reads from file_. Null for an uncompressed file.
+  std::unique_ptr<std::streambuf> decompressor_;
   uint64_t text_offset_ = 0;
   std::string incomplete_line_;
 };

@@ -86,6 +86,8 @@ def test_comments_above_integer_pairs_need_no_flag(tmp_path, comment):
             ]
         ),
         ("## destination,source", ROWS.replace(",", " ")),
+        ("# to node, from node", ROWS.replace(",", " ")),
+        ("# target id\tsource id", ROWS.replace(",", " ")),
         *(
             (comment, WEIGHTED_ROWS)
             for comment in [
@@ -167,6 +169,8 @@ def test_syntax_flags_apply_in_python_and_to_predict(tmp_path, monkeypatch):
         ["# source,destination\n3,1\n" + HEADER + ROWS],
         ["# src dst weight\n" + WEIGHTED_ROWS, "# src dst time\n3 1 2\n"],
         [WEIGHTED_ROWS + "# protocol src_ip dst_ip\n3 1 2\n"],
+        [f"src dst weight\n{WEIGHTED_ROWS}# weight from to\n3 1 2\n"],
+        [f"src dst weight\n{WEIGHTED_ROWS}# src dst time\n3 1 2\n"],
         [ROWS, HEADER],
         [HEADER, "# part 1\n" + ROWS],
         ["# user item\n" + ROWS, "# item user\n3,1\n"],
@@ -199,7 +203,8 @@ def test_later_comment_that_may_change_the_node_columns_is_refused(tmp_path, hea
         "src,dst,weight\n# source node, target node, metres\n",
         "# Columns: source node, target node, length in m\nsrc,dst,weight\n",
         "src,dst,weight\n# end of title\n",
-        "# Roads\n# src,dst,weight\n",
+        "# source node, target node, metres\n# src,dst,weight\n",
+        "# Road network export\n# src,dst,weight\n",
     ],
 )
 def test_descriptions_are_accepted_in_concatenated_files(tmp_path, header):

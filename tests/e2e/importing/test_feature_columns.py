@@ -145,15 +145,41 @@ def test_flag_without_effect_is_reported(graph, flag):
         {"reading": [f"[{speed} ... 1.0]" for speed in FEATURES[:, 0]]},
         {"reading": [f"{speed} km/h" for speed in FEATURES[:, 0]]},
         {"reading": np.where(NODE_IDS % 3, "offline", FEATURES[:, 0].astype(str))},
+        {"reading": [f"{node} km" for node in NODE_IDS]},
         {"features": [row.tobytes().hex() for row in FEATURES]},
     ],
-    ids=["spark_sparse", "tensor", "abbreviated", "unit", "placeholder", "encoded"],
+    ids=["spark_sparse", "tensor", "abbreviated", "unit", "placeholder", "integer_unit", "encoded"],
 )
 def test_unreadable_feature_column_is_refused(graph, columns):
     (name,) = columns
     assert f'column "{name}" may be a feature' in read_refusal(write_tables(graph, **columns))
     assert_graph(import_graph(graph, "--ignore-columns", name))
     assert_graph(import_graph(graph, "--feature-columns", "speed,flow"))
+
+
+@pytest.mark.parametrize(
+    "form", ["{{'a': {}}}", "['{}']", "Decimal('{}')", "3:{} 7:1", "USD {}", "{} m2", "<{}"]
+)
+def test_decimal_fractions_in_any_text_are_refused(graph, form):
+    write_tables(graph, reading=list(map(form.format, FEATURES[:, 0])))
+    assert 'column "reading" may be a feature' in read_refusal(graph)
+
+
+def test_codes_times_and_geometry_are_text(graph):
+    forms = [
+        "(415) 555-{:04}",
+        "SW{} 1AA",
+        "{}.jpg",
+        "{}@example.com",
+        "[{}] Roads",
+        "10.1000/road{}",
+        "v1.{}",
+        "2024-01-31T10:00:59.{}Z",
+        "POINT({}.5 2.5)",
+        "SRID=4326;LINESTRING Z ({}.5 2.5 0)",
+    ]
+    columns = {f"note{index}": list(map(form.format, NODE_IDS)) for index, form in enumerate(forms)}
+    assert_graph(import_graph(write_tables(graph, **columns)))
 
 
 def test_degrees_replace_text_columns_only_on_request_or_for_a_model(graph, tmp_path):

@@ -54,6 +54,13 @@ def test_two_possible_id_columns_need_a_flag(graph, names):
     assert_graph(import_graph(graph, "--id-column", 2, "--label-columns", 5))
 
 
+def write_parts(directory, parts):
+    directory.mkdir()
+    for index, text in enumerate(parts):
+        (directory / f"part-{index}.csv").write_text(text)
+    return directory
+
+
 @pytest.mark.parametrize(
     "parts",
     [
@@ -62,16 +69,27 @@ def test_two_possible_id_columns_need_a_flag(graph, names):
         ["# source,target\na,b\n", "target,source\nc,b\n"],
         ["a,b\nb,c\n", "target,source\n"],
         ["# source,target\na,b\n", "dst,src\nc,b\n"],
+    ],
+)
+def test_later_row_of_column_names_is_data_only_with_a_header_flag(tmp_path, parts):
+    directory = write_parts(tmp_path / "edges", parts)
+    for flags in ([], ["--text-ids"]):
+        assert "may be another header" in read_refusal(directory, *flags)
+    flag = "--header" if parts[0].startswith("source") else "--no-header"
+    assert f"--text-ids and {flag} edges" in read_refusal(directory)
+    assert import_graph(directory, "--text-ids", flag, "edges").manifest["edge_count"] == 3
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
         ["source,target\na,b\n", "cited,citing\nc,b\n"],
         ["a,b\ntarget,source\nc,b\n"],
         ["source,target\nString,String\na,b\nb,c\n"],
     ],
 )
 def test_later_header_among_text_ids_is_refused(tmp_path, parts):
-    directory = tmp_path / "edges"
-    directory.mkdir()
-    for index, text in enumerate(parts):
-        (directory / f"part-{index}.csv").write_text(text)
+    directory = write_parts(tmp_path / "edges", parts)
     table = write_rows(tmp_path / "table.csv", "id,label", zip("abc", [0, 1, 1], strict=True))
     for flags in ([], ["--labels", table]):
         message = read_refusal(directory, *flags)

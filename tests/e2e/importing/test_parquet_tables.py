@@ -70,6 +70,24 @@ def test_a_marker_of_an_unfinished_or_replaced_write_is_refused(marker, source):
     assert count_edges(source, skip_part_checks=True) == len(EDGES)
 
 
+@pytest.mark.parametrize(
+    "marker", ["_temporary/part-2.parquet", "day=1/part-2.parquet.tmp", "_delta_log/0.json"]
+)
+def test_a_list_of_all_files_of_a_directory_is_checked_for_markers(marker):
+    paths = [write_file(f"edges/day=1/{name}.parquet", EDGE_TABLE) for name in ("north", "south")]
+    assert count_edges(paths) == 2 * len(EDGES)
+    write_file(f"edges/{marker}")
+    with pytest.raises(halograph.InputError, match="unfinished or replaced write"):
+        count_edges(paths)
+    assert count_edges(paths, skip_part_checks=True) == 2 * len(EDGES)
+    assert count_edges(paths[:1]) == len(EDGES)
+
+
+def test_a_partition_key_may_start_with_an_underscore():
+    write_file("edges/_day=1/part-0.parquet", EDGE_TABLE)
+    assert count_edges("edges") == len(EDGES)
+
+
 def test_a_finished_write_may_have_markers_and_a_part_without_columns():
     write_file("edges/part-0.parquet", pa.table({}))
     write_file("edges/part-1.parquet", EDGE_TABLE)
@@ -171,6 +189,7 @@ def test_a_partition_key_may_be_null_everywhere_or_be_stored_in_the_files_too():
         pytest.param(NODE_IDS.astype("timedelta64[s]"), id="duration"),
         pytest.param([*FEATURES[1:, 0], "broken"], id="numbers_and_text"),
         pytest.param(list(map(str, FEATURES[:, 0])), id="numbers_as_strings"),
+        pytest.param(list(map(str, NODE_IDS % 90)), id="integers_as_strings"),
         pytest.param(list(map(str, FEATURES.tolist())), id="vectors_as_strings"),
     ],
 )
@@ -270,6 +289,9 @@ def test_unused_parquet_columns_need_no_python_value():
         "visits": pa.array([[2**31 - 1]] * NODE_COUNT, pa.list_(pa.date32())),
         "street": pa.array([b"Stra\xdfe"] * NODE_COUNT).view(pa.string()),
         "postal_code": [f"{node_id:05}" for node_id in NODE_IDS],
+        "phone": [f"+49{node_id}" for node_id in NODE_IDS],
+        "zip": [str(94000 + node_id) for node_id in NODE_IDS],
+        "parent_id": [str(node_id // 2) for node_id in NODE_IDS],
         "opened": [f"{1600 + node_id}-01-02" for node_id in NODE_IDS],
         "address": [f"10.0.{node_id // 256}.{node_id % 256}" for node_id in NODE_IDS],
     }
@@ -279,3 +301,8 @@ def test_unused_parquet_columns_need_no_python_value():
 def test_an_id_column_of_several_values_is_refused():
     with pytest.raises(halograph.InputError, match=r"'source' .* expected one value per row"):
         count_edges(pa.table({"source": EDGES.tolist(), "destination": EDGES[:, 1]}))
+
+
+def test_column_names_may_be_node_ids():
+    names = ["source", "destination"]
+    assert count_edges(pa.table({"source": names, "destination": names[::-1]})) == 2

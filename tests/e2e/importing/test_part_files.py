@@ -81,6 +81,9 @@ def test_another_file_among_part_files_is_refused(graph, name):
     [
         ["data_9.csv", "data_10.csv"],
         ["0.part", "1.part"],
+        ["00000009.csv", "0000000a.csv"],
+        ["part-00000-of-00002.csv", "part-00001-of-00002.csv"],
+        ["day1-0-of-1.csv", "day2-0-of-2.csv", "day2-1-of-2.csv"],
         [
             "part-00000-3f2a9c1e-77aa-4b0c-9d1e-0123456789ab-c000.csv",
             "part-00000-b81d04f7-0c5e-4e62-a3f9-fedcba987654-c000.csv",
@@ -90,7 +93,7 @@ def test_another_file_among_part_files_is_refused(graph, name):
 )
 def test_part_names_may_differ_in_numbers_and_uuids(graph, names):
     directory = write_edge_parts(graph, names)
-    for name in ("_SUCCESS", "._SUCCESS.crc", f".{names[0]}.crc", ".DS_Store", "success"):
+    for name in ("_SUCCESS", "._SUCCESS.crc", f".{names[0]}.crc", ".DS_Store", ".keep", "success"):
         (directory / name).touch()
     write_rows(directory / "header.csv", "source,target", [])
     assert_graph(import_graph(graph))
@@ -134,3 +137,21 @@ def test_part_that_is_linked_twice_is_refused(graph, link_method):
     directory = write_edge_parts(graph)
     getattr(directory / "part-2.csv", link_method)(directory / "part-0.csv")
     assert "part-2.csv are the same file" in read_refusal(graph)
+
+
+def test_part_names_may_count_in_letters(graph):
+    directory = write_edge_parts(graph, ["xay", "xaz", "xba", "xbb"])
+    assert_graph(import_graph(graph, "--edges", directory))
+    (directory / "xbb").rename(directory / "xbc")
+    assert "xba and xbc differ" in read_refusal(graph, "--edges", directory)
+
+
+@pytest.mark.parametrize(
+    ("shards", "message"),
+    [(["0-of-3", "2-of-3"], "3 parts, but 2"), (["0-of-1", "0-of-2", "1-of-2"], "1 parts, but 3")],
+    ids=["unfinished", "replaced"],
+)
+def test_part_count_must_be_the_one_in_the_names(graph, shards, message):
+    write_edge_parts(graph, [f"part-{shard}.csv" for shard in shards])
+    assert message in read_refusal(graph)
+    assert_graph(import_graph(graph, "--skip-part-checks"))

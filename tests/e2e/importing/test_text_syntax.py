@@ -46,12 +46,14 @@ def test_backslash_escape_is_named(graph, row_interval):
     assert "line 2: a quoted field escapes a quote with a backslash" in read_refusal(graph)
 
 
-def test_only_members_and_padding_may_follow_a_gzip_member(graph):
+def test_only_members_may_follow_a_gzip_member(graph):
     lines = (graph / "edges.csv").read_bytes().splitlines(keepends=True)
     first_member, remainder = gzip.compress(b"".join(lines[:500])), b"".join(lines[500:])
+    second_member = gzip.compress(remainder)
     path = graph / "edges.csv.gz"
-    for padding in (b"", bytes(200_000)):
-        path.write_bytes(first_member + padding + gzip.compress(remainder) + padding)
+    for empty_member in (b"", gzip.compress(b"")):
+        path.write_bytes(empty_member.join([b"", first_member, second_member, b""]))
         assert_edges(import_graph(path))
-        path.write_bytes(first_member + padding + remainder)
-        assert f"after its gzip data, from offset {len(first_member + padding)}" in read_refusal(path)
+    for tail in (remainder, bytes(512), *(second_member[:size] for size in (1, 10, 300, -8, -1))):
+        path.write_bytes(first_member + tail)
+        assert "truncated, damaged or followed by uncompressed bytes" in read_refusal(path)
