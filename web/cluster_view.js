@@ -12,6 +12,7 @@ const MAX_SETTING_COUNT = 3;
 const WORKER_COLUMNS = {
   Worker: createColumn("name"),
   Machine: createColumn("machine"),
+  Rack: createColumn("rack"),
   State: {
     getValue: (worker) => worker.state,
     createCell: (worker) => [createStateBadge(worker.state), createNote(worker.exclusion_reason ?? "")],
@@ -66,7 +67,7 @@ function renderJobTable(table, jobs, names = []) {
 function applyFilter(items) {
   const filter = getElement("filter").value.trim().toLowerCase();
   return items?.filter((item) =>
-    [item.name, item.job_id, item.owner, item.machine, getDisplayedState(item)].some((text) =>
+    [item.name, item.job_id, item.owner, item.machine, item.rack, getDisplayedState(item)].some((text) =>
       text?.toLowerCase().includes(filter),
     ),
   );

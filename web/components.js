@@ -5,8 +5,10 @@ import { formatCount } from "./format.js";
 export const hasJobEnded = (job) => ["succeeded", "failed", "cancelled"].includes(job.state);
 
 // A running job computes nothing while one of its workers is unresponsive.
-export const getDisplayedState = (job) =>
-  job.state === "running" && job.unresponsive_worker_count > 0 ? "waiting" : job.state;
+export function getDisplayedState(job) {
+  if (job.data_error && hasJobEnded(job)) return `${job.state} (data ${job.data_state})`;
+  return job.state === "running" && job.unresponsive_worker_count > 0 ? "waiting" : job.state;
+}
 
 export const createNote = (text) => createElement("p", { class: "secondary" }, text);
 

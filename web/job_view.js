@@ -28,7 +28,8 @@ function renderHeading(jobId, { progress, job, user }) {
   updateChildren(getElement("job-name"), name);
   updateChildren(getElement("job-state"), progress ? createStateBadge(getDisplayedState(progress)) : null);
   const archiveWarning = progress?.archive_error && `Not archived: ${progress.archive_error}`;
-  updateChildren(getElement("job-reason"), progress?.reason || archiveWarning || "");
+  const reasons = new Set([progress?.reason || archiveWarning, progress?.data_error].filter(Boolean));
+  updateChildren(getElement("job-reason"), [...reasons].join("; "));
   updateChildren(getElement("job-description"), job ? formatDescription(job) : "");
   const canCancel =
     progress && user && !hasJobEnded(progress) && (user.is_administrator || user.name === progress.owner);

@@ -11,6 +11,7 @@ const PARTITION_COLUMNS = {
   Partition: createColumn("partition"),
   Worker: createColumn("worker"),
   Machine: createColumn("machine"),
+  Rack: createColumn("rack"),
   Condition: { getValue: getCondition, createCell: (partition) => createStateBadge(getCondition(partition)) },
   Step: createColumn("step", formatCount),
   Busy: createColumn("busy_seconds", formatDuration),

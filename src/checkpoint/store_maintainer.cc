@@ -126,8 +126,11 @@ void StoreMaintainer::execute_copy_orders() {
     return;
   }
   next_copy_time_ = runtime_.get_time() + kMaintenanceInterval;
-  const std::vector<proto::CopyOrder> orders = copy_orders_;
+  std::vector<proto::CopyOrder> orders = copy_orders_;
   lock.unlock();
+  // The pieces that cannot be recomputed are the small ones.
+  std::ranges::stable_sort(orders, {},
+                           [](const proto::CopyOrder& order) { return order.piece().byte_count(); });
   std::erase_if(partial_copies_, [&](const auto& copy) {
     return !is_copy_ordered(copy.first.first, copy.second->get_piece());
   });

@@ -15,6 +15,8 @@ constexpr std::string_view kInProgressCondition = "in_progress";
 constexpr std::string_view kUploadLostCondition = "upload_lost";
 // The change is in effect, but too few workers have stored it to survive a rollback of the metadata store.
 constexpr std::string_view kUnconfirmedCondition = "unconfirmed";
+// No worker has the requested piece any more.
+constexpr std::string_view kPieceLostCondition = "piece_lost";
 
 class ApiConditionError : public Error {
  public:

@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::Pair;
 using testing::SizeIs;
 
 class FailureDetectorTest : public testing::Test {
@@ -158,16 +157,22 @@ TEST(ReplicaPlannerTest, LeavesTheMachineOfAFailedTargetEvenIfItHasMoreMembers) 
   EXPECT_THAT(plan_replica_targets(sources, candidates), ElementsAre("c0"));
 }
 
-TEST(ReplicaPlannerTest, CopiesSpreadOverOtherMachinesAndAttempts) {
-  std::map<std::string, int> file_counts;
-  std::set<std::string> attempt_targets;
-  for (uint64_t index = 0; index < 200; ++index) {
-    ++file_counts[select_copy_targets(std::to_string(index), 0, {{"a0", "a"}}, 2, kCandidates).at(0)];
-    attempt_targets.insert(select_copy_targets("file", index, {{"a0", "a"}}, 2, kCandidates).at(0));
-  }
-  EXPECT_THAT(file_counts, ElementsAre(Pair("b0", testing::Gt(70)), Pair("b1", testing::Gt(70))));
-  EXPECT_THAT(attempt_targets, ElementsAre("b0", "b1"));
-  EXPECT_THAT(select_copy_targets("file", 0, {}, 3, kCandidates), SizeIs(2));
+TEST(ReplicaPlannerTest, TargetIsInAnotherRackUnlessThatIsUnhealthyOrCutOff) {
+  std::vector<StorageCandidate> candidates = {{"b", "b", kOwnOrIdle, true, "first"},
+                                              {"c", "c", kOtherJob, false, "second"},
+                                              {"d", "d", kOtherJob, false, "second"},
+                                              {"e", "e", kOtherJob, false, "second"}};
+  const auto plan_target = [&](std::vector<std::string> failed_targets) {
+    const std::vector<ReplicaSource> sources = {{"a", "b", std::move(failed_targets), "first"}};
+    return plan_replica_targets(sources, candidates).at(0);
+  };
+  EXPECT_EQ(plan_target({}), "c");
+  EXPECT_EQ(plan_target({"c"}), "d");
+  EXPECT_EQ(plan_target({"c", "d"}), "b");
+  candidates[1].rank = kExcluded;
+  candidates[2].rank = kStorageError;
+  candidates[3].rank = kAbsent;
+  EXPECT_EQ(plan_target({}), "b");
 }
 
 TEST(PlacementTest, SpreadsOverMachinesAndPrefersReliableWorkersOfOneInstructionSet) {

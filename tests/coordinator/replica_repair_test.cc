@@ -1,4 +1,4 @@
-// The targets of repeated copy attempts.
+// The targets of copies, and of repeated attempts.
 #include <gmock/gmock.h>
 
 #include "tests/coordinator/replica_fixture.h"
@@ -13,7 +13,8 @@ TEST_F(RetainedCheckpointTest, RepairTriesAWorkerOfAnotherJobIfTheIdleOneCannotC
   state_.workers.at("b").job_id = state_.workers.at("c").job_id = "";
   ASSERT_EQ(state_.workers.at("d").job_id, "other-job");
   advance_seconds(1);
-  EXPECT_THAT(get_directive("d").copy_orders(), testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count_if(get_directive("d").copy_orders(), is_cache_piece, &proto::CopyOrder::piece),
+            0);
 
   for (int second = 0; second < 3600; ++second) {
     advance_seconds(1);
@@ -24,6 +25,18 @@ TEST_F(RetainedCheckpointTest, RepairTriesAWorkerOfAnotherJobIfTheIdleOneCannotC
   }
 
   EXPECT_THAT(list_replicated_steps({"b", "d"}), testing::ElementsAre(10, 20));
+}
+
+TEST_F(RetainedCheckpointTest, GrowingClusterBringsEachModelAndTheManifestToFiveMachines) {
+  execute_orders();
+  start_workers({"e", "f"});
+  execute_orders();
+  for (const proto::Piece& piece : pieces_) {
+    EXPECT_THAT(state_.replicas.get_piece_holders(kJobId, piece).size(),
+                testing::Conditional(is_cache_piece(piece), 2, testing::Ge(5)));
+  }
+  EXPECT_GE(state_.replicas.get_manifest_holders(*get_job().manifest).size(), 5);
+  EXPECT_THAT(state_.repair_job_ids, testing::IsEmpty());
 }
 
 TEST_F(LeaderTest, NewCheckpointsDoNotKeepARepairOnItsFirstTarget) {

@@ -72,6 +72,15 @@ TEST_F(RetainedCheckpointTest, UnreadableLastReplicaBlocksTheDrain) {
   EXPECT_THAT(describe_replica_dependency(state_, "a"), HasSubstr("repair worker a"));
 }
 
+TEST_F(RetainedCheckpointTest, DrainWaitsUntilTheWeightsAreOnEveryRemainingMachine) {
+  execute_orders();
+  start_workers({"e"});
+  drain_machine("d");
+  EXPECT_THAT(describe_replica_dependency(state_, "d"), HasSubstr("on 4 other machines"));
+  execute_orders();
+  EXPECT_EQ(describe_replica_dependency(state_, "d"), "");
+}
+
 TEST_F(RunningJobTest, DrainWaitsForAPendingPieceOnTheMachine) {
   start_workers({"c"});
   const proto::Piece cache = take_checkpoint("a", 10);

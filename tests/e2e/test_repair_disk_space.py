@@ -27,7 +27,6 @@ def stop_cluster_before_unmounting(request, cluster):
     request.addfinalizer(partial(cluster.stop_cluster, "--timeout", 0))
 
 
-@pytest.mark.xfail(strict=False, reason="journal/running-job-keeps-surplus-replicas.md")
 def test_job_saves_on_small_disks_after_a_worker_restarts(start_cluster, dataset, request):
     cluster = start_cluster(machines=4)
     workers = cluster.get_process_names("worker")

@@ -7,10 +7,18 @@
 #include "tests/simulation/outcome.h"
 
 namespace halograph::simulation {
+namespace {
+
+bool is_irreplaceable(const proto::Piece& piece) {
+  return piece.name() == kModelPieceName || is_history_piece(piece);
+}
+
+}  // namespace
 
 RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker)
     : durability_checker_(durability_checker) {
   for (Node* worker : cluster.get_workers()) {
+    machine_racks_[worker->machine] = worker->rack;
     worker->disk.set_observers(
         [this, worker](const StoredPiece& stored) { handle_new_file(*worker, stored); },
         [this, worker](const StoredPiece& stored) { handle_deletion(*worker, stored); });
@@ -53,7 +61,7 @@ void RetentionChecker::handle_deletion(Node& worker, const StoredPiece& stored) 
     if (!machines.empty()) {
       machines.merge(durability_checker_.list_recently_damaged_machines(stored, kMaxDeletionDelay));
     }
-    if (stored.piece.name() == kModelPieceName || is_history_piece(stored.piece) || machines.size() < 2) {
+    if (is_irreplaceable(stored.piece) || machines.size() < 2) {
       report_violation("retention", "{} deletes the intact, retained {}, which is no surplus replica",
                        worker.name, file_name);
     }
@@ -112,8 +120,18 @@ void RetentionChecker::check_drained_machine(const std::string& machine,
 }
 
 std::string RetentionChecker::find_unrepaired_piece() {
+  constexpr size_t kIrreplaceableMachineCount = 5;
+  const auto spans_racks = [&](const auto& machines) {
+    return std::ranges::any_of(machines, [&](const std::string& machine) {
+      return machine_racks_.at(machine) != machine_racks_.at(*machines.begin());
+    });
+  };
   for (const StoredPiece& stored : list_retained_pieces()) {
-    if (durability_checker_.list_holding_machines(stored).size() == 1) {
+    const std::set<std::string> machines = durability_checker_.list_holding_machines(stored);
+    const size_t expected_count =
+        std::min(machine_racks_.size(), is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2);
+    if (!machines.empty() && (machines.size() < expected_count ||
+                              spans_racks(machines) != spans_racks(machine_racks_ | std::views::keys))) {
       return get_piece_file_name(stored.piece);
     }
   }

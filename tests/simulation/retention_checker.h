@@ -1,5 +1,5 @@
-// No retained checkpoint is deleted, left on a drained machine or left with one replica, and no released one
-// is committed.
+// No retained checkpoint is deleted, left on a drained machine or left with too few replicas, and no released
+// one is committed.
 #pragma once
 
 #include "tests/simulation/durability_checker.h"
@@ -19,7 +19,7 @@ class RetentionChecker {
 
   // `pieces` were retained when the request was sent that reported `machine` as drained.
   void check_drained_machine(const std::string& machine, const std::vector<StoredPiece>& pieces);
-  // A retained piece that survives on only one machine, or an empty string.
+  // A retained piece that survives on too few machines or in only one of several racks, or an empty string.
   std::string find_unrepaired_piece();
 
   void handle_store_rollback() { has_rollback_ = true; }
@@ -45,6 +45,7 @@ class RetentionChecker {
   bool is_retained(const StoredPiece& stored) const;
 
   DurabilityChecker& durability_checker_;
+  std::map<std::string, std::string> machine_racks_;
   std::map<std::string, Job> jobs_;
   bool has_rollback_ = false;
   bool are_jobs_deleted_ = false;

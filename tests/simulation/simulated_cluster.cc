@@ -38,6 +38,9 @@ SimulatedCluster::SimulatedCluster(const Scenario& scenario, Scheduler& schedule
     Node& node = nodes_.emplace_back();
     node.name = fmt::format("worker-{}", index);
     node.machine = fmt::format("machine-{}", index % scenario.machine_count);
+    if (scenario.seed % 3 == 0) {
+      node.rack = fmt::format("rack-{}", index % scenario.machine_count / 2);
+    }
     node.slowdown = index == 0 ? scenario.initial_slowdown : 1;
     node.disk.set_max_sync_time(scenario.max_sync_time);
     if (scenario.defect == Defect::kIgnoredSync) {
@@ -114,6 +117,7 @@ void SimulatedCluster::run_worker(Node& node, Process& process, Network& network
                         .history_piece_record_count = scenario_.history_piece_record_count};
   options.info.set_name(node.name);
   options.info.set_machine(node.machine);
+  options.info.set_rack(node.rack);
   options.info.set_host_id(node.machine);
   options.info.set_core_count(8);
   options.info.set_memory_bytes(uint64_t{64} << 30);

@@ -32,6 +32,7 @@ struct Node {
   int power_loss_count = 0;
 
   // Of a worker.
+  std::string rack;
   SimulatedDisk disk;
   double slowdown = 1;
   // When the computation that the training thread has begun ends, and the faults that block its next one.

@@ -61,6 +61,10 @@ bool has_job_ended(const nlohmann::json& progress) {
 
 std::string get_displayed_state(const nlohmann::json& progress) {
   const std::string state = progress.at("state");
+  if (const std::string data_state = progress.value("data_state", "available");
+      data_state != "available" && has_job_ended(progress)) {
+    return fmt::format("{} (data {})", state, data_state);
+  }
   return state == "running" && progress.at("unresponsive_worker_count") > 0 ? "waiting" : state;
 }
 

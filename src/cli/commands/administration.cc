@@ -31,7 +31,7 @@ void list_workers(ApiClient& client, const AdministrationFlags& flags) {
     worker["memory"] = format_byte_count(worker.at("memory_bytes"));
   }
   print_table(reply.at("workers"),
-              {"name", "machine", "address", "state", "job_id", "partition", "core_count", "memory"});
+              {"name", "machine", "rack", "address", "state", "job_id", "partition", "core_count", "memory"});
   if (reply.at("is_simulated")) {
     fmt::print("The machines are simulated on one host.\n");
   }

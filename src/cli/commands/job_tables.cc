@@ -39,7 +39,7 @@ void print_partitions(json partitions) {
     });
     partitions.erase(partitions.begin() + kMaxListedPartitionCount, partitions.end());
   }
-  print_table(partitions, {"partition", "worker", "machine", "step", "max_staleness", "busy_seconds",
+  print_table(partitions, {"partition", "worker", "machine", "rack", "step", "max_staleness", "busy_seconds",
                            "wait_seconds", "straggler", "report_age_seconds"});
 }
 
@@ -86,6 +86,9 @@ void print_status(ApiClient& client, const TableFlags& flags) {
   }
   if (progress.at("archive_error") != "") {
     print_line("archive_error", progress.at("archive_error"));
+  }
+  if (progress.at("data_error") != "" && progress.at("data_error") != progress.at("reason")) {
+    print_line("data_error", progress.at("data_error"));
   }
   if (client.get_cluster_config().is_simulated) {
     print_line("machines", "simulated on one host");

@@ -1,6 +1,7 @@
 #include "cli/export/run_directory.h"
 
 #include "checkpoint/checkpoint_directory.h"
+#include "checkpoint/manifest.h"
 #include "checkpoint/piece_writer.h"
 #include "cli/client/piece_transfer.h"
 #include "cli/cluster/cluster_directory.h"
@@ -24,10 +25,40 @@ namespace {
 // A replica may be damaged, and a lease expires while this process is paused.
 constexpr int kMaxAttemptCount = 3;
 
+// The data_state of each piece of the job's manifest that no live worker holds, by the piece's name.
+std::map<std::string, std::string> fetch_missing_pieces(ApiClient& client, const SavedJob& job) {
+  const nlohmann::json checkpoint = client.get_json(get_job_path(job.job_id, "/checkpoint"));
+  std::map<std::string, std::string> data_states;
+  for (const nlohmann::json& piece : checkpoint.at("pieces")) {
+    if (piece.at("step") == job.manifest.step() && piece.at("generation") == job.manifest.generation() &&
+        piece.at("data_state") != "available") {
+      data_states[piece.at("name")] = piece.at("data_state");
+    }
+  }
+  return data_states;
+}
+
+// A generation restores either all caches or none.
+std::vector<proto::Piece> select_checkpoint_pieces(ApiClient& client, const SavedJob& job) {
+  std::vector<proto::Piece> pieces = get_restorable_pieces(job.manifest);
+  std::map<std::string, std::string> data_states = fetch_missing_pieces(client, job);
+  const auto lost_cache = std::ranges::find_if(pieces, [&](const proto::Piece& piece) {
+    return is_cache_piece(piece) && data_states[piece.name()] == "lost";
+  });
+  if (lost_cache != pieces.end()) {
+    print_notice(
+        "warning: piece {} is lost, so the checkpoint has no caches; a job that resumes from it rebuilds "
+        "them",
+        lost_cache->name());
+    std::erase_if(pieces, is_cache_piece);
+  }
+  return pieces;
+}
+
 void download_checkpoint(ApiClient& client, const SavedJob& job, const std::filesystem::path& directory) {
   FileSystem& file_system = get_system_file_system();
   file_system.create_directory(directory);
-  const std::vector<proto::Piece> pieces = get_restorable_pieces(job.manifest);
+  const std::vector<proto::Piece> pieces = select_checkpoint_pieces(client, job);
   transfer_pieces(pieces, "exporting", [&](const proto::Piece& piece, const ReportBytes& report_bytes) {
     PieceDownload download(client, job.job_id, piece, report_bytes);
     PieceWriter writer(file_system, directory, piece);
@@ -84,16 +115,30 @@ int select_inference_worker_count(ApiClient& client, const SavedJob& job) {
 // Returns false if no worker can serve one of the pieces.
 bool try_download_node_results(ApiClient& client, const SavedJob& job,
                                const std::filesystem::path& directory) {
+  const auto print_warning = [](std::string_view cause) {
+    print_notice("warning: the saved predictions are computed again, because {}", cause);
+  };
+  for (const auto& [name, data_state] : fetch_missing_pieces(client, job)) {
+    if (!is_restorable_piece(*find_piece(job.manifest, name))) {
+      print_warning(fmt::format("piece {} is {}", name, data_state));
+      return false;
+    }
+  }
   try {
     download_node_results(client, job, directory);
     return true;
+  } catch (const ApiConditionError& error) {
+    if (error.get_condition() != kPieceLostCondition) {
+      throw;
+    }
+    print_warning(error.what());
   } catch (const CommandExit& error) {
     if (error.get_exit_status() != kExitUnavailable) {
       throw;
     }
-    print_notice("warning: the saved predictions are computed again, because {}", error.what());
-    return false;
+    print_warning(error.what());
   }
+  return false;
 }
 
 // ModelState::release cannot tell, because it is also empty for a later release's job of no steps.

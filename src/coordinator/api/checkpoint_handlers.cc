@@ -4,9 +4,11 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/transfer_server.h"
+#include "common/api_condition.h"
 #include "coordinator/api/handlers.h"
 #include "coordinator/api/job_views.h"
 #include "coordinator/api/piece_reader.h"
+#include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/job_replay.h"
 #include "training.pb.h"
@@ -16,19 +18,12 @@ namespace {
 
 using nlohmann::json;
 
-proto::Manifest read_saved_manifest(ApiCall& call) {
-  proto::Manifest manifest;
-  call.access_state([&](ClusterState& state) {
-    const Job& job = call.get_job(state);
-    require_confirmed_progress(state, job);
-    if (get_saved_manifest(job) == nullptr) {
-      throw_error(ErrorCode::kNotFound, "job {} has no saved checkpoint yet", job.record.job_id());
-    }
-    manifest = *get_saved_manifest(job);
-    manifest.set_replay_maps_json(format_replay_maps(job));
-  });
-  manifest.clear_job_record();
-  return manifest;
+const proto::Manifest& require_saved_manifest(const ClusterState& state, const Job& job) {
+  require_confirmed_progress(state, job);
+  if (get_saved_manifest(job) == nullptr) {
+    throw_error(ErrorCode::kNotFound, "job {} has no saved checkpoint yet", job.record.job_id());
+  }
+  return *get_saved_manifest(job);
 }
 
 // Only the saved manifest is kept, so the pieces of older retained checkpoints come from the inventories.
@@ -74,6 +69,13 @@ PieceSources locate_requested_piece(ApiCall& call) {
       throw_error(ErrorCode::kNotFound, "job {} retains no piece '{}' of step {}; its saved step is now {}",
                   job.record.job_id(), call.get_path_parameter(1), step.value_or(get_saved_step(job)),
                   get_saved_step(job));
+    }
+    const DataAvailability availability = compute_piece_availability(state, job, *piece);
+    if (availability.state == DataState::kLost) {
+      throw ApiConditionError(ErrorCode::kConflict, kPieceLostCondition, availability.error);
+    }
+    if (availability.state == DataState::kUnavailable) {
+      throw Error(ErrorCode::kUnavailable, availability.error);
     }
     sources = locate_piece(state, job, *piece);
   });
@@ -126,7 +128,7 @@ HistorySample download_history(const ApiCall& call, const std::vector<PieceSourc
   return history;
 }
 
-json format_piece(const std::string& job_id, const proto::Piece& piece) {
+json format_piece(const std::string& job_id, const proto::Piece& piece, DataState data_state) {
   const std::string path = get_piece_path(job_id, piece);
   json replicas = json::array();
   for (const proto::Replica& replica : piece.replicas()) {
@@ -137,6 +139,7 @@ json format_piece(const std::string& job_id, const proto::Piece& piece) {
           {"generation", piece.generation()},
           {"checksum", piece.checksum()},
           {"byte_count", piece.byte_count()},
+          {"data_state", get_data_state_name(data_state)},
           {"replicas", std::move(replicas)}};
 }
 
@@ -157,11 +160,20 @@ json format_history(const HistorySample& history, Step from_step) {
 }  // namespace
 
 ApiResponse handle_get_checkpoint(ApiCall& call) {
-  const proto::Manifest manifest = read_saved_manifest(call);
+  proto::Manifest manifest;
+  std::map<std::string, DataState> data_states;
+  call.access_state([&](ClusterState& state) {
+    const Job& job = call.get_job(state);
+    manifest = require_saved_manifest(state, job);
+    for (const proto::Piece& piece : manifest.pieces()) {
+      data_states[piece.name()] = compute_piece_availability(state, job, piece).state;
+    }
+  });
   json pieces = json::array();
   json history_pieces = json::array();
   for (const proto::Piece& piece : manifest.pieces()) {
-    (is_history_piece(piece) ? history_pieces : pieces).push_back(format_piece(manifest.job_id(), piece));
+    (is_history_piece(piece) ? history_pieces : pieces)
+        .push_back(format_piece(manifest.job_id(), piece, data_states.at(piece.name())));
   }
   std::ranges::sort(history_pieces.get_ref<json::array_t&>(), {},
                     [](const json& piece) { return piece.at("step").get<Step>(); });
@@ -173,7 +185,14 @@ ApiResponse handle_get_checkpoint(ApiCall& call) {
 }
 
 ApiResponse handle_get_manifest(ApiCall& call) {
-  return {.content_type = "application/octet-stream", .body = read_saved_manifest(call).SerializeAsString()};
+  proto::Manifest manifest;
+  call.access_state([&](ClusterState& state) {
+    const Job& job = call.get_job(state);
+    manifest = require_saved_manifest(state, job);
+    manifest.set_replay_maps_json(format_replay_maps(job));
+  });
+  manifest.clear_job_record();
+  return {.content_type = "application/octet-stream", .body = manifest.SerializeAsString()};
 }
 
 ApiResponse handle_get_piece(ApiCall& call) {

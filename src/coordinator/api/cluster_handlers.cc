@@ -172,6 +172,7 @@ ApiResponse handle_list_workers(ApiCall& call) {
     for (const auto& [name, worker] : state.workers) {
       workers.push_back({{"name", name},
                          {"machine", worker.info.machine()},
+                         {"rack", worker.info.rack().empty() ? json() : json(worker.info.rack())},
                          {"address", worker.info.address()},
                          {"state", get_worker_state_name(state, worker)},
                          {"exclusion_reason", get_exclusion_reason(worker)},

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "coordinator/api/continuation_facts.h"
+#include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/job_statistics.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "dataset/format.h"
@@ -15,6 +16,8 @@ namespace halograph {
 namespace {
 
 using nlohmann::json;
+
+constexpr Duration kMaxUnexplainedDelay = std::chrono::seconds(2);
 
 template <typename Value>
 json make_nullable(bool is_present, const Value& value) {
@@ -27,8 +30,7 @@ Duration get_report_age(const ClusterState& state, const Job& job, const Partiti
 
 // Long before the leader gives such a worker up, the job's steps have stopped.
 bool is_partition_unresponsive(const ClusterState& state, const Job& job, const PartitionStatus& status) {
-  constexpr Duration kMaxReportAge = std::chrono::seconds(2);
-  return job.record.is_generation_running() && get_report_age(state, job, status) > kMaxReportAge;
+  return job.record.is_generation_running() && get_report_age(state, job, status) > kMaxUnexplainedDelay;
 }
 
 std::vector<std::string> list_unresponsive_workers(const ClusterState& state, const Job& job) {
@@ -102,6 +104,9 @@ std::string get_job_reason(const ClusterState& state, const Job& job) {
   }
   if (job.record.has_cancellation()) {
     return fmt::format("saving a checkpoint, because {} cancelled the job", job.record.cancellation().user());
+  }
+  if (has_final_manifest(job) && has_lasted(state, job.repair.start_time, kMaxUnexplainedDelay)) {
+    return "copying the final weights to further machines";
   }
   if (job.generation.move) {
     return "moving: " + job.generation.move->cause;
@@ -227,6 +232,12 @@ json report_job_progress(ClusterState& state, Job& job) {
                    {"recovery_count", record.totals().recovery_count()},
                    {"rebalance_count", record.totals().rebalance_count()}};
   progress.update(format_model_selection(job));
+  const DataAvailability availability = compute_job_availability(state, job);
+  progress["data_state"] = get_data_state_name(availability.state);
+  progress["data_error"] = availability.error;
+  if (!is_job_unfinished(job) && record.reason().empty()) {
+    progress["reason"] = availability.error;
+  }
   progress["queue_position"] = make_nullable(progress["state"] == "queued", job.queue_position);
   progress["unresponsive_worker_count"] = list_unresponsive_workers(state, job).size();
   progress["elapsed_seconds"] = compute_job_seconds(state, job);
@@ -246,11 +257,13 @@ json format_partitions(const ClusterState& state, const Job& job) {
     const PartitionStatus& status = job.generation.partitions[partition];
     const proto::RunReport& report = status.report ? *status.report : proto::RunReport::default_instance();
     const proto::Member& member = job.record.members(static_cast<int>(partition)).member();
+    const Worker* worker = find_worker(state, member.worker());
     const StragglerCause cause = job.generation.straggler_detector.get_cause(partition);
     partitions.push_back(
         {{"partition", partition},
          {"worker", member.worker()},
          {"machine", member.machine()},
+         {"rack", worker == nullptr || worker->info.rack().empty() ? json() : json(worker->info.rack())},
          {"step", std::max(report.step(), job_step)},
          {"max_staleness", report.max_staleness()},
          {"busy_seconds", report.busy_seconds()},

@@ -77,7 +77,7 @@ void write_cluster_metrics(std::string& text, const ClusterState& state) {
   for (const std::string_view name : kJobStateNames) {
     text += fmt::format("halograph_jobs{{state=\"{}\"}} {}\n", name, job_counts[name]);
   }
-  write_header(text, "under_replicated_jobs", "gauge", "Jobs with a saved file on fewer than two machines.");
+  write_header(text, "under_replicated_jobs", "gauge", "Jobs with a saved file on too few machines.");
   text += fmt::format("halograph_under_replicated_jobs {}\n",
                       std::ranges::count_if(list_under_replicated_jobs(state), [](const Job* job) {
                         return job->record.state() != proto::JobRecord::UPLOADING;

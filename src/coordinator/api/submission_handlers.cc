@@ -18,6 +18,7 @@
 #include "coordinator/leader/replay_segments.h"
 #include "coordinator/leader/rollback_recovery.h"
 #include "coordinator/leader/write_quorum.h"
+#include "coordinator/policy/replica_policy.h"
 #include "dataset/byte_source.h"
 #include "model/architecture.h"
 #include "model/metrics.h"
@@ -274,7 +275,7 @@ void require_unambiguous_dataset(const ApiCall& call, const Submission& submissi
 
 bool is_upload_replicated(const ClusterState& state, const proto::JobRecord& upload) {
   return std::ranges::all_of(upload.upload_manifest().pieces(), [&](const proto::Piece& piece) {
-    return spans_two_machines(state.replicas.get_piece_holders(upload.job_id(), piece));
+    return spans_machines(state.replicas.get_piece_holders(upload.job_id(), piece), kSavedMachineCount);
   });
 }
 

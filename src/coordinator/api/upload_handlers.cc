@@ -12,6 +12,7 @@
 #include "coordinator/api/job_admission.h"
 #include "coordinator/leader/checkpoint_commit.h"
 #include "coordinator/leader/replica_repair.h"
+#include "coordinator/policy/replica_placement.h"
 #include "model/architecture_settings.h"
 #include "training.pb.h"
 
@@ -117,7 +118,7 @@ std::vector<StorageCandidate> list_upload_candidates(const ClusterState& state, 
       candidate.rank = std::max<int>(candidate.rank, kOtherJob);
     }
     if (failed_machines.contains(candidate.machine)) {
-      candidate.rank += kStorageError;
+      candidate.rank = std::max<int>(candidate.rank, kFailedUpload);
     }
   }
   return candidates;
@@ -131,14 +132,10 @@ std::string register_upload(ApiCall& call, proto::Manifest manifest, const Uploa
     }
     Job& job = create_job(state, call.get_caller().name(), call.get_environment().runtime);
     upload_id = job.record.job_id();
-    const std::vector<StorageCandidate> candidates =
-        list_upload_candidates(state, job, weights.byte_count > 0);
+    const ReplicaPlacement placement(list_upload_candidates(state, job, weights.byte_count > 0));
     for (proto::Piece& piece : *manifest.mutable_pieces()) {
-      Holders targets;
-      for (const std::string& name : select_copy_targets(upload_id + piece.name(), 0, {}, 2, candidates)) {
-        targets[name] = state.workers.at(name).info.machine();
-      }
-      set_replicas(piece, targets);
+      // Repair adds any further replicas after the submission.
+      set_replicas(piece, placement.select_holders({{kSavedMachineCount}, upload_id + piece.name()}));
     }
     manifest.set_job_id(upload_id);
     job.record.set_state(proto::JobRecord::UPLOADING);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "checkpoint/piece_file.h"
+#include "checkpoint/manifest.h"
 #include "common/error.h"
 #include "coordinator/leader/job_lifecycle.h"
 #include "coordinator/leader/replica_repair.h"
@@ -97,6 +97,25 @@ void mark_manifest_saved(ClusterState& state, Job& job) {
   mark_job_changed(state, job);
 }
 
+// Returns whether the job may succeed. Copies that cannot be made delay that only for the grace period, but
+// no job succeeds while its weights are unreadable.
+bool advance_final_copies(ClusterState& state, Job& job) {
+  Instant& deadline = job.generation.final_copy_deadline;
+  if (state.replicas.get_piece_holders(job.record.job_id(), *find_piece(*job.manifest, kModelPieceName))
+          .empty()) {
+    deadline = kNoDeadline;
+    return false;
+  }
+  if (are_irreplaceable_files_placed(state, job)) {
+    return true;
+  }
+  deadline = std::min(deadline, state.now + get_grace_period(state));
+  if (state.now >= deadline) {
+    add_job_event(state, job, "further replicas of the final weights are overdue; check the workers' links");
+  }
+  return state.now >= deadline;
+}
+
 }  // namespace
 
 void advance_checkpoints(ClusterState& state, Job& job) {
@@ -107,7 +126,8 @@ void advance_checkpoints(ClusterState& state, Job& job) {
     }
     mark_manifest_saved(state, job);
   }
-  if (is_job_unfinished(job) && has_final_manifest(job) && !job.record.has_cancellation()) {
+  if (is_job_unfinished(job) && has_final_manifest(job) && !job.record.has_cancellation() &&
+      advance_final_copies(state, job)) {
     finish_job(state, job, proto::JobRecord::SUCCEEDED, "");
   }
   const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job);
@@ -117,6 +137,8 @@ void advance_checkpoints(ClusterState& state, Job& job) {
   if (checkpoint != nullptr && is_checkpoint_replicated(state.replicas, job.record.job_id(), *checkpoint,
                                                         job.manifest, awaits_history)) {
     commit_checkpoint(state, job, *checkpoint);
+    // The model's further replicas then travel together with the manifest.
+    repair_job_replicas(state, job);
   }
 }
 

@@ -6,7 +6,7 @@
 namespace halograph {
 
 // Commits the job's complete checkpoint once every piece is on two machines. Marks the committed manifest as
-// saved once a write quorum has stored it, which ends the job if the manifest is final.
+// saved once a write quorum has stored it. A final one ends the job once are_irreplaceable_files_placed.
 void advance_checkpoints(ClusterState& state, Job& job);
 
 // The checkpoint whose receipts are all in but which is neither committed nor released for deletion, or null.

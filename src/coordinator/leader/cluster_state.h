@@ -154,6 +154,7 @@ struct ClusterState {
   // Finished jobs whose replicas may need attention. A few at a time are examined, from the cursor on.
   std::set<std::string> repair_backlog;
   std::string repair_backlog_cursor;
+  uint64_t repair_membership_version = 0;  // at which the backlog last received every job
   // The sequence number of each user's latest job start.
   std::map<std::string, uint64_t> last_start_numbers;
   Instant next_upload_check_time = Instant::min();

@@ -113,7 +113,8 @@ struct GenerationStatus {
   // The ClusterState::membership_version for which the replica targets were chosen.
   uint64_t replica_plan_version = 0;
   Instant cancellation_deadline = kNoDeadline;
-  std::string replay_maps_json;  // for the archive's manifests
+  Instant final_copy_deadline = kNoDeadline;  // until which success waits for further replicas
+  std::string replay_maps_json;               // for the archive's manifests
   // For a replay's deferred segment: when the planner may be asked again, and why it could not read the
   // dataset.
   Instant next_segment_plan_time = Instant::min();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/data_availability.h"
 #include "coordinator/leader/fault_diagnosis.h"
 #include "coordinator/leader/job_failures.h"
 #include "coordinator/leader/job_lifecycle.h"
@@ -235,7 +236,10 @@ void continue_job(ClusterState& state, Job& job) {
 
 void supervise_job(ClusterState& state, Job& job) {
   if (!job.record.is_generation_running()) {
-    set_stall_reason(state, job, diagnose_storage(state, job));
+    const DataAvailability availability = compute_job_availability(state, job);
+    set_stall_reason(
+        state, job,
+        availability.state >= DataState::kUnavailable ? availability.error : diagnose_storage(state, job));
     return;
   }
   exclude_overdue_members(state, job);

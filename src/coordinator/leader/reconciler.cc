@@ -84,7 +84,8 @@ void reconcile_cluster(ClusterState& state) {
   while (std::exchange(state.pending.is_schedule_outdated, false)) {
     // Active jobs take the spares that they need before the queue does.
     for (const std::string& job_id : state.unfinished_job_ids) {
-      if (state.jobs.at(job_id).record.state() == proto::JobRecord::ACTIVE) {
+      if (const Job& job = state.jobs.at(job_id);
+          job.record.state() == proto::JobRecord::ACTIVE || has_final_manifest(job)) {
         state.pending.outdated_job_ids.insert(job_id);
       }
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "checkpoint/manifest.h"
 #include "common/backoff.h"
@@ -10,33 +11,74 @@
 #include "coordinator/leader/surplus_replicas.h"
 #include "coordinator/leader/worker_exclusion.h"
 #include "coordinator/leader/write_quorum.h"
+#include "coordinator/policy/replica_placement.h"
 
 namespace halograph {
 namespace {
-
-// One more than saving needs, so that one slow or paused worker does not delay a saved step.
-constexpr size_t kManifestMachineCount = 3;
-// The model is on every machine of its job, and the history is as irreplaceable. The limit keeps manifests
-// and inventories small in a large job.
-constexpr size_t kHistoryMachineCount = 5;
 
 // One call of repair_replicas examines finished jobs with about this many pieces, which takes milliseconds,
 // and stops once this many of them have copies under way.
 constexpr int kBacklogPieceCount = 2000;
 constexpr ptrdiff_t kMaxFinishedRepairCount = 32;
 
-StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Worker& worker) {
+StorageRank get_health_rank(const ClusterState& state, const Worker& worker) {
+  if (worker.status != WorkerStatus::kLive) {
+    return kAbsent;
+  }
   if (!worker.storage_error.empty()) {
     return kStorageError;
   }
-  if (!is_worker_usable(state, worker)) {
-    return is_worker_in_service(state, worker) ? kExcluded : kLeaving;
+  if (!is_worker_in_service(state, worker)) {
+    return kLeaving;
+  }
+  return worker.faults.is_excluded ? kExcluded : kOwnOrIdle;
+}
+
+StorageRank get_storage_rank(const ClusterState& state, const Job& job, const Worker& worker) {
+  if (const StorageRank rank = get_health_rank(state, worker); rank != kOwnOrIdle) {
+    return rank;
   }
   if (const std::optional<Move>& move = job.generation.move;
       move && move->has_slow_link && move->stragglers.contains(worker.info.name())) {
     return kSlowNetwork;
   }
   return worker.job_id.empty() || worker.job_id == job.record.job_id() ? kOwnOrIdle : kOtherJob;
+}
+
+std::vector<StorageCandidate> list_candidates_by_health(const ClusterState& state) {
+  std::vector<StorageCandidate> candidates;
+  candidates.reserve(state.workers.size());
+  for (const auto& [name, worker] : state.workers) {
+    candidates.push_back({.worker = name,
+                          .machine = worker.info.machine(),
+                          .rank = get_health_rank(state, worker),
+                          .rack = worker.info.rack()});
+  }
+  return candidates;
+}
+
+// A job's irreplaceable files share one hash_key, so they tend to the same machines. The job needs all of
+// them, and one set of machines is less likely to fail than any of several.
+HolderRequest make_holder_request(const ClusterState& state, const Job& job, const ReplicaPolicy& policy,
+                                  const Holders& holders) {
+  HolderRequest request{.policy = policy,
+                        .hash_key = job.record.job_id(),
+                        .get_rank = [&state, &job](const StorageCandidate& candidate) {
+                          return get_storage_rank(state, job, state.workers.at(candidate.worker));
+                        }};
+  for (const auto& [name, machine] : holders) {
+    if (!is_machine_draining(state, machine)) {
+      request.holders.push_back(name);
+    }
+  }
+  return request;
+}
+
+std::vector<std::string> list_missing_holders(const Holders& intended_holders, const Holders& holders) {
+  std::vector<std::string> names;
+  std::ranges::copy_if(intended_holders | std::views::keys, std::back_inserter(names),
+                       [&](const std::string& name) { return !holders.contains(name); });
+  return names;
 }
 
 Duration get_copy_timeout(const ClusterState& state, uint64_t byte_count) {
@@ -53,27 +95,16 @@ uint64_t compute_copy_attempt(const ClusterState& state, const Job& job, Instant
                                          (state.now - start_time) / get_copy_timeout(state, byte_count)));
 }
 
-// The preferred workers may all be cut off from the holders, so later attempts draw from every worker that
-// stays and has a working disk.
-std::vector<std::string> select_attempt_targets(std::string_view file_name, uint64_t attempt,
-                                                const Holders& holders, size_t machine_count,
-                                                std::span<const StorageCandidate> candidates) {
-  if (attempt == 0) {
-    return select_copy_targets(file_name, attempt, holders, machine_count, candidates);
-  }
-  std::vector<StorageCandidate> unranked_candidates(candidates.begin(), candidates.end());
-  for (StorageCandidate& candidate : unranked_candidates) {
-    candidate.rank = std::max<int>(candidate.rank, attempt == 1 ? kOtherJob : kExcluded);
-  }
-  return select_copy_targets(file_name, attempt, holders, machine_count, unranked_candidates);
+bool has_unconfirmed_worker(const ClusterState& state) {
+  return std::ranges::any_of(
+      state.workers, [](const auto& item) { return item.second.status == WorkerStatus::kUnconfirmed; });
 }
 
 // A new leader does not know what a worker holds before its first heartbeat. Any worker may hold a piece that
 // has no replica list.
 bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piece) {
   if (piece.replicas().empty()) {
-    return std::ranges::any_of(
-        state.workers, [](const auto& item) { return item.second.status == WorkerStatus::kUnconfirmed; });
+    return has_unconfirmed_worker(state);
   }
   return std::ranges::any_of(piece.replicas(), [&](const proto::Replica& replica) {
     const Worker* worker = find_worker(state, replica.worker());
@@ -84,11 +115,11 @@ bool has_unconfirmed_replica(const ClusterState& state, const proto::Piece& piec
 // The holders to list in the manifest: the live ones and, while those are too few, any that may return.
 Holders list_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece) {
   Holders holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
-  if (is_file_safe(state, holders)) {
-    return select_staying_holders(state, std::move(holders));
+  const bool is_safe = is_file_safe(state, holders);
+  if (!is_file_fully_replicated(state, get_replica_policy(piece), holders)) {
+    holders.merge(list_absent_replicas(state, job, piece));
   }
-  holders.merge(list_absent_replicas(state, job, piece));
-  return holders;
+  return is_safe ? select_staying_holders(state, holders) : holders;
 }
 
 void update_replica_lists(ClusterState& state, Job& job) {
@@ -110,53 +141,76 @@ void update_replica_lists(ClusterState& state, Job& job) {
   }
 }
 
-void plan_piece_copies(const ClusterState& state, Job& job, const std::vector<proto::Piece>& pieces,
-                       std::map<std::string, std::vector<proto::Piece>>& copies) {
-  std::optional<std::vector<StorageCandidate>> candidates;
-  for (const proto::Piece& piece : pieces) {
-    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
-    if (holders.empty() || is_file_safe(state, holders) || has_unconfirmed_replica(state, piece)) {
-      continue;
-    }
-    if (!candidates) {
-      candidates = list_storage_candidates(state, job);
-    }
-    const Instant start_time =
-        job.repair.copy_start_times.try_emplace(piece.checksum(), state.now).first->second;
-    for (const std::string& target :
-         select_attempt_targets(job.record.job_id() + piece.name(),
-                                compute_copy_attempt(state, job, start_time, piece.byte_count()),
-                                select_staying_holders(state, holders), 2, *candidates)) {
-      if (!holders.contains(target)) {
-        copies[target].emplace_back(piece).clear_replicas();
-      }
+// Orders the next of: the copies to the piece's intended holders, their verification, the surplus's deletion.
+void repair_piece(ClusterState& state, Job& job, const ReplicaPlacement& placement, proto::Piece piece) {
+  const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+  if (holders.empty() || has_unconfirmed_replica(state, piece)) {
+    return;
+  }
+  piece.clear_replicas();
+  HolderRequest request = make_holder_request(state, job, get_replica_policy(piece), holders);
+  if (!request.policy.is_irreplaceable) {
+    request.hash_key += piece.name();
+    sort_holders_by_preference(state, job, piece, request.holders);
+  }
+  const Instant start_time =
+      job.repair.copy_start_times.try_emplace(piece.checksum(), state.now).first->second;
+  request.attempt = compute_copy_attempt(state, job, start_time, piece.byte_count());
+  Holders intended_holders = placement.select_holders(request);
+  // Partition 0 archives the history.
+  if (is_history_piece(piece) && job.record.is_generation_running()) {
+    intended_holders.emplace(get_member_name(job, 0), job.record.members(0).member().machine());
+  }
+  for (const std::string& target : list_missing_holders(intended_holders, holders)) {
+    job.repair.piece_copies[target].push_back(piece);
+  }
+  release_surplus_replicas(state, job, piece, intended_holders);
+}
+
+// Re-creates the replicas without which `checkpoint` cannot be committed.
+void repair_uncommitted_pieces(ClusterState& state, Job& job, const ReplicaPlacement& placement,
+                               const proto::Receipt& checkpoint) {
+  // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
+  if (state.now - job.generation.receipts_complete_time <= get_failure_timeout(state) / 10) {
+    return;
+  }
+  for (const proto::Piece& piece : checkpoint.pieces()) {
+    if (!is_saved_history_piece(piece, job.manifest) &&
+        !is_file_safe(state, state.replicas.get_piece_holders(job.record.job_id(), piece))) {
+      repair_piece(state, job, placement, piece);
     }
   }
 }
 
-// Gives each history piece to partition 0, which archives it, and to the job's next machines. Returns whether
-// no copy is missing.
-bool plan_history_copies(const ClusterState& state, const Job& job,
-                         std::map<std::string, std::vector<proto::Piece>>& copies) {
-  bool is_complete = true;
-  for (const proto::Piece& piece : list_history_pieces(job.manifest->pieces())) {
-    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
-    std::set<std::string> machines;
-    for (const auto& [worker, machine] : holders) {
-      machines.insert(machine);
+bool plan_manifest_copies(ClusterState& state, Job& job, const ReplicaPlacement& placement) {
+  const Holders holders = list_current_manifest_holders(state, job);
+  job.repair.manifest_targets.clear();
+  const auto order_copies = [&](const Holders& counted_holders, const ReplicaPolicy& policy,
+                                const std::function<bool(const std::string&)>& is_eligible) {
+    HolderRequest request = make_holder_request(state, job, policy, counted_holders);
+    request.attempt = compute_copy_attempt(state, job, job.repair.start_time);
+    request.get_rank = [&, get_rank = request.get_rank](const StorageCandidate& candidate) {
+      return can_store_manifest(state, job, candidate.worker) && is_eligible(candidate.worker)
+                 ? get_rank(candidate)
+                 : kAbsent;
+    };
+    for (const std::string& target : list_missing_holders(placement.select_holders(request), holders)) {
+      job.repair.manifest_targets.insert(target);
+      state.pending.outdated_workers.insert(target);
     }
-    for (int partition = 0; partition < job.record.members_size() && !holders.empty() &&
-                            (partition == 0 || machines.size() < kHistoryMachineCount);
-         ++partition) {
-      const proto::Member& member = job.record.members(partition).member();
-      if ((machines.insert(member.machine()).second || partition == 0) &&
-          !holders.contains(member.worker())) {
-        copies[member.worker()].push_back(piece);
-        is_complete = false;
-      }
+  };
+  order_copies(holders, kIrreplaceablePolicy, [](const std::string& /*name*/) { return true; });
+  // Those targets usually include the witnesses' quorum, but may include no further witness.
+  const bool is_overdue = has_lasted(state, job.repair.start_time, get_failure_timeout(state) / 10);
+  for (const Holders* witnesses : {&state.witnesses.current, &state.witnesses.previous}) {
+    if (!has_witness_quorum(*witnesses, holders)) {
+      order_copies(select_witness_holders(*witnesses, holders),
+                   {compute_quorum_size(*witnesses) + (is_overdue ? 1 : 0)},
+                   [&](const std::string& name) { return witnesses->contains(name); });
     }
   }
-  return is_complete;
+  return job.repair.manifest_targets.empty() && is_file_safe(state, holders) &&
+         has_write_quorum(state, holders);
 }
 
 void erase_ended_copy_times(RepairStatus& repair) {
@@ -202,66 +256,64 @@ ptrdiff_t count_finished_repairs(const ClusterState& state) {
   });
 }
 
-void repair_job_replicas(ClusterState& state, Job& job) {
+void repair_job_replicas(ClusterState& state, Job& job, const ReplicaPlacement& placement) {
   if (job.record.is_manifest_outdated()) {
     revise_manifest(state, job);
   }
-  std::map<std::string, std::vector<proto::Piece>> copies;
-  const ReplicaStatus status = compute_replica_status(state, job);
-  plan_piece_copies(state, job, status.unsafe_pieces, copies);
-  bool are_files_safe = status.is_safe();
-  bool is_complete = true;
-  if (job.manifest) {
-    update_replica_lists(state, job);
-    is_complete &= plan_manifest_copies(state, job);
-    are_files_safe &= std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
-      return has_unconfirmed_replica(state, piece);
-    });
-    if (job.record.is_generation_running()) {
-      is_complete &= plan_history_copies(state, job, copies);
-    }
-  } else if (job.record.state() != proto::JobRecord::UPLOADING) {
-    is_complete &= plan_manifest_copies(state, job);
+  mark_copy_targets_outdated(state, job);
+  job.repair.piece_copies.clear();
+  job.repair.pieces_to_verify.clear();
+  for (proto::Piece& piece : list_needed_pieces(state, job).pieces) {
+    repair_piece(state, job, placement, std::move(piece));
   }
+  bool is_complete = compute_replica_status(state, job).is_safe();
   if (const proto::Receipt* checkpoint = get_uncommitted_checkpoint(job)) {
     is_complete = false;
-    // A holder's inventory may trail the receipt briefly. After that, the replica was lost.
-    if (state.now - job.generation.receipts_complete_time > get_failure_timeout(state) / 10) {
-      plan_piece_copies(state, job, {checkpoint->pieces().begin(), checkpoint->pieces().end()}, copies);
-    }
+    repair_uncommitted_pieces(state, job, placement, *checkpoint);
   }
-  mark_copy_targets_outdated(state, job);
-  job.repair.piece_copies = std::move(copies);
   erase_ended_copy_times(job.repair);
-  job.repair.pieces_to_verify.clear();
   mark_copy_targets_outdated(state, job);
-  state.repair_job_ids.erase(job.record.job_id());
-  state.repair_backlog.erase(job.record.job_id());
-  // The manifest's latest revision may need the space that this frees.
-  if (are_files_safe) {
-    release_surplus_replicas(state, job);
+  if (job.manifest) {
+    update_replica_lists(state, job);
+    is_complete &= std::ranges::none_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+      return has_unconfirmed_replica(state, piece);
+    });
   }
+  if (job.record.state() != proto::JobRecord::UPLOADING) {
+    is_complete &= plan_manifest_copies(state, job, placement);
+  }
+  const std::string& job_id = job.record.job_id();
+  state.repair_job_ids.erase(job_id);
+  state.repair_backlog.erase(job_id);
   const bool has_orders = !job.repair.piece_copies.empty() || !job.repair.manifest_targets.empty() ||
                           !job.repair.pieces_to_verify.empty();
-  if (are_files_safe && is_complete) {
-    if (job.repair.pieces_to_verify.empty()) {
-      job.repair.deferral_count = 0;
-    }
+  if (has_orders || !is_complete) {
+    (has_orders || is_job_unfinished(job) ? state.repair_job_ids : state.repair_backlog).insert(job_id);
   } else {
-    (has_orders || is_job_unfinished(job) ? state.repair_job_ids : state.repair_backlog)
-        .insert(job.record.job_id());
+    job.repair.deferral_count = 0;
+  }
+}
+
+// Another machine or rack changes the intended holders of files that did not change themselves.
+void refill_repair_backlog(ClusterState& state) {
+  if (std::exchange(state.repair_membership_version, state.membership_version) == state.membership_version) {
+    return;
+  }
+  for (const auto& [job_id, job] : state.jobs) {
+    if (!state.repair_job_ids.contains(job_id)) {
+      state.repair_backlog.insert(state.repair_backlog.end(), job_id);
+    }
   }
 }
 
 }  // namespace
 
 std::vector<StorageCandidate> list_storage_candidates(const ClusterState& state, const Job& job) {
-  std::vector<StorageCandidate> candidates;
-  for (const auto& [name, worker] : state.workers) {
-    if (worker.status == WorkerStatus::kLive) {
-      candidates.push_back({name, worker.info.machine(), get_storage_rank(state, job, worker),
-                            worker.job_id == job.record.job_id()});
-    }
+  std::vector<StorageCandidate> candidates = list_candidates_by_health(state);
+  for (StorageCandidate& candidate : candidates) {
+    const Worker& worker = state.workers.at(candidate.worker);
+    candidate.rank = get_storage_rank(state, job, worker);
+    candidate.is_member = worker.job_id == job.record.job_id();
   }
   return candidates;
 }
@@ -275,8 +327,11 @@ void update_replica_targets(ClusterState& state, Job& job) {
   std::vector<ReplicaSource> sources;
   sources.reserve(partitions.size());
   for (size_t index = 0; index < partitions.size(); ++index) {
-    sources.push_back({job.record.members(static_cast<int>(index)).member().machine(),
-                       partitions[index].replica_target, partitions[index].failed_replica_targets});
+    const proto::Member& member = job.record.members(static_cast<int>(index)).member();
+    const Worker* worker = find_worker(state, member.worker());
+    sources.push_back({member.machine(), partitions[index].replica_target,
+                       partitions[index].failed_replica_targets,
+                       worker != nullptr ? worker->info.rack() : ""});
   }
   // Members come first, which decides ties: their disks already hold the model piece.
   std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
@@ -288,49 +343,42 @@ void update_replica_targets(ClusterState& state, Job& job) {
   mark_members_outdated(state, job);
 }
 
-bool plan_manifest_copies(ClusterState& state, Job& job) {
-  const Holders holders = list_current_manifest_holders(state, job);
-  job.repair.manifest_targets.clear();
-  if (is_file_safe(state, holders) && has_write_quorum(state, holders)) {
-    return true;
-  }
+void plan_manifest_copies(ClusterState& state, Job& job) {
   if (state.repair_job_ids.insert(job.record.job_id()).second) {
     job.repair.start_time = state.now;
   }
-  const auto order_copies = [&](const Holders& counted_holders, size_t machine_count,
-                                std::span<const StorageCandidate> targets) {
-    for (const std::string& target :
-         select_attempt_targets(job.record.job_id(), compute_copy_attempt(state, job, job.repair.start_time),
-                                counted_holders, machine_count, targets)) {
-      // A draining holder is selected again if no other machine is left.
-      if (!holders.contains(target)) {
-        job.repair.manifest_targets.insert(target);
-        state.pending.outdated_workers.insert(target);
-      }
-    }
+  plan_manifest_copies(state, job, ReplicaPlacement(list_candidates_by_health(state)));
+}
+
+bool are_irreplaceable_files_placed(const ClusterState& state, const Job& job) {
+  const ReplicaPlacement placement(list_candidates_by_health(state));
+  const auto is_placed = [&](const Holders& holders) {
+    const HolderRequest request = make_holder_request(state, job, kIrreplaceablePolicy, holders);
+    return holders.empty() || list_missing_holders(placement.select_holders(request), holders).empty();
   };
-  std::vector<StorageCandidate> candidates = list_storage_candidates(state, job);
-  std::erase_if(candidates, [&](const auto& item) { return !can_store_manifest(state, job, item.worker); });
-  order_copies(select_staying_holders(state, holders), kManifestMachineCount, candidates);
-  // Those targets usually include the witnesses' quorum, but may include no further witness.
-  const bool is_overdue = has_lasted(state, job.repair.start_time, get_failure_timeout(state) / 10);
-  for (const Holders* witnesses : {&state.witnesses.current, &state.witnesses.previous}) {
-    if (!has_witness_quorum(*witnesses, holders)) {
-      std::vector<StorageCandidate> targets = candidates;
-      std::erase_if(targets, [&](const auto& item) { return !witnesses->contains(item.worker); });
-      order_copies(select_witness_holders(*witnesses, holders),
-                   compute_quorum_size(*witnesses) + (is_overdue ? 1 : 0), targets);
-    }
-  }
-  return false;
+  return !has_unconfirmed_worker(state) && is_placed(state.replicas.get_manifest_holders(*job.manifest)) &&
+         std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
+           return !get_replica_policy(piece).is_irreplaceable ||
+                  is_placed(state.replicas.get_piece_holders(job.record.job_id(), piece));
+         });
+}
+
+void repair_job_replicas(ClusterState& state, Job& job) {
+  repair_job_replicas(state, job, ReplicaPlacement(list_candidates_by_health(state)));
 }
 
 void repair_replicas(ClusterState& state) {
+  refill_repair_backlog(state);
+  if (state.repair_job_ids.empty() && state.repair_backlog.empty()) {
+    state.repair_backlog_cursor.clear();
+    return;
+  }
+  const ReplicaPlacement placement(list_candidates_by_health(state));
   const bool is_backlog_blocked =
       !state.repair_backlog.empty() && count_finished_repairs(state) >= kMaxFinishedRepairCount;
   for (const std::string& job_id : std::set(state.repair_job_ids)) {
     Job& job = state.jobs.at(job_id);
-    repair_job_replicas(state, job);
+    repair_job_replicas(state, job, placement);
     if (is_backlog_blocked && state.repair_job_ids.contains(job_id)) {
       defer_overdue_repair(state, job);
     }
@@ -346,7 +394,7 @@ void repair_replicas(ClusterState& state) {
     cursor = *next_job_id;
     Job& job = state.jobs.at(cursor);
     job.repair.start_time = state.now;
-    repair_job_replicas(state, job);
+    repair_job_replicas(state, job, placement);
     piece_count +=
         1 +
         (job.manifest ? job.manifest->pieces_size() * std::max(1, job.record.saved_checkpoints_size()) : 0);

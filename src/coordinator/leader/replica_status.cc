@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "checkpoint/piece_file.h"
 #include "coordinator/leader/download_leases.h"
@@ -58,16 +59,23 @@ Holders select_listed_holders(const ClusterState& state, const Job& job, const p
   return listed_holders;
 }
 
-// Without the workers of removed machines.
-std::vector<std::string> list_awaited_holders(const ClusterState& state, const Job& job,
-                                              const proto::Piece& piece) {
-  std::vector<std::string> names;
-  for (const auto& [name, machine] : list_absent_replicas(state, job, piece)) {
-    if (state.workers.contains(name)) {
-      names.push_back(name);
+size_t count_usable_machines(const ClusterState& state, size_t max_count) {
+  std::set<std::string_view> machines;
+  for (const auto& [name, worker] : state.workers) {
+    if (machines.size() == max_count) {
+      break;
+    }
+    if (is_worker_usable(state, worker)) {
+      machines.insert(worker.info.machine());
     }
   }
-  return names;
+  return machines.size();
+}
+
+bool spans_staying_machines(const ClusterState& state, const Holders& holders, size_t machine_count) {
+  return state.record.draining_machines().empty()
+             ? spans_machines(holders, machine_count)
+             : spans_machines(select_staying_holders(state, holders), machine_count);
 }
 
 bool are_machine_files_known(const ClusterState& state, const std::string& machine) {
@@ -118,6 +126,11 @@ bool has_unsafe_record_manifest(const ClusterState& state, const Job& job, const
   });
 }
 
+// Every change of a job's files puts it in one of these sets, and it leaves them only when it is safe.
+std::array<const std::set<std::string>*, 3> list_repair_queues(const ClusterState& state) {
+  return {&state.pending.outdated_job_ids, &state.repair_backlog, &state.repair_job_ids};
+}
+
 }  // namespace
 
 Holders select_staying_holders(const ClusterState& state, Holders holders) {
@@ -126,9 +139,13 @@ Holders select_staying_holders(const ClusterState& state, Holders holders) {
 }
 
 bool is_file_safe(const ClusterState& state, const Holders& holders) {
-  return state.record.draining_machines().empty()
-             ? spans_two_machines(holders)
-             : spans_two_machines(select_staying_holders(state, holders));
+  return spans_staying_machines(state, holders, kSavedMachineCount);
+}
+
+bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& policy,
+                              const Holders& holders) {
+  return spans_staying_machines(
+      state, holders, std::max(kSavedMachineCount, count_usable_machines(state, policy.machine_count)));
 }
 
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {
@@ -164,37 +181,56 @@ Holders list_absent_replicas(const ClusterState& state, const Job& job, const pr
   return holders;
 }
 
-ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job) {
-  ReplicaStatus status;
-  const auto is_safe = [&](const proto::Piece& piece) {
-    return is_file_safe(state, state.replicas.get_piece_holders(job.record.job_id(), piece));
-  };
+std::vector<std::string> list_awaited_holders(const ClusterState& state, const Job& job,
+                                              const proto::Piece& piece) {
+  std::vector<std::string> names;
+  for (const auto& [name, machine] : list_absent_replicas(state, job, piece)) {
+    if (state.workers.contains(name)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+NeededPieces list_needed_pieces(const ClusterState& state, const Job& job) {
+  NeededPieces needed;
   for (const proto::Piece& piece : job.record.upload_manifest().pieces()) {
-    if (!has_staying_upload_targets(state, piece) && !is_safe(piece)) {
-      status.unsafe_pieces.emplace_back(piece).clear_replicas();
+    if (!has_staying_upload_targets(state, piece)) {
+      needed.pieces.emplace_back(piece).clear_replicas();
     }
   }
   if (!job.manifest) {
-    return status;
+    return needed;
   }
-  for (const proto::Piece& piece : job.manifest->pieces()) {
-    if (!is_safe(piece)) {
-      status.unsafe_pieces.push_back(piece);
-    } else {
-      status.is_manifest_unsafe |= !is_file_safe(state, select_listed_holders(state, job, piece));
-    }
-  }
+  needed.pieces.insert(needed.pieces.end(), job.manifest->pieces().begin(), job.manifest->pieces().end());
   for (const proto::CheckpointId& checkpoint : list_retained_checkpoints(state, job)) {
     if (is_same_checkpoint(checkpoint, *job.manifest)) {
       continue;
     }
     const auto pieces = list_reported_pieces(state, job, checkpoint);
-    status.has_unreported_piece |= pieces.size() < get_piece_count(job, checkpoint);
+    needed.has_unreported_piece |= pieces.size() < get_piece_count(job, checkpoint);
     for (const auto& [name, piece] : pieces) {
-      if (!is_safe(*piece)) {
-        status.unsafe_pieces.push_back(*piece);
-      }
+      needed.pieces.push_back(*piece);
     }
+  }
+  return needed;
+}
+
+ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job) {
+  const NeededPieces needed = list_needed_pieces(state, job);
+  ReplicaStatus status{.has_unreported_piece = needed.has_unreported_piece};
+  for (const proto::Piece& piece : needed.pieces) {
+    const Holders& holders = state.replicas.get_piece_holders(job.record.job_id(), piece);
+    if (!is_file_safe(state, holders)) {
+      status.unsafe_pieces.push_back(piece);
+      continue;
+    }
+    status.is_manifest_unsafe |=
+        !piece.replicas().empty() && !is_file_safe(state, select_listed_holders(state, job, piece));
+    status.lacks_further_replicas |= !is_file_fully_replicated(state, get_replica_policy(piece), holders);
+  }
+  if (!job.manifest) {
+    return status;
   }
   // A worker replaces the saved manifest with the committed one.
   Holders manifest_holders = state.replicas.get_manifest_holders(*job.manifest);
@@ -202,14 +238,21 @@ ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job) 
     manifest_holders.merge(Holders(state.replicas.get_manifest_holders(*job.previous_manifest)));
   }
   status.is_manifest_unsafe |= !is_file_safe(state, manifest_holders);
+  status.lacks_further_replicas |= !is_file_fully_replicated(state, kIrreplaceablePolicy, manifest_holders);
+  status.lacks_further_replicas &= !job.record.is_generation_running();
   return status;
 }
 
+bool may_be_under_replicated(const ClusterState& state, const std::string& job_id) {
+  return std::ranges::any_of(list_repair_queues(state),
+                             [&](const auto* job_ids) { return job_ids->contains(job_id); });
+}
+
 std::vector<const Job*> list_under_replicated_jobs(const ClusterState& state) {
-  // Every change of a job's files puts it in one of these sets, and it leaves them only when it is safe.
-  std::set<std::string> job_ids = state.pending.outdated_job_ids;
-  job_ids.insert(state.repair_backlog.begin(), state.repair_backlog.end());
-  job_ids.insert(state.repair_job_ids.begin(), state.repair_job_ids.end());
+  std::set<std::string> job_ids;
+  for (const std::set<std::string>* queue : list_repair_queues(state)) {
+    job_ids.insert(queue->begin(), queue->end());
+  }
   std::vector<const Job*> jobs;
   for (const std::string& job_id : job_ids) {
     const auto job = state.jobs.find(job_id);
@@ -249,6 +292,10 @@ std::string describe_replica_dependency(const ClusterState& state, const std::st
     }
     if (status.is_manifest_unsafe) {
       return describe_missing_copy(job_id);
+    }
+    if (status.lacks_further_replicas) {
+      return fmt::format("job {} does not have its weights, history and manifest on {} other machines yet",
+                         job_id, count_usable_machines(state, kIrreplaceablePolicy.machine_count));
     }
     if (!are_files_known) {
       return fmt::format(

@@ -1,16 +1,21 @@
-// The one definition of a safe file, which repair, drain and the metric share: it is readable on two
-// machines that are not draining. That is required of every retained, leased or uploaded checkpoint.
+// Which files a job needs, and whether they have the replicas that their policy requires. Repair, drain and
+// the metric share these definitions. Replicas on draining machines do not count.
 #pragma once
 
 #include <vector>
 
 #include "coordinator/leader/cluster_state.h"
+#include "coordinator/policy/replica_policy.h"
 
 namespace halograph {
 
 Holders select_staying_holders(const ClusterState& state, Holders holders);
 
+// Whether the file is on kSavedMachineCount machines.
 bool is_file_safe(const ClusterState& state, const Holders& holders);
+
+// Whether the file is safe, and on as many machines as `policy` asks for and the cluster can use.
+bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& policy, const Holders& holders);
 
 // The holders of the latest revision of the committed manifest, or else of the record manifest.
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job);
@@ -21,18 +26,38 @@ bool can_store_manifest(const ClusterState& state, const Job& job, const std::st
 // The listed replicas of `piece` that may return: their worker is not live, or cannot read the file.
 Holders list_absent_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece);
 
-struct ReplicaStatus {
+// The same without the workers of removed machines.
+std::vector<std::string> list_awaited_holders(const ClusterState& state, const Job& job,
+                                              const proto::Piece& piece);
+
+struct NeededPieces {
   // Only those of the committed manifest have replica lists.
-  std::vector<proto::Piece> unsafe_pieces;
+  std::vector<proto::Piece> pieces;
   // An older checkpoint has a piece that no live worker reports, so that even its name is unknown.
   bool has_unreported_piece = false;
+};
+
+// Of the committed, retained and leased checkpoints, and those of an upload whose targets have left.
+NeededPieces list_needed_pieces(const ClusterState& state, const Job& job);
+
+struct ReplicaStatus {
+  std::vector<proto::Piece> unsafe_pieces;  // see is_file_safe
+  bool has_unreported_piece = false;        // as in NeededPieces
   // The manifest is not a safe file itself, or does not yet list the replicas that make a piece safe.
   bool is_manifest_unsafe = false;
+  // A safe file is not fully replicated. It is false while a generation runs, which keeps adding files that
+  // repair has yet to copy.
+  bool lacks_further_replicas = false;
 
-  bool is_safe() const { return unsafe_pieces.empty() && !has_unreported_piece && !is_manifest_unsafe; }
+  bool is_safe() const {
+    return unsafe_pieces.empty() && !has_unreported_piece && !is_manifest_unsafe && !lacks_further_replicas;
+  }
 };
 
 ReplicaStatus compute_replica_status(const ClusterState& state, const Job& job);
+
+// False only if the job's status is safe. It takes no time per piece.
+bool may_be_under_replicated(const ClusterState& state, const std::string& job_id);
 
 // The jobs and uploads whose status is not safe.
 std::vector<const Job*> list_under_replicated_jobs(const ClusterState& state);

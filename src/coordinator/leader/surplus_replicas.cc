@@ -1,109 +1,97 @@
 #include "coordinator/leader/surplus_replicas.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
-#include "checkpoint/piece_file.h"
 #include "common/checksum.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/policy/replica_policy.h"
 
 namespace halograph {
 namespace {
 
-// The lowest ranks keep the file. Faulty workers come last, so that none displaces a healthy
-// machine, and the hash frees some space on each full disk. Otherwise the longest-lived come first, so that a
-// flapping worker causes no further copies.
-auto compute_holder_rank(const Worker& worker, uint64_t file_hash) {
-  const bool has_storage_error = !worker.storage_error.empty();
-  return std::tuple(has_storage_error, has_storage_error ? compute_hash(worker.info.name(), file_hash) : 0,
-                    worker.faults.is_excluded, worker.faults.fault_count, worker.status_time);
+// Workers that are leaving or of another build neither justify a deletion nor lose their files.
+bool may_take_part_in_deletion(const ClusterState& state, const Worker& worker) {
+  return is_worker_in_service(state, worker) && has_leader_build(worker);
 }
 
-bool is_saved_partition_piece(const Job& job, const proto::Piece& piece) {
-  return piece.name() != kModelPieceName && !is_history_piece(piece) &&
-         std::ranges::any_of(job.record.saved_checkpoints(), [&](const proto::CheckpointId& checkpoint) {
-           return checkpoint.step() == piece.step() && checkpoint.generation() == piece.generation();
+size_t count_kept_pieces(const ClusterState& state, const std::string& worker, const std::string& job_id) {
+  return state.replicas.get_inventory(worker).at(job_id).pieces_size() -
+         state.replicas.get_released_pieces(worker, job_id).size();
+}
+
+bool may_delete_replicas(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  const auto contains_piece = [&](const proto::CheckpointId& checkpoint) {
+    return checkpoint.step() == piece.step() && checkpoint.generation() == piece.generation();
+  };
+  return !get_replica_policy(piece).is_irreplaceable &&
+         std::ranges::any_of(job.record.saved_checkpoints(), contains_piece) &&
+         std::ranges::count(state.record.downloads(), job.record.job_id(), &proto::Download::job_id) == 0 &&
+         (!job.record.is_generation_running() || is_generation_training(job));
+}
+
+bool has_verified_piece(const ClusterState& state, const Worker& worker, const std::string& job_id,
+                        const proto::Piece& piece) {
+  // Until the worker has seen this term, an earlier leader may still order it to delete the piece.
+  return worker.highest_leader_term == state.record.leader_term() &&
+         std::ranges::any_of(worker.verified_pieces, [&](const proto::JobPiece& verified) {
+           return verified.job_id() == job_id && is_same_piece(verified.piece(), piece);
          });
-}
-
-struct PieceReplicas {
-  proto::Piece piece;
-  Holders kept_holders;
-  std::vector<std::string> surplus_holders;
-};
-
-// By file name. Workers that are leaving or of another build neither count as holders nor lose their files.
-std::map<std::string, PieceReplicas> classify_replicas(const ClusterState& state, const Job& job) {
-  const std::string& job_id = job.record.job_id();
-  std::map<std::string, PieceReplicas> files;
-  std::map<std::string, std::vector<const Worker*>> file_holders;
-  for (const auto& [name, machine] : state.replicas.get_job_holders(job_id)) {
-    const Worker& worker = state.workers.at(name);
-    if (!is_worker_in_service(state, worker) || !has_leader_build(worker)) {
-      continue;
-    }
-    for (const proto::Piece& piece : state.replicas.get_inventory(name).at(job_id).pieces()) {
-      if (is_saved_partition_piece(job, piece) &&
-          state.replicas.get_piece_holders(job_id, piece).contains(name)) {
-        const std::string file_name = get_piece_file_name(piece);
-        files[file_name].piece = piece;
-        file_holders[file_name].push_back(&worker);
-      }
-    }
-  }
-  for (auto& [file_name, holders] : file_holders) {
-    const uint64_t file_hash = compute_hash(job_id + file_name);
-    std::ranges::stable_sort(holders, {},
-                             [&](const Worker* worker) { return compute_holder_rank(*worker, file_hash); });
-    PieceReplicas& replicas = files.at(file_name);
-    for (const Worker* worker : holders) {
-      if (spans_two_machines(replicas.kept_holders) ||
-          (worker != holders.front() && worker->info.machine() == holders.front()->info.machine())) {
-        replicas.surplus_holders.push_back(worker->info.name());
-      } else {
-        replicas.kept_holders.emplace(worker->info.name(), worker->info.machine());
-      }
-    }
-    if (!spans_two_machines(replicas.kept_holders)) {
-      replicas.surplus_holders.clear();
-    }
-  }
-  return files;
-}
-
-bool are_kept_replicas_verified(const ClusterState& state, const std::string& job_id,
-                                const PieceReplicas& replicas) {
-  return std::ranges::all_of(replicas.kept_holders, [&](const auto& holder) {
-    return std::ranges::any_of(
-        state.workers.at(holder.first).verified_pieces, [&](const proto::JobPiece& verified) {
-          return verified.job_id() == job_id && is_same_piece(verified.piece(), replicas.piece);
-        });
-  });
 }
 
 }  // namespace
 
-void release_surplus_replicas(ClusterState& state, Job& job) {
+void sort_holders_by_preference(const ClusterState& state, const Job& job, const proto::Piece& piece,
+                                std::vector<std::string>& holders) {
   const std::string& job_id = job.record.job_id();
-  if (is_job_unfinished(job) ||
-      std::ranges::count(state.record.downloads(), job_id, &proto::Download::job_id) > 0) {
-    return;
-  }
-  for (const auto& [file_name, replicas] : classify_replicas(state, job)) {
-    if (!replicas.surplus_holders.empty() && !are_kept_replicas_verified(state, job_id, replicas)) {
-      for (const auto& [name, machine] : replicas.kept_holders) {
-        job.repair.pieces_to_verify[name].push_back(replicas.piece);
-        state.pending.outdated_workers.insert(name);
-      }
-      state.repair_job_ids.insert(job_id);
+  const uint64_t file_hash = compute_hash(job_id + piece.checksum());
+  // The hash frees some space on each full disk. An unfinished job needs an even load, since its next save
+  // adds the same to each disk. Otherwise the longest-lived come first, so that a flapping worker causes no
+  // further copies.
+  std::ranges::stable_sort(holders, {}, [&](const std::string& name) {
+    const Worker& worker = state.workers.at(name);
+    const bool has_storage_error = !worker.storage_error.empty();
+    return std::tuple(!may_take_part_in_deletion(state, worker), has_storage_error,
+                      is_job_unfinished(job) ? count_kept_pieces(state, name, job_id) : 0,
+                      has_storage_error ? compute_hash(name, file_hash) : 0, worker.faults.is_excluded,
+                      worker.faults.fault_count, worker.status_time);
+  });
+}
+
+void release_surplus_replicas(ClusterState& state, Job& job, const proto::Piece& piece,
+                              const Holders& intended_holders) {
+  const std::string& job_id = job.record.job_id();
+  Holders kept_holders;
+  std::vector<std::string> surplus_holders;
+  for (const auto& [name, machine] : state.replicas.get_piece_holders(job_id, piece)) {
+    if (!may_take_part_in_deletion(state, state.workers.at(name))) {
       continue;
     }
-    for (const std::string& name : replicas.surplus_holders) {
-      state.replicas.release_replica(name, job_id, replicas.piece);
-      state.workers.at(name).cleanup_job_ids.insert(job_id);
-      state.pending.outdated_workers.insert(name);
-      state.pending.outdated_job_ids.insert(job_id);
+    if (intended_holders.contains(name)) {
+      kept_holders.emplace(name, machine);
+    } else {
+      surplus_holders.push_back(name);
     }
+  }
+  if (surplus_holders.empty() || kept_holders != intended_holders ||
+      !spans_machines(kept_holders, get_replica_policy(piece).machine_count) ||
+      !may_delete_replicas(state, job, piece)) {
+    return;
+  }
+  if (!std::ranges::all_of(kept_holders | std::views::keys, [&](const std::string& name) {
+        return has_verified_piece(state, state.workers.at(name), job_id, piece);
+      })) {
+    for (const auto& [name, machine] : kept_holders) {
+      job.repair.pieces_to_verify[name].push_back(piece);
+    }
+    return;
+  }
+  for (const std::string& name : surplus_holders) {
+    state.replicas.release_replica(name, job_id, piece);
+    state.workers.at(name).cleanup_job_ids.insert(job_id);
+    state.pending.outdated_workers.insert(name);
+    state.pending.outdated_job_ids.insert(job_id);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "coordinator/leader/machine_list.h"
 #include "coordinator/leader/replica_status.h"
 #include "coordinator/leader/worker_exclusion.h"
+#include "coordinator/policy/replica_policy.h"
 
 namespace halograph {
 namespace {
@@ -53,10 +54,10 @@ Holders propose_witnesses_beside_store(const ClusterState& state,
     return current;
   }
   // Otherwise a cluster whose machines stop in turn would depend on the last one.
-  if (list_holder_machines(eligible_workers).size() >= 3 && !spans_two_machines(proposed)) {
+  if (list_holder_machines(eligible_workers).size() >= 3 && !spans_machines(proposed, kSavedMachineCount)) {
     for (const auto& witness : select_witness_holders(current, eligible_workers)) {
       proposed.insert(witness);
-      if (spans_two_machines(proposed)) {
+      if (spans_machines(proposed, kSavedMachineCount)) {
         return proposed;
       }
     }
@@ -69,7 +70,7 @@ Holders propose_witnesses_beside_store(const ClusterState& state,
         return worker.status == WorkerStatus::kLost &&
                !has_lasted(state, worker.status_time, get_failure_timeout(state));
       });
-  return has_recent_loss && !spans_two_machines(proposed) ? current : proposed;
+  return has_recent_loss && !spans_machines(proposed, kSavedMachineCount) ? current : proposed;
 }
 
 Holders propose_witnesses(const ClusterState& state) {
@@ -83,7 +84,8 @@ Holders propose_witnesses(const ClusterState& state) {
   const bool are_most_available =
       list_holder_machines(available_workers).size() >=
       list_holder_machines(select_staying_holders(state, lost_workers)).size() + 2;
-  return spans_two_machines(lost_workers) && are_most_available ? available_workers : Holders();
+  return spans_machines(lost_workers, kSavedMachineCount) && are_most_available ? available_workers
+                                                                                : Holders();
 }
 
 void require_quorum_among(const ClusterState& state, Holders candidates) {
@@ -154,7 +156,8 @@ bool has_witness_quorum(const Holders& witnesses, const Holders& holders) {
 }
 
 bool has_write_quorum(const ClusterState& state, const Holders& holders) {
-  return spans_two_machines(holders) && has_witness_quorum(state.witnesses.current, holders) &&
+  return spans_machines(holders, kSavedMachineCount) &&
+         has_witness_quorum(state.witnesses.current, holders) &&
          has_witness_quorum(state.witnesses.previous, holders);
 }
 
@@ -194,7 +197,7 @@ std::string describe_missing_witnesses(const ClusterState& state) {
 
 std::string describe_missing_quorum(const ClusterState& state, Holders candidates) {
   const Holders writable_workers = list_writable_workers(state);
-  if (!spans_two_machines(writable_workers)) {
+  if (!spans_machines(writable_workers, kSavedMachineCount)) {
     return "this request needs live workers on two machines whose disks accept writes; see `halograph "
            "workers`";
   }
@@ -218,7 +221,7 @@ void require_quorum_for_submissions(const ClusterState& state) {
 bool is_witness_handover_pending(const ClusterState& state) {
   const Witnesses& witnesses = state.witnesses;
   const Holders staying_workers = select_workers(state, can_be_witness);
-  return !has_write_quorum(state, staying_workers) && spans_two_machines(staying_workers) &&
+  return !has_write_quorum(state, staying_workers) && spans_machines(staying_workers, kSavedMachineCount) &&
          (!witnesses.previous.empty() || propose_witnesses(state) != witnesses.current);
 }
 

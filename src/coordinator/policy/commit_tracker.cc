@@ -4,6 +4,7 @@
 
 #include "checkpoint/manifest.h"
 #include "common/error.h"
+#include "coordinator/policy/replica_policy.h"
 
 namespace halograph {
 
@@ -61,7 +62,7 @@ bool is_checkpoint_replicated(const ReplicaIndex& index, const std::string& job_
                               const std::optional<proto::Manifest>& previous_manifest, bool awaits_history) {
   return std::ranges::all_of(checkpoint.pieces(), [&](const proto::Piece& piece) {
     const Holders& holders = index.get_piece_holders(job_id, piece);
-    return spans_two_machines(holders) ||
+    return spans_machines(holders, kSavedMachineCount) ||
            ((holders.empty() || !awaits_history) && is_saved_history_piece(piece, previous_manifest));
   });
 }

@@ -10,9 +10,8 @@
 #include "common/checksum.h"
 
 namespace halograph {
-namespace {
 
-// Returns each candidate's zone index. The first `range_count` zones are the ranges of names.
+// The first `range_count` zones are the ranges of names.
 std::vector<size_t> assign_zones(std::span<const SpreadCandidate> candidates, size_t range_count) {
   std::vector<std::string> names;
   for (const SpreadCandidate& candidate : candidates) {
@@ -40,8 +39,6 @@ std::vector<size_t> assign_zones(std::span<const SpreadCandidate> candidates, si
   return zones;
 }
 
-}  // namespace
-
 std::vector<size_t> select_spread_machines(std::span<const SpreadCandidate> candidates, size_t machine_count,
                                            uint64_t seed) {
   const std::vector<size_t> zones = assign_zones(candidates, machine_count);
@@ -49,7 +46,7 @@ std::vector<size_t> select_spread_machines(std::span<const SpreadCandidate> cand
   std::vector<uint64_t> hashes;
   hashes.reserve(candidates.size());
   for (const SpreadCandidate& candidate : candidates) {
-    hashes.push_back(compute_hash(candidate.machine, seed));
+    hashes.push_back(compute_hash(candidate.worker, compute_hash(candidate.machine, seed)));
   }
   std::vector<size_t> remaining_indices(candidates.size());
   std::iota(remaining_indices.begin(), remaining_indices.end(), 0);

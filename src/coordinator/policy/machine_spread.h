@@ -18,7 +18,11 @@ struct SpreadCandidate {
   bool is_holder = false;
   // Decides the remaining ties before the hash does. Lower is preferred.
   int tie_rank = 0;
+  std::string_view worker;  // enters the hash
 };
+
+// Returns each candidate's zone index, for a selection of `range_count` machines.
+std::vector<size_t> assign_zones(std::span<const SpreadCandidate> candidates, size_t range_count);
 
 // Returns the indices of up to `machine_count` candidates on distinct machines, spread as evenly as their
 // ranks allow over zones. Each rack is a zone. Machines without a rack are sorted by name, with numbers

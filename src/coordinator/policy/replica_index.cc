@@ -12,9 +12,12 @@ bool contains_equal_entry(const ReplicaIndex::Inventory& inventory, const proto:
 
 }  // namespace
 
-bool spans_two_machines(const Holders& holders) {
-  return std::ranges::any_of(holders,
-                             [&](const auto& holder) { return holder.second != holders.begin()->second; });
+bool spans_machines(const Holders& holders, size_t machine_count) {
+  std::set<std::string_view> machines;
+  for (auto holder = holders.begin(); holder != holders.end() && machines.size() < machine_count; ++holder) {
+    machines.insert(holder->second);
+  }
+  return machines.size() >= machine_count;
 }
 
 std::vector<std::string> ReplicaIndex::update_inventory(const std::string& worker, const std::string& machine,

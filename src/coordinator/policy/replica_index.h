@@ -14,7 +14,8 @@ namespace halograph {
 // The machine of each worker that holds a file.
 using Holders = std::map<std::string, std::string>;
 
-bool spans_two_machines(const Holders& holders);
+// Whether `holders` are on at least `machine_count` machines.
+bool spans_machines(const Holders& holders, size_t machine_count);
 
 // An update costs time in proportion to its size, whatever the number of workers and jobs.
 class ReplicaIndex {

@@ -1,11 +1,10 @@
 #include "coordinator/policy/replica_planner.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <tuple>
-
-#include "common/checksum.h"
 
 namespace halograph {
 
@@ -30,51 +29,26 @@ std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sou
         failed_machines.insert(failed->machine);
       }
     }
-    std::optional<std::tuple<ptrdiff_t, int, bool, bool, bool, size_t, size_t>> best;
+    std::optional<std::tuple<ptrdiff_t, int, bool, int, bool, bool, bool, size_t, size_t>> best;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const StorageCandidate& candidate = candidates[index];
-      if (candidate.machine != source.machine) {
+      if (candidate.machine != source.machine && candidate.rank < kAbsent) {
         const auto failure = std::ranges::find(source.failed_targets, candidate.worker);
         const ptrdiff_t failure_number =
             failure == source.failed_targets.end() ? 0 : failure - source.failed_targets.begin() + 1;
-        const std::tuple cost(failure_number, candidate.rank, candidate.worker != source.target,
+        const bool is_in_avoided_rack =
+            !source.rack.empty() && candidate.rack == source.rack && failed_machines.size() < 2;
+        const std::tuple cost(failure_number, std::max(candidate.rank, kMaxHealthyRank), is_in_avoided_rack,
+                              candidate.rank, candidate.worker != source.target,
                               failed_machines.contains(candidate.machine),
                               !failed_machines.empty() && !candidate.is_member, *loads[index], index);
         best = std::min(best.value_or(cost), cost);
       }
     }
     if (best) {
-      ++*loads[std::get<6>(*best)];
+      ++*loads[std::get<8>(*best)];
     }
-    targets.push_back(best ? candidates[std::get<6>(*best)].worker : "");
-  }
-  return targets;
-}
-
-std::vector<std::string> select_copy_targets(std::string_view file_name, uint64_t attempt,
-                                             const Holders& holders, size_t machine_count,
-                                             std::span<const StorageCandidate> candidates) {
-  std::set<std::string_view> machines;
-  for (const auto& [worker, machine] : holders) {
-    machines.insert(machine);
-  }
-  const uint64_t seed = compute_hash(file_name, attempt);
-  std::vector<std::string> targets;
-  while (machines.size() < machine_count) {
-    const StorageCandidate* best = nullptr;
-    std::pair<int, uint64_t> best_cost;
-    for (const StorageCandidate& candidate : candidates) {
-      const std::pair cost(candidate.rank, compute_hash(candidate.worker, seed));
-      if (!machines.contains(candidate.machine) && (best == nullptr || cost < best_cost)) {
-        best = &candidate;
-        best_cost = cost;
-      }
-    }
-    if (best == nullptr) {
-      break;
-    }
-    machines.insert(best->machine);
-    targets.push_back(best->worker);
+    targets.push_back(best ? candidates[std::get<8>(*best)].worker : "");
   }
   return targets;
 }

@@ -1,24 +1,35 @@
-// Chooses the workers that store replicas.
+// Chooses the workers to which a running job sends its new pieces.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
-
-#include "coordinator/policy/replica_index.h"
 
 namespace halograph {
 
-// A live worker that may receive files.
+enum StorageRank : uint8_t {
+  kOwnOrIdle,
+  kOtherJob,
+  kSlowNetwork,
+  kExcluded,
+  kLeaving,
+  kFailedUpload,
+  kStorageError,
+  kAbsent,  // It is never given a file.
+};
+
+// Up to this rank, the spread of a file's replicas matters more than the rank.
+constexpr int kMaxHealthyRank = kSlowNetwork;
+
 struct StorageCandidate {
   std::string worker;
   std::string machine;
-  // Lower is preferred, whatever the load.
+  // A StorageRank. Lower is preferred, whatever the load.
   int rank = 0;
   // Of the job whose files it would store.
   bool is_member = false;
+  std::string rack;
 };
 
 struct ReplicaSource {
@@ -28,19 +39,15 @@ struct ReplicaSource {
   // The targets that failed for this source, the latest last. They are tried again, in this order, after all
   // others.
   std::vector<std::string> failed_targets;
+  std::string rack;
 };
 
-// Returns for each source a worker on another machine, or an empty name if there is none. A source keeps its
-// target unless it failed or a lower rank is available; the others get the least loaded candidates.
-// After a failure it prefers machines without a failed target, and then members, whose links work.
+// Returns for each source a worker on another machine, or an empty name if there is none. It is in another
+// rack if a healthy one is, unless targets on two machines have failed, as they do if the rack is cut off.
+// A source keeps its target unless it failed or a better one is available; the others get the least loaded
+// candidates. After a failure it prefers machines without a failed target, and then members, whose links
+// work.
 std::vector<std::string> plan_replica_targets(std::span<const ReplicaSource> sources,
                                               std::span<const StorageCandidate> candidates);
-
-// Returns workers on distinct machines that bring a file from `holders` to `machine_count` machines, or as
-// near as possible. By rendezvous hashing of `file_name`, the choice spreads files evenly and changes little
-// when candidates do. Another `attempt` gives another choice.
-std::vector<std::string> select_copy_targets(std::string_view file_name, uint64_t attempt,
-                                             const Holders& holders, size_t machine_count,
-                                             std::span<const StorageCandidate> candidates);
 
 }  // namespace halograph

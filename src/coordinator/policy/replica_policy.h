@@ -1,0 +1,27 @@
+// How many replicas each kind of file has, and how they are spread.
+#pragma once
+
+#include "checkpoint/piece_file.h"
+
+namespace halograph {
+
+// A step counts as saved once each of its files is on this many machines. Repair adds any further replicas.
+constexpr size_t kSavedMachineCount = 2;
+
+struct ReplicaPolicy {
+  size_t machine_count = kSavedMachineCount;
+  // Such a file is also spread over the names of machines without a rack, and keeps its surplus replicas.
+  bool is_irreplaceable = false;
+};
+
+// Caches and results are large, and follow from the model and the dataset.
+constexpr ReplicaPolicy kRecomputablePolicy;
+// Models, history pieces and manifests are small.
+constexpr ReplicaPolicy kIrreplaceablePolicy{.machine_count = 5, .is_irreplaceable = true};
+
+inline ReplicaPolicy get_replica_policy(const proto::Piece& piece) {
+  return piece.name() == kModelPieceName || is_history_piece(piece) ? kIrreplaceablePolicy
+                                                                    : kRecomputablePolicy;
+}
+
+}  // namespace halograph
