@@ -186,6 +186,10 @@ std::optional<uint64_t> DeadlineFileSystem::get_file_size(const fs::path& path) 
   return call_in_order("stat", &FileSystem::get_file_size, path);
 }
 
+fs::space_info DeadlineFileSystem::get_space(const fs::path& path) {
+  return call_in_order("statvfs", &FileSystem::get_space, path);
+}
+
 std::vector<std::string> DeadlineFileSystem::list_directory(const fs::path& directory) {
   return call_in_order("list", &FileSystem::list_directory, directory);
 }

@@ -34,6 +34,7 @@ class DeadlineFileSystem final : public FileSystem {
   Bytes read_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;
   void evict_range(const std::filesystem::path& path, uint64_t offset, uint64_t byte_count) override;
   std::optional<uint64_t> get_file_size(const std::filesystem::path& path) override;
+  std::filesystem::space_info get_space(const std::filesystem::path& path) override;
   std::vector<std::string> list_directory(const std::filesystem::path& directory) override;
   void create_directory(const std::filesystem::path& directory) override;
   void rename_path(const std::filesystem::path& source, const std::filesystem::path& target) override;

@@ -125,6 +125,12 @@ class SystemFileSystem final : public FileSystem {
     return S_ISREG(status.st_mode) ? std::optional<uint64_t>(status.st_size) : std::nullopt;
   }
 
+  std::filesystem::space_info get_space(const std::filesystem::path& path) override {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(path, error);
+    return error ? std::filesystem::space_info{} : space;
+  }
+
   std::vector<std::string> list_directory(const std::filesystem::path& directory) override {
     std::vector<std::string> names;
     std::error_code error;

@@ -46,6 +46,9 @@ class FileSystem {
   // Returns nothing unless `path` is a regular file.
   virtual std::optional<uint64_t> get_file_size(const std::filesystem::path& path) = 0;
 
+  // Of the file system that holds `path`. All sizes are 0 if they are unknown.
+  virtual std::filesystem::space_info get_space(const std::filesystem::path& /*path*/) { return {}; }
+
   // The names in ascending order; empty unless `directory` is a directory.
   virtual std::vector<std::string> list_directory(const std::filesystem::path& directory) = 0;
 

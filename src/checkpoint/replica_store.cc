@@ -440,6 +440,14 @@ std::optional<proto::Manifest> ReplicaStore::get_manifest(const std::string& job
   return manifest != nullptr ? std::optional(*manifest) : std::nullopt;
 }
 
+proto::DiskSpace ReplicaStore::read_disk_space() const {
+  const std::filesystem::space_info space = file_system_.get_space(directory_);
+  proto::DiskSpace disk_space;
+  disk_space.set_capacity_bytes(space.capacity);
+  disk_space.set_free_bytes(space.available);
+  return disk_space;
+}
+
 std::vector<proto::StoredJob> ReplicaStore::get_inventory() const {
   const std::lock_guard lock(mutex_);
   std::vector<proto::StoredJob> inventory;

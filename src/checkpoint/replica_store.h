@@ -68,6 +68,8 @@ class ReplicaStore {
   Step get_highest_manifest_step(const std::string& job_id) const;
   std::optional<proto::Manifest> get_manifest(const std::string& job_id) const;
 
+  proto::DiskSpace read_disk_space() const;
+
   std::vector<proto::StoredJob> get_inventory() const;
   // Sets stored_jobs and removed_job_ids to the changes of the inventory since the previous call.
   void take_inventory_changes(proto::Heartbeat& heartbeat);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/disk_space.h"
 #include "checkpoint/manifest.h"
 
 namespace halograph {
@@ -63,6 +64,7 @@ void StoreMaintainer::apply_directive(const proto::Directive& directive) {
 
 void StoreMaintainer::fill_heartbeat(proto::Heartbeat& heartbeat) const {
   const std::lock_guard lock(mutex_);
+  *heartbeat.mutable_disk_space() = disk_space_;
   for (const auto& [path, verification] : verifications_) {
     if (verification.is_passed) {
       *heartbeat.add_verified_pieces() = verification.order;
@@ -90,8 +92,16 @@ Instant StoreMaintainer::maintain_metadata() {
   if (runtime_.get_time() >= next_size_check_time_) {
     next_size_check_time_ = runtime_.get_time() + kMaintenanceInterval;
     verify_sizes();
+    run_logged([&] { update_disk_space(); });
   }
   return next_size_check_time_;
+}
+
+proto::DiskSpace StoreMaintainer::update_disk_space() {
+  const proto::DiskSpace disk_space = store_.read_disk_space();
+  const std::lock_guard lock(mutex_);
+  disk_space_ = disk_space;
+  return disk_space_;
 }
 
 void StoreMaintainer::verify_sizes() {
@@ -162,6 +172,13 @@ void StoreMaintainer::copy_piece(const proto::CopyOrder& order, const proto::Mem
   };
   const std::pair key(order.job_id(), get_piece_file_name(order.piece()));
   auto partial_copy = partial_copies_.extract(key);
+  // Without a reserve, the write itself fails, which tells the leader that the disk is full.
+  if (!partial_copy && order.reserved_disk_bytes() > 0 &&
+      !has_free_bytes(update_disk_space(), order.piece().byte_count() + order.reserved_disk_bytes())) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "byte_count={} would leave less than reserved_disk_bytes={} free", order.piece().byte_count(),
+                order.reserved_disk_bytes());
+  }
   std::unique_ptr<PieceWriter> writer =
       partial_copy ? std::move(partial_copy.mapped()) : store_.create_writer(order.job_id(), order.piece());
   bool is_writer_valid = true;

@@ -18,7 +18,7 @@ class StoreMaintainer {
   // Replaces the orders with the manifests, retentions, copy_orders and pieces_to_verify of `directive`.
   // Never blocks.
   void apply_directive(const proto::Directive& directive);
-  // Sets verified_pieces.
+  // Sets verified_pieces and disk_space.
   void fill_heartbeat(proto::Heartbeat& heartbeat) const;
 
  private:
@@ -32,6 +32,7 @@ class StoreMaintainer {
   void copy_piece(const proto::CopyOrder& order, const proto::Member& source);
   void execute_copy_orders();
   bool is_copy_ordered(const std::string& job_id, const proto::Piece& piece) const;
+  proto::DiskSpace update_disk_space();
   void verify_sizes();
   void verify_unreadable_pieces();
   void verify_ordered_pieces();
@@ -46,6 +47,7 @@ class StoreMaintainer {
   std::vector<proto::CopyOrder> copy_orders_;
   Instant next_copy_time_{};
   std::map<std::filesystem::path, Verification> verifications_;
+  proto::DiskSpace disk_space_;
 
   LogLimiter metadata_log_;
   Instant next_size_check_time_{};

@@ -161,6 +161,26 @@ TEST_F(StoreMaintainerTest, CopiesFromTheSourceWhoseReplicaIsIntact) {
   EXPECT_TRUE(local_.store.read_payload(kJobId, cache_.piece) == cache_.payload);
 }
 
+TEST_F(StoreMaintainerTest, SkipsACopyThatWouldUseTheReservedSpace) {
+  constexpr uint64_t kCapacityBytes = 1'000'000;
+  local_.file_system.set_capacity(kCapacityBytes);
+  // The smaller piece is tried first.
+  const EncodedPiece skipped = make_piece("cache-1", 10, 1, 1000);
+  proto::Directive directive;
+  for (const EncodedPiece* encoded : {&skipped, &cache_}) {
+    remote_.store.store_piece(kJobId, *encoded);
+    proto::CopyOrder& order = *directive.add_copy_orders();
+    order.set_job_id(kJobId);
+    *order.mutable_piece() = encoded->piece;
+    *order.add_sources() = remote_.member;
+    order.set_reserved_disk_bytes(kCapacityBytes - encoded->piece.byte_count() +
+                                  (encoded == &skipped ? 1 : 0));
+  }
+  maintainer_.apply_directive(directive);
+  ASSERT_TRUE(wait_until([&] { return has_cache(); }));
+  EXPECT_FALSE(local_.store.has_piece(kJobId, skipped.piece));
+}
+
 TEST_F(StoreMaintainerTest, NoticesAFlippedBitAndADeletedFileWithoutARead) {
   const EncodedPiece model = make_piece("model", 10);
   local_.store.store_piece(kJobId, model);

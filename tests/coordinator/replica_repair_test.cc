@@ -39,6 +39,27 @@ TEST_F(RetainedCheckpointTest, GrowingClusterBringsEachModelAndTheManifestToFive
   EXPECT_THAT(state_.repair_job_ids, testing::IsEmpty());
 }
 
+TEST_F(RetainedCheckpointTest, RepairLeavesTheReserveFreeAndContinuesOnceThereIsSpace) {
+  const auto set_free_bytes = [&](const std::string& name, uint64_t free_bytes) {
+    heartbeats_.at(name).mutable_disk_space()->set_capacity_bytes(4000);
+    heartbeats_.at(name).mutable_disk_space()->set_free_bytes(free_bytes);
+  };
+  set_free_bytes("c", 1000);
+  set_free_bytes("d", 500);
+  lose_worker("a");
+  execute_orders();
+  EXPECT_THAT(
+      edit_stored_job("c").pieces(),
+      testing::AllOf(testing::SizeIs(2), testing::Each(testing::Property(&proto::Piece::name, "model"))));
+  EXPECT_THAT(edit_stored_job("d").pieces(), testing::IsEmpty());
+
+  set_free_bytes("d", 2000);
+  advance_seconds(1);
+  EXPECT_EQ(get_directive("d").copy_orders().at(0).reserved_disk_bytes(), 500);
+  execute_orders();
+  EXPECT_THAT(list_replicated_steps({"b", "d"}), testing::ElementsAre(10, 20));
+}
+
 TEST_F(LeaderTest, NewCheckpointsDoNotKeepARepairOnItsFirstTarget) {
   start_workers({"a", "b"});
   JobConfig config{.steps = 1000};

@@ -96,6 +96,20 @@ TEST_F(SurplusReplicaTest, ASecondReplicaOnOneMachineIsSurplus) {
   expect_surplus_on_returned_holder();
 }
 
+TEST_F(SurplusReplicaTest, ARunningJobLosesItsSurplusOnceItHasRestored) {
+  enqueue_job(state_, get_job(), state_.now);
+  commit_changes();
+  ASSERT_TRUE(get_job().record.is_generation_running());
+  start_workers({"a"});
+  execute_orders();
+  EXPECT_THAT(list_surplus_replicas(), IsEmpty());
+  report_step(get_member_name(get_job(), 0), 21);
+  report_step(get_member_name(get_job(), 1), 21);
+  execute_orders();
+  EXPECT_THAT(list_surplus_replicas(), testing::SizeIs(4));
+  EXPECT_THAT(list_replicated_steps({"a", "b", "c", "d"}), ElementsAre(10, 20));
+}
+
 TEST_F(SurplusReplicaTest, ADownloadDefersTheDeletion) {
   proto::Download download;
   download.set_job_id(kJobId);

@@ -52,7 +52,6 @@ def test_job_saves_on_small_disks_after_a_worker_restarts(start_cluster, dataset
     cluster.wait_for_progress(job.job_id, lambda progress: progress["saved_step"] >= step, 25)
 
 
-@pytest.mark.xfail(strict=False, reason="journal/repair-fills-coordinator-disks.md")
 def test_repair_leaves_space_for_coordinators_on_shared_disks(start_cluster, dataset, tmp_path, request):
     cluster = start_cluster("--failure-timeout", 3, machines=3, coordinators=3)
     disks = [tmp_path / f"machine-{index}" for index in range(3)]

@@ -30,6 +30,12 @@ class MemoryFileSystem : public FileSystem {
     capacity_bytes_ = byte_count;
   }
 
+  std::filesystem::space_info get_space(const std::filesystem::path& /*path*/) override {
+    const std::lock_guard lock(mutex_);
+    const uint64_t free_bytes = capacity_bytes_ - std::min<uint64_t>(capacity_bytes_, count_bytes(*root_));
+    return {capacity_bytes_, free_bytes, free_bytes};
+  }
+
   // A failed file sync also drops the unsynced bytes, as Linux may.
   void set_sync_failures(bool fails_file_syncs, bool fails_directory_syncs) {
     const std::lock_guard lock(mutex_);

@@ -29,9 +29,11 @@ void list_workers(ApiClient& client, const AdministrationFlags& flags) {
   }
   for (nlohmann::json& worker : reply.at("workers")) {
     worker["memory"] = format_byte_count(worker.at("memory_bytes"));
+    const nlohmann::json free_bytes = worker.at("free_disk_bytes");
+    worker["free_disk"] = free_bytes.is_null() ? free_bytes : nlohmann::json(format_byte_count(free_bytes));
   }
-  print_table(reply.at("workers"),
-              {"name", "machine", "rack", "address", "state", "job_id", "partition", "core_count", "memory"});
+  print_table(reply.at("workers"), {"name", "machine", "rack", "address", "state", "job_id", "partition",
+                                    "core_count", "memory", "free_disk"});
   if (reply.at("is_simulated")) {
     fmt::print("The machines are simulated on one host.\n");
   }

@@ -170,18 +170,21 @@ ApiResponse handle_list_workers(ApiCall& call) {
   json workers = json::array();
   call.access_state([&](ClusterState& state) {
     for (const auto& [name, worker] : state.workers) {
-      workers.push_back({{"name", name},
-                         {"machine", worker.info.machine()},
-                         {"rack", worker.info.rack().empty() ? json() : json(worker.info.rack())},
-                         {"address", worker.info.address()},
-                         {"state", get_worker_state_name(state, worker)},
-                         {"exclusion_reason", get_exclusion_reason(worker)},
-                         {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
-                         {"partition", worker.partition ? json(*worker.partition) : json()},
-                         {"core_count", worker.info.core_count()},
-                         {"memory_bytes", get_memory_limit(worker.info)},
-                         {"instruction_set", worker.info.instruction_set()},
-                         {"build_commit", worker.info.build_commit()}});
+      workers.push_back(
+          {{"name", name},
+           {"machine", worker.info.machine()},
+           {"rack", worker.info.rack().empty() ? json() : json(worker.info.rack())},
+           {"address", worker.info.address()},
+           {"state", get_worker_state_name(state, worker)},
+           {"exclusion_reason", get_exclusion_reason(worker)},
+           {"job_id", worker.job_id.empty() ? json() : json(worker.job_id)},
+           {"partition", worker.partition ? json(*worker.partition) : json()},
+           {"core_count", worker.info.core_count()},
+           {"memory_bytes", get_memory_limit(worker.info)},
+           {"free_disk_bytes",
+            worker.disk_space.capacity_bytes() > 0 ? json(worker.disk_space.free_bytes()) : json()},
+           {"instruction_set", worker.info.instruction_set()},
+           {"build_commit", worker.info.build_commit()}});
     }
   });
   return make_json_response(

@@ -64,6 +64,7 @@ struct Worker {
   std::pair<std::string, Generation> prepared_run;
   std::string storage_error;
   bool has_storage_failed = false;
+  proto::DiskSpace disk_space;
   std::string hang_reason;
   google::protobuf::RepeatedPtrField<proto::JobPiece> verified_pieces;
   // The jobs of which its inventory shows a manifest that is later than the leader's.

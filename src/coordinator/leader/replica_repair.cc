@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "checkpoint/disk_space.h"
 #include "checkpoint/manifest.h"
 #include "common/backoff.h"
 #include "coordinator/leader/checkpoint_commit.h"
@@ -70,6 +71,22 @@ HolderRequest make_holder_request(const ClusterState& state, const Job& job, con
     if (!is_machine_draining(state, machine)) {
       request.holders.push_back(name);
     }
+  }
+  return request;
+}
+
+HolderRequest make_piece_request(const ClusterState& state, const Job& job, const proto::Piece& piece) {
+  HolderRequest request = make_holder_request(state, job, get_replica_policy(piece),
+                                              state.replicas.get_piece_holders(job.record.job_id(), piece));
+  request.get_rank = [&state, &job, &piece](const StorageCandidate& candidate) {
+    const Worker& worker = state.workers.at(candidate.worker);
+    return has_free_bytes(worker.disk_space, piece.byte_count() + compute_copy_reserve(job, piece, worker))
+               ? get_storage_rank(state, job, worker)
+               : kAbsent;
+  };
+  if (!request.policy.is_irreplaceable) {
+    request.hash_key += piece.name();
+    sort_holders_by_preference(state, job, piece, request.holders);
   }
   return request;
 }
@@ -148,11 +165,7 @@ void repair_piece(ClusterState& state, Job& job, const ReplicaPlacement& placeme
     return;
   }
   piece.clear_replicas();
-  HolderRequest request = make_holder_request(state, job, get_replica_policy(piece), holders);
-  if (!request.policy.is_irreplaceable) {
-    request.hash_key += piece.name();
-    sort_holders_by_preference(state, job, piece, request.holders);
-  }
+  HolderRequest request = make_piece_request(state, job, piece);
   const Instant start_time =
       job.repair.copy_start_times.try_emplace(piece.checksum(), state.now).first->second;
   request.attempt = compute_copy_attempt(state, job, start_time, piece.byte_count());
@@ -352,14 +365,17 @@ void plan_manifest_copies(ClusterState& state, Job& job) {
 
 bool are_irreplaceable_files_placed(const ClusterState& state, const Job& job) {
   const ReplicaPlacement placement(list_candidates_by_health(state));
-  const auto is_placed = [&](const Holders& holders) {
-    const HolderRequest request = make_holder_request(state, job, kIrreplaceablePolicy, holders);
+  const auto is_placed = [&](const HolderRequest& request, const Holders& holders) {
     return holders.empty() || list_missing_holders(placement.select_holders(request), holders).empty();
   };
-  return !has_unconfirmed_worker(state) && is_placed(state.replicas.get_manifest_holders(*job.manifest)) &&
+  const Holders& manifest_holders = state.replicas.get_manifest_holders(*job.manifest);
+  return !has_unconfirmed_worker(state) &&
+         is_placed(make_holder_request(state, job, kIrreplaceablePolicy, manifest_holders),
+                   manifest_holders) &&
          std::ranges::all_of(job.manifest->pieces(), [&](const proto::Piece& piece) {
            return !get_replica_policy(piece).is_irreplaceable ||
-                  is_placed(state.replicas.get_piece_holders(job.record.job_id(), piece));
+                  is_placed(make_piece_request(state, job, piece),
+                            state.replicas.get_piece_holders(job.record.job_id(), piece));
          });
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "checkpoint/disk_space.h"
 #include "checkpoint/piece_file.h"
 #include "coordinator/leader/download_leases.h"
 #include "coordinator/leader/worker_exclusion.h"
@@ -59,13 +60,15 @@ Holders select_listed_holders(const ClusterState& state, const Job& job, const p
   return listed_holders;
 }
 
-size_t count_usable_machines(const ClusterState& state, size_t max_count) {
+size_t count_usable_machines(const ClusterState& state, const ReplicaPolicy& policy) {
   std::set<std::string_view> machines;
   for (const auto& [name, worker] : state.workers) {
-    if (machines.size() == max_count) {
+    if (machines.size() == policy.machine_count) {
       break;
     }
-    if (is_worker_usable(state, worker)) {
+    if (is_worker_usable(state, worker) &&
+        has_free_bytes(worker.disk_space,
+                       compute_reserved_bytes(policy, worker.disk_space.capacity_bytes()))) {
       machines.insert(worker.info.machine());
     }
   }
@@ -144,8 +147,15 @@ bool is_file_safe(const ClusterState& state, const Holders& holders) {
 
 bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& policy,
                               const Holders& holders) {
-  return spans_staying_machines(
-      state, holders, std::max(kSavedMachineCount, count_usable_machines(state, policy.machine_count)));
+  return spans_staying_machines(state, holders,
+                                std::max(kSavedMachineCount, count_usable_machines(state, policy)));
+}
+
+uint64_t compute_copy_reserve(const Job& job, const proto::Piece& piece, const Worker& worker) {
+  const bool is_committed = job.manifest && std::pair(piece.generation(), piece.step()) <=
+                                                std::pair(job.manifest->generation(), job.manifest->step());
+  return is_committed ? compute_reserved_bytes(get_replica_policy(piece), worker.disk_space.capacity_bytes())
+                      : 0;
 }
 
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {
@@ -264,8 +274,11 @@ std::vector<const Job*> list_under_replicated_jobs(const ClusterState& state) {
 }
 
 std::string describe_replica_dependency(const ClusterState& state, const std::string& machine) {
-  const auto describe_missing_copy = [](const std::string& job_id) {
-    return fmt::format("job {} does not have its checkpoint on two other machines yet", job_id);
+  const auto describe_missing_copy = [&](const std::string& job_id) {
+    return fmt::format("job {} does not have its checkpoint on two other machines yet{}", job_id,
+                       count_usable_machines(state, kRecomputablePolicy) < kSavedMachineCount
+                           ? "; fewer than two are in service and have free disk space above the reserve"
+                           : "");
   };
   if (!is_machine_draining(state, machine)) {
     return "another request has undone the drain";
@@ -295,7 +308,7 @@ std::string describe_replica_dependency(const ClusterState& state, const std::st
     }
     if (status.lacks_further_replicas) {
       return fmt::format("job {} does not have its weights, history and manifest on {} other machines yet",
-                         job_id, count_usable_machines(state, kIrreplaceablePolicy.machine_count));
+                         job_id, count_usable_machines(state, kIrreplaceablePolicy));
     }
     if (!are_files_known) {
       return fmt::format(

@@ -1,6 +1,8 @@
 // How many replicas each kind of file has, and how they are spread.
 #pragma once
 
+#include <algorithm>
+
 #include "checkpoint/piece_file.h"
 
 namespace halograph {
@@ -22,6 +24,13 @@ constexpr ReplicaPolicy kIrreplaceablePolicy{.machine_count = 5, .is_irreplaceab
 inline ReplicaPolicy get_replica_policy(const proto::Piece& piece) {
   return piece.name() == kModelPieceName || is_history_piece(piece) ? kIrreplaceablePolicy
                                                                     : kRecomputablePolicy;
+}
+
+// The space that repair leaves free for new checkpoints, and for a coordinator on the same disk.
+// Irreplaceable files may use half of it.
+inline uint64_t compute_reserved_bytes(const ReplicaPolicy& policy, uint64_t capacity_bytes) {
+  constexpr uint64_t kMaxReservedBytes = uint64_t{1} << 30;
+  return std::min(kMaxReservedBytes, capacity_bytes / 4) / (policy.is_irreplaceable ? 2 : 1);
 }
 
 }  // namespace halograph
