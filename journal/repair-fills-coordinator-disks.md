@@ -1,6 +1,6 @@
 # Repair fills disks that workers share with coordinators
 
-**Found by** an independent test of operations. It is open.
+**Found by** an independent test of operations. It was open in 0.3.0, which the rest of this file describes. [Replica placement](replica-placement.md) fixed it.
 
 **Symptom.** Three machines each had a coordinator and a worker on one nearly full disk. One worker was down for 8 s, and repair filled both other disks. In one of two runs the API still answered 503 a minute after the worker's return.
 

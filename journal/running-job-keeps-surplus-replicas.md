@@ -1,6 +1,6 @@
 # A running job's surplus replicas block its next save
 
-**Found by** an independent test of operations. It is open.
+**Found by** an independent test of operations. It was open in 0.3.0, which the rest of this file describes. [Replica placement](replica-placement.md) fixed it.
 
 **Symptom.** Four workers each had 1.2 times the documented peak disk use. One was killed and restarted 3 s later. All four were then excluded with full disks, and the job trained on without saving.
 

@@ -4,15 +4,14 @@ import { createFacts, createNote, createStateBadge, getDisplayedState, hasJobEnd
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatByteCount, formatCount } from "./format.js";
 import { JOB_COLUMNS, createJobLink, formatSetting, getJobName } from "./job_columns.js";
-import { Table, compareValues, createColumn } from "./table.js";
+import { MACHINE_COLUMN, Table, compareValues, createColumn } from "./table.js";
 
 const JOBS_PER_PAGE = 200;
 const MAX_SETTING_COUNT = 3;
 
 const WORKER_COLUMNS = {
   Worker: createColumn("name"),
-  Machine: createColumn("machine"),
-  Rack: createColumn("rack"),
+  Machine: MACHINE_COLUMN,
   State: {
     getValue: (worker) => worker.state,
     createCell: (worker) => [createStateBadge(worker.state), createNote(worker.exclusion_reason ?? "")],

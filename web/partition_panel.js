@@ -3,15 +3,14 @@ import { createNote, createStateBadge, hasJobEnded } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatPercent } from "./format.js";
 import { computeColumnCount, createHeatMap } from "./heat_map.js";
-import { Table, compareValues, createColumn } from "./table.js";
+import { MACHINE_COLUMN, Table, compareValues, createColumn } from "./table.js";
 
 const MAX_LISTED_COUNT = 5;
 
 const PARTITION_COLUMNS = {
   Partition: createColumn("partition"),
   Worker: createColumn("worker"),
-  Machine: createColumn("machine"),
-  Rack: createColumn("rack"),
+  Machine: MACHINE_COLUMN,
   Condition: { getValue: getCondition, createCell: (partition) => createStateBadge(getCondition(partition)) },
   Step: createColumn("step", formatCount),
   Busy: createColumn("busy_seconds", formatDuration),

@@ -97,3 +97,8 @@ export const createColumn = (key, formatValue = (value) => value) => ({
   getValue: (item) => item[key],
   createCell: (item) => formatValue(item[key]),
 });
+
+export const MACHINE_COLUMN = {
+  getValue: (item) => item.machine,
+  createCell: (item) => [item.machine, createNote(item.rack ? `rack ${item.rack}` : "")],
+};

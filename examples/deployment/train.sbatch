@@ -46,9 +46,11 @@ export HALOGRAPH_CLUSTER="$cluster_directory/cluster.json"
 # The loss of one process or node must not end the others.
 srun=(srun --overlap --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0)
 srun_process_ids=()
-# Starts a coordinator or worker, unless the process that locked its directory is still running.
+# Starts a coordinator or worker, unless the process that locked its directory is still running. With
+# topology/tree, the switches above a node name its rack.
 # shellcheck disable=SC2016
 run_node=(bash -c 'directory="$0-$(uname -n)/$1"
+  [[ $SLURM_TOPOLOGY_ADDR_PATTERN != *switch.node ]] || export HALOGRAPH_RACK=${SLURM_TOPOLOGY_ADDR%."$SLURMD_NODENAME"}
   { kill -0 $(cat "$directory/lock"); } 2>/dev/null || exec halograph "$@" --directory "$directory"' "$state_prefix")
 
 exit_with_refusal() {

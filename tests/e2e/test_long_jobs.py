@@ -77,9 +77,8 @@ def test_the_loss_of_a_history_piece_stops_neither_the_job_nor_its_export(
     wait_until(lambda: not get_checkpoint(job)["history_pieces"][0]["replicas"], "the loss to be noticed")
     job.save_checkpoint()
     cluster.run_command("cancel", job.job_id)
-    failure = cluster.run_command(
-        "export", job.job_id, "--output", tmp_path / "run", "--retry-timeout", 1, exit_status=5
-    )
+    failure = cluster.run_command("export", job.job_id, "--output", tmp_path / "run", exit_status=1)
+    assert "is lost" in failure.stderr
     assert "--recent-history" in failure.stderr
     run = cluster.export_job(job.job_id, tmp_path / "run", "--recent-history")
     assert run.read_history()[-1]["step"] == run.read_summary()["steps"]
