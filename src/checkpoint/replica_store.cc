@@ -126,8 +126,12 @@ std::unique_ptr<PieceWriter> ReplicaStore::create_writer(const std::string& job_
   validate_piece(piece);
   std::unique_lock lock(mutex_);
   const bool has_durable_directory = jobs_[job_id].has_durable_directory;
-  jobs_[job_id].undeleted_files.erase(get_piece_file_name(piece));
+  const bool is_deletion_pending = jobs_[job_id].undeleted_files.erase(get_piece_file_name(piece)) > 0;
   lock.unlock();
+  // Deferred, it could remove the new file. Cancelled, it would leave the old one if this write fails.
+  if (is_deletion_pending) {
+    delete_file(job_id, get_piece_file_name(piece));
+  }
   if (!has_durable_directory) {
     create_job_directory(job_id);
   }

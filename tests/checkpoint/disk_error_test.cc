@@ -68,5 +68,13 @@ TEST_F(DiskErrorTest, FailedDeletionIsRepeated) {
   EXPECT_EQ(file_system_.get_used_byte_count(), 0);
 }
 
+TEST_F(DiskErrorTest, AbandonedCopyDoesNotCancelThePendingDeletionOfItsPiece) {
+  *retention_.add_surplus_pieces() = cache_.piece;
+  store_.withdraw_surplus_pieces(retention_);
+  store_.create_writer(kJobId, cache_.piece).reset();
+  store_.flush_metadata(kJobId);
+  EXPECT_EQ(file_system_.get_used_byte_count(), 0);
+}
+
 }  // namespace
 }  // namespace halograph

@@ -348,6 +348,19 @@ def test_long_html_values_stay_text_and_fit_the_width(browser, mock_coordinator,
     assert_text_fits("#job-name", "#job-reason", "#stragglers", "#exchange", "#events")
 
 
+def test_racks_and_lost_data_are_shown(browser, mock_coordinator):
+    message = "piece model of step 4 is lost"
+    mock_coordinator.progress.update(
+        state="cancelled", reason="cancelled by admin", data_state="lost", data_error=message
+    )
+    mock_coordinator.replies["/v1/workers"]["workers"][0]["rack"] = "north"
+    sign_in(browser, mock_coordinator.url, "token")
+    browser.wait_for_text("#workers", "rack north")
+    browser.open_url(f"{mock_coordinator.url}/#/jobs/{JOB_ID}")
+    browser.wait_for_text("#job-state", "cancelled (data lost)")
+    browser.wait_for_text("#job-reason", f"cancelled by admin; {message}")
+
+
 def test_filter_finds_a_worker_beyond_the_listed_rows(browser, mock_coordinator):
     sign_in(browser, mock_coordinator.url, "token")
     browser.wait_for_text("#workers", "The first 100 of 1,000")

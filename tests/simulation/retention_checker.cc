@@ -16,9 +16,8 @@ bool is_irreplaceable(const proto::Piece& piece) {
 }  // namespace
 
 RetentionChecker::RetentionChecker(SimulatedCluster& cluster, DurabilityChecker& durability_checker)
-    : durability_checker_(durability_checker) {
+    : cluster_(cluster), durability_checker_(durability_checker) {
   for (Node* worker : cluster.get_workers()) {
-    machine_racks_[worker->machine] = worker->rack;
     worker->disk.set_observers(
         [this, worker](const StoredPiece& stored) { handle_new_file(*worker, stored); },
         [this, worker](const StoredPiece& stored) { handle_deletion(*worker, stored); });
@@ -120,18 +119,35 @@ void RetentionChecker::check_drained_machine(const std::string& machine,
 }
 
 std::string RetentionChecker::find_unrepaired_piece() {
+  for (const StoredPiece& stored : list_retained_pieces()) {
+    if (durability_checker_.list_holding_machines(stored).size() == 1) {
+      return get_piece_file_name(stored.piece);
+    }
+  }
+  return "";
+}
+
+std::string RetentionChecker::find_unspread_piece() {
   constexpr size_t kIrreplaceableMachineCount = 5;
+  std::map<std::string, std::string> machine_racks;
+  std::set<std::string> running_machines;
+  for (const Node* worker : cluster_.get_workers()) {
+    machine_racks[worker->machine] = worker->rack;
+    if (worker->stop_count == 0) {
+      running_machines.insert(worker->machine);
+    }
+  }
   const auto spans_racks = [&](const auto& machines) {
     return std::ranges::any_of(machines, [&](const std::string& machine) {
-      return machine_racks_.at(machine) != machine_racks_.at(*machines.begin());
+      return machine_racks.at(machine) != machine_racks.at(*machines.begin());
     });
   };
   for (const StoredPiece& stored : list_retained_pieces()) {
     const std::set<std::string> machines = durability_checker_.list_holding_machines(stored);
     const size_t expected_count =
-        std::min(machine_racks_.size(), is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2);
-    if (!machines.empty() && (machines.size() < expected_count ||
-                              spans_racks(machines) != spans_racks(machine_racks_ | std::views::keys))) {
+        std::min(running_machines.size(), is_irreplaceable(stored.piece) ? kIrreplaceableMachineCount : 2);
+    if (!machines.empty() &&
+        (machines.size() < expected_count || spans_racks(machines) != spans_racks(running_machines))) {
       return get_piece_file_name(stored.piece);
     }
   }

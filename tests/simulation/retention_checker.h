@@ -19,8 +19,11 @@ class RetentionChecker {
 
   // `pieces` were retained when the request was sent that reported `machine` as drained.
   void check_drained_machine(const std::string& machine, const std::vector<StoredPiece>& pieces);
-  // A retained piece that survives on too few machines or in only one of several racks, or an empty string.
+  // A retained piece that survives on only one machine, or an empty string.
   std::string find_unrepaired_piece();
+  // The same for a model or history piece on fewer than five of the running machines, and for any piece in
+  // only one of their several racks.
+  std::string find_unspread_piece();
 
   void handle_store_rollback() { has_rollback_ = true; }
   void handle_job_deletion() { are_jobs_deleted_ = true; }
@@ -44,8 +47,8 @@ class RetentionChecker {
   void handle_deletion(Node& worker, const StoredPiece& stored);
   bool is_retained(const StoredPiece& stored) const;
 
+  SimulatedCluster& cluster_;
   DurabilityChecker& durability_checker_;
-  std::map<std::string, std::string> machine_racks_;
   std::map<std::string, Job> jobs_;
   bool has_rollback_ = false;
   bool are_jobs_deleted_ = false;

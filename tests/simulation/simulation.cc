@@ -50,8 +50,9 @@ void check_completion(Scheduler& scheduler, const Workload& workload) {
 
 // Waits until `find_file` returns an empty string.
 void wait_for_files(Scheduler& scheduler, const std::function<std::string()>& find_file,
-                    const std::string& checker, std::string_view expected_change) {
-  const Instant deadline = scheduler.get_time() + kStallTimeout;
+                    const std::string& checker, std::string_view expected_change,
+                    Duration timeout = kStallTimeout) {
+  const Instant deadline = scheduler.get_time() + timeout;
   for (std::string file; !(file = find_file()).empty();) {
     if (scheduler.get_time() > deadline) {
       report_violation(checker, "{} is never {}", file, expected_change);
@@ -97,6 +98,10 @@ void run_simulation(const Scenario& scenario) {
     check_cleanup(scheduler, workload);
     wait_for_files(
         scheduler, [&] { return retention_checker.find_unrepaired_piece(); }, "retention", "repaired");
+    // A worker gets such a copy only after its exclusion, which can last for 43 minutes.
+    wait_for_files(
+        scheduler, [&] { return retention_checker.find_unspread_piece(); }, "retention", "spread",
+        kCompletionTimeout);
     retention_checker.handle_job_deletion();
     workload.delete_jobs();
     check_cleanup(scheduler, workload);
