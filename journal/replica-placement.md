@@ -41,6 +41,8 @@ The first version dropped a holder from a piece's replica list as soon as two ot
 
 The leader skips workers whose reported space is too small, and each worker checks again before a copy, because reports are a second old and one directive orders up to 64 copies. A percentage was rejected: 5% of a large disk would stop repair with 50 GB free. New checkpoints may use the reserve, since refusing them would stop jobs that fit.
 
+Deleting a running job's surplus was not enough for small disks: the test still failed 3 of 25 runs. The next save began 0.3 s after the restart, before the surplus was verified and deleted. Its replicas then went to other targets, and filled all four disks for good. So a copy of a cache or result now also leaves room for the next save of the worker's job.
+
 ## Cost
 
 A selection over all workers for each piece would grow with pieces times workers. `ReplicaPlacement` first compares a file's holders with one best selection, computed once per pass, and considers all workers only if that improves the spread.

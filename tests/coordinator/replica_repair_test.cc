@@ -60,6 +60,21 @@ TEST_F(RetainedCheckpointTest, RepairLeavesTheReserveFreeAndContinuesOnceThereIs
   EXPECT_THAT(list_replicated_steps({"b", "d"}), testing::ElementsAre(10, 20));
 }
 
+TEST_F(RunningJobTest, RepairLeavesRoomForTheNextSave) {
+  save_checkpoint(10);
+  auto& pieces = *edit_stored_job("a").mutable_pieces();
+  const uint64_t piece_bytes = pieces.rbegin()->byte_count();
+  pieces.RemoveLast();
+  proto::DiskSpace& disk_space = *heartbeats_.at("a").mutable_disk_space();
+  disk_space.set_capacity_bytes(4000);
+  disk_space.set_free_bytes(1000 + 3 * piece_bytes - 1);
+  advance_seconds(1);
+  EXPECT_THAT(get_directive("a").copy_orders(), testing::IsEmpty());
+  disk_space.set_free_bytes(1000 + 3 * piece_bytes);
+  advance_seconds(1);
+  EXPECT_THAT(get_directive("a").copy_orders(), testing::SizeIs(1));
+}
+
 TEST_F(LeaderTest, NewCheckpointsDoNotKeepARepairOnItsFirstTarget) {
   start_workers({"a", "b"});
   JobConfig config{.steps = 1000};

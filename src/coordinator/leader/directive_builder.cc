@@ -158,7 +158,7 @@ void add_repairs(const ClusterState& state, const Job& job, const Worker& worker
     proto::CopyOrder& order = *directive.add_copy_orders();
     order.set_job_id(job.record.job_id());
     *order.mutable_piece() = piece;
-    order.set_reserved_disk_bytes(compute_copy_reserve(job, piece, worker));
+    order.set_reserved_disk_bytes(compute_copy_reserve(state, job, piece, worker));
     for (proto::Member& source : list_source_members(state, holders, 0)) {
       *order.add_sources() = std::move(source);
     }

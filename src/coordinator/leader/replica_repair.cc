@@ -80,7 +80,8 @@ HolderRequest make_piece_request(const ClusterState& state, const Job& job, cons
                                               state.replicas.get_piece_holders(job.record.job_id(), piece));
   request.get_rank = [&state, &job, &piece](const StorageCandidate& candidate) {
     const Worker& worker = state.workers.at(candidate.worker);
-    return has_free_bytes(worker.disk_space, piece.byte_count() + compute_copy_reserve(job, piece, worker))
+    return has_free_bytes(worker.disk_space,
+                          piece.byte_count() + compute_copy_reserve(state, job, piece, worker))
                ? get_storage_rank(state, job, worker)
                : kAbsent;
   };

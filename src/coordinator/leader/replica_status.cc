@@ -75,6 +75,17 @@ size_t count_usable_machines(const ClusterState& state, const ReplicaPolicy& pol
   return machines.size();
 }
 
+// A member stores its own cache and one replica.
+uint64_t estimate_next_save_bytes(const ClusterState& state, const Worker& worker) {
+  const ReplicaIndex::Inventory& inventory = state.replicas.get_inventory(worker.info.name());
+  const auto stored_job = inventory.find(worker.job_id);
+  if (stored_job == inventory.end() || stored_job->second.pieces().empty()) {
+    return 0;
+  }
+  return 2 *
+         std::ranges::max_element(stored_job->second.pieces(), {}, &proto::Piece::byte_count)->byte_count();
+}
+
 bool spans_staying_machines(const ClusterState& state, const Holders& holders, size_t machine_count) {
   return state.record.draining_machines().empty()
              ? spans_machines(holders, machine_count)
@@ -151,11 +162,16 @@ bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& po
                                 std::max(kSavedMachineCount, count_usable_machines(state, policy)));
 }
 
-uint64_t compute_copy_reserve(const Job& job, const proto::Piece& piece, const Worker& worker) {
+uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
+                              const Worker& worker) {
   const bool is_committed = job.manifest && std::pair(piece.generation(), piece.step()) <=
                                                 std::pair(job.manifest->generation(), job.manifest->step());
-  return is_committed ? compute_reserved_bytes(get_replica_policy(piece), worker.disk_space.capacity_bytes())
-                      : 0;
+  if (!is_committed) {
+    return 0;
+  }
+  const ReplicaPolicy policy = get_replica_policy(piece);
+  return compute_reserved_bytes(policy, worker.disk_space.capacity_bytes()) +
+         (policy.is_irreplaceable ? 0 : estimate_next_save_bytes(state, worker));
 }
 
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job) {

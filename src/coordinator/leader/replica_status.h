@@ -19,7 +19,8 @@ bool is_file_fully_replicated(const ClusterState& state, const ReplicaPolicy& po
 
 // The space that a copy of `piece` must leave free on the worker's disk. It is 0 if a commit waits for the
 // copy.
-uint64_t compute_copy_reserve(const Job& job, const proto::Piece& piece, const Worker& worker);
+uint64_t compute_copy_reserve(const ClusterState& state, const Job& job, const proto::Piece& piece,
+                              const Worker& worker);
 
 // The holders of the latest revision of the committed manifest, or else of the record manifest.
 Holders list_current_manifest_holders(const ClusterState& state, const Job& job);
